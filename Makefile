@@ -24,7 +24,7 @@ format: ## Format the code
 	cargo fmt --all
 
 lint: ## Check the formatting and the lints, and that every planted bug still applies
-	checks/bugs.py --apply-only
+	verify/mutants/mutants.py --apply-only
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
@@ -46,8 +46,8 @@ binaries:
 
 # Neither schedule has a promise that depends on speed.
 faults: binaries ## Hold the promises against real processes that are killed
-	BULKHEAD_BIN=target/debug python3 -m unittest discover checks
-	checks/faults.py --bin target/debug --small --only full-speed all-killed-in-the-rush
+	BULKHEAD_BIN=target/debug python3 -m unittest discover verify/history
+	verify/history/faults.py --bin target/debug --small --only full-speed all-killed-in-the-rush
 
 drill: binaries ## Go through every step of the runbook
 	docs/drill.sh target/debug/bulkhead
@@ -60,7 +60,7 @@ seeds: binaries ## Simulate the seeds that once failed with all 640 bidders
 
 # Tests that pass say little until they have been seen to fail.
 bugs: ## Plant as many bugs as five minutes allow, and at least one, and see that a test catches each
-	checks/bugs.py --within 300
+	verify/mutants/mutants.py --within 300
 
 ci: lint doc deny test faults drill browser seeds bugs ## Run all that a change must pass
 

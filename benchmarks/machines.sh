@@ -37,8 +37,8 @@ prepare() {
 workload() {
     local folder=$site/workloads/$1 rule=$2
     shift 2
-    python3 -B "$root/acceptance/generate.py" "$folder" --rule "$rule" --seed $RANDOM --margin-ms 100 --rounds 4 "$@"
-    python3 -B "$root/acceptance/realtime.py" "$folder"
+    python3 -B "$root/verify/oracle/generate.py" "$folder" --rule "$rule" --seed $RANDOM --margin-ms 100 --rounds 4 "$@"
+    python3 -B "$root/verify/oracle/realtime.py" "$folder"
 }
 
 start() {

@@ -50,7 +50,7 @@ def execute(command, what, **options):
 
 
 def acceptance(script, *arguments):
-    execute([sys.executable, "-B", ROOT / "acceptance" / script, *arguments], script)
+    execute([sys.executable, "-B", ROOT / "verify/oracle" / script, *arguments], script)
 
 
 def make_workload(case, seed, scratch, extra_traffic):

@@ -39,7 +39,7 @@ mend gives up some of the jump, 32 bits for 48, to make room for the clock.
 - **Framing.** All evidence needs five signatures under one full name, and field elements are reduced before they are hashed or sent.
 - **The fence and the stopped clock.** Time only decides when a view is given up. A peer cannot make a current disk look old to the log,
   since that takes our own signature on a vote that we flushed before sending.
-- **The gate** ([the log's flushes](../crates/log/src/engine/gate.rs)). Read against Simplex's voter: a vote goes to the batcher and
+- **The gate** ([the log's flushes](../crates/consensus/src/engine/gate.rs)). Read against Simplex's voter: a vote goes to the batcher and
   to the wire in one step, and only the voter passes certificates on.
 - **The ceremony and lent seeds.** A cheater can hold it up, and do nothing else.
 

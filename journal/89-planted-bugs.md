@@ -3,7 +3,7 @@
 **The problem.** Tests that pass say little until they have been seen to fail. The simulator had
 [missed three bugs](71-what-the-simulator-found.md#missed) in 250 seeds each.
 
-**What we did.** Each file in [`checks/bugs`](../checks/bugs) is one bug, with the cheapest command that should fail. `checks/bugs.py`
+**What we did.** Each file in [`checks/bugs`](../verify/mutants) is one bug, with the cheapest command that should fail. `checks/bugs.py`
 counts it as caught only if that command passes without it, and with it builds and fails a test. At commit 7286177 all 28 were
 caught, in 12 minutes on a busy 32-core machine. The table names one test for each; a few fail more.
 

@@ -1,9 +1,10 @@
 //! Works out `CIRCUITS_HASH`, which names all that could pick a mask or the value that it covers.
 //!
-//! Nobody lists those things, since any list would come to miss one: a price in the engine counts, and so do the way
-//! that a worker fills its batches and the order in which `sort_unstable` leaves equal items. The hash covers the
-//! worker, every crate of ours that it depends on, the locked versions of all others, and the compiler's version.
-//! It leaves out the target and the profile, so operators may build for different machines.
+//! Nobody lists those things, since any list would come to miss one: a price in the engine counts,
+//! and so do the way that a worker fills its batches and the order in which `sort_unstable` leaves
+//! equal items. The hash covers the worker, every crate of ours that it depends on, the locked
+//! versions of all others, and the compiler's version. It leaves out the target and the profile, so
+//! operators may build for different machines.
 
 use anyhow::{Context, Result};
 use sha2::{Digest, Sha256};
@@ -38,7 +39,10 @@ fn main() -> Result<()> {
         println!("cargo::rerun-if-changed={}", root.join(&source).display());
         hash_tree(&mut hasher, &root, &source)?;
     }
-    fs::write(PathBuf::from(env::var("OUT_DIR")?).join("circuits_hash"), hasher.finalize())?;
+    fs::write(
+        PathBuf::from(env::var("OUT_DIR")?).join("circuits_hash"),
+        hasher.finalize(),
+    )?;
     Ok(())
 }
 
@@ -46,10 +50,18 @@ fn read_manifest(folder: &Path) -> Result<toml::Table> {
     Ok(fs::read_to_string(folder.join("Cargo.toml"))?.parse()?)
 }
 
-/// Adds the folders of a crate and of those that it depends on, as far as they lie in this workspace.
-fn add_crate(root: &Path, workspace: &toml::Table, name: &str, folders: &mut BTreeSet<String>) -> Result<()> {
+/// Adds the folders of a crate and of those that it depends on, as far as they lie in this
+/// workspace.
+fn add_crate(
+    root: &Path,
+    workspace: &toml::Table,
+    name: &str,
+    folders: &mut BTreeSet<String>,
+) -> Result<()> {
     let declared = workspace["workspace"]["dependencies"].get(name);
-    let Some(folder) = declared.and_then(|declared| declared.get("path")?.as_str()) else { return Ok(()) };
+    let Some(folder) = declared.and_then(|declared| declared.get("path")?.as_str()) else {
+        return Ok(());
+    };
     if !folders.insert(folder.to_owned()) {
         return Ok(());
     }

@@ -1,4 +1,5 @@
-//! What the agent keeps of windows that are over: plain JSON files, which only their owner can read.
+//! What the agent keeps of windows that are over: plain JSON files, which only their owner can
+//! read.
 //!
 //! None is ever removed.
 
@@ -23,17 +24,33 @@ pub struct Archive {
 impl Archive {
     pub fn open(folder: PathBuf, deployment: DeploymentId) -> Result<Self> {
         let window_of = |name: &str| {
-            let (round, stage) = name.strip_prefix("results-")?.strip_suffix(".json")?.split_once('-')?;
-            Some(Window { deployment, round: round.parse().ok()?, stage: stage.parse().ok()? })
+            let (round, stage) = name
+                .strip_prefix("results-")?
+                .strip_suffix(".json")?
+                .split_once('-')?;
+            Some(Window {
+                deployment,
+                round: round.parse().ok()?,
+                stage: stage.parse().ok()?,
+            })
         };
         let list = || {
-            fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+            fs::DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(&folder)?;
             fs::File::open(folder.join(".."))?.sync_all()?;
             fs::read_dir(&folder)?.collect::<Result<Vec<_>, _>>()
         };
         let files = list().with_context(|| format!("cannot use {}", folder.display()))?;
-        let windows = files.iter().filter_map(|file| window_of(file.file_name().to_str()?)).collect();
-        Ok(Self { folder, windows: watch::Sender::new(windows) })
+        let windows = files
+            .iter()
+            .filter_map(|file| window_of(file.file_name().to_str()?))
+            .collect();
+        Ok(Self {
+            folder,
+            windows: watch::Sender::new(windows),
+        })
     }
 
     pub fn latest(&self) -> Option<Window> {
@@ -43,13 +60,17 @@ impl Archive {
     /// Waits until there are results of this window or a later one, and gives the first such window.
     pub async fn first_from(&self, window: Window) -> Option<Window> {
         let mut windows = self.windows.subscribe();
-        let windows = windows.wait_for(|all| all.last() >= Some(&window)).await.ok()?;
+        let windows = windows
+            .wait_for(|all| all.last() >= Some(&window))
+            .await
+            .ok()?;
         windows.range(window..).next().copied()
     }
 
     pub async fn keep_results(&self, window: Window, results: &impl Serialize) -> Result<()> {
         write_privately(self.results_file(window), serde_json::to_vec(results)?).await?;
-        self.windows.send_if_modified(|windows| windows.insert(window));
+        self.windows
+            .send_if_modified(|windows| windows.insert(window));
         Ok(())
     }
 
@@ -80,7 +101,10 @@ async fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
         bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
     };
     // The parser's own message might quote a bid.
-    serde_json::from_slice(&bytes).ok().map(Some).with_context(|| format!("{} is damaged", path.display()))
+    serde_json::from_slice(&bytes)
+        .ok()
+        .map(Some)
+        .with_context(|| format!("{} is damaged", path.display()))
 }
 
 /// Replaces a file whole and durably, with one that only its owner has ever been able to read.

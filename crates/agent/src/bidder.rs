@@ -1,4 +1,5 @@
-//! The agent's side of the cluster: getting admitted, following the calendar, and knowing what is listed.
+//! The agent's side of the cluster: getting admitted, following the calendar, and knowing what is
+//! listed.
 
 use crate::{archive::Archive, problem::Problem, program::Description};
 use anyhow::Result;
@@ -24,10 +25,10 @@ use std::{
 use tokio::sync::watch;
 
 /// How long a request waits for the operators before it says that too few answer.
-pub const PATIENCE: Duration = Duration::from_secs(20);
+pub const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What the agent has from its first moment.
-pub struct Seat {
+pub struct AgentContext {
     pub host: Host,
     pub operators: usize,
     pub started: Instant,
@@ -46,35 +47,54 @@ pub struct Bidder {
     pub archive: Archive,
 }
 
-impl Seat {
+impl AgentContext {
     pub fn new(host: Host, config: &Config) -> Self {
         let (operators, started) = (config.cluster.operators.len(), host.now());
         let (is_unknown, bids_revision, bidder) = Default::default();
-        Self { host, operators, started, is_unknown, bids_revision, bidder }
+        Self {
+            host,
+            operators,
+            started,
+            is_unknown,
+            bids_revision,
+            bidder,
+        }
     }
 
     /// Waits a little for the welcome, so that a script may be started together with the agent.
     pub async fn bidder(&self) -> Result<Arc<Bidder>, Problem> {
         let mut bidder = self.bidder.subscribe();
         let welcomed = async { bidder.wait_for(Option::is_some).await.ok()?.clone() };
-        self.host.timeout(PATIENCE, welcomed).await.flatten().ok_or_else(|| {
-            match self.is_unknown.load(Relaxed) {
+        self.host
+            .timeout(TIMEOUT, welcomed)
+            .await
+            .flatten()
+            .ok_or_else(|| match self.is_unknown.load(Relaxed) {
                 true => Problem::new(StatusCode::SERVICE_UNAVAILABLE, Error::Unknown.to_string()),
                 false => Problem::unreachable(),
-            }
-        })
+            })
     }
 
     pub async fn attend(&self, config: Config, home: &Path, focus: Focus) -> Result<Infallible> {
         let client = self.connect(config).await?;
         // One key may serve in several deployments and clusters in turn.
-        let (cluster, deployment) = (client.roster().genesis().to_string(), client.welcome().deployment);
-        let archive =
-            Archive::open(home.join(format!("archive-{}-d{deployment}", &cluster[..16])), deployment)?;
+        let (cluster, deployment) = (
+            client.roster().genesis().to_string(),
+            client.welcome().deployment,
+        );
+        let archive = Archive::open(
+            home.join(format!("archive-{}-d{deployment}", &cluster[..16])),
+            deployment,
+        )?;
         let (host, subject) = (self.host.clone(), client.clone());
         let description = host.compute(move || Description::of(&subject)).await?;
         let open = client.calendar().await.open;
-        let bidder = Arc::new(Bidder { host, client, description, archive });
+        let bidder = Arc::new(Bidder {
+            host,
+            client,
+            description,
+            archive,
+        });
         self.bidder.send_replace(Some(bidder.clone()));
         tokio::select! {
             biased;
@@ -91,7 +111,10 @@ impl Seat {
                 revision.fetch_add(1, Relaxed);
             }
         });
-        let config = Config { observer: Some(observer), ..config };
+        let config = Config {
+            observer: Some(observer),
+            ..config
+        };
         loop {
             let outcome = Client::start(self.host.clone(), config.clone()).await;
             let is_unknown = matches!(outcome, Err(Error::Unknown));
@@ -114,12 +137,18 @@ impl Bidder {
     }
 
     pub fn window(&self, round: u64, stage: u8) -> Window {
-        Window { deployment: self.client.welcome().deployment, round, stage }
+        Window {
+            deployment: self.client.welcome().deployment,
+            round,
+            stage,
+        }
     }
 
     /// As the operators last told it.
     fn calendar(&self) -> Calendar {
-        self.client.known_calendar().expect("a bidder is made only once there is a calendar")
+        self.client
+            .known_calendar()
+            .expect("a bidder is made only once there is a calendar")
     }
 
     /// Set once the rule is retired.
@@ -137,11 +166,15 @@ impl Bidder {
         let open = || self.calendar().open;
         let is_ahead = || window.round >= open().round + OPEN_ROUNDS;
         if is_ahead() {
-            self.host.timeout(PATIENCE, self.client.calendar()).await.ok_or_else(Problem::unreachable)?;
+            self.host
+                .timeout(TIMEOUT, self.client.calendar())
+                .await
+                .ok_or_else(Problem::unreachable)?;
         }
         let round = window.round;
         if let Some(last) = self.calendar().retired_before(round) {
-            let reason = format!("round {round} will never open: the rule is retired after round {last}");
+            let reason =
+                format!("round {round} will never open: the rule is retired after round {last}");
             return Err(Problem::new(StatusCode::CONFLICT, reason));
         }
         let reason = match open() {
@@ -155,12 +188,18 @@ impl Bidder {
 
     /// All of an open round's auctions.
     pub async fn listing(&self, round: u64) -> Result<Listing, Problem> {
-        self.fetch_or_recall(round, self.client.auctions(round, Interest::All)).await
+        self.fetch_or_recall(round, self.client.auctions(round, Interest::All))
+            .await
     }
 
     /// Those of these auctions that are listed, and perhaps others.
-    pub async fn listed_among(&self, round: u64, auctions: &[AuctionId]) -> Result<Listing, Problem> {
-        self.fetch_or_recall(round, self.client.listed_among(round, auctions)).await
+    pub async fn listed_among(
+        &self,
+        round: u64,
+        auctions: &[AuctionId],
+    ) -> Result<Listing, Problem> {
+        self.fetch_or_recall(round, self.client.listed_among(round, auctions))
+            .await
     }
 
     /// While the operators are out of reach, what is known of the listing has to do.
@@ -170,7 +209,7 @@ impl Bidder {
         fetching: impl Future<Output = Listing>,
     ) -> Result<Listing, Problem> {
         let mut fetching = std::pin::pin!(fetching);
-        let give_up = self.host.now() + PATIENCE;
+        let give_up = self.host.now() + TIMEOUT;
         while self.host.now() < give_up {
             if let Some(listing) = self.host.timeout(timing::RETRY, &mut fetching).await {
                 return Ok(listing);

@@ -1,7 +1,7 @@
 //! Sending bids, and saying what has become of them.
 
 use crate::{
-    bidder::{Bidder, PATIENCE},
+    bidder::{Bidder, TIMEOUT},
     orders::{self, Rows},
     problem::{Complaint, Problem},
 };
@@ -66,8 +66,10 @@ pub struct Sent {
 
 impl Sent {
     pub fn failure(&self) -> String {
-        let reason =
-            self.reason.as_deref().unwrap_or("only the public record can tell whether the rest counted");
+        let reason = self
+            .reason
+            .as_deref()
+            .unwrap_or("only the public record can tell whether the rest counted");
         format!("{} of {} bids were saved: {reason}", self.saved, self.bids)
     }
 }
@@ -92,74 +94,140 @@ fn judge(fate: Option<Fate>) -> (BidStatus, Option<String>) {
 
 impl Bidder {
     pub fn input(&self, name: &str) -> Result<u8, Problem> {
-        self.interface().input_named(name).map_err(|advice| Problem::new(StatusCode::NOT_FOUND, advice))
+        self.interface()
+            .input_named(name)
+            .map_err(|advice| Problem::new(StatusCode::NOT_FOUND, advice))
     }
 
     /// Sends all the rows or none, and then waits so long for them to be saved.
-    pub async fn send(&self, round: u64, input: u8, rows: Rows, wait: Duration) -> Result<Sent, Problem> {
+    pub async fn send(
+        &self,
+        round: u64,
+        input: u8,
+        rows: Rows,
+        wait: Duration,
+    ) -> Result<Sent, Problem> {
         let window = self.window(round, self.interface().inputs[usize::from(input)].stage);
         self.check_open(window).await?;
         let numbers: Vec<_> = rows.iter().map(|row| row.0).collect();
-        let listing = self.listed_among(round, &orders::auctions_of(&rows)).await?;
+        let listing = self
+            .listed_among(round, &orders::auctions_of(&rows))
+            .await?;
         let orders = orders::check(rows, self.interface(), input, self.client.party(), &listing)?;
 
-        // All waiting for operators comes before any signing, so that giving up means that nothing was sent.
-        self.host.timeout(PATIENCE, self.client.take_stock(window)).await.ok_or_else(Problem::unreachable)?;
-        let tickets = self.client.submit(window, orders).await.map_err(|error| match error {
-            Error::Orders(wrong) => {
-                let complaint = |(index, error): (usize, _)| Complaint { row: numbers[index], error };
-                Problem::in_rows(wrong.into_iter().map(complaint).collect())
-            }
-            error => anyhow!(error).into(),
-        })?;
+        // All waiting for operators comes before any signing, so that giving up means that nothing
+        // was sent.
+        self.host
+            .timeout(TIMEOUT, self.client.take_stock(window))
+            .await
+            .ok_or_else(Problem::unreachable)?;
+        let tickets = self
+            .client
+            .submit(window, orders)
+            .await
+            .map_err(|error| match error {
+                Error::Orders(wrong) => {
+                    let complaint = |(index, error): (usize, _)| Complaint {
+                        row: numbers[index],
+                        error,
+                    };
+                    Problem::in_rows(wrong.into_iter().map(complaint).collect())
+                }
+                error => anyhow!(error).into(),
+            })?;
         self.client.flush().await.map_err(anyhow::Error::from)?;
 
         let await_fate = async |ticket: Ticket| {
             let bids = ticket.orders.len();
-            let verdict = self.host.timeout(wait, ticket.verdict()).await.and_then(Result::ok);
+            let verdict = self
+                .host
+                .timeout(wait, ticket.verdict())
+                .await
+                .and_then(Result::ok);
             (judge(verdict.map(|verdict| verdict.fate)), bids)
         };
         let fates = join_all(tickets.into_iter().map(await_fate)).await;
-        let saved = fates.iter().filter(|((status, _), _)| *status == BidStatus::Saved).map(|it| it.1).sum();
-        let (status, reason) = fates.into_iter().map(|it| it.0).max().unwrap_or(judge(None));
-        Ok(Sent { status, bids: numbers.len(), saved, reason })
+        let saved = fates
+            .iter()
+            .filter(|((status, _), _)| *status == BidStatus::Saved)
+            .map(|it| it.1)
+            .sum();
+        let (status, reason) = fates
+            .into_iter()
+            .map(|it| it.0)
+            .max()
+            .unwrap_or(judge(None));
+        Ok(Sent {
+            status,
+            bids: numbers.len(),
+            saved,
+            reason,
+        })
     }
 
     pub async fn bids(&self, round: u64) -> Result<Vec<Bid>> {
-        // A round reaches the archive before the client forgets it, so in this order it is never missed.
+        // A round reaches the archive before the client forgets it, so in this order it is never
+        // missed.
         let sheets = self.client.sheets(round).await?;
-        Ok(self.archive.bids(round).await?.unwrap_or_else(|| self.latest_bids(&sheets)))
+        Ok(self
+            .archive
+            .bids(round)
+            .await?
+            .unwrap_or_else(|| self.latest_bids(&sheets)))
     }
 
     pub fn latest_bids(&self, sheets: &[Progress]) -> Vec<Bid> {
         let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for progress in sheets {
-            for (bid, value) in progress.sheet.sheet.header.bids.iter().zip(&progress.sheet.values) {
-                let value = value.as_deref().and_then(|text| serde_json::from_str(text).ok());
+            for (bid, value) in progress
+                .sheet
+                .sheet
+                .header
+                .bids
+                .iter()
+                .zip(&progress.sheet.values)
+            {
+                let value = value
+                    .as_deref()
+                    .and_then(|text| serde_json::from_str(text).ok());
                 let content = Content {
                     version: bid.version,
                     withdrawn: bid.withdrawn,
                     value: value.unwrap_or_default(),
                 };
-                slots.entry((bid.auction, bid.input, bid.slot)).or_default().push((content, progress));
+                slots
+                    .entry((bid.auction, bid.input, bid.slot))
+                    .or_default()
+                    .push((content, progress));
             }
         }
-        let latest = slots.into_iter().filter_map(|((auction, input, slot), mut versions)| {
-            versions.sort_by_key(|(content, _)| content.version);
-            let (content, progress) = versions.pop()?;
-            let (status, reason) = judge(progress.fate);
-            let saved = versions.into_iter().rfind(|(_, progress)| progress.fate == Some(Fate::Saved));
-            Some(Bid {
-                auction,
-                input: self.interface().inputs.get(usize::from(input))?.name.clone(),
-                slot,
-                content,
-                status,
-                receipts: progress.receipts,
-                reason: reason.or(progress.objection.map(|objection| objection.to_string())),
-                earlier: saved.filter(|_| status != BidStatus::Saved).map(|(content, _)| content),
-            })
-        });
+        let latest = slots
+            .into_iter()
+            .filter_map(|((auction, input, slot), mut versions)| {
+                versions.sort_by_key(|(content, _)| content.version);
+                let (content, progress) = versions.pop()?;
+                let (status, reason) = judge(progress.fate);
+                let saved = versions
+                    .into_iter()
+                    .rfind(|(_, progress)| progress.fate == Some(Fate::Saved));
+                Some(Bid {
+                    auction,
+                    input: self
+                        .interface()
+                        .inputs
+                        .get(usize::from(input))?
+                        .name
+                        .clone(),
+                    slot,
+                    content,
+                    status,
+                    receipts: progress.receipts,
+                    reason: reason.or(progress.objection.map(|objection| objection.to_string())),
+                    earlier: saved
+                        .filter(|_| status != BidStatus::Saved)
+                        .map(|(content, _)| content),
+                })
+            });
         latest.collect()
     }
 }

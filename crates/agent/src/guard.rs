@@ -1,13 +1,15 @@
 //! Who may use the agent's port.
 //!
 //! - Other machines cannot connect: it listens on the loopback interface only.
-//! - Other users of this machine can connect, but lack the token. It is new at each start, so one that was sent
-//!   to whoever held the port in between is worth nothing.
-//! - Other web pages lack it too. It is never in a cookie, which a browser would send to every port of this
-//!   host. They are refused besides by `Origin`, and by `Host` if they have pointed a name of theirs here.
+//! - Other users of this machine can connect, but lack the token. It is new at each start, so one
+//!   that was sent to whoever held the port in between is worth nothing.
+//! - Other web pages lack it too. It is never in a cookie, which a browser would send to every port
+//!   of this host. They are refused besides by `Origin`, and by `Host` if they have pointed a name
+//!   of theirs here.
 //!
-//! Once the agent has gone, another user may take its port. So each answer to the token carries a *countersign*,
-//! which no request ever does, and the page sends a bid only where it has just heard that.
+//! Once the agent has gone, another user may take its port. So each answer to the token carries a
+//! *countersign*, which no request ever does, and the page sends a bid only where it has just heard
+//! that.
 
 use crate::problem::Problem;
 use axum::{
@@ -26,7 +28,10 @@ const ON_EVERY_RESPONSE: [(HeaderName, &str); 4] = [
     (header::CONTENT_SECURITY_POLICY, POLICY),
     (header::CACHE_CONTROL, "no-store"),
     (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-    (HeaderName::from_static("cross-origin-resource-policy"), "same-origin"),
+    (
+        HeaderName::from_static("cross-origin-resource-policy"),
+        "same-origin",
+    ),
 ];
 
 pub struct Guard {
@@ -38,7 +43,11 @@ pub struct Guard {
 impl Guard {
     pub fn new(port: u16) -> Self {
         let secret = || hex::encode(rand::random::<[u8; 16]>());
-        Self { port, token: secret(), countersign: secret().try_into().expect("hex digits fit in a header") }
+        Self {
+            port,
+            token: secret(),
+            countersign: secret().try_into().expect("hex digits fit in a header"),
+        }
     }
 
     pub fn url(&self) -> String {
@@ -50,26 +59,43 @@ impl Guard {
     }
 
     fn is_local(&self, headers: &HeaderMap) -> bool {
-        let Some(host) = headers.get(header::HOST).and_then(|host| host.to_str().ok()) else { return false };
+        let Some(host) = headers
+            .get(header::HOST)
+            .and_then(|host| host.to_str().ok())
+        else {
+            return false;
+        };
         let (name, port) = host.split_once(':').unwrap_or((host, "80"));
         let is_ours = matches!(name, "127.0.0.1" | "localhost") && port.parse() == Ok(self.port);
-        is_ours && headers.get_all(header::ORIGIN).iter().all(|origin| *origin == format!("http://{host}"))
+        is_ours
+            && headers
+                .get_all(header::ORIGIN)
+                .iter()
+                .all(|origin| *origin == format!("http://{host}"))
     }
 
     fn has_token(&self, headers: &HeaderMap) -> bool {
-        let shown = headers.get(header::AUTHORIZATION).and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
+        let shown = headers
+            .get(header::AUTHORIZATION)
+            .and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
         // These hashes are compared in constant time.
         shown.is_some_and(|shown| blake3::hash(shown) == blake3::hash(self.token.as_bytes()))
     }
 }
 
 /// For every request.
-pub async fn refuse_strangers(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
+pub async fn refuse_strangers(
+    State(guard): State<Arc<Guard>>,
+    request: Request,
+    next: Next,
+) -> Response {
     let mut response = match guard.is_local(request.headers()) {
         true => next.run(request).await,
-        false => {
-            Problem::new(StatusCode::FORBIDDEN, "the agent serves no other host or page").into_response()
-        }
+        false => Problem::new(
+            StatusCode::FORBIDDEN,
+            "the agent serves no other host or page",
+        )
+        .into_response(),
     };
     response
         .headers_mut()
@@ -78,10 +104,23 @@ pub async fn refuse_strangers(State(guard): State<Arc<Guard>>, request: Request,
 }
 
 /// For every request but those for the page and the API's description, which are the same for everyone.
-pub async fn demand_token(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
+pub async fn demand_token(
+    State(guard): State<Arc<Guard>>,
+    request: Request,
+    next: Next,
+) -> Response {
     if guard.has_token(request.headers()) {
-        return ([("countersign", guard.countersign.clone())], next.run(request).await).into_response();
+        return (
+            [("countersign", guard.countersign.clone())],
+            next.run(request).await,
+        )
+            .into_response();
     }
-    let advice = "send the header in the bidder's agent.header; it is new each time the agent starts";
-    ([(header::WWW_AUTHENTICATE, "Bearer")], Problem::new(StatusCode::UNAUTHORIZED, advice)).into_response()
+    let advice =
+        "send the header in the bidder's agent.header; it is new each time the agent starts";
+    (
+        [(header::WWW_AUTHENTICATE, "Bearer")],
+        Problem::new(StatusCode::UNAUTHORIZED, advice),
+    )
+        .into_response()
 }

@@ -1,10 +1,12 @@
-//! A bidder's own program. It holds the key, and offers a JSON API and a web page to its owner alone.
+//! A bidder's own program. It holds the key, and offers a JSON API and a web page to its owner
+//! alone.
 //!
-//! Bids are sealed here, and results are verified and decrypted here. The page is part of this executable, so
-//! no operator ever serves code that sees a bid. No bid is written to a log.
+//! Bids are sealed here, and results are verified and decrypted here. The page is part of this
+//! executable, so no operator ever serves code that sees a bid. No bid is written to a log.
 //!
-//! The agent answers from its first moment, whether or not the cluster does, and says which it is. It can be
-//! killed at any moment: sheets are on disk before they are sent, and results before they are shown.
+//! The agent answers from its first moment, whether or not the cluster does, and says which it is.
+//! It can be killed at any moment: sheets are on disk before they are sent, and results before they
+//! are shown.
 
 mod archive;
 mod bidder;
@@ -24,7 +26,7 @@ mod tests;
 pub use port::HttpPort;
 
 use anyhow::{Context, Result};
-use bidder::Seat;
+use bidder::AgentContext;
 use bulkhead_client::{Config, Focus};
 use bulkhead_host::{Host, PlainListener};
 use guard::Guard;
@@ -48,7 +50,7 @@ const SOCKET_FILE: &str = "agent.sock";
 const CONNECTIONS_MAX: usize = 512;
 
 pub struct Agent {
-    seat: Arc<Seat>,
+    seat: Arc<AgentContext>,
     config: Config,
     listener: TcpListener,
     socket: Option<UnixListener>,
@@ -65,7 +67,10 @@ impl Agent {
     pub async fn open(host: Host, config: Config, home: &Path, port: u16) -> Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
         let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
-        let (guard, notice) = (Guard::new(listener.local_addr()?.port()), Notice(home.into()));
+        let (guard, notice) = (
+            Guard::new(listener.local_addr()?.port()),
+            Notice(home.into()),
+        );
         let header = format!("Authorization: Bearer {}", guard.token());
         for (name, line) in [(HEADER_FILE, header), (URL_FILE, guard.url())] {
             archive::write_privately(home.join(name), (line + "\n").into()).await?;
@@ -75,7 +80,7 @@ impl Agent {
             .inspect_err(|error| tracing::warn!(%error, "cannot make {SOCKET_FILE}"))
             .ok();
         Ok(Self {
-            seat: Arc::new(Seat::new(host, &config)),
+            seat: Arc::new(AgentContext::new(host, &config)),
             config,
             listener,
             socket,
@@ -100,7 +105,9 @@ impl Agent {
         let port = HttpPort(PlainListener::new(self.listener, CONNECTIONS_MAX));
         let on_port = axum::serve(port, routes::for_port(self.seat.clone(), self.guard));
         let on_socket = async {
-            let Some(socket) = self.socket else { return std::future::pending().await };
+            let Some(socket) = self.socket else {
+                return std::future::pending().await;
+            };
             axum::serve(socket, routes::for_socket(self.seat.clone())).await
         };
         let serving = futures::future::try_join(on_port.into_future(), on_socket);
@@ -115,9 +122,14 @@ impl Agent {
 /// Nobody but the owner has ever been able to connect to it.
 fn listen_privately(home: &Path) -> io::Result<UnixListener> {
     let private = |mode| fs::Permissions::from_mode(mode);
-    let hiding_place = tempfile::Builder::new().prefix(".").permissions(private(0o700)).tempdir_in(home)?;
+    let hiding_place = tempfile::Builder::new()
+        .prefix(".")
+        .permissions(private(0o700))
+        .tempdir_in(home)?;
     // The draft's path is relative if the home's is, which keeps it short.
-    let draft = home.join(hiding_place.path().file_name().unwrap_or_default()).join("s");
+    let draft = home
+        .join(hiding_place.path().file_name().unwrap_or_default())
+        .join("s");
     let socket = UnixListener::bind(&draft)?;
     fs::set_permissions(&draft, private(0o600))?;
     fs::rename(&draft, home.join(SOCKET_FILE))?;

@@ -39,12 +39,18 @@ pub type Rows = table::Rows<NewBid>;
 
 fn at_most(most: usize, count: usize, what: &str) -> Result<(), Problem> {
     let advice = || format!("a request may hold about {most} {what}; send them in parts");
-    (count <= most).then_some(()).ok_or_else(|| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, advice()))
+    (count <= most)
+        .then_some(())
+        .ok_or_else(|| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, advice()))
 }
 
 /// Comes before any parsing.
 pub fn check_size(text: &[u8]) -> Result<(), Problem> {
-    at_most(VALUES_MAX, text.iter().filter(|byte| b",[{".contains(byte)).count(), "values")
+    at_most(
+        VALUES_MAX,
+        text.iter().filter(|byte| b",[{".contains(byte)).count(),
+        "values",
+    )
 }
 
 pub fn from_json(text: &[u8]) -> Result<Rows, Problem> {
@@ -56,17 +62,32 @@ pub fn from_json(text: &[u8]) -> Result<Rows, Problem> {
 }
 
 pub fn from_csv(text: &[u8], shape: &Shape) -> Result<Rows, Problem> {
-    let lines = text.split(|byte| b"\r\n".contains(byte)).filter(|line| !line.is_empty());
+    let lines = text
+        .split(|byte| b"\r\n".contains(byte))
+        .filter(|line| !line.is_empty());
     at_most(ROWS_MAX, lines.skip(1).count(), "bids")?;
     let rows = table::bids(text, shape).map_err(Problem::invalid)?;
-    let new =
-        |table::Bid { auction, slot, value }| NewBid { auction, slot, withdraw: value.is_none(), value };
-    Ok(rows.into_iter().map(|(line, bid)| (line, bid.map(new))).collect())
+    let new = |table::Bid {
+                   auction,
+                   slot,
+                   value,
+               }| NewBid {
+        auction,
+        slot,
+        withdraw: value.is_none(),
+        value,
+    };
+    Ok(rows
+        .into_iter()
+        .map(|(line, bid)| (line, bid.map(new)))
+        .collect())
 }
 
 /// The auctions of those rows that could be read.
 pub fn auctions_of(rows: &Rows) -> Vec<u32> {
-    rows.iter().filter_map(|(_, bid)| Some(bid.as_ref().ok()?.auction)).collect()
+    rows.iter()
+        .filter_map(|(_, bid)| Some(bid.as_ref().ok()?.auction))
+        .collect()
 }
 
 /// The rows as orders of `party` for one input, or all that is wrong with them.
@@ -79,9 +100,16 @@ pub fn check(
 ) -> Result<Vec<Order>, Problem> {
     let declared = &interface.inputs[usize::from(input)];
     let (name, mut taken) = (&declared.name, BTreeMap::new());
-    let mut order = |row, NewBid { auction, slot, value, withdraw }| {
-        let parameters =
-            listing.get(&auction).ok_or_else(|| format!("this round has no auction {auction}"))?;
+    let mut order = |row,
+                     NewBid {
+                         auction,
+                         slot,
+                         value,
+                         withdraw,
+                     }| {
+        let parameters = listing
+            .get(&auction)
+            .ok_or_else(|| format!("this round has no auction {auction}"))?;
         if !interface.may_give(declared, party, 0, parameters) {
             return Err(format!(
                 "{} may not give `{name}` in auction {auction}",
@@ -90,15 +118,26 @@ pub fn check(
         } else if declared.slots == 1 && slot != 0 {
             return Err(format!("`{name}` has only slot 0"));
         } else if u16::from(slot) >= declared.slots {
-            return Err(format!("`{name}` has only slots 0 to {}", declared.slots - 1));
+            return Err(format!(
+                "`{name}` has only slots 0 to {}",
+                declared.slots - 1
+            ));
         } else if withdraw == value.is_some() {
             return Err("give either a `value` or `\"withdraw\": true`".into());
         } else if let Some(earlier) = taken.insert((auction, slot), row) {
             return Err(format!("row {earlier} is for the same auction and slot"));
         } else if let Some(value) = &value {
-            interface.from_json(&declared.shape, value).map_err(|mismatch| mismatch.to_string())?;
+            interface
+                .from_json(&declared.shape, value)
+                .map_err(|mismatch| mismatch.to_string())?;
         }
-        Ok(Order { auction, input, slot, version: None, value })
+        Ok(Order {
+            auction,
+            input,
+            slot,
+            version: None,
+            value,
+        })
     };
     let (mut orders, mut complaints) = (Vec::new(), Vec::new());
     for (row, bid) in rows {
@@ -121,13 +160,21 @@ mod tests {
 
     /// What carrier-0 would send to lane's auctions 0 to 9 as `offers`, or else the error's JSON.
     fn offers(read: impl Fn(&Shape) -> Result<Rows, Problem>) -> Value {
-        let interface =
-            bulkhead_language::lower(include_str!("../../../examples/lane.bh")).unwrap().interface;
-        let [carrier, shipper] = ["carrier-0", "shipper-0"].map(|name| interface.party_named(name).unwrap());
-        let listing = (0..10).map(|auction| (auction, [shipper.to_word(), 100].into())).collect();
-        match read(&interface.inputs[1].shape).and_then(|rows| check(rows, &interface, 1, carrier, &listing))
+        let interface = bulkhead_language::lower(include_str!("../../../examples/lane.bh"))
+            .unwrap()
+            .interface;
+        let [carrier, shipper] =
+            ["carrier-0", "shipper-0"].map(|name| interface.party_named(name).unwrap());
+        let listing = (0..10)
+            .map(|auction| (auction, [shipper.to_word(), 100].into()))
+            .collect();
+        match read(&interface.inputs[1].shape)
+            .and_then(|rows| check(rows, &interface, 1, carrier, &listing))
         {
-            Ok(orders) => orders.into_iter().map(|it| json!([it.auction, it.slot, it.value])).collect(),
+            Ok(orders) => orders
+                .into_iter()
+                .map(|it| json!([it.auction, it.slot, it.value]))
+                .collect(),
             Err(problem) => json!(problem),
         }
     }
@@ -139,7 +186,10 @@ mod tests {
     #[test]
     fn a_spreadsheet_is_read_as_it_was_saved() {
         let read = csv("\u{feff}fuel,auction,linehaul,transit\r\n2, 3 ,1,4\r\n,5,,\r\n");
-        assert_eq!(read, json!([[3, 0, {"fuel": 2, "linehaul": 1, "transit": 4}], [5, 0, null]]));
+        assert_eq!(
+            read,
+            json!([[3, 0, {"fuel": 2, "linehaul": 1, "transit": 4}], [5, 0, null]])
+        );
     }
 
     #[test]
@@ -167,9 +217,22 @@ mod tests {
 
     #[test]
     fn a_slip_withdraws_nothing() {
-        assert!(csv("auction\n1\n")["error"].as_str().unwrap().contains("lacks `linehaul`"));
-        let slips = br#"[{"auction": 1}, {"auction": 2, "value": null}, {"auction": 3, "withdraw": true}]"#;
+        assert!(
+            csv("auction\n1\n")["error"]
+                .as_str()
+                .unwrap()
+                .contains("lacks `linehaul`")
+        );
+        let slips =
+            br#"[{"auction": 1}, {"auction": 2, "value": null}, {"auction": 3, "withdraw": true}]"#;
         let rows = offers(|_| from_json(slips))["rows"].clone();
-        assert_eq!(rows.as_array().unwrap().iter().map(|it| &it["row"]).collect::<Vec<_>>(), [0, 1]);
+        assert_eq!(
+            rows.as_array()
+                .unwrap()
+                .iter()
+                .map(|it| &it["row"])
+                .collect::<Vec<_>>(),
+            [0, 1]
+        );
     }
 }

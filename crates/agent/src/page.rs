@@ -1,13 +1,26 @@
-//! The web page. It is plain files, the same for every program and party, which learn the rest from the API.
+//! The web page. It is plain files, the same for every program and party, which learn the rest from
+//! the API.
 
 use axum::{Router, http::header, routing::get};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 const FILES: [(&str, &str, &str); 9] = [
-    ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
-    ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
-    ("/page.css", "text/css; charset=utf-8", include_str!("../page/page.css")),
+    (
+        "/",
+        "text/html; charset=utf-8",
+        include_str!("../page/index.html"),
+    ),
+    (
+        "/icon.svg",
+        "image/svg+xml",
+        include_str!("../page/icon.svg"),
+    ),
+    (
+        "/page.css",
+        "text/css; charset=utf-8",
+        include_str!("../page/page.css"),
+    ),
     ("/main.js", SCRIPT, include_str!("../page/main.js")),
     ("/api.js", SCRIPT, include_str!("../page/api.js")),
     ("/parts.js", SCRIPT, include_str!("../page/parts.js")),
@@ -17,7 +30,12 @@ const FILES: [(&str, &str, &str); 9] = [
 ];
 
 pub fn routes() -> Router {
-    FILES.into_iter().fold(Router::new(), |routes, (path, kind, text)| {
-        routes.route(path, get(async move || ([(header::CONTENT_TYPE, kind)], text)))
-    })
+    FILES
+        .into_iter()
+        .fold(Router::new(), |routes, (path, kind, text)| {
+            routes.route(
+                path,
+                get(async move || ([(header::CONTENT_TYPE, kind)], text)),
+            )
+        })
 }

@@ -29,7 +29,11 @@ pub struct Complaint {
 
 impl Problem {
     pub fn new(status: StatusCode, error: impl Into<String>) -> Self {
-        Self { status, error: error.into(), rows: Vec::new() }
+        Self {
+            status,
+            error: error.into(),
+            rows: Vec::new(),
+        }
     }
 
     pub fn invalid(error: impl Into<String>) -> Self {
@@ -37,12 +41,22 @@ impl Problem {
     }
 
     pub fn in_rows(rows: Vec<Complaint>) -> Self {
-        let wrong = if rows.len() == 1 { "a bid is".into() } else { format!("{} bids are", rows.len()) };
-        Self { rows, ..Self::invalid(format!("nothing was sent, because {wrong} wrong")) }
+        let wrong = if rows.len() == 1 {
+            "a bid is".into()
+        } else {
+            format!("{} bids are", rows.len())
+        };
+        Self {
+            rows,
+            ..Self::invalid(format!("nothing was sent, because {wrong} wrong"))
+        }
     }
 
     pub fn unreachable() -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, "nothing was done, because too few operators answer")
+        Self::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "nothing was done, because too few operators answer",
+        )
     }
 }
 
@@ -62,11 +76,16 @@ impl IntoResponse for Problem {
 pub async fn restate(response: Response) -> Response {
     const TEXT_BYTES_MAX: usize = 4 << 10;
     let status = response.status();
-    let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    let is_json = response
+        .headers()
+        .get(header::CONTENT_TYPE)
+        .is_some_and(|kind| kind == "application/json");
     if is_json || !status.is_client_error() {
         return response;
     }
-    let text = to_bytes(response.into_body(), TEXT_BYTES_MAX).await.unwrap_or_default();
+    let text = to_bytes(response.into_body(), TEXT_BYTES_MAX)
+        .await
+        .unwrap_or_default();
     let error = match String::from_utf8_lossy(&text) {
         text if text.is_empty() => format!("{status}; /openapi.json lists what can be asked"),
         text => text.into(),

@@ -1,6 +1,7 @@
 //! The deployed program and its auctions, as a caller needs to know them.
 //!
-//! What it releases is worked out here from its source, by this bidder's own compiler, and is nobody's claim.
+//! What it releases is worked out here from its source, by this bidder's own compiler, and is
+//! nobody's claim.
 
 use crate::{bidder::Bidder, problem::Problem};
 use anyhow::{Context, Result};
@@ -8,7 +9,7 @@ use bulkhead_client::Client;
 use bulkhead_compiler::{Split, explain::ReleaseKind};
 use bulkhead_language::{
     Source,
-    interface::{self, Giver, Interface, Shape},
+    interface::{self, Interface, SenderRole, Shape},
     scalar::Scalar,
 };
 use serde::Serialize;
@@ -86,23 +87,32 @@ impl Description {
     pub fn of(client: &Client) -> Result<Self> {
         let (program, compiled) = (client.program(), client.engine().program());
         let (interface, party) = (compiled.interface(), client.party());
-        let split =
-            Split::of(&program.source, compiled.options).ok().context("the program does not compile")?;
-        let explanation = split.explain(Source { path: &program.name, text: &program.source });
+        let split = Split::of(&program.source, compiled.options)
+            .ok()
+            .context("the program does not compile")?;
+        let explanation = split.explain(Source {
+            path: &program.name,
+            text: &program.source,
+        });
         let declared = roles(&interface.parameter_shape());
-        let is_mine = |giver: &Giver| match *giver {
-            Giver::Role(role) => role == party.role,
-            Giver::Parameter(word) => declared[word].is_none_or(|role| role == party.role),
+        let is_mine = |sender: &SenderRole| match *sender {
+            SenderRole::Role(role) => role == party.role,
+            SenderRole::Parameter(word) => declared[word].is_none_or(|role| role == party.role),
         };
         let readers = |name: &str| {
-            let mut exposed = explanation.releases.iter().filter(|it| it.kind == ReleaseKind::Input);
-            exposed.find(|release| release.what == name).map(|release| release.to.clone())
+            let mut exposed = explanation
+                .releases
+                .iter()
+                .filter(|it| it.kind == ReleaseKind::Input);
+            exposed
+                .find(|release| release.what == name)
+                .map(|release| release.to.clone())
         };
         let input = |input: &interface::Input| Input {
             name: input.name.clone(),
             stage: input.stage,
             slots: input.slots,
-            mine: input.givers.iter().any(is_mine),
+            mine: input.senders.iter().any(is_mine),
             readers: readers(&input.name),
             schema: schema(interface, &input.shape),
         };
@@ -146,7 +156,10 @@ fn roles(shape: &Shape) -> Vec<Option<u8>> {
         Shape::Member(role) => vec![Some(*role)],
         Shape::Optional(value) => [vec![None], roles(value)].concat(),
         Shape::Tuple(parts) => parts.iter().flat_map(roles).collect(),
-        Shape::Record(fields) => fields.iter().flat_map(|field| roles(&field.shape)).collect(),
+        Shape::Record(fields) => fields
+            .iter()
+            .flat_map(|field| roles(&field.shape))
+            .collect(),
         Shape::Array(item, length) => roles(item).repeat(*length),
         Shape::Scalar(_) | Shape::List(_) | Shape::Table(_) => vec![None; shape.columns().len()],
     }
@@ -155,8 +168,12 @@ fn roles(shape: &Shape) -> Vec<Option<u8>> {
 fn schema(interface: &Interface, shape: &Shape) -> Value {
     let of = |shape| schema(interface, shape);
     let party = |role: Option<u8>| {
-        let roles = (0..).zip(&interface.roles).filter(|(index, _)| role.is_none_or(|role| role == *index));
-        let names: Vec<_> = roles.map(|(_, role)| role.name.to_ascii_lowercase()).collect();
+        let roles = (0..)
+            .zip(&interface.roles)
+            .filter(|(index, _)| role.is_none_or(|role| role == *index));
+        let names: Vec<_> = roles
+            .map(|(_, role)| role.name.to_ascii_lowercase())
+            .collect();
         let example = names.first().map(|name| format!("{name}-0"));
         json!({"type": "string", "pattern": format!("^({})-[0-9]+$", names.join("|")), "examples": [example]})
     };
@@ -176,8 +193,13 @@ fn schema(interface: &Interface, shape: &Shape) -> Value {
             json!({"type": "array", "items": of(item), "minItems": length, "maxItems": length})
         }
         Shape::Record(fields) => {
-            let properties: Map<_, _> = fields.iter().map(|it| (it.name.clone(), of(&it.shape))).collect();
-            let required = fields.iter().filter(|field| !matches!(field.shape, Shape::Optional(_)));
+            let properties: Map<_, _> = fields
+                .iter()
+                .map(|it| (it.name.clone(), of(&it.shape)))
+                .collect();
+            let required = fields
+                .iter()
+                .filter(|field| !matches!(field.shape, Shape::Optional(_)));
             let required: Vec<_> = required.map(|field| &field.name).collect();
             json!({"type": "object", "properties": properties, "required": required, "additionalProperties": false})
         }
@@ -190,14 +212,27 @@ fn schema(interface: &Interface, shape: &Shape) -> Value {
 
 impl Bidder {
     pub async fn auctions(&self, round: u64) -> Result<Vec<Auction>, Problem> {
-        self.check_open(self.window(round, self.stages() - 1)).await?;
+        self.check_open(self.window(round, self.stages() - 1))
+            .await?;
         let (interface, party) = (self.interface(), self.client.party());
         let shape = interface.parameter_shape();
         let describe = |auction, words: &[u64]| {
-            let inputs = interface.inputs.iter().filter(|input| interface.may_give(input, party, 0, words));
+            let inputs = interface
+                .inputs
+                .iter()
+                .filter(|input| interface.may_give(input, party, 0, words));
             let inputs = inputs.map(|input| input.name.clone()).collect();
-            Auction { auction, parameters: interface.words_to_json(&shape, words), inputs }
+            Auction {
+                auction,
+                parameters: interface.words_to_json(&shape, words),
+                inputs,
+            }
         };
-        Ok(self.listing(round).await?.iter().map(|(auction, words)| describe(*auction, words)).collect())
+        Ok(self
+            .listing(round)
+            .await?
+            .iter()
+            .map(|(auction, words)| describe(*auction, words))
+            .collect())
     }
 }

@@ -1,10 +1,10 @@
 //! Following the results, one window after another, without a gap across restarts.
 //!
-//! A window's results reach the archive before anyone is shown them, and before the client is told that they are
-//! read. So a crash can only make the agent fetch a window again.
+//! A window's results reach the archive before anyone is shown them, and before the client is told
+//! that they are read. So a crash can only make the agent fetch a window again.
 
 use crate::{
-    bidder::{Bidder, PATIENCE},
+    bidder::{Bidder, TIMEOUT},
     bids::Bid,
 };
 use anyhow::Result;
@@ -50,21 +50,30 @@ struct AuctionResult {
     /// If the auction ended in an abort: whose fault that was.
     guilty: Option<String>,
     /// The bidders who signed two versions of one bid.
-    named: Vec<String>,
+    #[serde(rename = "named")]
+    blamed: Vec<String>,
 }
 
 impl Bidder {
     /// A bidder with no past starts at `open`.
     pub async fn follow_results(&self, open: Window, focus: &Focus) -> Result<Infallible> {
-        let unarchived = self.archive.latest().map(|window| window.next(self.stages()));
-        let mut window = unarchived.into_iter().chain(self.client.first_unread()).fold(open, Window::min);
+        let unarchived = self
+            .archive
+            .latest()
+            .map(|window| window.next(self.stages()));
+        let mut window = unarchived
+            .into_iter()
+            .chain(self.client.first_unread())
+            .fold(open, Window::min);
         loop {
             let published = self.client.readable_results(window, focus).await?;
             if let Err(error) = published.check_readable() {
                 tracing::error!(%error, "a private result cannot be read");
             }
             if self.archive.latest() < Some(window) {
-                self.archive.keep_results(window, &self.describe(window, &published)?).await?;
+                self.archive
+                    .keep_results(window, &self.describe(window, &published)?)
+                    .await?;
             }
             if window.stage + 1 == self.stages() {
                 self.archive_bids(window.round).await?;
@@ -77,7 +86,7 @@ impl Bidder {
     /// A sheet that was on its way at the close learns its fate a moment after the results.
     async fn archive_bids(&self, round: u64) -> Result<()> {
         let is_unsettled = |sheets: &[Progress]| sheets.iter().any(|sheet| sheet.fate.is_none());
-        let (give_up, mut sheets) = (self.host.now() + PATIENCE, self.client.sheets(round).await?);
+        let (give_up, mut sheets) = (self.host.now() + TIMEOUT, self.client.sheets(round).await?);
         while is_unsettled(&sheets) && self.host.now() < give_up {
             self.host.sleep(timing::BACKOFF_MIN).await;
             sheets = self.client.sheets(round).await?;
@@ -90,27 +99,61 @@ impl Bidder {
         self.archive.keep_bids(round, &bids).await
     }
 
-    fn describe(&self, Window { round, stage, .. }: Window, published: &Published) -> Result<Results> {
+    fn describe(
+        &self,
+        Window { round, stage, .. }: Window,
+        published: &Published,
+    ) -> Result<Results> {
         let proof = Proof {
             head: published.head.statement.link().to_string(),
-            signers: published.head.signatures.iter().map(|(operator, _)| operator.to_string()).collect(),
+            signers: published
+                .head
+                .signatures
+                .iter()
+                .map(|(operator, _)| operator.to_string())
+                .collect(),
         };
         let opened = published.results.iter();
-        let auctions = opened.map(|opened| self.describe_auction(opened)).collect::<Result<_>>()?;
-        Ok(Results { round, stage, proof, auctions })
+        let auctions = opened
+            .map(|opened| self.describe_auction(opened))
+            .collect::<Result<_>>()?;
+        Ok(Results {
+            round,
+            stage,
+            proof,
+            auctions,
+        })
     }
 
     fn describe_auction(&self, opened: &Opened) -> Result<AuctionResult> {
         let interface = self.interface();
         let (public, private, guilty) = match &opened.ending {
             Ending::Abort { guilty } => (None, None, Some(interface.party_name(*guilty))),
-            Ending::Result { public, private } => {
-                (Some(self.client.engine().public(public)?.into()), private.clone().map(Value::from), None)
-            }
+            Ending::Result { public, private } => (
+                Some(self.client.engine().public(public)?.into()),
+                private.clone().map(Value::from),
+                None,
+            ),
         };
         let parameters = interface.words_to_json(&interface.parameter_shape(), &opened.parameters);
-        let named = opened.named.iter().map(|party| interface.party_name(*party)).collect();
-        let error = if opened.is_unreadable { Some(UNREADABLE.into()) } else { None };
-        Ok(AuctionResult { auction: opened.auction, parameters, public, private, error, guilty, named })
+        let blamed = opened
+            .blamed
+            .iter()
+            .map(|party| interface.party_name(*party))
+            .collect();
+        let error = if opened.is_unreadable {
+            Some(UNREADABLE.into())
+        } else {
+            None
+        };
+        Ok(AuctionResult {
+            auction: opened.auction,
+            parameters,
+            public,
+            private,
+            error,
+            guilty,
+            blamed,
+        })
     }
 }

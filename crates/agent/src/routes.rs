@@ -1,10 +1,10 @@
 //! The JSON API. These handlers' comments and types are its OpenAPI description.
 //!
-//! Auctions are numbered afresh in each round, so every bid names its round. One that is late is refused, and
-//! never slides into the next round's auction of the same number.
+//! Auctions are numbered afresh in each round, so every bid names its round. One that is late is
+//! refused, and never slides into the next round's auction of the same number.
 
 use crate::{
-    bidder::{PATIENCE, Seat},
+    bidder::{AgentContext, TIMEOUT},
     bids::{Bid, BidStatus, Sent},
     guard::{self, Guard},
     orders::{self, NewBid, Rows},
@@ -43,7 +43,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 /// Enough for 200,000 bids as JSON.
 const BODY_BYTES_MAX: usize = 16 << 20;
 
-type Seated = State<Arc<Seat>>;
+type Seated = State<Arc<AgentContext>>;
 type Answer<T> = Result<Json<T>, Problem>;
 
 #[derive(OpenApi)]
@@ -60,19 +60,20 @@ type Answer<T> = Result<Json<T>, Problem>;
 struct Outline;
 
 /// The API and the page, for whoever passes the guard.
-pub fn for_port(seat: Arc<Seat>, guard: Arc<Guard>) -> Router {
+pub fn for_port(seat: Arc<AgentContext>, guard: Arc<Guard>) -> Router {
     let (api, description) = api(seat);
     let api = api.route_layer(from_fn_with_state(guard.clone(), guard::demand_token));
-    finish(api.merge(page::routes()), description).layer(from_fn_with_state(guard, guard::refuse_strangers))
+    finish(api.merge(page::routes()), description)
+        .layer(from_fn_with_state(guard, guard::refuse_strangers))
 }
 
 /// The API alone. The socket's permissions are its guard, and no web page can reach one.
-pub fn for_socket(seat: Arc<Seat>) -> Router {
+pub fn for_socket(seat: Arc<AgentContext>) -> Router {
     let (api, description) = api(seat);
     finish(api, description)
 }
 
-fn api(seat: Arc<Seat>) -> (Router, openapi::OpenApi) {
+fn api(seat: Arc<AgentContext>) -> (Router, openapi::OpenApi) {
     let (api, mut description) = OpenApiRouter::with_openapi(Outline::openapi())
         .routes(routes!(status))
         .routes(routes!(program))
@@ -85,7 +86,10 @@ fn api(seat: Arc<Seat>) -> (Router, openapi::OpenApi) {
         .with_state(seat)
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    description
+        .components
+        .get_or_insert_default()
+        .add_security_scheme("token", bearer);
     (api, description)
 }
 
@@ -179,7 +183,7 @@ enum Sending {
 }
 
 async fn send(
-    seat: &Seat,
+    seat: &AgentContext,
     Target { round, input }: Target,
     Wait { wait_ms }: Wait,
     read: impl FnOnce(&Shape) -> Result<Rows, Problem>,
@@ -187,7 +191,7 @@ async fn send(
     let bidder = seat.bidder().await?;
     let input = bidder.input(&input)?;
     let rows = read(&bidder.interface().inputs[usize::from(input)].shape)?;
-    let wait = wait_ms.map_or(PATIENCE, |millis| Duration::from_millis(millis.into()));
+    let wait = wait_ms.map_or(TIMEOUT, |millis| Duration::from_millis(millis.into()));
     let sent = bidder.send(round, input, rows, wait).await?;
     let status = match sent.status {
         BidStatus::Saved => StatusCode::OK,
@@ -213,9 +217,16 @@ async fn send_bids(
     body: Bytes,
 ) -> Result<Response, Problem> {
     orders::check_size(&body)?;
-    let is_csv =
-        headers.get(header::CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"text/csv"));
-    let read = |shape: &Shape| if is_csv { orders::from_csv(&body, shape) } else { orders::from_json(&body) };
+    let is_csv = headers
+        .get(header::CONTENT_TYPE)
+        .is_some_and(|kind| kind.as_bytes().starts_with(b"text/csv"));
+    let read = |shape: &Shape| {
+        if is_csv {
+            orders::from_csv(&body, shape)
+        } else {
+            orders::from_json(&body)
+        }
+    };
     send(&seat, target, wait, read).await
 }
 
@@ -231,7 +242,12 @@ async fn put_bid(
 ) -> Result<Response, Problem> {
     orders::check_size(&body)?;
     let value = serde_json::from_slice(&body).map_err(|error| format!("it is not JSON: {error}"));
-    let bid = value.map(|value: Value| NewBid { auction, slot, value: Some(value), withdraw: false });
+    let bid = value.map(|value: Value| NewBid {
+        auction,
+        slot,
+        value: Some(value),
+        withdraw: false,
+    });
     send(&seat, target, wait, |_| Ok(vec![(0, bid)])).await
 }
 
@@ -250,7 +266,12 @@ async fn withdraw_bid(
     Path(Slot { auction, slot }): Path<Slot>,
     Query(wait): Query<Wait>,
 ) -> Result<Response, Problem> {
-    let bid = NewBid { auction, slot, value: None, withdraw: true };
+    let bid = NewBid {
+        auction,
+        slot,
+        value: None,
+        withdraw: true,
+    };
     send(&seat, target, wait, |_| Ok(vec![(0, Ok(bid))])).await
 }
 
@@ -261,7 +282,12 @@ async fn withdraw_bid(
 async fn results(State(seat): Seated, Path(Round { round }): Path<Round>) -> Answer<Vec<Results>> {
     let (bidder, mut stages) = (seat.bidder().await?, Vec::new());
     for stage in 0..bidder.stages() {
-        stages.extend(bidder.archive.results::<Results>(bidder.window(round, stage)).await?);
+        stages.extend(
+            bidder
+                .archive
+                .results::<Results>(bidder.window(round, stage))
+                .await?,
+        );
     }
     Ok(Json(stages))
 }
@@ -293,13 +319,20 @@ async fn stream_results(
     };
     let seen = match headers.get("last-event-id") {
         Some(id) => Some(
-            id.to_str().ok().and_then(window_of).ok_or_else(|| Problem::invalid("no event has that id"))?,
+            id.to_str()
+                .ok()
+                .and_then(window_of)
+                .ok_or_else(|| Problem::invalid("no event has that id"))?,
         ),
         None => bidder.archive.latest().filter(|_| from.is_none()),
     };
-    let start = seen.map_or(bidder.window(from.unwrap_or(0), 0), |seen| seen.next(bidder.stages()));
+    let start = seen.map_or(bidder.window(from.unwrap_or(0), 0), |seen| {
+        seen.next(bidder.stages())
+    });
     let events = stream::try_unfold((bidder, start), async |(bidder, from)| {
-        let Some(window) = bidder.archive.first_from(from).await else { return anyhow::Ok(None) };
+        let Some(window) = bidder.archive.first_from(from).await else {
+            return anyhow::Ok(None);
+        };
         let event = Event::default().id(format!("{}-{}", window.round, window.stage));
         let event = match bidder.archive.results::<Results>(window).await? {
             Some(results) => event.json_data(results)?,

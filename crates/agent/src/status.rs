@@ -1,6 +1,6 @@
 //! How things stand: whether the cluster answers, and which window takes bids.
 
-use crate::bidder::{Bidder, Seat};
+use crate::bidder::{AgentContext, Bidder};
 use bulkhead_primitives::{Committee, Time, Window};
 use bulkhead_protocol::timing;
 use serde::Serialize;
@@ -58,7 +58,7 @@ struct PastWindow {
     stage: u8,
 }
 
-impl Seat {
+impl AgentContext {
     pub fn status(&self) -> Status {
         let bidder = self.bidder.borrow().clone();
         let bidder = bidder.as_deref();
@@ -91,6 +91,11 @@ impl Bidder {
         let closes_in_ms =
             (close != Time::NEVER).then(|| close.since(self.host.wall_clock()).as_millis() as u64);
         let close_moved_ms = self.delay_of(window).as_millis() as u64;
-        Some(OpenWindow { round: window.round, stage: window.stage, closes_in_ms, close_moved_ms })
+        Some(OpenWindow {
+            round: window.round,
+            stage: window.stage,
+            closes_in_ms,
+            close_moved_ms,
+        })
     }
 }

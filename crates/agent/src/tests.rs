@@ -5,7 +5,7 @@
 mod exchange;
 
 use crate::{
-    bidder::{Bidder, PATIENCE, Seat},
+    bidder::{AgentContext, Bidder, TIMEOUT},
     bids::BidStatus,
     orders,
 };
@@ -17,10 +17,15 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 /// Starts the carrier's agent, in place of any earlier one.
 async fn start(exchange: &Exchange, home: &Path) -> Arc<Bidder> {
-    let (host, config, home) = (exchange.machine(CARRIER).boot(), exchange.config(CARRIER), home.to_owned());
-    let seat = Arc::new(Seat::new(host.clone(), &config));
+    let (host, config, home) = (
+        exchange.machine(CARRIER).boot(),
+        exchange.config(CARRIER),
+        home.to_owned(),
+    );
+    let seat = Arc::new(AgentContext::new(host.clone(), &config));
     let attending = seat.clone();
-    host.spawn(async move { attending.attend(config, &home, Focus::OWN).await }).detach();
+    host.spawn(async move { attending.attend(config, &home, Focus::OWN).await })
+        .detach();
     seat.bidder().await.ok().unwrap()
 }
 
@@ -33,22 +38,33 @@ async fn offer(agent: &Bidder, wait: Duration) -> BidStatus {
 #[test]
 fn the_same_request_again_leaves_one_bid_in_force() {
     let home = tempfile::tempdir().unwrap();
-    Simulation::new(1).time_limit(Duration::from_secs(600)).run(|world| async {
-        let exchange = Exchange::open(world).await;
-        assert_eq!(send(&exchange.client(SHIPPER).await, terms(0, 500)).await, Fate::Saved);
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let exchange = Exchange::open(world).await;
+            assert_eq!(
+                send(&exchange.client(SHIPPER).await, terms(0, 500)).await,
+                Fate::Saved
+            );
 
-        // It is repeated while it is on its way, and again after a crash.
-        let agent = start(&exchange, home.path()).await;
-        assert!(offer(&agent, Duration::ZERO).await == BidStatus::Pending);
-        assert!(offer(&agent, PATIENCE).await == BidStatus::Saved);
-        let agent = start(&exchange, home.path()).await;
-        assert!(offer(&agent, PATIENCE).await == BidStatus::Saved);
-        let bids = json!(agent.latest_bids(&agent.client.sheets(0).await.unwrap()));
-        assert_eq!((bids.as_array().unwrap().len(), &bids[0]["status"]), (1, &json!("saved")));
+            // It is repeated while it is on its way, and again after a crash.
+            let agent = start(&exchange, home.path()).await;
+            assert!(offer(&agent, Duration::ZERO).await == BidStatus::Pending);
+            assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+            let agent = start(&exchange, home.path()).await;
+            assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+            let bids = json!(agent.latest_bids(&agent.client.sheets(0).await.unwrap()));
+            assert_eq!(
+                (bids.as_array().unwrap().len(), &bids[0]["status"]),
+                (1, &json!("saved"))
+            );
 
-        // The agent would archive the result on a real disk, so a plain client takes its place. Nobody is
-        // named, and a lone offer is paid the reserve.
-        let won = json!([{"winner": "carrier-0"}, {"price": 500, "transit": 1}]);
-        assert_eq!(exchange.results(&exchange.client(CARRIER).await).await, [(0, won)]);
-    });
+            // The agent would archive the result on a real disk, so a plain client takes its place.
+            // Nobody is named, and a lone offer is paid the reserve.
+            let won = json!([{"winner": "carrier-0"}, {"price": 500, "transit": 1}]);
+            assert_eq!(
+                exchange.results(&exchange.client(CARRIER).await).await,
+                [(0, won)]
+            );
+        });
 }

@@ -1,29 +1,30 @@
 //! Building gates.
 
 use crate::{
-    Route, Shape, Wire,
+    CostModel, Route, Wire,
     gate::{Gate, Key, WideCall, signed_id},
     kernels::{self, words},
     wire::{Moment, Node},
 };
-use bulkhead_sharing::{GROUP_BITS, Template};
+use bulkhead_mpc_core::{GROUP_BITS, Template};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 /// The gates of one computation that have not run yet.
 pub struct Circuit {
-    pub(crate) shape: Shape,
+    pub(crate) shape: CostModel,
     /// Every layer up to this one is done.
     pub(crate) now: u32,
     /// In order of creation. Those that nobody holds are dead, and never run.
     pub(crate) pending: Vec<Weak<Node>>,
-    /// Places in `pending` of the gates built since the last run. It is only looked up, so its order cannot matter.
+    /// Places in `pending` of the gates built since the last run. It is only looked up, so its
+    /// order cannot matter.
     pub(crate) known: FxHashMap<Key, usize>,
     /// The ids of the wide gates built since then, by template and operands.
     pub(crate) known_calls: FxHashMap<(Template, Vec<u64>), u64>,
     /// ANDs built since everything was last evaluated, dead ones too.
     pub(crate) backlog: u64,
-    pub(crate) tally: Tally,
+    pub(crate) tally: CircuitCounts,
     /// The longest that `pending` has been.
     pub(crate) most_pending: usize,
     nodes: u64,
@@ -35,14 +36,14 @@ pub struct Circuit {
 
 /// What a circuit has asked of the other operators so far.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Tally {
-    /// Prepared products. An AND takes one.
+pub struct CircuitCounts {
+    /// Triples. An AND takes one.
     pub ands: u64,
     pub exchanges: u64,
 }
 
 impl Circuit {
-    pub fn new(shape: Shape) -> Self {
+    pub fn new(shape: CostModel) -> Self {
         Self {
             shape,
             now: 0,
@@ -50,7 +51,7 @@ impl Circuit {
             known: FxHashMap::default(),
             known_calls: FxHashMap::default(),
             backlog: 0,
-            tally: Tally::default(),
+            tally: CircuitCounts::default(),
             most_pending: 0,
             nodes: 0,
             wide_products: 0,
@@ -59,7 +60,7 @@ impl Circuit {
     }
 
     /// Builds by these prices from now on.
-    pub fn set_shape(&mut self, shape: Shape) {
+    pub fn set_shape(&mut self, shape: CostModel) {
         self.shape = shape;
     }
 
@@ -73,23 +74,27 @@ impl Circuit {
         self.most_pending
     }
 
-    /// The most products that the wide gates built so far can take. A layer takes whole groups of each template.
+    /// The most products that the wide gates built so far can take. A layer takes whole groups of
+    /// each template.
     pub fn wide_products(&self) -> u64 {
         self.wide_products
     }
 
-    pub fn shape(&self) -> Shape {
+    pub fn shape(&self) -> CostModel {
         self.shape
     }
 
-    pub fn tally(&self) -> Tally {
+    pub fn tally(&self) -> CircuitCounts {
         self.tally
     }
 
     pub fn xor(&mut self, x: &Wire, y: &Wire) -> Wire {
         let inverted = x.inverted ^ y.inverted;
         let (Some(x), Some(y)) = (&x.node, &y.node) else {
-            return Wire { node: x.node.as_ref().or(y.node.as_ref()).cloned(), inverted };
+            return Wire {
+                node: x.node.as_ref().or(y.node.as_ref()).cloned(),
+                inverted,
+            };
         };
         if x.id == y.id {
             return Wire::constant(inverted);
@@ -102,22 +107,37 @@ impl Circuit {
             _ => None,
         };
         cancelled
-            .map_or_else(|| self.gate(Gate::Xor(older.clone(), newer.clone())), Wire::of)
+            .map_or_else(
+                || self.gate(Gate::Xor(older.clone(), newer.clone())),
+                Wire::of,
+            )
             .flipped(inverted)
     }
 
     pub fn and(&mut self, x: &Wire, y: &Wire) -> Wire {
         let (Some(a), Some(b)) = (&x.node, &y.node) else {
             let (constant, other) = if x.node.is_none() { (x, y) } else { (y, x) };
-            return if constant.inverted { other.clone() } else { Wire::ZERO };
+            return if constant.inverted {
+                other.clone()
+            } else {
+                Wire::ZERO
+            };
         };
         if a.id == b.id {
-            return if x.inverted == y.inverted { x.clone() } else { Wire::ZERO };
+            return if x.inverted == y.inverted {
+                x.clone()
+            } else {
+                Wire::ZERO
+            };
         }
         let mut operands = [(a.clone(), x.inverted), (b.clone(), y.inverted)];
         operands.sort_by_key(|(node, _)| (!node.shared, node.id));
         let [first, second] = operands;
-        self.gate(if second.0.shared { Gate::And(first, second) } else { Gate::Mask(first, second) })
+        self.gate(if second.0.shared {
+            Gate::And(first, second)
+        } else {
+            Gate::Mask(first, second)
+        })
     }
 
     pub fn or(&mut self, x: &Wire, y: &Wire) -> Wire {
@@ -143,36 +163,65 @@ impl Circuit {
             return vec![self.and(&inputs[0], &inputs[1])];
         }
         let lanes = inputs.iter().map(Wire::lanes).max().unwrap_or(0);
-        // A tree is planned before its gates are built, and all those below this one may have folded, as x AND NOT x does.
+        // A tree is planned before its gates are built, and all those below this one may have
+        // folded, as x AND NOT x does.
         if lanes == 0 {
-            let bits: Vec<_> = inputs.iter().map(|constant| u64::from(constant.inverted)).collect();
-            return template.evaluate(&bits).map(|word| Wire::constant(word & 1 == 1)).collect();
+            let bits: Vec<_> = inputs
+                .iter()
+                .map(|constant| u64::from(constant.inverted))
+                .collect();
+            return template
+                .evaluate(&bits)
+                .map(|word| Wire::constant(word & 1 == 1))
+                .collect();
         }
         let mut operands = Vec::with_capacity(inputs.len());
         for input in inputs {
             let Wire { node, inverted } = self.conceal(input, lanes);
             let node = node.expect("a concealed wire is shared");
-            assert_eq!(node.lanes, lanes, "a gate's operands have the same number of lanes");
+            assert_eq!(
+                node.lanes, lanes,
+                "a gate's operands have the same number of lanes"
+            );
             operands.push((node, inverted));
         }
-        let layer = inputs.iter().map(|input| self.ready(input)).max().unwrap_or(0);
-        let padding = if self.templates_by_layer.insert((layer, template)) { GROUP_BITS } else { 0 };
+        let layer = inputs
+            .iter()
+            .map(|input| self.ready(input))
+            .max()
+            .unwrap_or(0);
+        let padding = if self.templates_by_layer.insert((layer, template)) {
+            GROUP_BITS
+        } else {
+            0
+        };
         self.wide_products += ((lanes + padding) * template.products()) as u64;
 
         self.nodes += 1;
         let key = (template, operands.iter().map(signed_id).collect());
         let id = *self.known_calls.entry(key).or_insert(self.nodes);
-        let call = Arc::new(WideCall { id, template, operands });
-        (0..template.outputs()).map(|output| self.gate(Gate::Wide { call: call.clone(), output })).collect()
+        let call = Arc::new(WideCall {
+            id,
+            template,
+            operands,
+        });
+        (0..template.outputs())
+            .map(|output| {
+                self.gate(Gate::Wide {
+                    call: call.clone(),
+                    output,
+                })
+            })
+            .collect()
     }
 
     /// Moves a wire's lanes along a route.
     pub fn take(&mut self, wire: &Wire, route: &Route) -> Wire {
         match &wire.node {
             _ if route.lanes() == 0 => Wire::ZERO,
-            Some(node) if !route.is_identity() => {
-                self.gate(Gate::Take(node.clone(), route.clone())).flipped(wire.inverted)
-            }
+            Some(node) if !route.is_identity() => self
+                .gate(Gate::Take(node.clone(), route.clone()))
+                .flipped(wire.inverted),
             _ => wire.clone(),
         }
     }
@@ -185,7 +234,9 @@ impl Circuit {
         if route.is_identity() {
             return wire.clone();
         }
-        let placed = wire.node.clone().map_or(Wire::ZERO, |node| self.gate(Gate::Place(node, route.clone())));
+        let placed = wire.node.clone().map_or(Wire::ZERO, |node| {
+            self.gate(Gate::Place(node, route.clone()))
+        });
         if !wire.inverted {
             return placed;
         }
@@ -193,9 +244,13 @@ impl Circuit {
         self.xor(&placed, &ones)
     }
 
-    /// In each lane, the XOR of the wire's lanes up to and including it. A constant does not know its `lanes`.
+    /// In each lane, the XOR of the wire's lanes up to and including it. A constant does not know
+    /// its `lanes`.
     pub fn running_parity(&mut self, wire: &Wire, lanes: usize) -> Wire {
-        let parity = wire.node.clone().map_or(Wire::ZERO, |node| self.gate(Gate::Parity(node)));
+        let parity = wire
+            .node
+            .clone()
+            .map_or(Wire::ZERO, |node| self.gate(Gate::Parity(node)));
         if !wire.inverted {
             return parity;
         }
@@ -212,14 +267,26 @@ impl Circuit {
             [(only, _)] => return only.clone(),
             _ => parts.split_at(parts.len() / 2),
         };
-        let [(front, front_lanes), (back, back_lanes)] = [front, back]
-            .map(|half| (self.concatenate(half), half.iter().map(|(_, lanes)| lanes).sum::<usize>()));
+        let [(front, front_lanes), (back, back_lanes)] = [front, back].map(|half| {
+            (
+                self.concatenate(half),
+                half.iter().map(|(_, lanes)| lanes).sum::<usize>(),
+            )
+        });
         let alike = front.as_constant().is_some() && front.as_constant() == back.as_constant();
         if front_lanes == 0 || back_lanes == 0 || alike {
             return if front_lanes == 0 { back } else { front };
         }
         let [front, back] = [(front, front_lanes), (back, back_lanes)].map(|(wire, lanes)| {
-            let zeros = || self.node(lanes, false, Moment::default(), vec![0; words(lanes)].into(), None);
+            let zeros = || {
+                self.node(
+                    lanes,
+                    false,
+                    Moment::default(),
+                    vec![0; words(lanes)].into(),
+                    None,
+                )
+            };
             (wire.node.unwrap_or_else(zeros), wire.inverted)
         });
         self.gate(Gate::Join(front, back))
@@ -230,14 +297,19 @@ impl Circuit {
         if wire.is_shared() {
             return wire.clone();
         }
-        let mut bits = wire.node.as_ref().map_or(Vec::new(), |node| node.bits().to_vec());
+        let mut bits = wire
+            .node
+            .as_ref()
+            .map_or(Vec::new(), |node| node.bits().to_vec());
         bits.resize(3 * words(lanes), 0);
         self.shared(bits, lanes).flipped(wire.inverted)
     }
 
     /// A wire of bits that every operator knows. It is a constant if they are all alike.
     pub(crate) fn public(&mut self, bits: Vec<u64>, lanes: usize) -> Wire {
-        let Some((last, whole)) = bits.split_last() else { return Wire::ZERO };
+        let Some((last, whole)) = bits.split_last() else {
+            return Wire::ZERO;
+        };
         let first = bits[0] & 1 == 1;
         let mut tail = [kernels::fill(first)];
         kernels::trim(&mut tail, lanes);
@@ -257,15 +329,23 @@ impl Circuit {
 
     /// By how many layers half of these wires are ready before the last.
     pub fn lead(&self, wires: &[Wire]) -> u32 {
-        let mut layers: Vec<_> =
-            wires.iter().filter(|wire| wire.is_shared()).map(|wire| self.ready(wire)).collect();
+        let mut layers: Vec<_> = wires
+            .iter()
+            .filter(|wire| wire.is_shared())
+            .map(|wire| self.ready(wire))
+            .collect();
         layers.sort_unstable();
-        layers.last().map_or(0, |last| last - layers[layers.len() / 2])
+        layers
+            .last()
+            .map_or(0, |last| last - layers[layers.len() / 2])
     }
 
     /// The layer after which a wire's bits can be known.
     pub(crate) fn ready(&self, wire: &Wire) -> u32 {
-        wire.node.as_ref().map_or(0, |node| node.moment.layer).max(self.now)
+        wire.node
+            .as_ref()
+            .map_or(0, |node| node.moment.layer)
+            .max(self.now)
     }
 
     fn gate(&mut self, gate: Gate) -> Wire {
@@ -281,7 +361,13 @@ impl Circuit {
         if let Gate::And(..) | Gate::Wide { .. } = gate {
             self.backlog += lanes as u64;
         }
-        let node = self.node(lanes, true, gate.moment(self.now), OnceLock::new(), Some(gate));
+        let node = self.node(
+            lanes,
+            true,
+            gate.moment(self.now),
+            OnceLock::new(),
+            Some(gate),
+        );
         self.pending.push(Arc::downgrade(&node));
         Wire::of(node)
     }
@@ -295,6 +381,13 @@ impl Circuit {
         gate: Option<Gate>,
     ) -> Arc<Node> {
         self.nodes += 1;
-        Arc::new(Node { id: self.nodes, lanes, shared, moment, bits, gate: Mutex::new(gate) })
+        Arc::new(Node {
+            id: self.nodes,
+            lanes,
+            shared,
+            moment,
+            bits,
+            gate: Mutex::new(gate),
+        })
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     route::Method,
     wire::{Moment, Node},
 };
-use bulkhead_sharing::Template;
+use bulkhead_mpc_core::Template;
 use std::sync::Arc;
 
 /// An operand, and whether it is negated.
@@ -30,7 +30,7 @@ impl WideCall {
     pub fn is_product(&self, output: usize) -> bool {
         let operands = self.operands.len();
         output + 2 == operands
-            && operands <= Template::MAX_FAN_IN
+            && operands <= Template::FAN_IN_MAX
             && self.template == Template::symmetric(operands)
     }
 }
@@ -82,7 +82,9 @@ impl Gate {
             Self::Take(x, _) | Self::Place(x, _) | Self::Parity(x) => ([Some(x), None], &[]),
             Self::Wide { call, .. } => ([None, None], &call.operands),
         };
-        few.into_iter().flatten().chain(many.iter().map(|(node, _)| node))
+        few.into_iter()
+            .flatten()
+            .chain(many.iter().map(|(node, _)| node))
     }
 
     /// Those of a wide gate come out of the last of its outputs to be taken apart.
@@ -93,11 +95,14 @@ impl Gate {
             | Self::Mask((x, _), (y, _))
             | Self::Join((x, _), (y, _)) => ([Some(x), Some(y)], Vec::new()),
             Self::Take(x, _) | Self::Place(x, _) | Self::Parity(x) => ([Some(x), None], Vec::new()),
-            Self::Wide { call, .. } => {
-                ([None, None], Arc::into_inner(call).map_or(Vec::new(), |call| call.operands))
-            }
+            Self::Wide { call, .. } => (
+                [None, None],
+                Arc::into_inner(call).map_or(Vec::new(), |call| call.operands),
+            ),
         };
-        few.into_iter().flatten().chain(many.into_iter().map(|(node, _)| node))
+        few.into_iter()
+            .flatten()
+            .chain(many.into_iter().map(|(node, _)| node))
     }
 
     pub fn lanes(&self) -> usize {
@@ -111,7 +116,10 @@ impl Gate {
             Self::Take(x, route) => (route.lanes(), x.lanes, route.sources()),
             Self::Place(x, route) => (route.sources(), x.lanes, route.lanes()),
         };
-        assert_eq!(found, expected, "a gate's operands have the same number of lanes");
+        assert_eq!(
+            found, expected,
+            "a gate's operands have the same number of lanes"
+        );
         lanes
     }
 
@@ -125,26 +133,53 @@ impl Gate {
 
     /// As early as its operands allow, once every layer up to `now` is done.
     pub fn moment(&self, now: u32) -> Moment {
-        let earliest = Moment { layer: now, step: 0 };
-        let Moment { layer, step } = self.operands().map(|node| node.moment).fold(earliest, Moment::max);
+        let earliest = Moment {
+            layer: now,
+            step: 0,
+        };
+        let Moment { layer, step } = self
+            .operands()
+            .map(|node| node.moment)
+            .fold(earliest, Moment::max);
         match self {
-            Self::And(..) | Self::Wide { .. } => Moment { layer: layer + 1, step: 0 },
-            _ if self.shuffle().is_some() => Moment { layer, step: (step | 1) + 1 },
-            _ => Moment { layer, step: step | 1 },
+            Self::And(..) | Self::Wide { .. } => Moment {
+                layer: layer + 1,
+                step: 0,
+            },
+            _ if self.shuffle().is_some() => Moment {
+                layer,
+                step: (step | 1) + 1,
+            },
+            _ => Moment {
+                layer,
+                step: step | 1,
+            },
         }
     }
 
     /// Computes any gate that takes no exchange.
     pub fn compute(self) -> Vec<u64> {
         let lanes = self.lanes();
-        let planes = if self.operands().any(|node| node.shared) { 3 } else { 1 };
+        let planes = if self.operands().any(|node| node.shared) {
+            3
+        } else {
+            1
+        };
         match self {
             Self::Xor(x, y) => xor(x, y),
-            Self::And(..) | Self::Wide { .. } => unreachable!("a product of shares takes an exchange"),
+            Self::And(..) | Self::Wide { .. } => {
+                unreachable!("a product of shares takes an exchange")
+            }
             Self::Mask((x, flip), (mask, flip_mask)) => {
                 let mut bits = Vec::with_capacity(x.bits().len());
                 for (index, plane) in x.planes().enumerate() {
-                    kernels::mask(&mut bits, plane, fill(flip && index == 0), mask.bits(), fill(flip_mask));
+                    kernels::mask(
+                        &mut bits,
+                        plane,
+                        fill(flip && index == 0),
+                        mask.bits(),
+                        fill(flip_mask),
+                    );
                     kernels::trim(&mut bits, lanes);
                 }
                 bits
@@ -164,13 +199,20 @@ impl Gate {
     }
 }
 
-/// Works in the memory of an operand that dies here, if there is one. A public operand is one plane long,
-/// so it lands in plane 0 alone.
+/// Works in the memory of an operand that dies here, if there is one. A public operand is one plane
+/// long, so it lands in plane 0 alone.
 fn xor(x: Arc<Node>, y: Arc<Node>) -> Vec<u64> {
     let merit = |node: &Arc<Node>| (node.shared, Arc::strong_count(node) == 1);
-    let (base, other) = if merit(&x) >= merit(&y) { (x, y) } else { (y, x) };
+    let (base, other) = if merit(&x) >= merit(&y) {
+        (x, y)
+    } else {
+        (y, x)
+    };
     let mut bits = match Arc::try_unwrap(base) {
-        Ok(mut base) => base.bits.take().expect("a node is evaluated before it is read"),
+        Ok(mut base) => base
+            .bits
+            .take()
+            .expect("a node is evaluated before it is read"),
         Err(base) => base.bits().to_vec(),
     };
     kernels::xor_into(&mut bits, other.bits());
@@ -181,7 +223,13 @@ fn join(x: &Signed, y: &Signed, plane: usize) -> Vec<u64> {
     let (mut bits, mut length) = (Vec::new(), 0);
     for (node, inverted) in [x, y] {
         match node.planes().nth(plane) {
-            Some(from) => kernels::append(&mut bits, length, from, node.lanes, fill(*inverted && plane == 0)),
+            Some(from) => kernels::append(
+                &mut bits,
+                length,
+                from,
+                node.lanes,
+                fill(*inverted && plane == 0),
+            ),
             None => bits.resize(words(length + node.lanes), 0),
         }
         length += node.lanes;

@@ -14,13 +14,14 @@ macro_rules! kernel {
             #[cfg(target_arch = "x86_64")]
             if is_x86_feature_detected!("avx2")
                 && is_x86_feature_detected!("bmi2")
-                && !bulkhead_sharing::Cpu::portable_is_chosen()
+                && !bulkhead_mpc_core::Cpu::portable_is_chosen()
             {
                 #[target_feature(enable = "avx2,bmi2,popcnt")]
                 fn wide($($argument: $type),*) {
                     $name::twin::<true>($($argument),*)
                 }
-                // SAFETY: the features were just detected, and every processor with BMI2 has POPCNT.
+                // SAFETY: the features were just detected, and every processor with BMI2 has
+                // POPCNT.
                 return unsafe { wide($($argument),*) };
             }
             $name::twin::<false>($($argument),*)
@@ -60,7 +61,9 @@ fn extract<const WIDE: bool>(word: u64, mask: u64) -> u64 {
         // SAFETY: a wide twin runs only once BMI2 has been detected.
         return unsafe { std::arch::x86_64::_pext_u64(word, mask) };
     }
-    places(mask).enumerate().fold(0, |packed, (rank, place)| packed | (word >> place & 1) << rank)
+    places(mask).enumerate().fold(0, |packed, (rank, place)| {
+        packed | (word >> place & 1) << rank
+    })
 }
 
 /// The low bits of `word`, spaced out to lie under `mask`.
@@ -71,7 +74,9 @@ fn deposit<const WIDE: bool>(word: u64, mask: u64) -> u64 {
         // SAFETY: a wide twin runs only once BMI2 has been detected.
         return unsafe { std::arch::x86_64::_pdep_u64(word, mask) };
     }
-    places(mask).enumerate().fold(0, |spaced, (rank, place)| spaced | (word >> rank & 1) << place)
+    places(mask).enumerate().fold(0, |spaced, (rank, place)| {
+        spaced | (word >> rank & 1) << place
+    })
 }
 
 fn places(mut mask: u64) -> impl Iterator<Item = u32> {
@@ -138,7 +143,11 @@ kernel! {
 
 /// The planes go abreast, since most of the work is keeping count of where the next bits go.
 #[inline(always)]
-fn compress_planes<const WIDE: bool, const PLANES: usize>(to: &mut [u64], from: &[u64], mask: &[u64]) {
+fn compress_planes<const WIDE: bool, const PLANES: usize>(
+    to: &mut [u64],
+    from: &[u64],
+    mask: &[u64],
+) {
     let (stride, mut length, mut partial) = (to.len() / PLANES, 0, [0; PLANES]);
     let mut planes = to.chunks_exact_mut(stride);
     let to: [_; PLANES] = std::array::from_fn(|_| &mut planes.next().unwrap_or_default()[..stride]);
@@ -153,8 +162,11 @@ fn compress_planes<const WIDE: bool, const PLANES: usize>(to: &mut [u64], from: 
             let packed = extract::<WIDE>(from[plane][index], mask);
             let (fitting, rotated) = (packed << used, packed.rotate_left(used as u32));
             to[plane][place] = partial[plane] | fitting;
-            partial[plane] =
-                select_unpredictable(used + count >= 64, rotated ^ fitting, partial[plane] | fitting);
+            partial[plane] = select_unpredictable(
+                used + count >= 64,
+                rotated ^ fitting,
+                partial[plane] | fitting,
+            );
         }
         length += count;
     }
@@ -175,10 +187,15 @@ kernel! {
 }
 
 #[inline(always)]
-fn expand_planes<const WIDE: bool, const PLANES: usize>(to: &mut [u64], from: &[u64], mask: &[u64]) {
+fn expand_planes<const WIDE: bool, const PLANES: usize>(
+    to: &mut [u64],
+    from: &[u64],
+    mask: &[u64],
+) {
     let (stride, mut start) = (from.len() / PLANES, 0);
     let mut planes = to.chunks_exact_mut(mask.len());
-    let to: [_; PLANES] = std::array::from_fn(|_| &mut planes.next().unwrap_or_default()[..mask.len()]);
+    let to: [_; PLANES] =
+        std::array::from_fn(|_| &mut planes.next().unwrap_or_default()[..mask.len()]);
     let from: [_; PLANES] = std::array::from_fn(|plane| &from[plane * stride..][..stride]);
     for (index, &mask) in mask.iter().enumerate() {
         let low = start / 64;
@@ -187,7 +204,10 @@ fn expand_planes<const WIDE: bool, const PLANES: usize>(to: &mut [u64], from: &[
         }
         let high = (low + 1).min(stride - 1);
         for plane in 0..PLANES {
-            to[plane][index] = deposit::<WIDE>(window(from[plane][low], from[plane][high], start % 64), mask);
+            to[plane][index] = deposit::<WIDE>(
+                window(from[plane][low], from[plane][high], start % 64),
+                mask,
+            );
         }
         start += mask.count_ones() as usize;
     }
@@ -210,10 +230,14 @@ kernel! {
 /// Undoes [`accumulate()`].
 pub fn differences(bits: &[u64]) -> Vec<u64> {
     let earlier = std::iter::once(&0).chain(bits);
-    bits.iter().zip(earlier).map(|(word, earlier)| word ^ (word << 1 | earlier >> 63)).collect()
+    bits.iter()
+        .zip(earlier)
+        .map(|(word, earlier)| word ^ (word << 1 | earlier >> 63))
+        .collect()
 }
 
-/// How many 64 by 64 matrices are transposed side by side: enough to fill a cache line with each row.
+/// How many 64 by 64 matrices are transposed side by side: enough to fill a cache line with each
+/// row.
 pub const ABREAST: usize = 8;
 
 /// Row `r` of matrix `m` is `tile[r][m]`.
@@ -236,7 +260,11 @@ fn swap_blocks<const SIZE: usize>(tile: &mut Tile) {
     let low_columns = u64::MAX / ((1 << SIZE) + 1);
     for rows in tile.chunks_exact_mut(2 * SIZE) {
         let (upper, lower) = rows.split_at_mut(SIZE);
-        for (upper, lower) in upper.as_flattened_mut().iter_mut().zip(lower.as_flattened_mut()) {
+        for (upper, lower) in upper
+            .as_flattened_mut()
+            .iter_mut()
+            .zip(lower.as_flattened_mut())
+        {
             let difference = (*upper >> SIZE ^ *lower) & low_columns;
             *upper ^= difference << SIZE;
             *lower ^= difference;

@@ -1,12 +1,12 @@
 //! From the gates of one layer to the calls of templates that compute them, and back.
 
 use crate::{
-    Shape,
+    CostModel,
     gate::{Gate, Signed, signed_id},
     kernels::{self, fill, words},
     wire::Node,
 };
-use bulkhead_sharing::{GROUP_BITS, Gates, Shares, Template};
+use bulkhead_mpc_core::{GROUP_BITS, Gates, Shares, Template};
 use rustc_hash::FxHashMap;
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -33,24 +33,29 @@ impl Call {
         self.lanes() * self.template.products()
     }
 
-    /// Whether only the AND of its operands is wanted, and they are few enough for [`Template::keep`].
+    /// Whether only the AND of its operands is wanted, and they are few enough for
+    /// [`Template::keep`].
     fn can_be_kept(&self) -> bool {
         let operands = self.operands.len();
         let is_product = matches!(self.results[..], [(output, _)] if output + 2 == operands);
         is_product
-            && operands <= Template::MAX_KEEP_FLAGS + 1
+            && operands <= Template::KEEP_FLAGS_MAX + 1
             && self.template == Template::symmetric(operands)
     }
 }
 
 /// The calls for a layer's gates. Their order follows from the order in which the gates were built.
-pub(crate) fn calls(jobs: Vec<(Arc<Node>, Gate)>, shape: Shape) -> Vec<Call> {
+pub(crate) fn calls(jobs: Vec<(Arc<Node>, Gate)>, shape: CostModel) -> Vec<Call> {
     let mut calls: Vec<Call> = Vec::with_capacity(jobs.len());
     let mut places = FxHashMap::default();
     for (node, gate) in jobs {
         match gate {
             Gate::And(x, y) => {
-                calls.push(Call { template: Template::AND, operands: vec![x, y], results: vec![(0, node)] });
+                calls.push(Call {
+                    template: Template::AND,
+                    operands: vec![x, y],
+                    results: vec![(0, node)],
+                });
             }
             Gate::Wide { call, output } => {
                 let place = *places.entry(call.id).or_insert(calls.len());
@@ -66,17 +71,24 @@ pub(crate) fn calls(jobs: Vec<(Arc<Node>, Gate)>, shape: Shape) -> Vec<Call> {
             _ => unreachable!("step 0 of a layer holds only gates that take an exchange"),
         }
     }
-    if shape.is_wide() && !is_a_few_ands(&calls) { share_flags(calls, shape) } else { calls }
+    if shape.is_wide() && !is_a_few_ands(&calls) {
+        share_flags(calls, shape)
+    } else {
+        calls
+    }
 }
 
-/// Merging those would cost more than it saves, since a layer opens a whole group for each input of each template.
+/// Merging those would cost more than it saves, since a layer opens a whole group for each input of
+/// each template.
 fn is_a_few_ands(calls: &[Call]) -> bool {
     let lanes: usize = calls.iter().map(Call::lanes).sum();
-    lanes < Template::KEEP_BITS * GROUP_BITS && calls.iter().all(|call| call.template == Template::AND)
+    lanes < Template::KEEP_BITS * GROUP_BITS
+        && calls.iter().all(|call| call.template == Template::AND)
 }
 
-/// Merges ANDs that differ in one operand only, so that the operands they share are opened once and not for each.
-fn share_flags(calls: Vec<Call>, shape: Shape) -> Vec<Call> {
+/// Merges ANDs that differ in one operand only, so that the operands they share are opened once and
+/// not for each.
+fn share_flags(calls: Vec<Call>, shape: CostModel) -> Vec<Call> {
     let (products, mut merged): (Vec<_>, Vec<_>) = calls.into_iter().partition(Call::can_be_kept);
     let mut uses = FxHashMap::<u64, u32>::default();
     for operand in products.iter().flat_map(|call| &call.operands) {
@@ -85,9 +97,16 @@ fn share_flags(calls: Vec<Call>, shape: Shape) -> Vec<Call> {
     let mut by_flags = BTreeMap::<Vec<u64>, Vec<Call>>::new();
     for mut call in products {
         // The operand that is used least is taken for the bit, and the others for its flags.
-        call.operands
-            .sort_by_key(|operand| (std::cmp::Reverse(uses[&signed_id(operand)]), signed_id(operand)));
-        let flags = call.operands[..call.operands.len() - 1].iter().map(signed_id).collect();
+        call.operands.sort_by_key(|operand| {
+            (
+                std::cmp::Reverse(uses[&signed_id(operand)]),
+                signed_id(operand),
+            )
+        });
+        let flags = call.operands[..call.operands.len() - 1]
+            .iter()
+            .map(signed_id)
+            .collect();
         by_flags.entry(flags).or_default().push(call);
     }
 
@@ -105,9 +124,14 @@ fn share_flags(calls: Vec<Call>, shape: Shape) -> Vec<Call> {
                 operands.extend(call.operands.pop());
                 results.extend(call.results.pop().map(|(_, node)| (output, node)));
             }
-            // A spare input takes a flag once more. It has a mask of its own, and its output is dropped.
+            // A spare input takes a flag once more. It has a mask of its own, and its output is
+            // dropped.
             operands.resize(keep.inputs(), operands[0].clone());
-            merged.push(Call { template: keep, operands, results });
+            merged.push(Call {
+                template: keep,
+                operands,
+                results,
+            });
         }
         merged.extend(alike);
     }
@@ -124,10 +148,25 @@ impl Batch {
     /// All of the calls have this template. Their operands are let go of.
     pub fn pack(template: Template, calls: Vec<Call>) -> (Self, Gates) {
         let input = |index: usize| {
-            pack(calls.iter().map(move |call| (&*call.operands[index].0, call.operands[index].1)))
+            pack(
+                calls
+                    .iter()
+                    .map(move |call| (&*call.operands[index].0, call.operands[index].1)),
+            )
         };
-        let gates = Gates { template, inputs: (0..template.inputs()).map(input).collect() };
-        (Self { results: calls.into_iter().map(|call| (call.lanes(), call.results)).collect() }, gates)
+        let gates = Gates {
+            template,
+            inputs: (0..template.inputs()).map(input).collect(),
+        };
+        (
+            Self {
+                results: calls
+                    .into_iter()
+                    .map(|call| (call.lanes(), call.results))
+                    .collect(),
+            },
+            gates,
+        )
     }
 
     pub fn finish(self, outputs: &[Shares]) {
@@ -155,7 +194,11 @@ pub(crate) fn pack<'a>(nodes: impl Iterator<Item = (&'a Node, bool)> + Clone) ->
     let mut planes = [(); 3].map(|()| Vec::with_capacity(total));
     let mut length = 0;
     for (node, inverted) in nodes {
-        for ((to, from), flip) in planes.iter_mut().zip(node.planes()).zip([inverted, false, false]) {
+        for ((to, from), flip) in planes
+            .iter_mut()
+            .zip(node.planes())
+            .zip([inverted, false, false])
+        {
             kernels::append(to, length, from, node.lanes, fill(flip));
         }
         length += node.lanes;

@@ -8,8 +8,8 @@ use std::sync::{
 
 /// Says for each lane of a new vector which lane of an old one it copies. Cheap to clone.
 ///
-/// Moving shares is local. How it is done depends on the route: whole words at a time when the lanes keep
-/// their order, and through a transposition when they do not.
+/// Moving shares is local. How it is done depends on the route: whole words at a time when the
+/// lanes keep their order, and through a transposition when they do not.
 #[derive(Clone)]
 pub struct Route(Arc<Inner>);
 
@@ -39,10 +39,17 @@ impl Route {
     pub fn new(sources: usize, indices: Vec<u32>) -> Self {
         static ROUTES: AtomicU64 = AtomicU64::new(0);
         let id = ROUTES.fetch_add(1, Ordering::Relaxed);
-        Self(Arc::new(Inner { id, sources, indices, method: OnceLock::new(), selection: OnceLock::new() }))
+        Self(Arc::new(Inner {
+            id,
+            sources,
+            indices,
+            method: OnceLock::new(),
+            selection: OnceLock::new(),
+        }))
     }
 
-    /// For moving a wire or two along indices in no order. Transposing them would cost as much as for twenty.
+    /// For moving a wire or two along indices in no order. Transposing them would cost as much as
+    /// for twenty.
     pub fn sparse(sources: usize, indices: Vec<u32>) -> Self {
         let route = Self::new(sources, indices);
         route.0.method.get_or_init(|| Method::Sparse);
@@ -78,7 +85,10 @@ impl Route {
     }
 
     pub fn apply<T: Copy>(&self, values: &[T]) -> Vec<T> {
-        self.indices().iter().map(|&index| values[index as usize]).collect()
+        self.indices()
+            .iter()
+            .map(|&index| values[index as usize])
+            .collect()
     }
 
     /// This route and then `next`, as one.
@@ -91,7 +101,9 @@ impl Route {
     }
 
     pub(crate) fn method(&self) -> &Method {
-        self.0.method.get_or_init(|| Method::choose(self.sources(), self.indices()))
+        self.0
+            .method
+            .get_or_init(|| Method::choose(self.sources(), self.indices()))
     }
 
     pub(crate) fn selection(&self) -> &[u64] {
@@ -119,9 +131,14 @@ impl Route {
             Method::Identity => from.to_vec(),
             Method::Select => select(self.lanes()),
             Method::Repeat(starts) => {
-                // A run of equal bits is one change followed by none, so only the changes have to move.
-                let (kept, mut bits) = (select(self.sources()), vec![0; planes.len() * starts.len()]);
-                for (kept, plane) in kept.chunks(words(self.sources())).zip(bits.chunks_mut(starts.len())) {
+                // A run of equal bits is one change followed by none, so only the changes have to
+                // move.
+                let (kept, mut bits) =
+                    (select(self.sources()), vec![0; planes.len() * starts.len()]);
+                for (kept, plane) in kept
+                    .chunks(words(self.sources()))
+                    .zip(bits.chunks_mut(starts.len()))
+                {
                     kernels::expand(plane, &kernels::differences(kept), starts);
                     kernels::accumulate(plane);
                     kernels::trim(plane, self.lanes());
@@ -131,16 +148,24 @@ impl Route {
             Method::Sparse | Method::Shuffle => {
                 let fetch = |plane: &[u64], indices: &[u32]| {
                     let bit = |index: u32| plane[index as usize / 64] >> (index % 64) & 1;
-                    indices.iter().rev().fold(0, |word, &index| word << 1 | bit(index))
+                    indices
+                        .iter()
+                        .rev()
+                        .fold(0, |word, &index| word << 1 | bit(index))
                 };
                 planes
-                    .flat_map(|plane| self.indices().chunks(64).map(move |indices| fetch(plane, indices)))
+                    .flat_map(|plane| {
+                        self.indices()
+                            .chunks(64)
+                            .map(move |indices| fetch(plane, indices))
+                    })
                     .collect()
             }
         }
     }
 
-    /// Undoes [`Self::forwards`] for a strictly rising route, with zeros in the lanes that it skips.
+    /// Undoes [`Self::forwards`] for a strictly rising route, with zeros in the lanes that it
+    /// skips.
     pub(crate) fn backwards(&self, from: &[u64]) -> Vec<u64> {
         let mut bits = vec![0; from.len() / words(self.lanes()) * words(self.sources())];
         kernels::expand(&mut bits, from, self.selection());
@@ -154,8 +179,9 @@ impl Method {
             return Self::Sparse;
         }
         let steps = || indices.iter().zip(indices.get(1..).unwrap_or_default());
-        let (falls, repeats) =
-            steps().fold((false, false), |(falls, repeats), (a, b)| (falls | (b < a), repeats | (b == a)));
+        let (falls, repeats) = steps().fold((false, false), |(falls, repeats), (a, b)| {
+            (falls | (b < a), repeats | (b == a))
+        });
         if falls {
             return Self::Shuffle;
         }
@@ -167,8 +193,12 @@ impl Method {
         }
         let mut before = u32::MAX;
         let starts = indices.chunks(64).map(|indices| {
-            let changes = indices.iter().map(|&index| std::mem::replace(&mut before, index) != index);
-            changes.enumerate().fold(0, |word, (place, changes)| word | u64::from(changes) << place)
+            let changes = indices
+                .iter()
+                .map(|&index| std::mem::replace(&mut before, index) != index);
+            changes.enumerate().fold(0, |word, (place, changes)| {
+                word | u64::from(changes) << place
+            })
         });
         Self::Repeat(starts.collect())
     }

@@ -1,7 +1,7 @@
 //! Running gates: each as early as it can, and all the products of a layer in one exchange.
 //!
-//! Whoever asks for one value gets every live gate up to that value's layer run with it, since those
-//! exchanges are being paid for anyway. A node's bits are freed when its last reader has run.
+//! Whoever asks for one value gets every live gate up to that value's layer run with it, since
+//! those exchanges are being paid for anyway. A node's bits are freed when its last reader has run.
 
 use crate::{
     Circuit, Route, Wire,
@@ -10,7 +10,7 @@ use crate::{
     rows,
     wire::Node,
 };
-use bulkhead_sharing::{Joint, Layer, Shares};
+use bulkhead_mpc_core::{Layer, MpcBackend, Shares};
 use std::sync::{Arc, Weak};
 
 /// A layer is cut after the gate that takes it past so many opened bits, which bounds its buffers.
@@ -25,24 +25,29 @@ type Job = (Arc<Node>, Gate);
 
 impl Circuit {
     /// Computes these wires' shares, for [`share_values`](crate::share_values) to read.
-    pub async fn evaluate(&mut self, wires: &[Wire], joint: &mut impl Joint) {
+    pub async fn evaluate(&mut self, wires: &[Wire], mpc: &mut impl MpcBackend) {
         let horizon = wires.iter().map(|wire| self.ready(wire)).max();
-        self.run(horizon.unwrap_or(self.now), joint).await;
+        self.run(horizon.unwrap_or(self.now), mpc).await;
     }
 
     /// Reveals these wires to every operator, and returns them as public wires.
     /// The gates of the next layer go along in the same exchange.
-    pub async fn open(&mut self, wires: &[Wire], joint: &mut impl Joint) -> Vec<Wire> {
+    pub async fn open(&mut self, wires: &[Wire], mpc: &mut impl MpcBackend) -> Vec<Wire> {
         if !wires.iter().any(Wire::is_shared) {
             return wires.to_vec();
         }
-        self.evaluate(wires, joint).await;
-        let secrets = || wires.iter().filter_map(|wire| wire.node.as_ref()).filter(|node| node.shared);
+        self.evaluate(wires, mpc).await;
+        let secrets = || {
+            wires
+                .iter()
+                .filter_map(|wire| wire.node.as_ref())
+                .filter(|node| node.shared)
+        };
         let reveal = pack(secrets().map(|node| (&**node, false)));
         let mut jobs = self.due(self.now + 1);
         let local = jobs.split_off(jobs.partition_point(|(node, _)| node.moment.step == 0));
-        let opened = self.run_layer(jobs, reveal, joint).await;
-        self.run_jobs(local, joint).await;
+        let opened = self.run_layer(jobs, reveal, mpc).await;
+        self.run_jobs(local, mpc).await;
         self.now += 1;
 
         let mut start = 0;
@@ -57,22 +62,27 @@ impl Circuit {
         wires.iter().map(reveal).collect()
     }
 
-    /// Runs every live gate if so many have piled up that memory is at stake. Call it between steps of
-    /// anything that can build without bound.
-    pub async fn relieve(&mut self, joint: &mut impl Joint) {
+    /// Runs every live gate if so many have piled up that memory is at stake. Call it between steps
+    /// of anything that can build without bound.
+    pub async fn relieve(&mut self, mpc: &mut impl MpcBackend) {
         if self.pending.len() > PENDING_GATES || self.backlog > PENDING_ANDS {
-            let deepest = self.pending.iter().filter_map(Weak::upgrade).map(|node| node.moment.layer).max();
-            self.run(deepest.unwrap_or(self.now), joint).await;
+            let deepest = self
+                .pending
+                .iter()
+                .filter_map(Weak::upgrade)
+                .map(|node| node.moment.layer)
+                .max();
+            self.run(deepest.unwrap_or(self.now), mpc).await;
         }
     }
 
-    async fn run(&mut self, horizon: u32, joint: &mut impl Joint) {
+    async fn run(&mut self, horizon: u32, mpc: &mut impl MpcBackend) {
         let jobs = self.due(horizon);
-        self.run_jobs(jobs, joint).await;
+        self.run_jobs(jobs, mpc).await;
         self.now = horizon;
     }
 
-    async fn run_jobs(&mut self, jobs: Vec<Job>, joint: &mut impl Joint) {
+    async fn run_jobs(&mut self, jobs: Vec<Job>, mpc: &mut impl MpcBackend) {
         let mut jobs = jobs.into_iter().peekable();
         while let Some((node, gate)) = jobs.next() {
             let moment = node.moment;
@@ -82,7 +92,8 @@ impl Circuit {
             }
             let route = gate.shuffle().cloned();
             let is_alike = |(node, gate): &Job| {
-                node.moment == moment && gate.shuffle().map(Route::id) == route.as_ref().map(Route::id)
+                node.moment == moment
+                    && gate.shuffle().map(Route::id) == route.as_ref().map(Route::id)
             };
             let mut together = vec![(node, gate)];
             while let Some(job) = jobs.next_if(is_alike) {
@@ -90,7 +101,7 @@ impl Circuit {
             }
             match &route {
                 Some(route) => shuffle(together, route),
-                None => drop(self.run_layer(together, Shares::default(), joint).await),
+                None => drop(self.run_layer(together, Shares::default(), mpc).await),
             }
         }
     }
@@ -103,9 +114,15 @@ impl Circuit {
         self.known_calls.clear();
         self.backlog = 0;
         self.pending.retain(|node| {
-            let Some(node) = node.upgrade() else { return false };
+            let Some(node) = node.upgrade() else {
+                return false;
+            };
             if node.moment.layer > horizon {
-                self.backlog += if node.moment.step == 0 { node.lanes as u64 } else { 0 };
+                self.backlog += if node.moment.step == 0 {
+                    node.lanes as u64
+                } else {
+                    0
+                };
                 return true;
             }
             let gate = node.gate().take();
@@ -117,27 +134,39 @@ impl Circuit {
     }
 
     /// Runs gates that take an exchange, and reveals some bits beside them.
-    async fn run_layer(&mut self, jobs: Vec<Job>, reveal: Shares, joint: &mut impl Joint) -> Vec<u64> {
+    async fn run_layer(
+        &mut self,
+        jobs: Vec<Job>,
+        reveal: Shares,
+        mpc: &mut impl MpcBackend,
+    ) -> Vec<u64> {
         let mut part = Vec::new();
         let mut opened_bits = 0;
         for call in layer::calls(jobs, self.shape) {
             if opened_bits >= EXCHANGE_BITS {
-                self.exchange(std::mem::take(&mut part), Shares::default(), joint).await;
+                self.exchange(std::mem::take(&mut part), Shares::default(), mpc)
+                    .await;
                 opened_bits = 0;
             }
             opened_bits += call.opened_bits();
             part.push(call);
         }
-        self.exchange(part, reveal, joint).await
+        self.exchange(part, reveal, mpc).await
     }
 
-    async fn exchange(&mut self, calls: Vec<Call>, reveal: Shares, joint: &mut impl Joint) -> Vec<u64> {
+    async fn exchange(
+        &mut self,
+        calls: Vec<Call>,
+        reveal: Shares,
+        mpc: &mut impl MpcBackend,
+    ) -> Vec<u64> {
         self.tally.exchanges += 1;
         self.tally.ands += calls.iter().map(|call| call.products() as u64).sum::<u64>();
         let by_template = layer::by_template(calls).into_iter();
-        let (batches, gates): (Vec<_>, _) =
-            by_template.map(|(template, calls)| Batch::pack(template, calls)).unzip();
-        let outcome = joint.exchange(Layer { gates, reveal }).await;
+        let (batches, gates): (Vec<_>, _) = by_template
+            .map(|(template, calls)| Batch::pack(template, calls))
+            .unzip();
+        let outcome = mpc.exchange(Layer { gates, reveal }).await;
         for (batch, outputs) in batches.into_iter().zip(outcome.outputs) {
             batch.finish(&outputs);
         }

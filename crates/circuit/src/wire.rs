@@ -9,7 +9,8 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
-/// One bit in each lane: the same constant in all, public, or shared. Cheap to clone and free to negate.
+/// One bit in each lane: the same constant in all, public, or shared. Cheap to clone and free to
+/// negate.
 ///
 /// A wire keeps alive its own bits, or else the gates that will compute them, and nothing more.
 #[derive(Clone)]
@@ -24,7 +25,10 @@ impl Wire {
     pub const ONE: Self = Self::constant(true);
 
     pub const fn constant(bit: bool) -> Self {
-        Self { node: None, inverted: bit }
+        Self {
+            node: None,
+            inverted: bit,
+        }
     }
 
     pub fn as_constant(&self) -> Option<bool> {
@@ -36,11 +40,17 @@ impl Wire {
     }
 
     pub(crate) fn of(node: Arc<Node>) -> Self {
-        Self { node: Some(node), inverted: false }
+        Self {
+            node: Some(node),
+            inverted: false,
+        }
     }
 
     pub(crate) fn signed((node, inverted): Signed) -> Self {
-        Self { node: Some(node), inverted }
+        Self {
+            node: Some(node),
+            inverted,
+        }
     }
 
     pub(crate) fn flipped(mut self, flip: bool) -> Self {
@@ -74,7 +84,8 @@ impl Not for &Wire {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Moment {
     pub layer: u32,
-    /// 0 for the layer's products. After them come local gates at odd steps, and shuffles at even ones.
+    /// 0 for the layer's products. After them come local gates at odd steps, and shuffles at even
+    /// ones.
     pub step: u32,
 }
 
@@ -97,7 +108,9 @@ impl Node {
     }
 
     pub fn bits(&self) -> &[u64] {
-        self.bits.get().expect("a node is evaluated before it is read")
+        self.bits
+            .get()
+            .expect("a node is evaluated before it is read")
     }
 
     pub fn planes(&self) -> impl Iterator<Item = &[u64]> {
@@ -109,8 +122,14 @@ impl Node {
     }
 
     fn take_operands(&mut self) -> impl Iterator<Item = Node> + use<> {
-        let gate = self.gate.get_mut().unwrap_or_else(PoisonError::into_inner).take();
-        gate.into_iter().flat_map(Gate::into_operands).filter_map(Arc::into_inner)
+        let gate = self
+            .gate
+            .get_mut()
+            .unwrap_or_else(PoisonError::into_inner)
+            .take();
+        gate.into_iter()
+            .flat_map(Gate::into_operands)
+            .filter_map(Arc::into_inner)
     }
 }
 

@@ -2,8 +2,8 @@
 
 #![cfg(test)]
 
-use bulkhead_circuit::{Circuit, Number, Shape, Wire, public_values, resize};
-use bulkhead_sharing::InTheClear;
+use bulkhead_circuit::{Circuit, CostModel, Number, Wire, public_values, resize};
+use bulkhead_mpc_core::PlaintextBackend;
 use futures::executor::block_on;
 use proptest::{collection::vec, prelude::*};
 
@@ -23,26 +23,37 @@ fn variables(circuit: &mut Circuit) -> Number {
 }
 
 fn open(circuit: &mut Circuit, number: &[Wire]) -> Vec<u64> {
-    public_values(&block_on(circuit.open(number, &mut InTheClear::default())), LANES)
+    public_values(
+        &block_on(circuit.open(number, &mut PlaintextBackend::default())),
+        LANES,
+    )
 }
 
 /// A stack overflow cannot be caught. An eighth of a worker's stack shows one sooner.
 fn on_a_small_stack(test: impl FnOnce() + Send + 'static) {
-    std::thread::Builder::new().stack_size(256 << 10).spawn(test).unwrap().join().unwrap();
+    std::thread::Builder::new()
+        .stack_size(256 << 10)
+        .spawn(test)
+        .unwrap()
+        .join()
+        .unwrap();
 }
 
-/// A loop that clears a secret flag under a public condition builds this chain, one gate for each bid.
+/// A loop that clears a secret flag under a public condition builds this chain, one gate for each
+/// bid.
 #[test]
 fn a_long_chain_of_public_masks_does_not_overflow_the_stack() {
     on_a_small_stack(|| {
-        let mut circuit = Circuit::new(Shape::WIDEST);
+        let mut circuit = Circuit::new(CostModel::WIDEST);
         let variables = variables(&mut circuit);
         let mut flag = circuit.and(&variables[0], &variables[1]);
         for turn in 0..LONG {
             flag = circuit.and(&flag, &variables[3 + turn % 2]);
         }
         let both = circuit.all(&[flag, variables[2].clone()]);
-        let expected: Vec<_> = (0..LANES).map(|lane| u64::from(lane == LANES - 1)).collect();
+        let expected: Vec<_> = (0..LANES)
+            .map(|lane| u64::from(lane == LANES - 1))
+            .collect();
         assert_eq!(open(&mut circuit, &[both]), expected);
     });
 }
@@ -51,7 +62,7 @@ fn a_long_chain_of_public_masks_does_not_overflow_the_stack() {
 #[test]
 fn a_comparison_whose_bits_come_ever_sooner_does_not_overflow_the_stack() {
     on_a_small_stack(|| {
-        let mut circuit = Circuit::new(Shape::SHALLOW);
+        let mut circuit = Circuit::new(CostModel::SHALLOW);
         let variables = variables(&mut circuit);
         let mut bits = vec![variables[0].clone()];
         for place in 0..LONG / 10 {
@@ -86,25 +97,43 @@ fn sources(circuit: &mut Circuit) -> Number {
 }
 
 fn number(sources: &[Wire], bits: &[Bit]) -> Number {
-    let wire =
-        |&(source, is_negated): &Bit| if is_negated { !&sources[source] } else { sources[source].clone() };
+    let wire = |&(source, is_negated): &Bit| {
+        if is_negated {
+            !&sources[source]
+        } else {
+            sources[source].clone()
+        }
+    };
     bits.iter().map(wire).collect()
 }
 
 /// Two operands of one width. The fewer sources they draw on, the more of their gates fold.
 fn operands() -> impl Strategy<Value = [Vec<Bit>; 2]> {
     let operand = |width: usize| {
-        let sources = prop_oneof![Just(0..1), Just(1..2), Just(0..2), Just(1..3), Just(0..SOURCES)];
+        let sources = prop_oneof![
+            Just(0..1),
+            Just(1..2),
+            Just(0..2),
+            Just(1..3),
+            Just(0..SOURCES)
+        ];
         sources.prop_flat_map(move |sources| vec((sources, any::<bool>()), width))
     };
-    prop_oneof![1..=10usize, 1..=32usize].prop_flat_map(move |width| [operand(width), operand(width)])
+    prop_oneof![1..=10usize, 1..=32usize]
+        .prop_flat_map(move |width| [operand(width), operand(width)])
 }
 
-/// A gadget sees only the price of an exchange for each lane. So these stand for batches of 1 to a million lanes,
-/// on networks from the fastest that takes wide gates to a round trip of a second.
-fn shapes() -> impl Strategy<Value = Shape> {
-    (prop_oneof![8..16u32, 8..34u32], 4..8u64, prop::sample::select(vec![2, 4, 32]))
-        .prop_map(|(doublings, quarters, product)| Shape::wide(quarters << doublings >> 2, product))
+/// A gadget sees only the price of an exchange for each lane. So these stand for batches of 1 to a
+/// million lanes, on networks from the fastest that takes wide gates to a round trip of a second.
+fn shapes() -> impl Strategy<Value = CostModel> {
+    (
+        prop_oneof![8..16u32, 8..34u32],
+        4..8u64,
+        prop::sample::select(vec![2, 4, 32]),
+    )
+        .prop_map(|(doublings, quarters, product)| {
+            CostModel::wide(quarters << doublings >> 2, product)
+        })
 }
 
 proptest! {

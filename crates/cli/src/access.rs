@@ -19,15 +19,27 @@ pub const ADMIN_KEY: &str = "admin.key";
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct AdminKeys {
-    /// An administrator's key: FILE for every operator, or N=FILE for operator N alone. May be repeated
-    /// [default: admin.key beside the cluster's file]
-    #[arg(long = "admin-key", value_name = "[N=]FILE", env = "BULKHEAD_ADMIN_KEY", global = true)]
+    /// An administrator's key: FILE for every operator, or N=FILE for operator N alone. May be
+    /// repeated [default: admin.key beside the cluster's file]
+    #[arg(
+        long = "admin-key",
+        value_name = "[N=]FILE",
+        env = "BULKHEAD_ADMIN_KEY",
+        global = true
+    )]
     keys: Vec<String>,
 }
 
 impl AdminKeys {
-    pub fn read(&self, cluster_file: &Path, cluster: &Cluster) -> Result<BTreeMap<OperatorId, SecretKey>> {
-        let parse = |text: &String| match text.split_once('=').map(|(number, file)| (number.parse(), file)) {
+    pub fn read(
+        &self,
+        cluster_file: &Path,
+        cluster: &Cluster,
+    ) -> Result<BTreeMap<OperatorId, SecretKey>> {
+        let parse = |text: &String| match text
+            .split_once('=')
+            .map(|(number, file)| (number.parse(), file))
+        {
             Some((Ok(number), file)) => (Some(OperatorId(number)), PathBuf::from(file)),
             _ => (None, PathBuf::from(text)),
         };
@@ -37,7 +49,8 @@ impl AdminKeys {
         }
         let mut keys = BTreeMap::new();
         for (only, file) in files {
-            let key = files::read_key(&file).context("this takes an administrator's key; see --admin-key")?;
+            let key = files::read_key(&file)
+                .context("this takes an administrator's key; see --admin-key")?;
             let size = cluster.operators.len();
             ensure!(
                 only.is_none_or(|operator| operator.index() < size),
@@ -45,7 +58,11 @@ impl AdminKeys {
             );
             let all = (0..=u8::MAX).map(OperatorId).take(size);
             let operators: Vec<_> = only.map_or_else(|| all.collect(), |operator| vec![operator]);
-            keys.extend(operators.into_iter().map(|operator| (operator, key.clone())));
+            keys.extend(
+                operators
+                    .into_iter()
+                    .map(|operator| (operator, key.clone())),
+            );
         }
         Ok(keys)
     }
@@ -70,7 +87,11 @@ pub struct Access {
 impl Access {
     pub fn cluster(&self) -> Result<Cluster> {
         let file = &self.cluster;
-        ensure!(file.exists(), "there is no {}; name the cluster's file with --cluster", file.display());
+        ensure!(
+            file.exists(),
+            "there is no {}; name the cluster's file with --cluster",
+            file.display()
+        );
         files::read_toml(file)
     }
 
@@ -90,8 +111,8 @@ pub struct Operators {
     #[command(flatten)]
     access: Access,
     /// How long to wait for an answer
-    #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = seconds)]
-    patience: Duration,
+    #[arg(long = "patience", value_name = "SECONDS", default_value = "2", value_parser = seconds)]
+    timeout: Duration,
 }
 
 impl Operators {
@@ -99,15 +120,23 @@ impl Operators {
     pub fn ask(&self, request: &Request) -> Result<BTreeMap<OperatorId, Option<Status>>> {
         let (runtime, admin) = self.access.connect()?;
         let asked = admin.operators();
-        let mut answers = runtime.block_on(admin.survey(request, asked.len(), self.patience));
+        let mut answers = runtime.block_on(admin.survey(request, asked.len(), self.timeout));
         ensure!(
             !answers.is_empty(),
             "no operator answers; is its control node up, and is this its administrator's key?"
         );
-        Ok(asked.iter().map(|operator| (*operator, answers.remove(operator))).collect())
+        Ok(asked
+            .iter()
+            .map(|operator| (*operator, answers.remove(operator)))
+            .collect())
     }
 }
 
 pub fn most_workers(cluster: &Cluster) -> usize {
-    cluster.operators.iter().map(|operator| operator.gateways.len()).max().unwrap_or(1)
+    cluster
+        .operators
+        .iter()
+        .map(|operator| operator.gateways.len())
+        .max()
+        .unwrap_or(1)
 }

@@ -2,7 +2,7 @@
 
 use bulkhead_compiler::explain::{Cost, FullSlots, Wait};
 use bulkhead_engine::Engine;
-use bulkhead_language::interface::{Giver, Input, Interface};
+use bulkhead_language::interface::{Input, Interface, SenderRole};
 use bulkhead_protocol::ledger::Deployment;
 use std::time::Duration;
 
@@ -12,17 +12,38 @@ pub const FORECAST_ERROR: f64 = 0.3;
 /// The bids of a stage are spread evenly over those of its inputs that take more than one.
 pub fn of_mean_round(engine: &Engine, auctions: usize, bids: usize, members: u64) -> Cost {
     let interface = engine.interface();
-    let lists_in =
-        |stage| interface.inputs.iter().filter(|it| it.stage == stage && !interface.is_single(it)).count();
-    let each = |input| if interface.is_single(input) { 1 } else { bids / lists_in(input.stage) };
+    let lists_in = |stage| {
+        interface
+            .inputs
+            .iter()
+            .filter(|it| it.stage == stage && !interface.is_single(it))
+            .count()
+    };
+    let each = |input| {
+        if interface.is_single(input) {
+            1
+        } else {
+            bids / lists_in(input.stage)
+        }
+    };
     let bids_per_input: Vec<usize> = interface.inputs.iter().map(each).collect();
-    Cost { bids, full_slots: full_slots(engine, members), ..of_round(engine, auctions, &bids_per_input) }
+    Cost {
+        bids,
+        full_slots: full_slots(engine, members),
+        ..of_round(engine, auctions, &bids_per_input)
+    }
 }
 
 /// `bids_per_input` are those of each auction.
 fn of_round(engine: &Engine, auctions: usize, bids_per_input: &[usize]) -> Cost {
-    let in_round: Vec<_> = bids_per_input.iter().map(|bids| bids.saturating_mul(auctions)).collect();
-    let mut cost = Cost { auctions, ..Cost::default() };
+    let in_round: Vec<_> = bids_per_input
+        .iter()
+        .map(|bids| bids.saturating_mul(auctions))
+        .collect();
+    let mut cost = Cost {
+        auctions,
+        ..Cost::default()
+    };
     for (estimate, forecast) in engine.forecast(auctions, &in_round) {
         cost.and_gates = cost.and_gates.saturating_add(estimate.and_gates);
         cost.opened_bits = cost.opened_bits.saturating_add(estimate.opened_bits);
@@ -45,7 +66,12 @@ fn of_round(engine: &Engine, auctions: usize, bids_per_input: &[usize]) -> Cost 
 
 fn full_slots(engine: &Engine, members: u64) -> FullSlots {
     let interface = engine.interface();
-    let bids = interface.inputs.iter().map(|input| most_bids(interface, input, members)).max().unwrap_or(0);
+    let bids = interface
+        .inputs
+        .iter()
+        .map(|input| most_bids(interface, input, members))
+        .max()
+        .unwrap_or(0);
     let worst = engine.worst_case(bids);
     FullSlots {
         members,
@@ -59,8 +85,9 @@ fn full_slots(engine: &Engine, members: u64) -> FullSlots {
 /// In one auction, if each family has so many members.
 fn most_bids(interface: &Interface, input: &Input, members: u64) -> u64 {
     let mut parties = 0u64;
-    for giver in &input.givers {
-        let is_family = matches!(giver, Giver::Role(role) if interface.roles[usize::from(*role)].family);
+    for sender in &input.senders {
+        let is_family =
+            matches!(sender, SenderRole::Role(role) if interface.roles[usize::from(*role)].family);
         parties = parties.saturating_add(if is_family { members } else { 1 });
     }
     parties.saturating_mul(input.slots.into())
@@ -68,7 +95,8 @@ fn most_bids(interface: &Interface, input: &Input, members: u64) -> u64 {
 
 /// Why the largest round that the latest quotas allow may not fit its window. `None` if it fits.
 ///
-/// This is no reason to refuse them. Quotas are not pooled, so they add up to far more than a usual round has.
+/// This is no reason to refuse them. Quotas are not pooled, so they add up to far more than a usual
+/// round has.
 pub fn overrun(engine: &Engine, deployment: &Deployment) -> Option<String> {
     let period = deployment.schedule.period;
     let load = deployment.load(deployment.first_future_round(), &[]);
@@ -81,14 +109,21 @@ pub fn overrun(engine: &Engine, deployment: &Deployment) -> Option<String> {
     let mut bids_per_input = Vec::new();
     let mut bids_per_stage = vec![0; interface.stages.len()];
     for input in &interface.inputs {
-        let bids = most_bids(interface, input, u64::MAX).min(load.largest_auction).min(load.bids);
+        let bids = most_bids(interface, input, u64::MAX)
+            .min(load.largest_auction)
+            .min(load.bids);
         bids_per_input.push(bids as usize);
         bids_per_stage[usize::from(input.stage)] += bids;
     }
     let bids = bids_per_stage.into_iter().max()?.max(1);
-    let auctions =
-        load.bids.div_ceil(bids).saturating_mul(deployment.program.shards.into()).min(u32::MAX.into());
-    let forecast_s = of_round(engine, auctions as usize, &bids_per_input).wait.total_s;
+    let auctions = load
+        .bids
+        .div_ceil(bids)
+        .saturating_mul(deployment.program.shards.into())
+        .min(u32::MAX.into());
+    let forecast_s = of_round(engine, auctions as usize, &bids_per_input)
+        .wait
+        .total_s;
     // Bids can steer a rule's loops into more work than made-up ones do.
     let total_s = forecast_s.max(engine.auction_time(load.largest_auction).as_secs_f64());
     let period_s = period.as_secs_f64();

@@ -9,18 +9,28 @@ use anyhow::Result;
 use bulkhead_deployment::sizing;
 use bulkhead_engine::{Budget, Engine};
 use bulkhead_language::{Source, interface::Interface};
+use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Party, PublicKey};
 use bulkhead_protocol::{
     motion::{Bidder, Program},
     operator::Policy,
 };
-use bulkhead_sharing::Shape;
 use std::{path::Path, sync::Arc, time::Duration};
 
 /// Bidders for a deployment that has none yet, each with its role's default quota.
 pub fn first_bidders(program: &Program, keys: Vec<(Party, PublicKey)>) -> Vec<Bidder> {
-    let quotas = sizing::default_quotas(program, program.capacity, keys.iter().map(|(party, _)| *party));
-    keys.into_iter().map(|(party, key)| Bidder { party, key, quota: quotas[&party.role] }).collect()
+    let quotas = sizing::default_quotas(
+        program,
+        program.capacity,
+        keys.iter().map(|(party, _)| *party),
+    );
+    keys.into_iter()
+        .map(|(party, key)| Bidder {
+            party,
+            key,
+            quota: quotas[&party.role],
+        })
+        .collect()
 }
 
 #[derive(Debug, Clone, clap::Args)]
@@ -31,20 +41,23 @@ pub struct Compilation {
     /// How many shards a round's auctions fall into [default: one for each worker]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub shards: Option<u16>,
-    /// How many batches of one shard may be computed side by side [default: 4, or 8 on a slow network]
+    /// How many batches of one shard may be computed side by side [default: 4, or 8 on a slow
+    /// network]
     #[arg(long, value_name = "N")]
-    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(Shape::LARGEST.streams())))]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(TripleLayout::LARGEST.streams())))]
     pub streams: Option<u8>,
-    /// The memory that one shard may take at each worker, as in 8GiB. The capacity in bids and sheets follows from it
-    /// [default: a worker's memory, shared among its shards]
+    /// The memory that one shard may take at each worker, as in 8GiB. The capacity in bids and
+    /// sheets follows from it [default: a worker's memory, shared among its shards]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub memory: Option<u64>,
-    /// The memory that one auction may take. No party is admitted whose slots could make one larger.
-    /// Below 256MiB, rounds are also cleared in batches of this size [default: an eighth of --memory, up to 1GiB]
+    /// The memory that one auction may take. No party is admitted whose slots could make one
+    /// larger. Below 256MiB, rounds are also cleared in batches of this size [default: an eighth of
+    /// --memory, up to 1GiB]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub auction_budget: Option<u64>,
-    /// The time that one auction may take on the declared network. No party is admitted whose slots could make one
-    /// slower [default: the --period of `admin deploy`, but at least 60; or else 600]
+    /// The time that one auction may take on the declared network. No party is admitted whose slots
+    /// could make one slower [default: the --period of `admin deploy`, but at least 60; or else
+    /// 600]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub auction_time: Option<Duration>,
 }
@@ -63,34 +76,58 @@ impl Rule {
 
 impl Compilation {
     pub fn compile_file(&self, path: &Path) -> Result<Rule> {
-        self.compile(Source { path: &path.display().to_string(), text: &files::read_text(path)? })
+        self.compile(Source {
+            path: &path.display().to_string(),
+            text: &files::read_text(path)?,
+        })
     }
 
     pub fn compile(&self, source: Source) -> Result<Rule> {
         let compiled = split(source, self.selection.options())?.project();
-        Ok(Rule { source: source.text.into(), engine: Engine::new(Arc::new(compiled)) })
+        Ok(Rule {
+            source: source.text.into(),
+            engine: Engine::new(Arc::new(compiled)),
+        })
     }
 
     pub fn shards_for(&self, workers: usize) -> u16 {
-        self.shards.unwrap_or(workers.clamp(1, u16::MAX.into()) as u16)
+        self.shards
+            .unwrap_or(workers.clamp(1, u16::MAX.into()) as u16)
     }
 
     /// For operators that have at most so many workers.
     pub fn describe(&self, name: &str, rule: &Rule, workers: usize) -> Program {
         let shards = self.shards_for(workers);
-        let doublings = Shape::STANDARD.block_groups().ilog2() as u8;
-        let shape =
-            Shape::new(self.streams.unwrap_or(rule.engine.streams()), doublings).unwrap_or(Shape::STANDARD);
-        let usual_bytes = sizing::memory_for_a_shard(Policy::default().memory_bytes(), workers, shards);
+        let doublings = TripleLayout::STANDARD.block_groups().ilog2() as u8;
+        let shape = TripleLayout::new(self.streams.unwrap_or(rule.engine.streams()), doublings)
+            .unwrap_or(TripleLayout::STANDARD);
+        let usual_bytes =
+            sizing::memory_for_a_shard(Policy::default().memory_bytes(), workers, shards);
         let memory_bytes = self.memory.unwrap_or(usual_bytes);
-        let budget_bytes = self.auction_budget.unwrap_or(sizing::default_auction_budget(memory_bytes));
-        let time = self.auction_time.unwrap_or(sizing::default_auction_time(None));
-        let most_bids = rule.engine.most_bids_within(Budget { memory_bytes: budget_bytes, time });
+        let budget_bytes = self
+            .auction_budget
+            .unwrap_or(sizing::default_auction_budget(memory_bytes));
+        let time = self
+            .auction_time
+            .unwrap_or(sizing::default_auction_time(None));
+        let most_bids = rule.engine.most_bids_within(Budget {
+            memory_bytes: budget_bytes,
+            time,
+        });
         let batch_bytes = budget_bytes.min(bulkhead_deployment::BATCH_BYTES_MAX);
-        let program = bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, shape);
+        let program =
+            bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, shape);
         let stream_bids_min = bulkhead_deployment::STREAM_BIDS_MIN;
-        let program = Program { max_auction_bids: Some(most_bids), batch_bytes, stream_bids_min, ..program };
+        let program = Program {
+            max_auction_bids: Some(most_bids),
+            batch_bytes,
+            stream_bids_min,
+            ..program
+        };
         let capacity = sizing::capacity(&program, &rule.engine, memory_bytes, budget_bytes);
-        Program { capacity, ..program }
+        Program {
+            capacity,
+            ..program
+        }
     }
 }

@@ -16,7 +16,8 @@ pub fn read_text(path: &Path) -> Result<String> {
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text(path)?).with_context(|| format!("cannot understand {}", path.display()))
+    toml::from_str(&read_text(path)?)
+        .with_context(|| format!("cannot understand {}", path.display()))
 }
 
 pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
@@ -25,16 +26,23 @@ pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
 
 /// For its owner's eyes only.
 pub fn create_private_folder(folder: &Path) -> Result<()> {
-    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    let made = fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(folder);
     made.with_context(|| format!("cannot create {}", folder.display()))
 }
 
-/// Keeps other processes out of a folder for as long as the file is held. Two would garble one journal.
+/// Keeps other processes out of a folder for as long as the file is held. Two would garble one
+/// journal.
 pub fn lock(folder: &Path) -> Result<fs::File> {
-    let lock = fs::File::open(folder).with_context(|| format!("cannot use {}", folder.display()))?;
+    let lock =
+        fs::File::open(folder).with_context(|| format!("cannot use {}", folder.display()))?;
     match lock.try_lock() {
         Err(fs::TryLockError::WouldBlock) => bail!("another process is using {}", folder.display()),
-        locked => locked.map(|()| lock).with_context(|| format!("cannot lock {}", folder.display())),
+        locked => locked
+            .map(|()| lock)
+            .with_context(|| format!("cannot lock {}", folder.display())),
     }
 }
 
@@ -42,7 +50,12 @@ pub fn lock(folder: &Path) -> Result<fs::File> {
 pub fn read_key(path: &Path) -> Result<SecretKey> {
     let (text, mut seed) = (Zeroizing::new(read_text(path)?), Zeroizing::new([0; 32]));
     let decoded = hex::decode_to_slice(text.trim(), &mut *seed).ok();
-    decoded.with_context(|| format!("{} is not a key file; `bulkhead keygen` makes one", path.display()))?;
+    decoded.with_context(|| {
+        format!(
+            "{} is not a key file; `bulkhead keygen` makes one",
+            path.display()
+        )
+    })?;
     Ok(SecretKey::from_seed(&seed))
 }
 
@@ -50,9 +63,16 @@ pub fn read_key(path: &Path) -> Result<SecretKey> {
 pub fn create_key(path: &Path) -> Result<SecretKey> {
     let key = SecretKey::generate(&mut rand::rng());
     let write = || {
-        let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+        let folder = path
+            .parent()
+            .filter(|folder| *folder != Path::new(""))
+            .unwrap_or(Path::new("."));
         fs::create_dir_all(folder)?;
-        let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        let mut file = fs::File::options()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(path)?;
         writeln!(file, "{}", *Zeroizing::new(hex::encode(key.expose_seed())))?;
         file.sync_all()?;
         fs::File::open(folder)?.sync_all()
@@ -62,5 +82,9 @@ pub fn create_key(path: &Path) -> Result<SecretKey> {
 }
 
 pub fn read_or_create_key(path: &Path) -> Result<SecretKey> {
-    if path.exists() { read_key(path) } else { create_key(path) }
+    if path.exists() {
+        read_key(path)
+    } else {
+        create_key(path)
+    }
 }

@@ -37,24 +37,44 @@ pub fn within(cluster: &Path, interface: &Interface, party: Party) -> PathBuf {
 
 /// Makes the folder, for its owner's eyes only. A key that is there already is kept.
 pub fn create(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<PublicKey> {
-    let settings = toml::to_string(&Settings { deployment: deployment.into(), cluster: cluster.clone() })?;
+    let settings = toml::to_string(&Settings {
+        deployment: deployment.into(),
+        cluster: cluster.clone(),
+    })?;
     files::create_private_folder(folder)?;
     files::write(&folder.join(SETTINGS), settings)?;
-    Ok(files::read_or_create_key(&folder.join(KEY))?.public().clone())
+    Ok(files::read_or_create_key(&folder.join(KEY))?
+        .public()
+        .clone())
 }
 
 /// Gives the folder's lock too.
 pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
     let (file, shown) = (folder.join(SETTINGS), folder.display());
-    ensure!(file.exists(), "{shown} is not a bidder's folder; `bulkhead bidder {shown} init` makes one");
-    let Settings { deployment, cluster } = files::read_toml(&file)?;
+    ensure!(
+        file.exists(),
+        "{shown} is not a bidder's folder; `bulkhead bidder {shown} init` makes one"
+    );
+    let Settings {
+        deployment,
+        cluster,
+    } = files::read_toml(&file)?;
     let lock = files::lock(folder)?;
-    Ok((Config::new(cluster, deployment, files::read_key(&folder.join(KEY))?), lock))
+    Ok((
+        Config::new(cluster, deployment, files::read_key(&folder.join(KEY))?),
+        lock,
+    ))
 }
 
 /// Notes that the owner is about to see a round's auctions.
 pub fn note_listed(folder: &Path, deployment: &str, round: u64) -> Result<()> {
-    files::write(&folder.join(LISTED), toml::to_string(&Listed { deployment: deployment.into(), round })?)
+    files::write(
+        &folder.join(LISTED),
+        toml::to_string(&Listed {
+            deployment: deployment.into(),
+            round,
+        })?,
+    )
 }
 
 /// `None` if the owner has never listed this deployment's auctions.

@@ -1,8 +1,9 @@
-//! The `bulkhead` command. It is a library too, so that `bulkhead-lab` can offer the same subcommands.
+//! The `bulkhead` command. It is a library too, so that `bulkhead-lab` can offer the same
+//! subcommands.
 //!
-//! The exit code is 0 when the work is done, 1 when it was refused or went wrong (with the reason on
-//! standard error), and 2 for bad usage. A node whose folder has been replaced ends with 3, and its supervisor should
-//! not start it again.
+//! The exit code is 0 when the work is done, 1 when it was refused or went wrong (with the reason
+//! on standard error), and 2 for bad usage. A node whose folder has been replaced ends with 3, and
+//! its supervisor should not start it again.
 
 mod access;
 pub mod commands;
@@ -22,7 +23,8 @@ mod values;
 use std::{io, process::ExitCode, sync::LazyLock};
 use tracing_subscriber::EnvFilter;
 
-/// Frames are allocated on one thread and freed on another, which the system's allocator does slowly.
+/// Frames are allocated on one thread and freed on another, which the system's allocator does
+/// slowly.
 pub use mimalloc::MiMalloc as Allocator;
 
 const RETIRED: u8 = 3;
@@ -36,7 +38,11 @@ Where to start:
 
 /// Operators compare the hash of their circuits before they move a deployment to it.
 static VERSION: LazyLock<String> = LazyLock::new(|| {
-    format!("{} (circuits {:.16})", env!("CARGO_PKG_VERSION"), bulkhead_deployment::CIRCUITS_HASH.to_string())
+    format!(
+        "{} (circuits {:.16})",
+        env!("CARGO_PKG_VERSION"),
+        bulkhead_deployment::CIRCUITS_HASH.to_string()
+    )
 });
 
 /// Sealed-bid auctions with no trusted auctioneer.
@@ -47,9 +53,11 @@ pub struct Arguments {
     pub command: commands::Command,
 }
 
-/// Logs to standard error. `BULKHEAD_LOG` says how much, and `BULKHEAD_LOG_FORMAT=json` in what form.
+/// Logs to standard error. `BULKHEAD_LOG` says how much, and `BULKHEAD_LOG_FORMAT=json` in what
+/// form.
 pub fn start_logging() {
-    let filter = EnvFilter::try_from_env("BULKHEAD_LOG").unwrap_or_else(|_| "error,bulkhead=info".into());
+    let filter =
+        EnvFilter::try_from_env("BULKHEAD_LOG").unwrap_or_else(|_| "error,bulkhead=info".into());
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
@@ -63,23 +71,40 @@ pub fn start_logging() {
 
 /// Writes to standard output. Unlike `print!`, it does not panic if nobody is reading.
 fn print(text: impl std::fmt::Display) -> anyhow::Result<()> {
-    Ok(io::Write::write_all(&mut io::stdout(), text.to_string().as_bytes())?)
+    Ok(io::Write::write_all(
+        &mut io::stdout(),
+        text.to_string().as_bytes(),
+    )?)
 }
 
 fn print_line(line: impl std::fmt::Display) -> anyhow::Result<()> {
     print(format_args!("{line}\n"))
 }
 
-/// Says what went wrong, if anything did. A reader that has gone away, as `head` does, is not wrong.
+/// Says what went wrong, if anything did. A reader that has gone away, as `head` does, is not
+/// wrong.
 pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
-    let outermost = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
+    let Err(error) = outcome else {
+        return ExitCode::SUCCESS;
+    };
+    let outermost = error
+        .chain()
+        .next()
+        .and_then(|error| error.downcast_ref::<io::Error>());
     if outermost.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
     let reason = format!("{error:#}");
     // A compiler's diagnostic comes with its own heading, in colour on a terminal.
-    let heading = if reason.starts_with("error") || reason.starts_with('\x1b') { "" } else { "error: " };
+    let heading = if reason.starts_with("error") || reason.starts_with('\x1b') {
+        ""
+    } else {
+        "error: "
+    };
     eprintln!("{heading}{reason}");
-    if node::is_retired(&error) { ExitCode::from(RETIRED) } else { ExitCode::FAILURE }
+    if node::is_retired(&error) {
+        ExitCode::from(RETIRED)
+    } else {
+        ExitCode::FAILURE
+    }
 }

@@ -46,19 +46,30 @@ fn outlook<'a>(
     peer: OperatorId,
 ) -> Option<Outlook<'a>> {
     let bytes = bytes_a_peer(deployment, worker);
-    let link = worker.links.iter().find(|link| link.peer == peer && link.kind == LinkKind::Joint.alpn())?;
+    let link = worker
+        .links
+        .iter()
+        .find(|link| link.peer == peer && link.kind == LinkKind::Mpc.alpn())?;
     if bytes == 0 {
         return None;
     }
     // An operator's declared bandwidth goes to all its peers, from all its workers.
-    let all_bytes: f64 = status.workers.iter().map(|worker| bytes_a_peer(deployment, worker) as f64).sum();
+    let all_bytes: f64 = status
+        .workers
+        .iter()
+        .map(|worker| bytes_a_peer(deployment, worker) as f64)
+        .sum();
     let declared = deployment.circuits.network.bytes_a_second() as f64 / status.peers.len() as f64;
     let mut bytes_a_second = declared * bytes as f64 / all_bytes;
     let round_trip_s = link.round_trip_us.max(1) as f64 / 1e6;
     if let Transport::Quic { window_bytes, .. } = link.transport {
         bytes_a_second = bytes_a_second.min(window_bytes.max(1) as f64 / round_trip_s);
     }
-    let costs = worker.computing.costs.iter().filter(|(id, ..)| *id == deployment.id);
+    let costs = worker
+        .computing
+        .costs
+        .iter()
+        .filter(|(id, ..)| *id == deployment.id);
     let exchanges = costs.map(|(.., cost)| cost.exchanges).max().unwrap_or(0);
     let seconds = exchanges as f64 * round_trip_s / 2.0 + bytes as f64 / bytes_a_second;
     let share_of_window = seconds * 1e3 / deployment.period_ms as f64;
@@ -74,7 +85,11 @@ fn outlook<'a>(
 }
 
 fn bytes_a_peer(deployment: &DeploymentStatus, worker: &WorkerStatus) -> u64 {
-    let demands = worker.computing.demands.iter().filter(|(id, ..)| *id == deployment.id);
+    let demands = worker
+        .computing
+        .demands
+        .iter()
+        .filter(|(id, ..)| *id == deployment.id);
     demands.fold(0, |sum, (.., bytes)| bytes.saturating_add(sum))
 }
 
@@ -96,7 +111,8 @@ impl Outlook<'_> {
     }
 }
 
-/// One line for each transport that a process's links got, with the worst figures among those links.
+/// One line for each transport that a process's links got, with the worst figures among those
+/// links.
 pub fn describe(links: &[LinkStatus]) -> Vec<String> {
     let mut groups = BTreeMap::<String, Vec<&LinkStatus>>::new();
     for link in links {
@@ -107,8 +123,18 @@ pub fn describe(links: &[LinkStatus]) -> Vec<String> {
         let mut peers: Vec<_> = links.iter().map(|link| link.peer.0.to_string()).collect();
         peers.sort();
         peers.dedup();
-        let longest = Duration::from_micros(links.iter().map(|link| link.round_trip_us).max().unwrap_or(0));
-        let mut line = format!("{transport} to {}; up to {}", peers.join(", "), milliseconds(longest));
+        let longest = Duration::from_micros(
+            links
+                .iter()
+                .map(|link| link.round_trip_us)
+                .max()
+                .unwrap_or(0),
+        );
+        let mut line = format!(
+            "{transport} to {}; up to {}",
+            peers.join(", "),
+            milliseconds(longest)
+        );
         if let Some(loss) = links.iter().filter_map(|link| loss(link)).reduce(f64::max) {
             line += &format!(" and {:.2}% lost", 100.0 * loss);
         }
@@ -127,9 +153,11 @@ pub fn transport_name(link: &LinkStatus) -> String {
 /// The share of its packets that a link has lost since it began. TCP does not say.
 pub fn loss(link: &LinkStatus) -> Option<f64> {
     match link.transport {
-        Transport::Quic { sent_packets, lost_packets, .. } => {
-            Some(lost_packets as f64 / sent_packets.max(1) as f64)
-        }
+        Transport::Quic {
+            sent_packets,
+            lost_packets,
+            ..
+        } => Some(lost_packets as f64 / sent_packets.max(1) as f64),
         Transport::Tcp { .. } => None,
     }
 }
@@ -143,22 +171,38 @@ pub mod tests {
         circuits::{Circuits, CircuitsSerial, Computing, Cost, Network},
     };
 
-    fn joint_link(peer: u8, transport: Transport) -> LinkStatus {
-        let kind = LinkKind::Joint.alpn().into();
-        LinkStatus { peer: OperatorId(peer), kind, round_trip_us: 60_000, transport }
+    fn mpc_link(peer: u8, transport: Transport) -> LinkStatus {
+        let kind = LinkKind::Mpc.alpn().into();
+        LinkStatus {
+            peer: OperatorId(peer),
+            kind,
+            round_trip_us: 60_000,
+            transport,
+        }
     }
 
     fn quic(lost_packets: u64, window_bytes: u64) -> Transport {
-        Transport::Quic { sent_packets: 1_000, lost_packets, window_bytes }
+        Transport::Quic {
+            sent_packets: 1_000,
+            lost_packets,
+            window_bytes,
+        }
     }
 
     /// A round sends each peer 30 MB in 30 exchanges. The link to operator 2 carries 2 Mbit/s.
     pub fn with_one_poor_link() -> Status {
-        let network = Network { round_trip_micros: 60_000, megabits_per_second: 1_000 };
+        let network = Network {
+            round_trip_micros: 60_000,
+            megabits_per_second: 1_000,
+        };
         let deployment = DeploymentStatus {
             id: 0,
             name: "lane".into(),
-            circuits: Circuits { serial: CircuitsSerial(0), hash: Digest::ZERO, network },
+            circuits: Circuits {
+                serial: CircuitsSerial(0),
+                hash: Digest::ZERO,
+                network,
+            },
             open: Window::first(0),
             closes: None,
             period_ms: 60_000,
@@ -176,14 +220,26 @@ pub mod tests {
             serving: 0,
             counters: Default::default(),
             computing: Computing {
-                costs: vec![(0, 0, Cost { and_gates: 0, exchanges: 30 })],
+                costs: vec![(
+                    0,
+                    0,
+                    Cost {
+                        and_gates: 0,
+                        exchanges: 30,
+                    },
+                )],
                 demands: vec![(0, 0, 20_000_000), (0, 1, 10_000_000)],
                 ..Computing::default()
             },
             links: vec![
-                joint_link(1, quic(0, 2_000_000)),
-                joint_link(2, quic(90, 15_000)),
-                joint_link(3, Transport::Tcp { congestion_control: "cubic".into() }),
+                mpc_link(1, quic(0, 2_000_000)),
+                mpc_link(2, quic(90, 15_000)),
+                mpc_link(
+                    3,
+                    Transport::Tcp {
+                        congestion_control: "cubic".into(),
+                    },
+                ),
             ],
         };
         let peer = |number| PeerStatus {
@@ -194,11 +250,19 @@ pub mod tests {
             log_tip: None,
         };
         let peers = (1..7).map(peer).collect();
-        Status { deployments: vec![deployment], workers: vec![worker], peers, ..Status::default() }
+        Status {
+            deployments: vec![deployment],
+            workers: vec![worker],
+            peers,
+            ..Status::default()
+        }
     }
 
     fn warnings(status: &Status) -> Vec<String> {
-        outlooks(status).iter().filter_map(Outlook::warning).collect()
+        outlooks(status)
+            .iter()
+            .filter_map(Outlook::warning)
+            .collect()
     }
 
     #[test]
@@ -223,7 +287,10 @@ pub mod tests {
     fn each_transport_is_shown_with_its_peers() {
         assert_eq!(
             describe(&with_one_poor_link().workers[0].links),
-            ["QUIC to 1, 2; up to 60.0 ms and 9.00% lost", "TCP (cubic) to 3; up to 60.0 ms"]
+            [
+                "QUIC to 1, 2; up to 60.0 ms and 9.00% lost",
+                "TCP (cubic) to 3; up to 60.0 ms"
+            ]
         );
     }
 }

@@ -1,7 +1,8 @@
 //! Holds the network that a program is compiled for against the one that the operators measure.
 //!
-//! The declared network picks mechanisms and is in the program's hash, so a wrong one stays for good. A measurement
-//! never goes into the hash of `admin deploy`, since separate administrators would each arrive at another.
+//! The declared network picks mechanisms and is in the program's hash, so a wrong one stays for
+//! good. A measurement never goes into the hash of `admin deploy`, since separate administrators
+//! would each arrive at another.
 
 use crate::rule::Selection;
 use anyhow::{Context, Result, bail};
@@ -15,8 +16,9 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 /// Below this the circuits are the same narrow ones, and a busy machine's delays are as large.
 const SLACK: Duration = Duration::from_millis(10);
 /// What is suggested, so that administrators who measure much the same are told the same.
-const ROUND_FIGURES_MS: [u32; 16] =
-    [1, 15, 20, 30, 40, 60, 80, 100, 150, 200, 300, 400, 600, 1000, 2000, 4000];
+const ROUND_FIGURES_MS: [u32; 16] = [
+    1, 15, 20, 30, 40, 60, 80, 100, 150, 200, 300, 400, 600, 1000, 2000, 4000,
+];
 /// Nobody measures bandwidth. This is suggested for operators that are not on one local network.
 const USUAL_MEGABITS: u32 = 1_000;
 /// A round trip that seems too long is asked for so many times, in case a machine was only busy.
@@ -39,7 +41,10 @@ pub fn are_far_apart(declared: Duration, measured: Duration) -> bool {
 /// The nearest round figure, in milliseconds.
 pub fn round_figure(measured: Duration) -> u32 {
     let distance = |millis: &u32| measured.abs_diff(Duration::from_millis((*millis).into()));
-    ROUND_FIGURES_MS.into_iter().min_by_key(distance).unwrap_or(1)
+    ROUND_FIGURES_MS
+        .into_iter()
+        .min_by_key(distance)
+        .unwrap_or(1)
 }
 
 pub fn milliseconds(span: Duration) -> String {
@@ -53,12 +58,18 @@ fn round_trip_of(network: Network) -> Duration {
 fn is_on_loopback(cluster: &Cluster) -> bool {
     let is_loopback = |address: &str| {
         address.starts_with("localhost:")
-            || address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback())
+            || address
+                .parse::<SocketAddr>()
+                .is_ok_and(|it| it.ip().is_loopback())
     };
-    cluster.operators.iter().all(|operator| is_loopback(&operator.control))
+    cluster
+        .operators
+        .iter()
+        .all(|operator| is_loopback(&operator.control))
 }
 
-/// The median of what the administrator's operators measure. It waits until enough of them have a figure.
+/// The median of what the administrator's operators measure. It waits until enough of them have a
+/// figure.
 async fn measure(host: &Host, admin: &Admin, expected: Duration) -> Duration {
     let needed = admin.committee().quorum().min(admin.operators().len());
     let mut shortest = BTreeMap::new();
@@ -127,15 +138,20 @@ impl Check {
         self,
         cluster: &Cluster,
         keys: BTreeMap<OperatorId, SecretKey>,
-        patience: Duration,
+        timeout: Duration,
         selection: &mut Selection,
         if_undeclared: IfUndeclared,
     ) -> Result<()> {
         let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
         let host = runtime.host_without_disk();
         let admin = Admin::new(&host, cluster, keys)?;
-        let settling = host.timeout(patience, self.settle(&host, &admin, selection, if_undeclared));
-        runtime.block_on(settling).context("too few operators are up and in touch with each other")?
+        let settling = host.timeout(
+            timeout,
+            self.settle(&host, &admin, selection, if_undeclared),
+        );
+        runtime
+            .block_on(settling)
+            .context("too few operators are up and in touch with each other")?
     }
 }
 
@@ -148,12 +164,17 @@ fn fill_in(selection: &mut Selection, measured: Duration) {
 
 fn judge(selection: &Selection, measured: Duration, is_on_loopback: bool) -> Result<()> {
     let declared = round_trip_of(selection.options().network);
-    // A cluster on one machine is a rehearsal, and may try the circuits for any network that is further away.
+    // A cluster on one machine is a rehearsal, and may try the circuits for any network that is
+    // further away.
     if is_on_loopback && declared >= measured {
         return Ok(());
     }
     let is_local = !are_far_apart(round_trip_of(Network::default()), measured);
-    let usual_megabits = if is_local { Network::default().megabits_per_second } else { USUAL_MEGABITS };
+    let usual_megabits = if is_local {
+        Network::default().megabits_per_second
+    } else {
+        USUAL_MEGABITS
+    };
     let megabits = selection.for_mbit.unwrap_or(usual_megabits);
     if are_far_apart(declared, measured) {
         bail!(
@@ -180,7 +201,11 @@ mod tests {
     use super::*;
 
     fn declaring(for_rtt_ms: Option<u32>, for_mbit: Option<u32>) -> Selection {
-        Selection { naive: false, for_rtt_ms, for_mbit }
+        Selection {
+            naive: false,
+            for_rtt_ms,
+            for_mbit,
+        }
     }
 
     #[test]
@@ -198,7 +223,12 @@ mod tests {
     #[test]
     fn administrators_who_measure_differently_accept_one_figure() {
         for millis in [30, 60, 120] {
-            judge(&declaring(Some(60), Some(1_000)), Duration::from_millis(millis), false).unwrap();
+            judge(
+                &declaring(Some(60), Some(1_000)),
+                Duration::from_millis(millis),
+                false,
+            )
+            .unwrap();
         }
     }
 
@@ -207,6 +237,11 @@ mod tests {
         let far = declaring(Some(60), None);
         let measured = Duration::from_micros(300);
         judge(&far, measured, true).unwrap();
-        assert!(judge(&far, measured, false).unwrap_err().to_string().contains("--for-rtt-ms 1 "));
+        assert!(
+            judge(&far, measured, false)
+                .unwrap_err()
+                .to_string()
+                .contains("--for-rtt-ms 1 ")
+        );
     }
 }

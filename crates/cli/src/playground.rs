@@ -1,4 +1,5 @@
-//! What `bulkhead demo --serve` runs: a cluster, made-up rivals who bid in every round, and an agent for the user.
+//! What `bulkhead demo --serve` runs: a cluster, made-up rivals who bid in every round, and an
+//! agent for the user.
 
 use crate::{
     access::ADMIN_KEY,
@@ -9,7 +10,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use bulkhead_agent::Agent;
 use bulkhead_client::{Admin, Client, Config, Focus, Order};
-use bulkhead_harness::local::{self, Layout, LocalCluster, Size};
+use bulkhead_devnet::local::{self, Layout, LocalCluster, Size};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::{DeploymentId, Party, Window};
 use bulkhead_protocol::{
@@ -44,25 +45,40 @@ pub struct Playground {
 impl Playground {
     /// Until Ctrl-C.
     pub fn run(self) -> Result<()> {
-        let (layout, interface) = (Layout(std::path::absolute(&self.folder)?), self.rule.interface());
+        let (layout, interface) = (
+            Layout(std::path::absolute(&self.folder)?),
+            self.rule.interface(),
+        );
         ensure!(
             !layout.cluster_file().exists(),
             "{} has a cluster in it already; give --out a new folder",
             self.folder.display()
         );
         let parties: Vec<_> = self.draw(0).parties().collect();
-        ensure!(parties.contains(&self.party), "the demo's parties are numbered from 0 to {}", MEMBERS - 1);
+        ensure!(
+            parties.contains(&self.party),
+            "the demo's parties are numbered from 0 to {}",
+            MEMBERS - 1
+        );
         let key = files::read_or_create_key(&self.folder.join(ADMIN_KEY))?;
         let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
         let host = runtime.host_without_disk();
         runtime.block_on(async {
             let interruption = local::interruption()?;
             let (size, launcher) = (
-                Size { committee: interface.committee, workers: self.workers },
+                Size {
+                    committee: interface.committee,
+                    workers: self.workers,
+                },
                 local::launcher(&std::env::current_exe()?),
             );
-            eprintln!("Starting {} operators in {}.", size.committee.size(), self.folder.display());
-            let local = LocalCluster::found(layout, size, Policy::default(), key.public(), launcher)?;
+            eprintln!(
+                "Starting {} operators in {}.",
+                size.committee.size(),
+                self.folder.display()
+            );
+            let local =
+                LocalCluster::found(layout, size, Policy::default(), key.public(), launcher)?;
             let admin = Admin::of_all(&host, local.cluster(), &key)?;
             tokio::select! {
                 biased;
@@ -73,14 +89,30 @@ impl Playground {
         })
     }
 
-    async fn serve(&self, runtime: &Runtime, admin: &Admin, parties: &[Party]) -> Result<Infallible> {
+    async fn serve(
+        &self,
+        runtime: &Runtime,
+        admin: &Admin,
+        parties: &[Party],
+    ) -> Result<Infallible> {
         let deployment = self.deploy(admin, parties).await?;
         let start = async |party| {
             let (config, _) = home::open(&self.home(party))?;
-            let config = Config { engine: Some(self.rule.engine.clone()), keep_rounds: 2, ..config };
+            let config = Config {
+                engine: Some(self.rule.engine.clone()),
+                keep_rounds: 2,
+                ..config
+            };
             anyhow::Ok(Client::start(runtime.host(self.home(party)), config).await?)
         };
-        let rivals = try_join_all(parties.iter().copied().filter(|it| *it != self.party).map(start)).await?;
+        let rivals = try_join_all(
+            parties
+                .iter()
+                .copied()
+                .filter(|it| *it != self.party)
+                .map(start),
+        )
+        .await?;
 
         let (host, started) = (runtime.host_without_disk(), Notify::new());
         let serve_user = async {
@@ -104,9 +136,16 @@ impl Playground {
     }
 
     async fn deploy(&self, admin: &Admin, parties: &[Party]) -> Result<DeploymentId> {
-        admin.until(admin.committee().quorum(), |status| (status.phase == Phase::Ready).then_some(())).await;
         admin
-            .change(Change::Deploy { program: self.program.clone().into(), schedule: Schedule::BY_HAND })
+            .until(admin.committee().quorum(), |status| {
+                (status.phase == Phase::Ready).then_some(())
+            })
+            .await;
+        admin
+            .change(Change::Deploy {
+                program: self.program.clone().into(),
+                schedule: Schedule::BY_HAND,
+            })
             .await?;
         let deployment = admin.deployment(&self.program.name).await;
         let bidder = |&party| {
@@ -116,14 +155,17 @@ impl Playground {
         admin
             .change(Change::Admit {
                 deployment,
-                bidders: first_bidders(&self.program, parties.iter().map(bidder).collect::<Result<_>>()?),
+                bidders: first_bidders(
+                    &self.program,
+                    parties.iter().map(bidder).collect::<Result<_>>()?,
+                ),
             })
             .await?;
         Ok(deployment)
     }
 
-    /// Lists each round ahead of time, and has the rivals bid as each window opens. The clock starts once they
-    /// have bid in the first.
+    /// Lists each round ahead of time, and has the rivals bid as each window opens. The clock
+    /// starts once they have bid in the first.
     async fn play(
         &self,
         host: &Host,
@@ -136,7 +178,10 @@ impl Playground {
         loop {
             while listed < window.round + ROUNDS_LISTED {
                 let workload = self.draw(listed);
-                let parameters = workload.auctions.iter().map(|listing| listing.parameters.clone());
+                let parameters = workload
+                    .auctions
+                    .iter()
+                    .map(|listing| listing.parameters.clone());
                 // If this machine has slept, the round is over and stays empty.
                 admin.list(deployment, listed, 0, parameters).await.ok();
                 rounds.push_back(workload);
@@ -144,9 +189,17 @@ impl Playground {
             }
             try_join_all(rivals.iter().map(|rival| bid(rival, window, &rounds[0]))).await?;
             if window == Window::first(deployment) {
-                let schedule =
-                    Schedule { round: 0, close: host.wall_clock() + self.period, period: self.period };
-                admin.change(Change::Reschedule { deployment, schedule }).await?;
+                let schedule = Schedule {
+                    round: 0,
+                    close: host.wall_clock() + self.period,
+                    period: self.period,
+                };
+                admin
+                    .change(Change::Reschedule {
+                        deployment,
+                        schedule,
+                    })
+                    .await?;
                 started.notify_one();
             }
             try_join_all(rivals.iter().map(|rival| read_results(rival, window))).await?;
@@ -158,22 +211,49 @@ impl Playground {
     }
 
     fn announce(&self, rivals: usize, address: &str) -> Result<()> {
-        let (party, seconds) = (self.rule.interface().party_name(self.party), self.period.as_secs_f64());
-        eprintln!("You are {party}, among {rivals} made-up parties. A window closes every {seconds} s.");
-        eprintln!("Your folder is {}. Ctrl-C ends it all.", self.home(self.party).display());
+        let (party, seconds) = (
+            self.rule.interface().party_name(self.party),
+            self.period.as_secs_f64(),
+        );
+        eprintln!(
+            "You are {party}, among {rivals} made-up parties. A window closes every {seconds} s."
+        );
+        eprintln!(
+            "Your folder is {}. Ctrl-C ends it all.",
+            self.home(self.party).display()
+        );
         crate::print_line(format!("Open {address}"))
     }
 
-    /// One round: like real freight traffic for the rules that it is known for, and otherwise by types alone.
+    /// One round: like real freight traffic for the rules that it is known for, and otherwise by
+    /// types alone.
     fn draw(&self, round: u64) -> Workload {
         let (auctions, bids, seed) = (self.auctions, self.bids, self.seed.wrapping_add(round));
-        let freight =
-            Tidewater { auctions, bids, seed, carriers: MEMBERS, shippers: MEMBERS, ..Tidewater::default() };
+        let freight = Tidewater {
+            auctions,
+            bids,
+            seed,
+            carriers: MEMBERS,
+            shippers: MEMBERS,
+            ..Tidewater::default()
+        };
         let interface = self.rule.interface();
         // State is only seen to last if the same keys come back.
-        let seed = if interface.state_key.is_some() { self.seed } else { seed };
-        let anything = Arbitrary { rounds: 1, auctions, seed, members: MEMBERS, ..Arbitrary::default() };
-        freight.generate(interface).unwrap_or_else(|_| anything.generate(interface))
+        let seed = if interface.state_key.is_some() {
+            self.seed
+        } else {
+            seed
+        };
+        let anything = Arbitrary {
+            rounds: 1,
+            auctions,
+            seed,
+            members: MEMBERS,
+            ..Arbitrary::default()
+        };
+        freight
+            .generate(interface)
+            .unwrap_or_else(|_| anything.generate(interface))
     }
 }
 
@@ -188,13 +268,21 @@ async fn bid(rival: &Client, window: Window, workload: &Workload) -> Result<()> 
         value: workload.json(row),
     };
     // The only orders that it can refuse are those for a round that stayed empty.
-    let tickets = rival.submit(window, workload.rows.iter().filter(is_due).map(order).collect()).await;
+    let tickets = rival
+        .submit(
+            window,
+            workload.rows.iter().filter(is_due).map(order).collect(),
+        )
+        .await;
     try_join_all(tickets.into_iter().flatten().map(|ticket| ticket.verdict())).await?;
     Ok(())
 }
 
 /// A client holds on to a round until its results are read.
 async fn read_results(rival: &Client, window: Window) -> Result<()> {
-    let published = rival.results(window, &Focus::OWN).await.context("a rival cannot read its results")?;
+    let published = rival
+        .results(window, &Focus::OWN)
+        .await
+        .context("a rival cannot read its results")?;
     Ok(rival.mark_read(&published.head.statement).await?)
 }

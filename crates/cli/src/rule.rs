@@ -24,10 +24,15 @@ impl Selection {
     pub fn options(&self) -> Options {
         let usual = Network::default();
         let network = Network {
-            round_trip_micros: self.for_rtt_ms.map_or(usual.round_trip_micros, |millis| millis * 1_000),
+            round_trip_micros: self
+                .for_rtt_ms
+                .map_or(usual.round_trip_micros, |millis| millis * 1_000),
             megabits_per_second: self.for_mbit.unwrap_or(usual.megabits_per_second),
         };
-        Options { naive: self.naive, network }
+        Options {
+            naive: self.naive,
+            network,
+        }
     }
 }
 
@@ -38,11 +43,17 @@ pub struct RuleFile {
 
 impl RuleFile {
     pub fn read(path: &Path) -> Result<Self> {
-        Ok(Self { path: path.display().to_string(), text: files::read_text(path)? })
+        Ok(Self {
+            path: path.display().to_string(),
+            text: files::read_text(path)?,
+        })
     }
 
     pub fn source(&self) -> Source<'_> {
-        Source { path: &self.path, text: &self.text }
+        Source {
+            path: &self.path,
+            text: &self.text,
+        }
     }
 
     /// The source in the standard layout.
@@ -62,5 +73,9 @@ pub fn split(source: Source, options: Options) -> Result<Split> {
 
 /// All of a program's errors, ready for standard error.
 fn refusal(errors: &[Diagnostic], source: Source) -> anyhow::Error {
-    anyhow!(Diagnostic::render_all(errors, source, std::io::stderr().is_terminal()))
+    anyhow!(Diagnostic::render_all(
+        errors,
+        source,
+        std::io::stderr().is_terminal()
+    ))
 }

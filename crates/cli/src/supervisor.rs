@@ -1,10 +1,11 @@
-//! A node's tie to the `bulkhead run`, `demo` or `up` that started it. A node started any other way has none.
+//! A node's tie to the `bulkhead run`, `demo` or `up` that started it. A node started any other way
+//! has none.
 //!
-//! The supervisor holds the node's standard input open, and the node ends when it closes. Each line on it
-//! asks how many bytes the node has sent, which the node answers on standard output.
+//! The supervisor holds the node's standard input open, and the node ends when it closes. Each line
+//! on it asks how many bytes the node has sent, which the node answers on standard output.
 
 use anyhow::Result;
-use bulkhead_harness::local::LocalCluster;
+use bulkhead_devnet::local::LocalCluster;
 use bulkhead_host::Host;
 use std::{
     convert::Infallible,

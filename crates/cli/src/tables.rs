@@ -21,12 +21,18 @@ pub fn read_auctions(file: &Path, interface: &Interface, round: u64) -> Result<V
     Ok(auctions)
 }
 
-/// A workload may hold rows that operators must refuse, to test that they do. More often such a row is a slip.
+/// A workload may hold rows that operators must refuse, to test that they do. More often such a row
+/// is a slip.
 pub fn read_workload(folder: &Path, interface: &Interface) -> Result<Workload> {
     let workload = Workload::read(folder, interface)?;
     let mut refused = workload.rows.iter().filter(|row| {
         let parameters = &workload.listings(row.round)[row.auction as usize].parameters;
-        !interface.may_give(&interface.inputs[row.input], row.party, row.slot, parameters)
+        !interface.may_give(
+            &interface.inputs[row.input],
+            row.party,
+            row.slot,
+            parameters,
+        )
     });
     if let Some(row) = refused.next() {
         eprintln!(
@@ -46,7 +52,10 @@ pub fn complaint(file: &Path, line: usize, problem: &str) -> String {
     format!("{}, line {line}: {problem}", file.display())
 }
 
-fn read<T>(file: &Path, parse: impl FnOnce(&[u8]) -> Result<Rows<T>, String>) -> Result<Vec<(usize, T)>> {
+fn read<T>(
+    file: &Path,
+    parse: impl FnOnce(&[u8]) -> Result<Rows<T>, String>,
+) -> Result<Vec<(usize, T)>> {
     let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
     let (mut rows, mut complaints) = (Vec::new(), Vec::new());
     for (line, row) in parse(&text).map_err(|problem| anyhow!("{}: {problem}", file.display()))? {
@@ -55,6 +64,10 @@ fn read<T>(file: &Path, parse: impl FnOnce(&[u8]) -> Result<Rows<T>, String>) ->
             Err(problem) => complaints.push(complaint(file, line, &problem)),
         }
     }
-    ensure!(complaints.is_empty(), "nothing was sent:\n{}", complaints.join("\n"));
+    ensure!(
+        complaints.is_empty(),
+        "nothing was sent:\n{}",
+        complaints.join("\n")
+    );
     Ok(rows)
 }

@@ -1,14 +1,17 @@
 //! An administrator of one or more operators.
 //!
-//! In a deployment each operator has its own, and five of them approve the same motion. On one machine a
-//! single key serves for all. Either way nothing here waits for an operator that may be faulty.
+//! In a deployment each operator has its own, and five of them approve the same motion. On one
+//! machine a single key serves for all. Either way nothing here waits for an operator that may be
+//! faulty.
 
 use crate::{
     Error,
-    switchboard::{Answers, Switchboard, repeated},
+    quorum_rpc::{Answers, QuorumRpc, repeated},
 };
 use bulkhead_host::{Dial, Event, Host, Limits, LinkKind, Task};
-use bulkhead_primitives::{AuctionId, Committee, DeploymentId, Digest, OperatorId, SecretKey, Window, codec};
+use bulkhead_primitives::{
+    AuctionId, Committee, DeploymentId, Digest, OperatorId, SecretKey, Window, codec,
+};
 use bulkhead_protocol::{
     admin::{FRAME_BYTES_MAX, MOTION_BYTES_MAX, Reply, Request, Status},
     genesis::{Cluster, Genesis, Unanimous},
@@ -16,7 +19,11 @@ use bulkhead_protocol::{
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-const LIMITS: Limits = Limits { kind: LinkKind::Admin, frame_bytes: FRAME_BYTES_MAX, queue_bytes: 32 << 20 };
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Admin,
+    frame_bytes: FRAME_BYTES_MAX,
+    queue_bytes: 32 << 20,
+};
 const WORDS_IN_A_MOTION: usize = 50_000;
 const POLL: Duration = Duration::from_millis(25);
 
@@ -33,30 +40,59 @@ pub struct Admin {
     cluster: Arc<Cluster>,
     committee: Committee,
     operators: Vec<OperatorId>,
-    board: Arc<Switchboard<Reply>>,
+    board: Arc<QuorumRpc<Reply>>,
     _lines: Arc<Vec<Task>>,
 }
 
 impl Admin {
     /// Speaks for each of these operators with its administrator's key.
-    pub fn new(host: &Host, cluster: &Cluster, keys: BTreeMap<OperatorId, SecretKey>) -> Result<Self, Error> {
+    pub fn new(
+        host: &Host,
+        cluster: &Cluster,
+        keys: BTreeMap<OperatorId, SecretKey>,
+    ) -> Result<Self, Error> {
         let committee = Committee::of_size(cluster.operators.len()).ok_or(Error::Cluster)?;
-        let (board, operators) = (Switchboard::new(host.clone(), committee), keys.keys().copied().collect());
+        let (board, operators) = (
+            QuorumRpc::new(host.clone(), committee),
+            keys.keys().copied().collect(),
+        );
         let mut lines = Vec::new();
         for (operator, key) in keys {
-            let contact = cluster.operators.get(operator.index()).ok_or(Error::Cluster)?;
+            let contact = cluster
+                .operators
+                .get(operator.index())
+                .ok_or(Error::Cluster)?;
             let (address, peer) = (contact.control.clone(), contact.key.clone());
-            let dial = Dial { address, key, peer, limits: LIMITS, greeting: None };
+            let dial = Dial {
+                address,
+                key,
+                peer,
+                limits: LIMITS,
+                greeting: None,
+            };
             lines.push(host.spawn(keep_line(host.clone(), dial, operator, board.clone())));
         }
         let (host, cluster) = (host.clone(), Arc::new(cluster.clone()));
-        Ok(Self { host, cluster, committee, operators, board, _lines: Arc::new(lines) })
+        Ok(Self {
+            host,
+            cluster,
+            committee,
+            operators,
+            board,
+            _lines: Arc::new(lines),
+        })
     }
 
     /// Speaks for every operator with one key.
     pub fn of_all(host: &Host, cluster: &Cluster, key: &SecretKey) -> Result<Self, Error> {
-        let operators = (0..).map(OperatorId).take(cluster.operators.len().min(u8::MAX.into()));
-        Self::new(host, cluster, operators.map(|operator| (operator, key.clone())).collect())
+        let operators = (0..)
+            .map(OperatorId)
+            .take(cluster.operators.len().min(u8::MAX.into()));
+        Self::new(
+            host,
+            cluster,
+            operators.map(|operator| (operator, key.clone())).collect(),
+        )
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -72,11 +108,13 @@ impl Admin {
         self.committee
     }
 
-    /// Approves a motion, and waits until the log has enacted it. Repeating it does no harm. Motions that are
-    /// under way together need different serial numbers.
+    /// Approves a motion, and waits until the log has enacted it. Repeating it does no harm.
+    /// Motions that are under way together need different serial numbers.
     pub async fn enact(&self, motion: Motion) -> Result<(), Declined> {
         if codec::encode(&motion).len() > MOTION_BYTES_MAX {
-            return Err(Declined { reason: format!("it is larger than {MOTION_BYTES_MAX} bytes") });
+            return Err(Declined {
+                reason: format!("it is larger than {MOTION_BYTES_MAX} bytes"),
+            });
         }
         let wanted = motion.serial;
         let is_answer = move |reply: &Reply| matches!(reply, Reply::Enacted { serial } | Reply::Declined { serial, .. } if *serial == wanted);
@@ -86,19 +124,30 @@ impl Admin {
                 _ => None,
             });
             let declines = reasons.clone().count();
-            if answers.len() - declines >= self.witnesses() {
+            if answers.len() - declines >= self.one_honest() {
                 return Some(Ok(()));
             }
-            let reason = repeated(reasons.clone(), self.witnesses()).or(reasons.clone().next())?;
-            (declines >= self.witnesses()).then(|| Err(Declined { reason: reason.clone() }))
+            let reason = repeated(reasons.clone(), self.one_honest()).or(reasons.clone().next())?;
+            (declines >= self.one_honest()).then(|| {
+                Err(Declined {
+                    reason: reason.clone(),
+                })
+            })
         };
-        self.board.ask(self.operators.clone(), &Request::Approve(motion), is_answer).until(judge).await
+        self.board
+            .ask(self.operators.clone(), &Request::Approve(motion), is_answer)
+            .until(judge)
+            .await
     }
 
-    /// Enacts a change under a serial number that follows from it, so that administrators who make the same
-    /// change need not agree on one. The same change is then made only once, ever.
+    /// Enacts a change under a serial number that follows from it, so that administrators who make
+    /// the same change need not agree on one. The same change is then made only once, ever.
     pub async fn change(&self, change: Change) -> Result<(), Declined> {
-        self.enact(Motion { serial: Self::serial_of(&change), change }).await
+        self.enact(Motion {
+            serial: Self::serial_of(&change),
+            change,
+        })
+        .await
     }
 
     /// Adds auctions to a round, from number `first` on, in as many motions as it takes.
@@ -113,7 +162,13 @@ impl Admin {
         let at_once = WORDS_IN_A_MOTION.div_ceil(1 + parameters.first().map_or(0, Vec::len));
         for (chunk, some) in parameters.chunks(at_once).enumerate() {
             let first = first.saturating_add((chunk * at_once) as AuctionId);
-            self.change(Change::List { deployment, round, first, parameters: some.to_vec() }).await?;
+            self.change(Change::List {
+                deployment,
+                round,
+                first,
+                parameters: some.to_vec(),
+            })
+            .await?;
         }
         Ok(())
     }
@@ -124,25 +179,31 @@ impl Admin {
             .fold(0, |serial, byte| serial << 8 | u64::from(*byte))
     }
 
-    /// Closes a window now. Of a quorum that says it will, enough are honest to carry the rest along.
+    /// Closes a window now. Of a quorum that says it will, enough are honest to carry the rest
+    /// along.
     pub async fn close(&self, window: Window) {
         let is_answer = move |reply: &Reply| *reply == Reply::Closing(window);
-        let inquiry = self.board.ask(self.operators.clone(), &Request::Close(window), is_answer);
-        inquiry.until(|answers| (answers.len() >= self.quorum()).then_some(())).await;
+        let inquiry = self
+            .board
+            .ask(self.operators.clone(), &Request::Close(window), is_answer);
+        inquiry
+            .until(|answers| (answers.len() >= self.quorum()).then_some(()))
+            .await;
     }
 
     /// What each operator that answers in time says of itself.
-    pub async fn statuses(&self, patience: Duration) -> BTreeMap<OperatorId, Status> {
-        self.survey(&Request::Status, self.operators.len(), patience).await
+    pub async fn statuses(&self, timeout: Duration) -> BTreeMap<OperatorId, Status> {
+        self.survey(&Request::Status, self.operators.len(), timeout)
+            .await
     }
 
-    /// Sends a request that is answered with a status, and takes the answers until there are enough or the
-    /// time is up.
+    /// Sends a request that is answered with a status, and takes the answers until there are enough
+    /// or the time is up.
     pub async fn survey(
         &self,
         request: &Request,
         enough: usize,
-        patience: Duration,
+        timeout: Duration,
     ) -> BTreeMap<OperatorId, Status> {
         let is_answer = |reply: &Reply| matches!(reply, Reply::Status(_));
         let mut inquiry = self.board.ask(self.operators.clone(), request, is_answer);
@@ -156,29 +217,40 @@ impl Admin {
                 }
             }
         };
-        self.host.timeout(patience, gather).await;
+        self.host.timeout(timeout, gather).await;
         statuses
     }
 
-    /// Waits until t + 1 operators' statuses give the same answer, or all of ours if they are fewer.
+    /// Waits until t + 1 operators' statuses give the same answer, or all of ours if they are
+    /// fewer.
     pub async fn agreed<T: PartialEq>(&self, read: impl Fn(&Status) -> Option<T>) -> T {
-        self.until(self.witnesses(), read).await
+        self.until(self.one_honest(), read).await
     }
 
     /// Waits until so many operators' latest statuses give the same answer.
-    pub async fn until<T: PartialEq>(&self, times: usize, read: impl Fn(&Status) -> Option<T>) -> T {
+    pub async fn until<T: PartialEq>(
+        &self,
+        times: usize,
+        read: impl Fn(&Status) -> Option<T>,
+    ) -> T {
         let is_answer = |reply: &Reply| matches!(reply, Reply::Status(_));
-        let mut inquiry = self.board.ask(self.operators.clone(), &Request::Status, is_answer);
+        let mut inquiry = self
+            .board
+            .ask(self.operators.clone(), &Request::Status, is_answer);
         let mut latest = BTreeMap::new();
         loop {
             let Some((operator, reply)) = self.host.timeout(POLL, inquiry.next()).await else {
                 inquiry.repeat();
                 continue;
             };
-            let Reply::Status(status) = &*reply else { continue };
+            let Reply::Status(status) = &*reply else {
+                continue;
+            };
             latest.insert(operator, (**status).clone());
-            if let Some(answer) = repeated(latest.values().filter_map(&read), times.min(self.operators.len()))
-            {
+            if let Some(answer) = repeated(
+                latest.values().filter_map(&read),
+                times.min(self.operators.len()),
+            ) {
                 return answer;
             }
         }
@@ -186,34 +258,48 @@ impl Admin {
 
     /// Waits until there is a deployment of this name.
     pub async fn deployment(&self, name: &str) -> DeploymentId {
-        self.agreed(|status| Some(status.deployments.iter().find(|it| it.name == name)?.id)).await
+        self.agreed(|status| Some(status.deployments.iter().find(|it| it.name == name)?.id))
+            .await
     }
 
     /// Waits for the ceremony, and checks every operator's signature on its outcome.
     pub async fn genesis(&self) -> Unanimous<Genesis> {
         let is_answer = |reply: &Reply| matches!(reply, Reply::Genesis(_));
-        let mut inquiry = self.board.ask(self.operators.clone(), &Request::Genesis, is_answer);
+        let mut inquiry = self
+            .board
+            .ask(self.operators.clone(), &Request::Genesis, is_answer);
         loop {
             if let Reply::Genesis(genesis) = &*inquiry.next().await.1
                 && genesis.statement.keys == self.cluster.keys()
-                && genesis.statement.roster().is_some_and(|roster| genesis.verify(&roster))
+                && genesis
+                    .statement
+                    .roster()
+                    .is_some_and(|roster| genesis.verify(&roster))
             {
                 return genesis.clone();
             }
         }
     }
 
-    /// Reads the log to its end. `take` is offered each encoded lot of final blocks, and gives the view that the
-    /// log reaches if it accepts them. The end is where a quorum has nothing more that is accepted.
+    /// Reads the log to its end. `take` is offered each encoded lot of final blocks, and gives the
+    /// view that the log reaches if it accepts them. The end is where a quorum has nothing more
+    /// that is accepted.
     pub async fn read_log(&self, mut take: impl FnMut(&[u8]) -> Option<u64>) {
         let mut tip = 0;
         'pages: loop {
-            let is_answer = move |reply: &Reply| matches!(reply, Reply::Log { after, .. } if *after == tip);
-            let mut inquiry = self.board.ask(self.operators.clone(), &Request::Log { after: tip }, is_answer);
+            let is_answer =
+                move |reply: &Reply| matches!(reply, Reply::Log { after, .. } if *after == tip);
+            let mut inquiry = self.board.ask(
+                self.operators.clone(),
+                &Request::Log { after: tip },
+                is_answer,
+            );
             for _ in 0..self.quorum() {
                 let (operator, reply) = inquiry.next().await;
                 inquiry.excuse(operator);
-                let Reply::Log { finals, .. } = &*reply else { continue };
+                let Reply::Log { finals, .. } = &*reply else {
+                    continue;
+                };
                 if let Some(reached) = finals.iter().map_while(|lot| take(lot)).last() {
                     tip = reached;
                     continue 'pages;
@@ -223,8 +309,8 @@ impl Admin {
         }
     }
 
-    fn witnesses(&self) -> usize {
-        self.committee.witnesses().min(self.operators.len())
+    fn one_honest(&self) -> usize {
+        self.committee.one_honest().min(self.operators.len())
     }
 
     fn quorum(&self) -> usize {
@@ -232,13 +318,15 @@ impl Admin {
     }
 }
 
-async fn keep_line(host: Host, dial: Dial, operator: OperatorId, board: Arc<Switchboard<Reply>>) {
+async fn keep_line(host: Host, dial: Dial, operator: OperatorId, board: Arc<QuorumRpc<Reply>>) {
     let (sender, mut events) = host.dial(dial);
     loop {
         match events.recv().await {
             Event::Connected => board.connected(operator, sender.clone()),
             Event::Disconnected => board.disconnected(operator),
-            Event::Frame(frame) => LIMITS.decode(&frame).map_or((), |reply| board.deliver(operator, reply)),
+            Event::Frame(frame) => LIMITS
+                .decode(&frame)
+                .map_or((), |reply| board.deliver(operator, reply)),
         }
     }
 }

@@ -2,14 +2,14 @@
 
 use crate::{
     Client, Error, Listing, Verdict,
-    courier::Command,
-    diary::{Errand, Filled, Note},
+    journal::{JournalCommand, JournalRecord, SheetWithValues},
+    submitter::Command,
 };
-use bulkhead_engine::{Prepared, Seat};
+use bulkhead_engine::{Participant, PreparedBid};
 use bulkhead_host::Rng;
-use bulkhead_primitives::{AuctionId, Epoch, Shard, Window};
-use bulkhead_protocol::sheet::{Bid, Header, MAX_SHEET_BYTES, Sheet, SheetId};
-use bulkhead_sharing::PadKeys;
+use bulkhead_mpc_core::PadKeys;
+use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
+use bulkhead_protocol::sheet::{Bid, Header, SHEET_BYTES_MAX, Sheet, SheetId};
 use futures::future::join_all;
 use rand::RngExt;
 use serde_json::Value as Json;
@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 
 /// More orders than this are signed among the heavy tasks.
 const LIGHT_ORDERS: usize = 256;
-/// So many orders go through the giver's program in one heavy task.
+/// So many orders go through the sender's program in one heavy task.
 const ORDERS_A_TASK: usize = 2048;
 /// Enough until the year 2112.
 const VERSIONS_A_MICROSECOND: u64 = 1 << 12;
@@ -32,12 +32,12 @@ const JUMP_MAX: u64 = 1 << 32;
 #[derive(Clone, PartialEq, Eq)]
 pub struct Order {
     pub auction: AuctionId,
-    /// The input's place among the program's.
+    /// The input's index among the program's.
     pub input: u8,
     pub slot: u8,
-    /// `None` takes a version above any that this party can have used, which is always safe. A caller that
-    /// gives versions answers for them: the same order again is a resend, and another under the same version
-    /// is equivocation.
+    /// `None` takes a version above any that this party can have used, which is always safe. A
+    /// caller that gives versions answers for them: the same order again is a resend, and another
+    /// under the same version is equivocation.
     pub version: Option<u64>,
     /// `None` withdraws.
     pub value: Option<Json>,
@@ -57,14 +57,15 @@ impl Ticket {
     }
 }
 
-type Place = (Window, AuctionId, u8, u8);
+type SlotId = (Window, AuctionId, u8, u8);
 
 /// All that this party is known to have signed in the rounds that matter.
 pub(crate) struct Register {
     random: Rng,
     /// Each version in each place, with its sheet and its row there.
-    signed: BTreeMap<Place, Vec<(Arc<Filled>, usize)>>,
-    /// For each shard that the operators have been asked about, a version above all from before this start.
+    signed: BTreeMap<SlotId, Vec<(Arc<SheetWithValues>, usize)>>,
+    /// For each shard that the operators have been asked about, a version above all from before
+    /// this start.
     floors: BTreeMap<Shard, u64>,
 }
 
@@ -72,7 +73,7 @@ pub(crate) struct Register {
 struct Row {
     bid: Bid,
     value: Option<String>,
-    prepared: Option<Prepared>,
+    prepared: Option<PreparedBid>,
     orders: Vec<usize>,
 }
 
@@ -85,14 +86,14 @@ struct Draft {
 struct Setting {
     client: Client,
     window: Window,
-    epoch: Epoch,
+    epoch: SeedEpoch,
     listing: Listing,
     pad_keys: Arc<PadKeys>,
 }
 
 #[derive(Default)]
 struct Signing {
-    fresh: Vec<Arc<Filled>>,
+    fresh: Vec<Arc<SheetWithValues>>,
     orders_by_sheet: BTreeMap<SheetId, Vec<usize>>,
 }
 
@@ -101,7 +102,7 @@ impl Client {
     /// False if some are not listed yet.
     pub async fn get_ready(&self, round: u64, auctions: &[AuctionId]) -> bool {
         if !auctions.is_empty() {
-            self.0.scribe.send(Errand::Open(round)).ok();
+            self.0.journal_writer.send(JournalCommand::Open(round)).ok();
         }
         let (epoch, listing) = self.listing(round, auctions).await;
         self.pad_keys(epoch).await;
@@ -116,22 +117,29 @@ impl Client {
         join_all(shards).await;
     }
 
-    /// Runs this party's own program on the orders, and seals and signs them in as few sheets as it can.
-    /// If any order is bad, none is sent.
+    /// Runs this party's own program on the orders, and seals and signs them in as few sheets as it
+    /// can. If any order is bad, none is sent.
     pub async fn submit(&self, window: Window, orders: Vec<Order>) -> Result<Vec<Ticket>, Error> {
         let mut auctions: Vec<_> = orders.iter().map(|order| order.auction).collect();
         auctions.sort_unstable();
         auctions.dedup();
         let (epoch, listing) = self.listing(window.round, &auctions).await;
         let pad_keys = self.pad_keys(epoch).await.ok_or(Error::Expired(window))?;
-        let setting = Arc::new(Setting { client: self.clone(), window, epoch, listing, pad_keys });
+        let setting = Arc::new(Setting {
+            client: self.clone(),
+            window,
+            epoch,
+            listing,
+            pad_keys,
+        });
         let is_light = orders.len() <= LIGHT_ORDERS;
         // Most of the work needs no register, so calls may overlap in it.
         let drafts = setting.draft_all(orders).await?;
 
         let unversioned = drafts.iter().filter(|draft| draft.needs_version);
-        let shards: BTreeSet<Shard> =
-            unversioned.map(|draft| setting.shard_of(draft.row.bid.auction)).collect();
+        let shards: BTreeSet<Shard> = unversioned
+            .map(|draft| setting.shard_of(draft.row.bid.auction))
+            .collect();
         join_all(shards.into_iter().map(|shard| self.recover(shard))).await;
 
         let mut register = self.0.register.clone().lock_owned().await;
@@ -139,48 +147,76 @@ impl Client {
             let signing = setting.sign(drafts, &mut register)?;
             Ok(setting.client.post(window.round, signing, &mut register))
         };
-        if is_light { sign() } else { self.0.host.compute(sign).await }
+        if is_light {
+            sign()
+        } else {
+            self.0.host.compute(sign).await
+        }
     }
 
     /// Writes the sheets down, and has them sent once they are durable.
     fn post(
         &self,
         round: u64,
-        Signing { fresh, orders_by_sheet }: Signing,
+        Signing {
+            fresh,
+            orders_by_sheet,
+        }: Signing,
         register: &mut Register,
     ) -> Vec<Ticket> {
         for sheet in &fresh {
             self.0.subscription.note_sheet(round);
-            self.0.scribe.send(Errand::Note(round, Note::Sheet(sheet.clone()))).ok();
+            self.0
+                .journal_writer
+                .send(JournalCommand::Note(
+                    round,
+                    JournalRecord::Sheet(sheet.clone()),
+                ))
+                .ok();
         }
         let mut commands = vec![Command::Post(fresh.clone())];
         let mut tickets = Vec::new();
         for (sheet, orders) in orders_by_sheet {
             let (waiter, verdict) = oneshot::channel();
             commands.push(Command::Await(sheet, waiter));
-            tickets.push(Ticket { sheet, orders, verdict });
+            tickets.push(Ticket {
+                sheet,
+                orders,
+                verdict,
+            });
         }
-        let courier = self.0.courier.clone();
-        let send = move || commands.into_iter().for_each(|command| drop(courier.send(command)));
-        self.0.scribe.send(Errand::Sync(Box::new(send))).ok();
-        // The disk can work meanwhile. No other sheet is signed before this is done, since we hold the register.
+        let submitter = self.0.submitter.clone();
+        let send = move || {
+            commands
+                .into_iter()
+                .for_each(|command| drop(submitter.send(command)))
+        };
+        self.0
+            .journal_writer
+            .send(JournalCommand::Sync(Box::new(send)))
+            .ok();
+        // The disk can work meanwhile. No other sheet is signed before this is done, since we hold
+        // the register.
         for sheet in &fresh {
             register.remember(sheet);
         }
         tickets
     }
 
-    /// No process can know that its disk is current, so before it first chooses a version in a shard it takes
-    /// back the sheets that the operators hold under its own signature. Every saved sheet is with one of any
-    /// quorum. A cheater may be hiding an unsaved one, to bring it out at the close. So versions also follow the
-    /// clock, which puts them above that one; and jump at random, which keeps them off it if the clock was set back.
+    /// No process can know that its disk is current, so before it first chooses a version in a
+    /// shard it takes back the sheets that the operators hold under its own signature. Every saved
+    /// sheet is with one of any quorum. A cheater may be hiding an unsaved one, to bring it out at
+    /// the close. So versions also follow the clock, which puts them above that one; and jump at
+    /// random, which keeps them off it if the clock was set back.
     ///
-    /// A round that opened after this process started has no sheet of an earlier one, so there it need not ask.
+    /// A round that opened after this process started has no sheet of an earlier one, so there it
+    /// need not ask.
     async fn recover(&self, shard: Shard) {
         if self.0.register.lock().await.floors.contains_key(&shard) {
             return;
         }
-        // The register is not held meanwhile, or a slow operator would hold up bids that need none of this.
+        // The register is not held meanwhile, or a slow operator would hold up bids that need none
+        // of this.
         let mut fresh = Vec::new();
         if !self.0.subscription.opened_after_start(shard.window.round) {
             let held = self.0.register.lock().await.sheet_ids(shard.window);
@@ -198,13 +234,30 @@ impl Client {
             for _ in &fresh {
                 tracing::info!(path = "sheet-recovered", %shard, "took back a sheet that the disk lacked");
             }
-            self.post(shard.window.round, Signing { fresh, orders_by_sheet: BTreeMap::new() }, &mut register);
+            self.post(
+                shard.window.round,
+                Signing {
+                    fresh,
+                    orders_by_sheet: BTreeMap::new(),
+                },
+                &mut register,
+            );
         }
-        let highest =
-            register.in_window(shard.window).map(|(it, row)| it.sheet.header.bids[*row].version).max();
-        let by_clock = self.0.host.wall_clock().unix_micros.saturating_mul(VERSIONS_A_MICROSECOND);
+        let highest = register
+            .in_window(shard.window)
+            .map(|(it, row)| it.sheet.header.bids[*row].version)
+            .max();
+        let by_clock = self
+            .0
+            .host
+            .wall_clock()
+            .unix_micros
+            .saturating_mul(VERSIONS_A_MICROSECOND);
         let jump = register.random.random_range(1..=JUMP_MAX);
-        register.floors.insert(shard, highest.unwrap_or(0).max(by_clock).saturating_add(jump));
+        register.floors.insert(
+            shard,
+            highest.unwrap_or(0).max(by_clock).saturating_add(jump),
+        );
     }
 }
 
@@ -213,7 +266,7 @@ impl Setting {
         self.window.shard(self.client.program().shard_of(auction))
     }
 
-    /// Runs the giver's program on each order, on many threads if there are many.
+    /// Runs the sender's program on each order, on many threads if there are many.
     async fn draft_all(self: &Arc<Self>, orders: Vec<Order>) -> Result<Vec<Draft>, Error> {
         let count = orders.len();
         let mut numbered = orders.into_iter().enumerate();
@@ -240,60 +293,118 @@ impl Setting {
                 Err(reason) => complaints.push((index, reason)),
             }
         }
-        if complaints.is_empty() { Ok(drafts) } else { Err(Error::Orders(complaints)) }
+        if complaints.is_empty() {
+            Ok(drafts)
+        } else {
+            Err(Error::Orders(complaints))
+        }
     }
 
     fn draft_some(&self, orders: Vec<(usize, Order)>) -> Vec<Result<Draft, String>> {
         let mut random = self.client.0.host.rng();
-        orders.into_iter().map(|(index, order)| self.draft(index, order, &mut random)).collect()
+        orders
+            .into_iter()
+            .map(|(index, order)| self.draft(index, order, &mut random))
+            .collect()
     }
 
     fn draft(&self, index: usize, order: Order, random: &mut Rng) -> Result<Draft, String> {
-        let (seat, Order { auction, input, slot, version, value }) = (self.seat(&order)?, order);
-        let prepare =
-            |value| self.client.engine().prepare(&seat, input.into(), slot, value, &random.random());
-        let prepared = value.as_ref().map(prepare).transpose().map_err(|error| error.to_string())?;
-        let bid = Bid { auction, input, slot, version: version.unwrap_or(0), withdrawn: value.is_none() };
+        let (
+            seat,
+            Order {
+                auction,
+                input,
+                slot,
+                version,
+                value,
+            },
+        ) = (self.seat(&order)?, order);
+        let prepare = |value| {
+            self.client
+                .engine()
+                .prepare(&seat, input.into(), slot, value, &random.random())
+        };
+        let prepared = value
+            .as_ref()
+            .map(prepare)
+            .transpose()
+            .map_err(|error| error.to_string())?;
+        let bid = Bid {
+            auction,
+            input,
+            slot,
+            version: version.unwrap_or(0),
+            withdrawn: value.is_none(),
+        };
         let value = value.and_then(|value| serde_json::to_string(&value).ok());
-        Ok(Draft { row: Row { bid, value, prepared, orders: vec![index] }, needs_version: version.is_none() })
+        Ok(Draft {
+            row: Row {
+                bid,
+                value,
+                prepared,
+                orders: vec![index],
+            },
+            needs_version: version.is_none(),
+        })
     }
 
     fn sign(&self, mut drafts: Vec<Draft>, register: &mut Register) -> Result<Signing, Error> {
         let mut signing = Signing::default();
-        let place_of = |draft: &Draft| (draft.row.bid.auction, draft.row.bid.input, draft.row.bid.slot);
+        let place_of = |draft: &Draft| {
+            (
+                draft.row.bid.auction,
+                draft.row.bid.input,
+                draft.row.bid.slot,
+            )
+        };
         // The sort is stable, so of two orders for one place the later gets the higher version.
         drafts.sort_by_cached_key(place_of);
         let mut drafts = drafts.into_iter().peekable();
 
         let mut piles: BTreeMap<(u16, usize), Vec<Row>> = BTreeMap::new();
         let mut neighbours = Vec::new();
-        while let Some(place) = drafts.peek().map(place_of) {
-            while let Some(draft) = drafts.next_if(|draft| place_of(draft) == place) {
+        while let Some(slot_id) = drafts.peek().map(place_of) {
+            while let Some(draft) = drafts.next_if(|draft| place_of(draft) == slot_id) {
                 self.take(draft, &mut neighbours, register, &mut signing)?;
             }
-            // Two bids with one place and version cannot share a sheet, so the second goes on another pile.
+            // Two bids with one place and version cannot share a sheet, so the second goes on
+            // another pile.
             neighbours.sort_by_key(|row| row.bid.version);
             let (mut previous, mut pile) = (None, 0);
             for row in neighbours.drain(..) {
-                pile = if previous.replace(row.bid.version) == Some(row.bid.version) { pile + 1 } else { 0 };
-                piles.entry((self.client.program().shard_of(row.bid.auction), pile)).or_default().push(row);
+                pile = if previous.replace(row.bid.version) == Some(row.bid.version) {
+                    pile + 1
+                } else {
+                    0
+                };
+                piles
+                    .entry((self.client.program().shard_of(row.bid.auction), pile))
+                    .or_default()
+                    .push(row);
             }
         }
         let inputs = self.client.program().form.inputs.iter();
-        let heaviest = inputs.map(|input| input.clear_bytes + input.sealed_bytes).max().unwrap_or(0);
-        let rows_max = (MAX_SHEET_BYTES as usize / 2 / (heaviest + size_of::<Bid>())).max(1);
+        let heaviest = inputs
+            .map(|input| input.plaintext_bytes + input.ciphertext_bytes)
+            .max()
+            .unwrap_or(0);
+        let rows_max = (SHEET_BYTES_MAX as usize / 2 / (heaviest + size_of::<Bid>())).max(1);
         for ((shard, _), mut pile) in piles {
             for rows in pile.chunks_mut(rows_max) {
-                let sheet = Arc::new(self.fill(self.window.shard(shard), rows, &mut register.random));
+                let sheet =
+                    Arc::new(self.fill(self.window.shard(shard), rows, &mut register.random));
                 let orders = rows.iter().flat_map(|row| &row.orders);
-                signing.orders_by_sheet.insert(sheet.id, orders.copied().collect());
+                signing
+                    .orders_by_sheet
+                    .insert(sheet.id, orders.copied().collect());
                 signing.fresh.push(sheet);
             }
         }
         Ok(signing)
     }
 
-    /// Adds a row to those for its place, unless one of them or an earlier sheet says the very same.
+    /// Adds a row to those for its place, unless one of them or an earlier sheet says the very
+    /// same.
     fn take(
         &self,
         draft: Draft,
@@ -301,24 +412,51 @@ impl Setting {
         register: &Register,
         signing: &mut Signing,
     ) -> Result<(), Error> {
-        let Draft { mut row, needs_version } = draft;
-        let Bid { auction, input, slot, .. } = row.bid;
-        let earlier =
-            register.signed.get(&(self.window, auction, input, slot)).map_or(&[][..], Vec::as_slice);
+        let Draft {
+            mut row,
+            needs_version,
+        } = draft;
+        let Bid {
+            auction,
+            input,
+            slot,
+            ..
+        } = row.bid;
+        let earlier = register
+            .signed
+            .get(&(self.window, auction, input, slot))
+            .map_or(&[][..], Vec::as_slice);
         if needs_version {
-            let signed = earlier.iter().map(|(filled, place)| filled.sheet.header.bids[*place].version);
+            let signed = earlier
+                .iter()
+                .map(|(filled, slot_id)| filled.sheet.header.bids[*slot_id].version);
             let floor = register.floors.get(&self.shard_of(auction)).copied();
-            let highest = signed.chain(neighbours.iter().map(|other| other.bid.version)).chain(floor).max();
-            let exhausted =
-                || Error::Orders(vec![(row.orders[0], "this slot has run out of versions".into())]);
+            let highest = signed
+                .chain(neighbours.iter().map(|other| other.bid.version))
+                .chain(floor)
+                .max();
+            let exhausted = || {
+                Error::Orders(vec![(
+                    row.orders[0],
+                    "this slot has run out of versions".into(),
+                )])
+            };
             row.bid.version = highest.unwrap_or(0).checked_add(1).ok_or_else(exhausted)?;
         }
         let is_same = |bid: &Bid, value: &Option<String>| (bid, value) == (&row.bid, &row.value);
-        if let Some((filled, _)) =
-            earlier.iter().find(|(it, at)| is_same(&it.sheet.header.bids[*at], &it.values[*at]))
+        if let Some((filled, _)) = earlier
+            .iter()
+            .find(|(it, at)| is_same(&it.sheet.header.bids[*at], &it.values[*at]))
         {
-            signing.orders_by_sheet.entry(filled.id).or_default().extend(row.orders);
-        } else if let Some(other) = neighbours.iter_mut().find(|other| is_same(&other.bid, &other.value)) {
+            signing
+                .orders_by_sheet
+                .entry(filled.id)
+                .or_default()
+                .extend(row.orders);
+        } else if let Some(other) = neighbours
+            .iter_mut()
+            .find(|other| is_same(&other.bid, &other.value))
+        {
             other.orders.extend(row.orders);
         } else {
             neighbours.push(row);
@@ -326,11 +464,24 @@ impl Setting {
         Ok(())
     }
 
-    fn seat(&self, &Order { auction, input, slot, .. }: &Order) -> Result<Seat<'_>, String> {
+    fn seat(
+        &self,
+        &Order {
+            auction,
+            input,
+            slot,
+            ..
+        }: &Order,
+    ) -> Result<Participant<'_>, String> {
         let (window, party) = (self.window, self.client.party());
         let Some(parameters) = self.listing.get(&auction) else {
-            // Operators forget the listing of a round that is over, so the auction may well have been in it.
-            if self.client.known_calendar().is_some_and(|calendar| calendar.open > window) {
+            // Operators forget the listing of a round that is over, so the auction may well have
+            // been in it.
+            if self
+                .client
+                .known_calendar()
+                .is_some_and(|calendar| calendar.open > window)
+            {
                 return Err(format!("round {} has closed for this input", window.round));
             }
             return Err(format!("round {} has no auction {auction}", window.round));
@@ -338,18 +489,23 @@ impl Setting {
         let form = self.client.program().form.inputs.get(usize::from(input));
         match form.ok_or("the program has no such input")? {
             form if form.stage != window.stage => Err("this input belongs to another stage".into()),
-            form if !form.may_come_from(party, parameters) => {
-                Err(format!("this party may not give this input in auction {auction}"))
-            }
+            form if !form.may_come_from(party, parameters) => Err(format!(
+                "this party may not give this input in auction {auction}"
+            )),
             form if form.slots == 1 && slot != 0 => Err("this input has only slot 0".into()),
             form if u16::from(slot) >= form.slots => {
                 Err(format!("this input has only slots 0 to {}", form.slots - 1))
             }
-            _ => Ok(Seat { window, auction, parameters, party }),
+            _ => Ok(Participant {
+                window,
+                auction,
+                parameters,
+                party,
+            }),
         }
     }
 
-    fn fill(&self, shard: Shard, rows: &mut [Row], random: &mut Rng) -> Filled {
+    fn fill(&self, shard: Shard, rows: &mut [Row], random: &mut Rng) -> SheetWithValues {
         let (mut clear, mut sealed) = (Vec::new(), Vec::new());
         for prepared in rows.iter().filter_map(|row| row.prepared.as_ref()) {
             clear.extend_from_slice(&prepared.clear);
@@ -365,22 +521,33 @@ impl Setting {
             clear: clear.into(),
         };
         let genesis = self.client.roster().genesis();
-        self.pad_keys.seal(&header.digest(genesis), &mut sealed);
+        self.pad_keys.encrypt(&header.digest(genesis), &mut sealed);
         let sheet = Sheet::sign(header, sealed.into(), genesis, &self.client.0.key);
-        Filled { id: sheet.id(genesis), sheet, values: rows.iter_mut().map(|row| row.value.take()).collect() }
+        SheetWithValues {
+            id: sheet.id(genesis),
+            sheet,
+            values: rows.iter_mut().map(|row| row.value.take()).collect(),
+        }
     }
 }
 
 impl Register {
     pub fn new(random: Rng) -> Self {
-        Self { random, signed: BTreeMap::new(), floors: BTreeMap::new() }
+        Self {
+            random,
+            signed: BTreeMap::new(),
+            floors: BTreeMap::new(),
+        }
     }
 
-    pub fn remember(&mut self, filled: &Arc<Filled>) {
+    pub fn remember(&mut self, filled: &Arc<SheetWithValues>) {
         let Header { shard, bids, .. } = &filled.sheet.header;
         for (row, bid) in bids.iter().enumerate() {
-            let place = (shard.window, bid.auction, bid.input, bid.slot);
-            self.signed.entry(place).or_insert_with(|| Vec::with_capacity(1)).push((filled.clone(), row));
+            let slot_id = (shard.window, bid.auction, bid.input, bid.slot);
+            self.signed
+                .entry(slot_id)
+                .or_insert_with(|| Vec::with_capacity(1))
+                .push((filled.clone(), row));
         }
     }
 
@@ -398,8 +565,10 @@ impl Register {
         self.in_window(window).map(|(sheet, _)| sheet.id).collect()
     }
 
-    fn in_window(&self, window: Window) -> impl Iterator<Item = &(Arc<Filled>, usize)> {
-        let places = (window, 0, 0, 0)..=(window, AuctionId::MAX, u8::MAX, u8::MAX);
-        self.signed.range(places).flat_map(|(_, versions)| versions)
+    fn in_window(&self, window: Window) -> impl Iterator<Item = &(Arc<SheetWithValues>, usize)> {
+        let slot_ids = (window, 0, 0, 0)..=(window, AuctionId::MAX, u8::MAX, u8::MAX);
+        self.signed
+            .range(slot_ids)
+            .flat_map(|(_, versions)| versions)
     }
 }

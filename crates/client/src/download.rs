@@ -1,11 +1,13 @@
-//! Fetching large results in [pages](bulkhead_protocol::page), many at once and from several operators.
+//! Fetching large results in [pages](bulkhead_protocol::page), many at once and from several
+//! operators.
 //!
-//! The sizes of the results are agreed beforehand. So the bidder cuts the pages itself and asks for them without
-//! waiting for one another, and a cheater cannot make it hold much more than the results really take. Each page
-//! has a proof of its own. A page that is late is asked of another operator too.
+//! The sizes of the results are agreed beforehand. So the bidder cuts the pages itself and asks for
+//! them without waiting for one another, and a cheater cannot make it hold much more than the
+//! results really take. Each page has a proof of its own. A page that is late is asked of another
+//! operator too.
 //!
-//! At least t + 1 operators are always kept busy, at the end with copies of the last pages. One of them is honest, so
-//! those that hold their pages back make nobody wait for a timer.
+//! At least t + 1 operators are always kept busy, at the end with copies of the last pages. One of
+//! them is honest, so those that hold their pages back make nobody wait for a timer.
 
 use crate::{Error, Opened, opener::Opener};
 use bulkhead_host::{Rng, Task};
@@ -13,7 +15,7 @@ use bulkhead_primitives::{AuctionId, Committee, Instant, OperatorId, Shard, code
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     page::{self, PAGE_BYTES, PIECE_BYTES_MAX, PieceName},
-    results::{Cleared, Excerpt},
+    results::{ProvedResults, ShardResult},
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -21,7 +23,8 @@ use rand::seq::SliceRandom;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, mpsc};
 
-/// How many full pages one operator may owe us at a time. A gateway drops what does not fit its queue of 8 MiB.
+/// How many full pages one operator may owe us at a time. A gateway drops what does not fit its
+/// queue of 8 MiB.
 const PAGES_IN_FLIGHT: usize = 6;
 const FETCH_PAUSES: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(16);
 /// How long one operator has to send the pages that it may owe, before another is asked as well.
@@ -32,11 +35,16 @@ pub(crate) struct Room(Vec<Semaphore>);
 
 impl Room {
     pub fn new(committee: Committee) -> Self {
-        Self(committee.operators().map(|_| Semaphore::new(PAGES_IN_FLIGHT * PAGE_BYTES as usize)).collect())
+        Self(
+            committee
+                .operators()
+                .map(|_| Semaphore::new(PAGES_IN_FLIGHT * PAGE_BYTES as usize))
+                .collect(),
+        )
     }
 }
 
-type Fetched = Result<(Cleared, Vec<Opened>), Error>;
+type Fetched = Result<(ShardResult, Vec<Opened>), Error>;
 
 #[derive(Clone, Default)]
 struct Page {
@@ -62,7 +70,11 @@ pub(crate) struct Download {
 
 impl Download {
     /// With no results to fetch there is one empty page, which shows the head.
-    pub fn new(opener: Arc<Opener>, shard: Shard, results: impl Iterator<Item = (AuctionId, u64)>) -> Self {
+    pub fn new(
+        opener: Arc<Opener>,
+        shard: Shard,
+        results: impl Iterator<Item = (AuctionId, u64)>,
+    ) -> Self {
         let mut pages = Vec::new();
         let mut page = Page::default();
         for (auction, size_bytes) in results {
@@ -74,14 +86,26 @@ impl Download {
         }
         pages.push(page);
 
-        let unasked = |page| Pending { page, attempts: BTreeMap::new(), due: Instant::default() };
+        let unasked = |page| Pending {
+            page,
+            attempts: BTreeMap::new(),
+            due: Instant::default(),
+        };
         let pending = pages.into_iter().map(unasked).enumerate().collect();
         let random = opener.client.0.host.rng();
         let (finish, finished) = mpsc::unbounded_channel();
-        Self { opener, shard, random, pending, finish, finished }
+        Self {
+            opener,
+            shard,
+            random,
+            pending,
+            finish,
+            finished,
+        }
     }
 
-    /// The next page to arrive from any of these operators, verified and opened. Cancelling this loses nothing.
+    /// The next page to arrive from any of these operators, verified and opened. Cancelling this
+    /// loses nothing.
     pub async fn next(&mut self, sources: &[OperatorId]) -> Fetched {
         let host = self.opener.client.0.host.clone();
         loop {
@@ -100,13 +124,21 @@ impl Download {
 
     /// Gives each page that is due to the least busy operator, and says when another will be due.
     fn ask(&mut self, sources: &[OperatorId], now: Instant) -> Instant {
-        let owed_by =
-            |operator| self.pending.values().filter(|it| it.attempts.contains_key(operator)).count();
-        let mut loads: Vec<_> = sources.iter().map(|operator| (*operator, owed_by(operator))).collect();
+        let owed_by = |operator| {
+            self.pending
+                .values()
+                .filter(|it| it.attempts.contains_key(operator))
+                .count()
+        };
+        let mut loads: Vec<_> = sources
+            .iter()
+            .map(|operator| (*operator, owed_by(operator)))
+            .collect();
         // By chance among equals, or all bidders would turn to the same operator.
         loads.shuffle(&mut self.random);
 
-        // Pages that nobody has been asked for go first, so a slow link carries copies only at the very end.
+        // Pages that nobody has been asked for go first, so a slow link carries copies only at the
+        // very end.
         let mut numbers: Vec<usize> = self.pending.keys().copied().collect();
         numbers.sort_by_key(|number| self.pending[number].attempts.len());
         for &number in &numbers {
@@ -117,14 +149,23 @@ impl Download {
             let is_free = |(operator, load): &&mut (OperatorId, usize)| {
                 *load < PAGES_IN_FLIGHT && !pending.attempts.contains_key(operator)
             };
-            if let Some((operator, load)) = loads.iter_mut().filter(is_free).min_by_key(|(_, load)| *load) {
+            if let Some((operator, load)) = loads
+                .iter_mut()
+                .filter(is_free)
+                .min_by_key(|(_, load)| *load)
+            {
                 *load += 1;
                 self.attempt(number, *operator, now);
             }
         }
 
         let busy = loads.iter().filter(|(_, load)| *load > 0).count();
-        let lacking = self.opener.client.committee().witnesses().saturating_sub(busy);
+        let lacking = self
+            .opener
+            .client
+            .committee()
+            .one_honest()
+            .saturating_sub(busy);
         for (operator, _) in loads.iter().filter(|(_, load)| *load == 0).take(lacking) {
             for &number in numbers.iter().take(PAGES_IN_FLIGHT) {
                 self.attempt(number, *operator, now);
@@ -139,9 +180,15 @@ impl Download {
     }
 
     fn attempt(&mut self, number: usize, operator: OperatorId, now: Instant) {
-        let Some(pending) = self.pending.get_mut(&number) else { return };
-        let attempt =
-            Attempt { opener: self.opener.clone(), shard: self.shard, operator, page: pending.page.clone() };
+        let Some(pending) = self.pending.get_mut(&number) else {
+            return;
+        };
+        let attempt = Attempt {
+            opener: self.opener.clone(),
+            shard: self.shard,
+            operator,
+            page: pending.page.clone(),
+        };
         let finish = self.finish.clone();
         let task = self.opener.client.0.host.spawn(async move {
             finish.send((number, attempt.run().await)).ok();
@@ -152,7 +199,8 @@ impl Download {
     }
 }
 
-/// One page from one operator. Its pieces cannot be mixed with another's, whose head may have other signers.
+/// One page from one operator. Its pieces cannot be mixed with another's, whose head may have other
+/// signers.
 struct Attempt {
     opener: Arc<Opener>,
     shard: Shard,
@@ -165,12 +213,15 @@ impl Attempt {
         loop {
             if let Some(excerpt) = self.fetch().await {
                 let shown = excerpt.results.iter().map(|result| &result.auction);
-                let is_as_asked =
-                    excerpt.attestation.cleared.shard == self.shard && shown.eq(&self.page.auctions);
+                let is_as_asked = excerpt.attestation.cleared.shard == self.shard
+                    && shown.eq(&self.page.auctions);
                 let valid = is_as_asked && self.opener.verify(&excerpt);
                 self.opener.report(self.operator, &excerpt, valid);
                 if valid {
-                    return Ok((excerpt.attestation.cleared, self.opener.open_all(excerpt.results).await?));
+                    return Ok((
+                        excerpt.attestation.cleared,
+                        self.opener.open_all(excerpt.results).await?,
+                    ));
                 }
             }
             // It may be honest, and have restarted between two pieces.
@@ -178,27 +229,42 @@ impl Attempt {
         }
     }
 
-    async fn fetch(&self) -> Option<Excerpt> {
+    async fn fetch(&self) -> Option<ProvedResults> {
         let numbers = 0..page::piece_count(self.page.size_bytes);
-        let mut pieces = stream::iter(numbers).map(|number| self.piece(number)).buffered(PAGES_IN_FLIGHT);
+        let mut pieces = stream::iter(numbers)
+            .map(|number| self.piece(number))
+            .buffered(PAGES_IN_FLIGHT);
         let mut bytes = Vec::new();
         while let Some(piece) = pieces.next().await {
             bytes.extend_from_slice(&piece?);
         }
-        // True results take a small multiple of their size in memory, and a cheater's may take no more.
+        // True results take a small multiple of their size in memory, and a cheater's may take no
+        // more.
         codec::decode_within(&bytes, 4 * self.page.size_bytes as usize + PIECE_BYTES_MAX).ok()
     }
 
     async fn piece(&self, number: u64) -> Option<Bytes> {
         let client = &self.opener.client.0;
         let room = &client.download_room.0[self.operator.index()];
-        let _taken = room.acquire_many(self.page.size_bytes.min(PAGE_BYTES) as u32).await.ok()?;
+        let _taken = room
+            .acquire_many(self.page.size_bytes.min(PAGE_BYTES) as u32)
+            .await
+            .ok()?;
 
-        let asked = PieceName { shard: self.shard, auctions: self.page.auctions.clone(), number };
+        let asked = PieceName {
+            shard: self.shard,
+            auctions: self.page.auctions.clone(),
+            number,
+        };
         let request = Request::Page(asked.clone());
-        let is_answer = move |reply: &Reply| matches!(reply, Reply::Page { name, .. } if *name == asked);
-        let (_, reply) =
-            client.board.ask([self.operator], &request, is_answer).pausing(FETCH_PAUSES).next().await;
+        let is_answer =
+            move |reply: &Reply| matches!(reply, Reply::Page { name, .. } if *name == asked);
+        let (_, reply) = client
+            .board
+            .ask([self.operator], &request, is_answer)
+            .pausing(FETCH_PAUSES)
+            .next()
+            .await;
         match &*reply {
             Reply::Page { bytes, .. } if bytes.len() <= PIECE_BYTES_MAX => Some(bytes.clone()),
             _ => None,

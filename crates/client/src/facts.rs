@@ -1,21 +1,22 @@
-//! What a bidder must take on the operators' word. It does so when t + 1 say the same, since one is honest.
+//! What a bidder must take on the operators' word. It does so when t + 1 say the same, since one is
+//! honest.
 
 use crate::{
     Client, Error,
-    diary::Errand,
-    switchboard::{Answers, Inquiry, repeated},
+    journal::JournalCommand,
+    quorum_rpc::{Answers, Inquiry, repeated},
 };
 use bulkhead_host::Host;
-use bulkhead_primitives::{Committee, Epoch, codec};
+use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
+use bulkhead_primitives::{Committee, SeedEpoch, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request, Welcome},
     timing,
 };
-use bulkhead_sharing::{HeldPadKeys, PadKeys};
 use std::{collections::btree_map::Entry, sync::Arc};
 
-/// Honest operators that are behind in the log deny what is true, so a denial must last before the user is told. Even
-/// then it is advice and never a verdict: asking again is always safe.
+/// Honest operators that are behind in the log deny what is true, so a denial must last before the
+/// user is told. Even then it is advice and never a verdict: asking again is always safe.
 pub(crate) async fn welcome(
     host: &Host,
     committee: Committee,
@@ -28,17 +29,19 @@ pub(crate) async fn welcome(
             _ => None,
         });
         let denials = answers.len() - welcomes.clone().count();
-        match repeated(welcomes, committee.witnesses()) {
+        match repeated(welcomes, committee.one_honest()) {
             Some(welcome) => Some(Ok(welcome.clone())),
-            None => (denials >= committee.quorum() && host.now() > give_up).then_some(Err(Error::Unknown)),
+            None => (denials >= committee.quorum() && host.now() > give_up)
+                .then_some(Err(Error::Unknown)),
         }
     };
     hello.until(judge).await
 }
 
 impl Client {
-    /// Fetched once an epoch, and kept on disk for good. `None` if a quorum say that the epoch's seeds are gone.
-    pub(crate) async fn pad_keys(&self, epoch: Epoch) -> Option<Arc<PadKeys>> {
+    /// Fetched once an epoch, and kept on disk for good. `None` if a quorum say that the epoch's
+    /// seeds are gone.
+    pub(crate) async fn pad_keys(&self, epoch: SeedEpoch) -> Option<Arc<PadKeys>> {
         if let Some(keys) = self.kept_pad_keys(epoch) {
             return Some(keys);
         }
@@ -49,28 +52,43 @@ impl Client {
                 Reply::PadKeys { keys, .. } => codec::decode::<HeldPadKeys>(keys).ok(),
                 _ => None,
             };
-            let held: Vec<_> =
-                answers.iter().filter_map(|(from, reply)| Some((*from, held(reply)?))).collect();
+            let held: Vec<_> = answers
+                .iter()
+                .filter_map(|(from, reply)| Some((*from, held(reply)?)))
+                .collect();
             let is_gone = answers.len() - held.len() >= committee.quorum() && host.now() > give_up;
-            let keys = PadKeys::agreed(committee, held.iter().map(|(operator, keys)| (*operator, keys)));
+            let keys = PadKeys::agreed(
+                committee,
+                held.iter().map(|(operator, keys)| (*operator, keys)),
+            );
             (keys.is_some() || is_gone).then_some(keys)
         };
         let is_answer =
             move |reply: &Reply| matches!(reply, Reply::PadKeys { epoch: of, .. } if *of == epoch);
-        let keys = Arc::new(self.0.board.ask_all(&Request::PadKeys { epoch }, is_answer).until(judge).await?);
+        let keys = Arc::new(
+            self.0
+                .board
+                .ask_all(&Request::PadKeys { epoch }, is_answer)
+                .until(judge)
+                .await?,
+        );
         self.keep_pad_keys(epoch, &keys);
         Some(keys)
     }
 
-    pub(crate) fn kept_pad_keys(&self, epoch: Epoch) -> Option<Arc<PadKeys>> {
+    pub(crate) fn kept_pad_keys(&self, epoch: SeedEpoch) -> Option<Arc<PadKeys>> {
         self.0.pad_keys.lock().get(&epoch).cloned()
     }
 
-    /// The keys are on their way to the disk before anyone can use them. So they get there ahead of any sheet
-    /// under them, and whoever has a saved bid can still decrypt its results when the seeds are long gone.
-    pub(crate) fn keep_pad_keys(&self, epoch: Epoch, keys: &Arc<PadKeys>) {
+    /// The keys are on their way to the disk before anyone can use them. So they get there ahead of
+    /// any sheet under them, and whoever has a saved bid can still decrypt its results when the
+    /// seeds are long gone.
+    pub(crate) fn keep_pad_keys(&self, epoch: SeedEpoch, keys: &Arc<PadKeys>) {
         if let Entry::Vacant(entry) = self.0.pad_keys.lock().entry(epoch) {
-            self.0.scribe.send(Errand::PadKeys(epoch, keys.clone())).ok();
+            self.0
+                .journal_writer
+                .send(JournalCommand::PadKeys(epoch, keys.clone()))
+                .ok();
             entry.insert(keys.clone());
         }
     }

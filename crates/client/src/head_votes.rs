@@ -1,8 +1,8 @@
 //! Gathering the signatures on a window's head.
 //!
-//! An operator signs the head as soon as it knows the results, before it has heard from its peers. One such signature
-//! proves nothing. A head counts once a quorum of different operators have signed that very head, whether each has
-//! sent its own signature or somebody shows them all.
+//! An operator signs the head as soon as it knows the results, before it has heard from its peers.
+//! One such signature proves nothing. A head counts once a quorum of different operators have
+//! signed that very head, whether each has sent its own signature or somebody shows them all.
 
 use crate::Error;
 use bulkhead_primitives::{Certificate, OperatorId, Roster, Signed, Window};
@@ -18,20 +18,35 @@ pub(crate) struct HeadVotes {
 
 impl HeadVotes {
     pub fn new(window: Window) -> Self {
-        Self { window, votes: BTreeMap::new(), certificate: None }
+        Self {
+            window,
+            votes: BTreeMap::new(),
+            certificate: None,
+        }
     }
 
     pub fn certificate(&self) -> Option<&Certificate<Head>> {
         self.certificate.as_ref()
     }
 
-    /// True if this is what certifies the head. It is a fork only if a whole quorum has signed another.
-    pub fn count(&mut self, from: OperatorId, shown: &SignedHead, roster: &Roster) -> Result<bool, Error> {
-        let is_known = self.certificate.as_ref().is_some_and(|known| known.statement == shown.statement);
+    /// True if this is what certifies the head. It is a fork only if a whole quorum has signed
+    /// another.
+    pub fn count(
+        &mut self,
+        from: OperatorId,
+        shown: &SignedHead,
+        roster: &Roster,
+    ) -> Result<bool, Error> {
+        let is_known = self
+            .certificate
+            .as_ref()
+            .is_some_and(|known| known.statement == shown.statement);
         if is_known || shown.statement.window != self.window {
             return Ok(false);
         }
-        let Some(certificate) = self.complete(from, shown, roster) else { return Ok(false) };
+        let Some(certificate) = self.complete(from, shown, roster) else {
+            return Ok(false);
+        };
         if self.certificate.is_some() {
             return Err(Error::Fork(self.window));
         }
@@ -48,13 +63,20 @@ impl HeadVotes {
     ) -> Option<Certificate<Head>> {
         let statement = shown.statement.clone();
         let [(signer, signature)] = shown.signatures[..] else {
-            let certificate = Certificate { statement, signatures: shown.signatures.clone() };
+            let certificate = Certificate {
+                statement,
+                signatures: shown.signatures.clone(),
+            };
             if !certificate.verify(roster) {
                 return None;
             }
             return Some(certificate);
         };
-        let vote = Signed { statement, signer, signature };
+        let vote = Signed {
+            statement,
+            signer,
+            signature,
+        };
         // An operator sends the same signature for every shard, and it is checked only once.
         if signer != from || self.votes.get(&signer) == Some(&vote) || !vote.verify(roster) {
             return None;
@@ -69,18 +91,31 @@ mod tests {
     use super::*;
     use bulkhead_primitives::{Digest, SecretKey};
 
-    const WINDOW: Window = Window { deployment: 0, round: 3, stage: 0 };
+    const WINDOW: Window = Window {
+        deployment: 0,
+        round: 3,
+        stage: 0,
+    };
 
     fn key(signer: u8) -> SecretKey {
         SecretKey::from_seed(&[signer; 32])
     }
 
     fn roster() -> Roster {
-        Roster::new(Digest::ZERO, (0..7).map(|signer| key(signer).public().clone()).collect()).unwrap()
+        Roster::new(
+            Digest::ZERO,
+            (0..7).map(|signer| key(signer).public().clone()).collect(),
+        )
+        .unwrap()
     }
 
     fn head(auctions: u32) -> Head {
-        Head { window: WINDOW, previous: Digest::ZERO, auctions, shards: Digest::ZERO }
+        Head {
+            window: WINDOW,
+            previous: Digest::ZERO,
+            auctions,
+            shards: Digest::ZERO,
+        }
     }
 
     fn signed(head: &Head, signers: &[u8]) -> SignedHead {
@@ -88,7 +123,10 @@ mod tests {
             let vote = Signed::new(head.clone(), &roster(), OperatorId(signer), &key(signer));
             (vote.signer, vote.signature)
         };
-        SignedHead { statement: head.clone(), signatures: signers.iter().map(sign).collect() }
+        SignedHead {
+            statement: head.clone(),
+            signatures: signers.iter().map(sign).collect(),
+        }
     }
 
     fn certifies(votes: &mut HeadVotes, from: u8, shown: &SignedHead) -> bool {
@@ -101,9 +139,18 @@ mod tests {
         for signer in [0, 1, 2, 3, 3, 0] {
             assert!(!certifies(&mut votes, signer, &signed(&head(1), &[signer])));
         }
-        assert!(!certifies(&mut votes, 5, &signed(&head(2), &[5])), "another head");
-        assert!(!certifies(&mut votes, 5, &signed(&head(1), &[3])), "a signature passed on");
-        let forged = SignedHead { statement: head(1), ..signed(&head(2), &[6]) };
+        assert!(
+            !certifies(&mut votes, 5, &signed(&head(2), &[5])),
+            "another head"
+        );
+        assert!(
+            !certifies(&mut votes, 5, &signed(&head(1), &[3])),
+            "a signature passed on"
+        );
+        let forged = SignedHead {
+            statement: head(1),
+            ..signed(&head(2), &[6])
+        };
         assert!(!certifies(&mut votes, 6, &forged), "a false signature");
         assert!(votes.certificate().is_none());
 
@@ -114,21 +161,48 @@ mod tests {
     #[test]
     fn a_whole_certificate_is_taken_from_anyone_but_only_for_its_window() {
         let mut votes = HeadVotes::new(WINDOW);
-        let earlier = Head { window: Window { round: 2, ..WINDOW }, ..head(1) };
-        assert!(!certifies(&mut votes, 6, &signed(&earlier, &[0, 1, 2, 3, 4])));
+        let earlier = Head {
+            window: Window { round: 2, ..WINDOW },
+            ..head(1)
+        };
+        assert!(!certifies(
+            &mut votes,
+            6,
+            &signed(&earlier, &[0, 1, 2, 3, 4])
+        ));
         assert!(!certifies(&mut votes, 6, &signed(&head(1), &[0, 1, 2, 3])));
-        assert!(!certifies(&mut votes, 6, &signed(&head(1), &[5, 5, 6, 6, 6])));
-        assert!(certifies(&mut votes, 6, &signed(&head(1), &[0, 1, 2, 3, 4])));
+        assert!(!certifies(
+            &mut votes,
+            6,
+            &signed(&head(1), &[5, 5, 6, 6, 6])
+        ));
+        assert!(certifies(
+            &mut votes,
+            6,
+            &signed(&head(1), &[0, 1, 2, 3, 4])
+        ));
     }
 
     #[test]
     fn only_a_second_quorum_is_a_fork() {
         let mut votes = HeadVotes::new(WINDOW);
-        assert!(certifies(&mut votes, 0, &signed(&head(1), &[0, 1, 2, 3, 4])));
+        assert!(certifies(
+            &mut votes,
+            0,
+            &signed(&head(1), &[0, 1, 2, 3, 4])
+        ));
         for cheater in [5, 6] {
-            assert!(!certifies(&mut votes, cheater, &signed(&head(2), &[cheater])));
+            assert!(!certifies(
+                &mut votes,
+                cheater,
+                &signed(&head(2), &[cheater])
+            ));
         }
-        let second = votes.count(OperatorId(6), &signed(&head(2), &[2, 3, 4, 5, 6]), &roster());
+        let second = votes.count(
+            OperatorId(6),
+            &signed(&head(2), &[2, 3, 4, 5, 6]),
+            &roster(),
+        );
         assert!(matches!(second, Err(Error::Fork(WINDOW))));
     }
 }

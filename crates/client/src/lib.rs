@@ -1,65 +1,69 @@
 //! A bidder ([`Client`]) and an operator's administrator ([`Admin`]).
 //!
-//! A bidder keeps one connection to each operator and trusts none of them alone. It believes a fact when
-//! t + 1 agree, and receipts and results by their signatures. Every question goes to all operators at once and
-//! is settled by the first answers that suffice, so a dead or slow operator costs no time. What is large
-//! comes from one operator and is checked, and the calendar comes unasked, so an idle bidder hardly speaks.
+//! A bidder keeps one connection to each operator and trusts none of them alone. It believes a fact
+//! when t + 1 agree, and receipts and results by their signatures. Every question goes to all
+//! operators at once and is settled by the first answers that suffice, so a dead or slow operator
+//! costs no time. What is large comes from one operator and is checked, and the calendar comes
+//! unasked, so an idle bidder hardly speaks.
 //!
-//! No call here gives up. While too few operators answer, it waits and asks again, and a caller with a
-//! deadline drops it. Dropping a call is always safe.
+//! No call here gives up. While too few operators answer, it waits and asks again, and a caller
+//! with a deadline drops it. Dropping a call is always safe.
 //!
 //! All of it runs on a [`Host`], and so in the simulator too.
 
 mod admin;
 mod bidding;
-mod courier;
-mod diary;
+mod connection;
 mod download;
 mod facts;
 mod head_votes;
-mod line;
+mod journal;
 mod listing;
 mod observer;
 mod opener;
 mod own_sheets;
 mod probe;
+mod quorum_rpc;
 mod ready;
 mod record;
 mod results;
+mod submitter;
 mod subscription;
-mod switchboard;
 
 pub use admin::{Admin, Declined};
 pub use bidding::{Order, Ticket};
-pub use courier::{Fate, Progress, Verdict};
-pub use diary::Filled;
+pub use journal::SheetWithValues;
 pub use listing::Listing;
 pub use observer::{Event, Observer};
 pub use results::{Ending, Focus, Opened, Published};
+pub use submitter::{Fate, Progress, Verdict};
 
 use bidding::Register;
 use bulkhead_engine::Engine;
 use bulkhead_host::{DiskError, Host, Task};
-use bulkhead_primitives::{Committee, Epoch, OperatorId, Party, Roster, SecretKey, Time, Window, codec};
+use bulkhead_mpc_core::PadKeys;
+use bulkhead_primitives::{
+    Committee, OperatorId, Party, Roster, SecretKey, SeedEpoch, Time, Window, codec,
+};
 use bulkhead_protocol::{
     bidder::{Reply, Request, Welcome},
     genesis::Cluster,
     motion::Program,
     results::Head,
 };
-use bulkhead_sharing::PadKeys;
-use courier::{Command, Courier, News};
-use diary::{Errand, Note, Scribe, Shelf};
-use line::Line;
+use connection::Connection;
+use journal::{JournalCommand, JournalNames, JournalRecord, JournalWriter};
 use observer::Reporter;
 use parking_lot::Mutex;
-use probe::{Prober, Silence};
+use probe::{Prober, Unresponsive};
+use quorum_rpc::QuorumRpc;
 use std::{collections::BTreeMap, sync::Arc};
+use submitter::{Command, News, Submitter};
 use subscription::Subscription;
-use switchboard::Switchboard;
 use tokio::sync::{mpsc, oneshot};
 
-/// How many receipts and refusals may wait to be looked at, before the operators' links are left unread.
+/// How many receipts and refusals may wait to be looked at, before the operators' links are left
+/// unread.
 const NEWS_QUEUE: usize = 64;
 
 #[derive(Clone)]
@@ -70,14 +74,22 @@ pub struct Config {
     pub key: SecretKey,
     /// How many rounds of sheets and receipts stay on disk after their results have been read.
     pub keep_rounds: u64,
-    /// The program, if the caller has compiled it already. It is used only if it is the deployed one.
+    /// The program, if the caller has compiled it already. It is used only if it is the deployed
+    /// one.
     pub engine: Option<Engine>,
     pub observer: Option<Observer>,
 }
 
 impl Config {
     pub fn new(cluster: Cluster, deployment: String, key: SecretKey) -> Self {
-        Self { cluster, deployment, key, keep_rounds: 1_000, engine: None, observer: None }
+        Self {
+            cluster,
+            deployment,
+            key,
+            keep_rounds: 1_000,
+            engine: None,
+            observer: None,
+        }
     }
 }
 
@@ -92,7 +104,9 @@ pub enum Error {
     /// The place of each bad order, and what is wrong with it.
     #[error("{}", .0.iter().map(|(at, why)| format!("order {at}: {why}")).collect::<Vec<_>>().join("; "))]
     Orders(Vec<(usize, String)>),
-    #[error("the operators have certified two histories at {0}; more of them cheat than the protocol allows")]
+    #[error(
+        "the operators have certified two histories at {0}; more of them cheat than the protocol allows"
+    )]
     Fork(Window),
     #[error("the operators have erased the keys to round {}, and this folder has no copy of them", .0.round)]
     Expired(Window),
@@ -114,14 +128,14 @@ struct Shared {
     engine: Engine,
     keep_rounds: u64,
     reporter: Reporter,
-    board: Arc<Switchboard<Reply>>,
-    scribe: mpsc::UnboundedSender<Errand>,
-    courier: mpsc::UnboundedSender<Command>,
+    board: Arc<QuorumRpc<Reply>>,
+    journal_writer: mpsc::UnboundedSender<JournalCommand>,
+    submitter: mpsc::UnboundedSender<Command>,
     register: Arc<tokio::sync::Mutex<Register>>,
     subscription: Arc<Subscription>,
-    silence: Arc<Silence>,
+    silence: Arc<Unresponsive>,
     listings: Mutex<BTreeMap<u64, listing::Known>>,
-    pad_keys: Mutex<BTreeMap<Epoch, Arc<PadKeys>>>,
+    pad_keys: Mutex<BTreeMap<SeedEpoch, Arc<PadKeys>>>,
     download_room: download::Room,
     /// The last head that was marked as read.
     read: Mutex<Option<Head>>,
@@ -130,16 +144,29 @@ struct Shared {
 }
 
 impl Client {
-    /// Connects, learns which party the key is, and takes up the sheets that its disk shows to be unsettled.
+    /// Connects, learns which party the key is, and takes up the sheets that its disk shows to be
+    /// unsettled.
     pub async fn start(host: Host, config: Config) -> Result<Self, Error> {
         let committee = Committee::of_size(config.cluster.operators.len()).ok_or(Error::Cluster)?;
-        let board = Switchboard::new(host.clone(), committee);
-        let hello = Request::Hello { deployment: config.deployment.clone() };
-        let greeting = board.ask_all(&hello, |reply| matches!(reply, Reply::Welcome(_) | Reply::Unknown));
+        let board = QuorumRpc::new(host.clone(), committee);
+        let hello = Request::Hello {
+            deployment: config.deployment.clone(),
+        };
+        let greeting = board.ask_all(&hello, |reply| {
+            matches!(reply, Reply::Welcome(_) | Reply::Unknown)
+        });
         let (newsdesk, news) = mpsc::channel(NEWS_QUEUE);
-        let silence = Arc::new(Silence::default());
+        let silence = Arc::new(Unresponsive::default());
         let subscription = Arc::new(Subscription::new(committee));
-        let mut tasks = open_lines(&host, &config, &hello, &board, &newsdesk, &silence, &subscription);
+        let mut tasks = open_lines(
+            &host,
+            &config,
+            &hello,
+            &board,
+            &newsdesk,
+            &silence,
+            &subscription,
+        );
         let prober = Prober {
             host: host.clone(),
             committee,
@@ -150,27 +177,54 @@ impl Client {
         tasks.push(host.spawn(prober.run()));
 
         let welcome = facts::welcome(&host, committee, greeting).await?;
-        let roster = welcome.genesis.roster().filter(|roster| roster.keys() == config.cluster.keys());
+        let roster = welcome
+            .genesis
+            .roster()
+            .filter(|roster| roster.keys() == config.cluster.keys());
         let roster = roster.ok_or(Error::Cluster)?;
         let engine = engine_for(&host, &welcome.program, config.engine).await?;
 
-        let reporter = Reporter { party: welcome.party, observer: config.observer };
-        let ((to_scribe, errands), (to_courier, commands)) =
+        let reporter = Reporter {
+            party: welcome.party,
+            observer: config.observer,
+        };
+        let ((to_journal_writer, errands), (to_submitter, commands)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let mut courier =
-            Courier::new(host.clone(), roster.clone(), board.clone(), to_scribe.clone(), reporter.clone());
+        let mut submitter = Submitter::new(
+            host.clone(),
+            roster.clone(),
+            board.clone(),
+            to_journal_writer.clone(),
+            reporter.clone(),
+        );
         let mut register = Register::new(host.rng());
-        let shelf = Shelf::new(host.clone(), roster.genesis(), welcome.deployment, welcome.party);
+        let shelf = JournalNames::new(
+            host.clone(),
+            roster.genesis(),
+            welcome.deployment,
+            welcome.party,
+        );
         let pad_keys = shelf.pad_keys().await?;
-        let (scribe, read) = recall(shelf, welcome.program.form.stages, &mut register, &mut courier).await?;
-        let first_round = scribe.first_round();
+        let (journal_writer, read) = recall(
+            shelf,
+            welcome.program.form.stages,
+            &mut register,
+            &mut submitter,
+        )
+        .await?;
+        let first_round = journal_writer.first_round();
         subscription.set_program(welcome.program.clone());
         if let Some(round) = register.last_round() {
             subscription.note_sheet(round);
         }
-        tasks.push(host.spawn(courier.run(commands, news, subscription.clone(), welcome.program.clone())));
+        tasks.push(host.spawn(submitter.run(
+            commands,
+            news,
+            subscription.clone(),
+            welcome.program.clone(),
+        )));
         tasks.push(host.spawn(async move {
-            if let Err(error) = scribe.run(errands).await {
+            if let Err(error) = journal_writer.run(errands).await {
                 tracing::error!(%error, "the bidder's disk has failed, so no more sheets can be sent");
             }
         }));
@@ -183,8 +237,8 @@ impl Client {
             keep_rounds: config.keep_rounds,
             reporter,
             board,
-            scribe: to_scribe,
-            courier: to_courier,
+            journal_writer: to_journal_writer,
+            submitter: to_submitter,
             register: Arc::new(register.into()),
             subscription,
             silence,
@@ -229,22 +283,31 @@ impl Client {
     /// Every sheet that this party has sent in a round whose results are not yet marked as read.
     pub async fn sheets(&self, round: u64) -> Result<Vec<Progress>, Error> {
         let (answer, progress) = oneshot::channel();
-        self.0.courier.send(Command::Report(round, answer)).ok();
+        self.0.submitter.send(Command::Report(round, answer)).ok();
         progress.await.map_err(|_| Error::Stopped)
     }
 
-    /// The latest close that this client has been told of, if outages have moved some of the window's shards. It is kept until
-    /// the round's results are marked as read. [`Event::CloseMoved`] tells of it at once.
+    /// The latest close that this client has been told of, if outages have moved some of the
+    /// window's shards. It is kept until the round's results are marked as read.
+    /// [`Event::CloseMoved`] tells of it at once.
     pub async fn moved_close(&self, window: Window) -> Result<Option<Time>, Error> {
         let (answer, close) = oneshot::channel();
-        self.0.courier.send(Command::MovedClose(window, answer)).ok();
+        self.0
+            .submitter
+            .send(Command::MovedClose(window, answer))
+            .ok();
         close.await.map_err(|_| Error::Stopped)
     }
 
     /// Makes every receipt so far durable. They become so by themselves within a few seconds.
     pub async fn flush(&self) -> Result<(), Error> {
         let (done, synced) = oneshot::channel();
-        self.0.scribe.send(Errand::Sync(Box::new(move || done.send(()).unwrap_or(())))).ok();
+        self.0
+            .journal_writer
+            .send(JournalCommand::Sync(Box::new(move || {
+                done.send(()).unwrap_or(())
+            })))
+            .ok();
         synced.await.map_err(|_| Error::Stopped)
     }
 }
@@ -253,56 +316,68 @@ fn open_lines(
     host: &Host,
     config: &Config,
     hello: &Request,
-    board: &Arc<Switchboard<Reply>>,
-    courier: &mpsc::Sender<(OperatorId, News)>,
-    silence: &Arc<Silence>,
+    board: &Arc<QuorumRpc<Reply>>,
+    submitter: &mpsc::Sender<(OperatorId, News)>,
+    silence: &Arc<Unresponsive>,
     subscription: &Arc<Subscription>,
 ) -> Vec<Task> {
     let open = |(number, contact)| {
-        let line = Line {
+        let line = Connection {
             host: host.clone(),
             operator: OperatorId(number),
             contact,
             key: config.key.clone(),
             hello: codec::encode(hello),
             board: board.clone(),
-            courier: courier.clone(),
+            submitter: submitter.clone(),
             silence: silence.clone(),
             subscription: subscription.clone(),
         };
         host.spawn(line.run())
     };
-    (0..).zip(config.cluster.operators.clone()).map(open).collect()
+    (0..)
+        .zip(config.cluster.operators.clone())
+        .map(open)
+        .collect()
 }
 
-async fn engine_for(host: &Host, program: &Program, offered: Option<Engine>) -> Result<Engine, Error> {
+async fn engine_for(
+    host: &Host,
+    program: &Program,
+    offered: Option<Engine>,
+) -> Result<Engine, Error> {
     if let Some(engine) = offered.filter(|engine| engine.program().hash() == program.hash) {
         return Ok(engine);
     }
     let program = program.clone();
-    let loaded = host.compute(move || bulkhead_deployment::load(&program)).await;
+    let loaded = host
+        .compute(move || bulkhead_deployment::load(&program))
+        .await;
     loaded.map_err(|error| Error::Program(error.to_string()))
 }
 
 /// Reads the journals back to the last window that was marked as read.
 async fn recall(
-    shelf: Shelf,
+    shelf: JournalNames,
     stages: u8,
     register: &mut Register,
-    courier: &mut Courier,
-) -> Result<(Scribe, Option<Head>), DiskError> {
+    submitter: &mut Submitter,
+) -> Result<(JournalWriter, Option<Head>), DiskError> {
     let (mut journals, mut read) = (BTreeMap::new(), None);
     for round in shelf.rounds().await?.into_iter().rev() {
         let (journal, notes) = shelf.open(round).await?;
         read = notes.iter().rev().find_map(|note| match note {
-            Note::Read(head) => Some(head.clone()),
+            JournalRecord::Read(head) => Some(head.clone()),
             _ => None,
         });
-        if read.as_ref().is_none_or(|head| head.window.next(stages).round == round) {
+        if read
+            .as_ref()
+            .is_none_or(|head| head.window.next(stages).round == round)
+        {
             journals.insert(round, journal);
             for note in &notes {
-                courier.recall(note);
-                if let Note::Sheet(sheet) = note {
+                submitter.recall(note);
+                if let JournalRecord::Sheet(sheet) = note {
                     register.remember(sheet);
                 }
             }
@@ -311,5 +386,5 @@ async fn recall(
             break;
         }
     }
-    Ok((Scribe::new(shelf, journals), read))
+    Ok((JournalWriter::new(shelf, journals), read))
 }

@@ -1,17 +1,18 @@
 //! Finding out which auctions a round has.
 //!
-//! A few auctions are asked of every operator, and believed when t + 1 list them alike. More than a few come from
-//! one operator, while all are asked for the hash of the same [`Selection`]. A hash that t + 1 give is an honest
-//! one, and it covers the whole page, so the sender can neither forge an auction nor leave one out.
+//! A few auctions are asked of every operator, and believed when t + 1 list them alike. More than a
+//! few come from one operator, while all are asked for the hash of the same [`Selection`]. A hash
+//! that t + 1 give is an honest one, and it covers the whole page, so the sender can neither forge
+//! an auction nor leave one out.
 
 use crate::{
     Client,
-    switchboard::{Answers, repeated},
+    quorum_rpc::{Answers, repeated},
 };
-use bulkhead_primitives::{AuctionId, Committee, Digest, Epoch, OperatorId};
+use bulkhead_primitives::{AuctionId, Committee, Digest, OperatorId, SeedEpoch};
 use bulkhead_protocol::{
     bidder::{Interest, Listed, Reply, Request, Selection, selection_digest},
-    form::Giver,
+    input_schema::SenderRole,
     page::listing_page_length,
     timing,
 };
@@ -20,10 +21,12 @@ use rand::seq::SliceRandom;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 /// A round that opens late, after a stall, may have little of its window left.
-const LISTING_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(1);
+const LISTING_PAUSES: RangeInclusive<Duration> =
+    Duration::from_millis(250)..=Duration::from_secs(1);
 const DIGEST_PAUSES: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(2);
 const PAGE_PAUSES: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(16);
-/// Up to so many auctions, seven copies cost less than the round trips that it takes to get just one.
+/// Up to so many auctions, seven copies cost less than the round trips that it takes to get just
+/// one.
 const FEW: usize = 128;
 
 /// Some of a round's auctions, with their parameters.
@@ -31,7 +34,7 @@ pub type Listing = BTreeMap<AuctionId, Arc<[u64]>>;
 
 /// What has been learnt of one round. A listing only grows, so none of it goes stale.
 pub(crate) struct Known {
-    epoch: Epoch,
+    epoch: SeedEpoch,
     auctions: Listing,
     /// For `All` and `NamingMe`: every such auction below this number is here.
     searched: BTreeMap<Interest, AuctionId>,
@@ -41,9 +44,19 @@ impl Client {
     /// The auctions that this party can bid in.
     pub(crate) fn interest(&self) -> Interest {
         let party = self.party();
-        let mut givers = self.program().form.inputs.iter().flat_map(|input| &input.givers);
-        let bids_anywhere = givers.any(|giver| [Giver::Role(party.role), Giver::Only(party)].contains(giver));
-        if bids_anywhere { Interest::All } else { Interest::NamingMe }
+        let mut senders = self
+            .program()
+            .form
+            .inputs
+            .iter()
+            .flat_map(|input| &input.senders);
+        let bids_anywhere = senders
+            .any(|sender| [SenderRole::Role(party.role), SenderRole::Only(party)].contains(sender));
+        if bids_anywhere {
+            Interest::All
+        } else {
+            Interest::NamingMe
+        }
     }
 
     /// How many auctions are listed so far, once the round takes bids.
@@ -51,8 +64,8 @@ impl Client {
         self.ask_everyone(round, Vec::new(), Wait::ForQuorum).await
     }
 
-    /// The auctions that are listed so far, once the round takes bids. Auctions that are asked for by number
-    /// are waited for a little, and left out if they are not listed by then.
+    /// The auctions that are listed so far, once the round takes bids. Auctions that are asked for
+    /// by number are waited for a little, and left out if they are not listed by then.
     pub async fn auctions(&self, round: u64, which: Interest) -> Listing {
         if let Interest::These(wanted) = which {
             return self.listing(round, &wanted).await.1;
@@ -62,19 +75,32 @@ impl Client {
         let mut listing = self.known_auctions(round);
         if which == Interest::NamingMe {
             let form = &self.program().form;
-            listing.retain(|_, parameters| form.parties(parameters).any(|party| party == self.party()));
+            listing.retain(|_, parameters| {
+                form.parties(parameters).any(|party| party == self.party())
+            });
         }
         listing
     }
 
-    /// Fetches those of the first `listed` auctions that are of interest, unless it has done so before.
+    /// Fetches those of the first `listed` auctions that are of interest, unless it has done so
+    /// before.
     pub(crate) async fn search(&self, round: u64, which: &Interest, listed: u32) {
-        let searched =
-            self.0.listings.lock().get(&round).and_then(|known| known.searched.get(which).copied());
+        let searched = self
+            .0
+            .listings
+            .lock()
+            .get(&round)
+            .and_then(|known| known.searched.get(which).copied());
         let page_length = listing_page_length(&self.program().form);
         let mut from = searched.unwrap_or(0);
         while from < listed {
-            let page = self.select(Selection { round, which: which.clone(), range: from..listed }).await;
+            let page = self
+                .select(Selection {
+                    round,
+                    which: which.clone(),
+                    range: from..listed,
+                })
+                .await;
             from = match page.last() {
                 Some((last, _)) if page.len() == page_length => last + 1,
                 _ => listed,
@@ -86,7 +112,8 @@ impl Client {
         }
     }
 
-    /// Those of these auctions that are listed now. It asks only for what it does not know, and waits for no auction.
+    /// Those of these auctions that are listed now. It asks only for what it does not know, and
+    /// waits for no auction.
     pub async fn listed_among(&self, round: u64, auctions: &[AuctionId]) -> Listing {
         if let Some((_, found)) = self.recall(round, auctions)
             && auctions.iter().all(|auction| found.contains_key(auction))
@@ -94,22 +121,36 @@ impl Client {
             return found;
         }
         let count = self.count_auctions(round).await;
-        let listed: Vec<_> = auctions.iter().copied().filter(|auction| *auction < count).collect();
+        let listed: Vec<_> = auctions
+            .iter()
+            .copied()
+            .filter(|auction| *auction < count)
+            .collect();
         self.listing(round, &listed).await.1
     }
 
     /// Whether any auction of the round has been fetched.
     pub fn knows_auctions(&self, round: u64) -> bool {
-        self.0.listings.lock().get(&round).is_some_and(|known| !known.auctions.is_empty())
+        self.0
+            .listings
+            .lock()
+            .get(&round)
+            .is_some_and(|known| !known.auctions.is_empty())
     }
 
     /// Every auction of the round that has been fetched.
     pub fn known_auctions(&self, round: u64) -> Listing {
-        self.0.listings.lock().get(&round).map(|known| known.auctions.clone()).unwrap_or_default()
+        self.0
+            .listings
+            .lock()
+            .get(&round)
+            .map(|known| known.auctions.clone())
+            .unwrap_or_default()
     }
 
-    /// A round's epoch, and those of these auctions that are listed. Asks only for what it does not know.
-    pub(crate) async fn listing(&self, round: u64, auctions: &[AuctionId]) -> (Epoch, Listing) {
+    /// A round's epoch, and those of these auctions that are listed. Asks only for what it does not
+    /// know.
+    pub(crate) async fn listing(&self, round: u64, auctions: &[AuctionId]) -> (SeedEpoch, Listing) {
         let mut missing = auctions.to_vec();
         if let Some((epoch, found)) = self.recall(round, auctions) {
             missing.retain(|auction| !found.contains_key(auction));
@@ -127,11 +168,12 @@ impl Client {
         }
     }
 
-    fn recall(&self, round: u64, auctions: &[AuctionId]) -> Option<(Epoch, Listing)> {
+    fn recall(&self, round: u64, auctions: &[AuctionId]) -> Option<(SeedEpoch, Listing)> {
         let listings = self.0.listings.lock();
         let known = listings.get(&round)?;
-        let found =
-            auctions.iter().filter_map(|auction| Some((*auction, known.auctions.get(auction)?.clone())));
+        let found = auctions
+            .iter()
+            .filter_map(|auction| Some((*auction, known.auctions.get(auction)?.clone())));
         Some((known.epoch, found.collect()))
     }
 
@@ -139,7 +181,8 @@ impl Client {
     async fn fetch_by_number(&self, round: u64, wanted: &[AuctionId]) {
         let page_length = listing_page_length(&self.program().form);
         if wanted.len() <= FEW.min(page_length) {
-            self.ask_everyone(round, wanted.to_vec(), Wait::ForWanted).await;
+            self.ask_everyone(round, wanted.to_vec(), Wait::ForWanted)
+                .await;
             return;
         }
         // Once the last is listed, so are the others.
@@ -147,7 +190,11 @@ impl Client {
         let listed = self.ask_everyone(round, last, Wait::ForWanted).await;
         for some in wanted.chunks(page_length) {
             let page = self
-                .select(Selection { round, which: Interest::These(some.to_vec()), range: 0..listed })
+                .select(Selection {
+                    round,
+                    which: Interest::These(some.to_vec()),
+                    range: 0..listed,
+                })
                 .await;
             if let Some(known) = self.0.listings.lock().get_mut(&round) {
                 known.keep(page);
@@ -155,7 +202,8 @@ impl Client {
         }
     }
 
-    /// Learns the round's epoch and these few auctions. Gives a count that some honest operator has reached.
+    /// Learns the round's epoch and these few auctions. Gives a count that some honest operator has
+    /// reached.
     async fn ask_everyone(&self, round: u64, wanted: Vec<AuctionId>, wait: Wait) -> u32 {
         let committee = self.committee();
         let host = &self.0.host;
@@ -164,11 +212,13 @@ impl Client {
             let agreed = agree(answers, committee)?;
             let has_quorum = answers.len() >= committee.quorum();
             let is_done = match wait {
-                // Of fewer answers, the count could be a cheater's, which would hide the later auctions.
+                // Of fewer answers, the count could be a cheater's, which would hide the later
+                // auctions.
                 Wait::ForQuorum => has_quorum,
                 Wait::ForWanted if wanted.iter().all(|auction| agreed.has(*auction)) => true,
                 Wait::ForWanted => {
-                    has_quorum && host.now() > *give_up.get_or_insert(host.now() + timing::SUSPECT_AFTER)
+                    has_quorum
+                        && host.now() > *give_up.get_or_insert(host.now() + timing::SUSPECT_AFTER)
                 }
             };
             is_done.then_some(agreed)
@@ -178,18 +228,35 @@ impl Client {
             Reply::Auctions { round, wanted, .. } => *round == question.0 && *wanted == question.1,
             _ => false,
         };
-        let request = Request::Auctions { round, wanted: wanted.clone() };
-        let agreed = self.0.board.ask_all(&request, is_answer).pausing(LISTING_PAUSES).until(judge).await;
-        let nothing = Known { epoch: agreed.epoch, auctions: Listing::new(), searched: BTreeMap::new() };
-        self.0.listings.lock().entry(round).or_insert(nothing).keep(agreed.auctions);
+        let request = Request::Auctions {
+            round,
+            wanted: wanted.clone(),
+        };
+        let agreed = self
+            .0
+            .board
+            .ask_all(&request, is_answer)
+            .pausing(LISTING_PAUSES)
+            .until(judge)
+            .await;
+        let nothing = Known {
+            epoch: agreed.epoch,
+            auctions: Listing::new(),
+            searched: BTreeMap::new(),
+        };
+        self.0
+            .listings
+            .lock()
+            .entry(round)
+            .or_insert(nothing)
+            .keep(agreed.auctions);
         agreed.listed
     }
 
     /// One page, from the first operator that sends what t + 1 vouch for.
     async fn select(&self, selection: Selection) -> Vec<Listed> {
         let name = selection.name();
-        let is_vouching =
-            move |reply: &Reply| matches!(reply, Reply::SelectionDigest { name: of, .. } if *of == name);
+        let is_vouching = move |reply: &Reply| matches!(reply, Reply::SelectionDigest { name: of, .. } if *of == name);
         let mut vouching = self
             .0
             .board
@@ -202,13 +269,14 @@ impl Client {
         let mut hedge = self.0.host.sleep(self.0.board.timeout(timing::HEDGE));
         let mut is_source_wanted = true;
         loop {
-            let agreed = repeated(digests.values().copied(), self.committee().witnesses());
+            let agreed = repeated(digests.values().copied(), self.committee().one_honest());
             if agreed == Some(selection_digest(&[])) {
                 return Vec::new();
             }
             // Those who gave the right hash are up, and have the page. One of them is honest.
             let mut sources: Vec<OperatorId> = digests.keys().copied().collect();
-            sources.retain(|operator| Some(digests[operator]) == agreed && !asked.contains(operator));
+            sources
+                .retain(|operator| Some(digests[operator]) == agreed && !asked.contains(operator));
             sources.shuffle(&mut self.0.host.rng());
             if is_source_wanted && let Some(source) = sources.pop() {
                 asked.push(source);
@@ -221,7 +289,7 @@ impl Client {
                 Some(page) = fetching.next() => {
                     let digest = selection_digest(&page);
                     let vouched_by = digests.values().filter(|vouched| **vouched == digest).count();
-                    if vouched_by >= self.committee().witnesses() {
+                    if vouched_by >= self.committee().one_honest() {
                         return page;
                     }
                     is_source_wanted = true;
@@ -241,9 +309,21 @@ impl Client {
         }
     }
 
-    async fn page_from(&self, operator: OperatorId, request: &Request, name: Digest) -> Vec<Listed> {
-        let is_page = move |reply: &Reply| matches!(reply, Reply::Selection { name: of, .. } if *of == name);
-        let (_, reply) = self.0.board.ask([operator], request, is_page).pausing(PAGE_PAUSES).next().await;
+    async fn page_from(
+        &self,
+        operator: OperatorId,
+        request: &Request,
+        name: Digest,
+    ) -> Vec<Listed> {
+        let is_page =
+            move |reply: &Reply| matches!(reply, Reply::Selection { name: of, .. } if *of == name);
+        let (_, reply) = self
+            .0
+            .board
+            .ask([operator], request, is_page)
+            .pausing(PAGE_PAUSES)
+            .next()
+            .await;
         match &*reply {
             // A longer page is false, and not worth copying.
             Reply::Selection { auctions, .. }
@@ -265,13 +345,17 @@ enum Wait {
 
 impl Known {
     fn keep(&mut self, auctions: Vec<Listed>) {
-        self.auctions.extend(auctions.into_iter().map(|(auction, parameters)| (auction, parameters.into())));
+        self.auctions.extend(
+            auctions
+                .into_iter()
+                .map(|(auction, parameters)| (auction, parameters.into())),
+        );
     }
 }
 
 /// What t + 1 operators say of a round.
 struct Agreed {
-    epoch: Epoch,
+    epoch: SeedEpoch,
     listed: u32,
     /// Rising.
     auctions: Vec<Listed>,
@@ -279,7 +363,11 @@ struct Agreed {
 
 impl Agreed {
     fn has(&self, auction: AuctionId) -> bool {
-        auction < self.listed && self.auctions.binary_search_by_key(&auction, |listed| listed.0).is_ok()
+        auction < self.listed
+            && self
+                .auctions
+                .binary_search_by_key(&auction, |listed| listed.0)
+                .is_ok()
     }
 }
 
@@ -288,7 +376,15 @@ fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
     let mut counts = Vec::new();
     let mut claims: Vec<&Listed> = Vec::new();
     for reply in answers.values() {
-        let Reply::Auctions { epoch, listed, auctions, .. } = &**reply else { continue };
+        let Reply::Auctions {
+            epoch,
+            listed,
+            auctions,
+            ..
+        } = &**reply
+        else {
+            continue;
+        };
         // An operator that names an auction twice must not count twice.
         if auctions.is_sorted_by(|earlier, later| earlier.0 < later.0) {
             epochs.push(*epoch);
@@ -296,11 +392,16 @@ fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
         }
         counts.push(*listed);
     }
-    let epoch = repeated(epochs, committee.witnesses())?;
+    let epoch = repeated(epochs, committee.one_honest())?;
     counts.sort_unstable();
-    let listed = counts[counts.len() - committee.witnesses()];
+    let listed = counts[counts.len() - committee.one_honest()];
     claims.sort();
-    let backed =
-        claims.chunk_by(|one, other| one == other).filter(|same| same.len() >= committee.witnesses());
-    Some(Agreed { epoch, listed, auctions: backed.map(|same| same[0].clone()).collect() })
+    let backed = claims
+        .chunk_by(|one, other| one == other)
+        .filter(|same| same.len() >= committee.one_honest());
+    Some(Agreed {
+        epoch,
+        listed,
+        auctions: backed.map(|same| same[0].clone()).collect(),
+    })
 }

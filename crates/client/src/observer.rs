@@ -1,6 +1,6 @@
 //! A running account of what a client sends and gets.
 
-use crate::{Fate, Filled};
+use crate::{Fate, SheetWithValues};
 use bulkhead_primitives::{Digest, OperatorId, Party, Shard, Time};
 use bulkhead_protocol::{
     receipt::Receipt,
@@ -13,7 +13,7 @@ pub type Observer = Arc<dyn Fn(Party, Event) + Send + Sync>;
 
 pub enum Event {
     /// A new sheet is on the bidder's disk, and goes to every operator.
-    Sent(Arc<Filled>),
+    Sent(Arc<SheetWithValues>),
     Resent {
         operator: OperatorId,
         sheets: Vec<SheetId>,
@@ -30,14 +30,12 @@ pub enum Event {
         reason: Refusal,
     },
     Settled {
-        sheet: Arc<Filled>,
+        sheet: Arc<SheetWithValues>,
         fate: Fate,
     },
-    /// After an outage the shard takes bids until this later time. Its unsettled sheets are sent again.
-    CloseMoved {
-        shard: Shard,
-        close: Time,
-    },
+    /// After an outage the shard takes bids until this later time. Its unsettled sheets are sent
+    /// again.
+    CloseMoved { shard: Shard, close: Time },
     /// An operator's answer about a shard's results, and the link of the head that it showed.
     Excerpt {
         operator: OperatorId,

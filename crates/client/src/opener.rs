@@ -1,14 +1,16 @@
 //! Checking results against their window's certified head, and decrypting them.
 
-use crate::{Client, Ending, Error, Opened, courier::Command, head_votes::HeadVotes, observer::Event};
-use bulkhead_engine::Seat;
+use crate::{
+    Client, Ending, Error, Opened, head_votes::HeadVotes, observer::Event, submitter::Command,
+};
+use bulkhead_engine::Participant;
 use bulkhead_host::Task;
-use bulkhead_primitives::{Certificate, Epoch, OperatorId, Outcome, Window};
+use bulkhead_mpc_core::{PadKeys, wrapped_keys};
+use bulkhead_primitives::{Certificate, OperatorId, Outcome, SeedEpoch, Window};
 use bulkhead_protocol::{
     result_view::ResultView,
-    results::{Excerpt, Head, SignedHead},
+    results::{Head, ProvedResults, SignedHead},
 };
-use bulkhead_sharing::{PadKeys, envelope};
 use futures::{
     FutureExt,
     future::{Shared, try_join_all},
@@ -24,7 +26,7 @@ const CHUNK: usize = 128;
 pub(crate) struct Opener {
     pub client: Client,
     window: Window,
-    epoch: Epoch,
+    epoch: SeedEpoch,
     /// They are fetched at once, but only a private output waits for them.
     pad_keys: Shared<Task<Option<Arc<PadKeys>>>>,
     /// From the answers about all of the window's shards.
@@ -33,9 +35,13 @@ pub(crate) struct Opener {
 }
 
 impl Opener {
-    pub fn new(client: Client, window: Window, epoch: Epoch) -> Self {
+    pub fn new(client: Client, window: Window, epoch: SeedEpoch) -> Self {
         let asker = client.clone();
-        let pad_keys = client.0.host.spawn(async move { asker.pad_keys(epoch).await }).shared();
+        let pad_keys = client
+            .0
+            .host
+            .spawn(async move { asker.pad_keys(epoch).await })
+            .shared();
         Self {
             client,
             window,
@@ -61,27 +67,37 @@ impl Opener {
 
     /// Counts the signatures that an operator shows.
     pub fn count(&self, operator: OperatorId, shown: &SignedHead) -> Result<(), Error> {
-        let completes_quorum = self.votes.lock().count(operator, shown, self.client.roster())?;
+        let completes_quorum = self
+            .votes
+            .lock()
+            .count(operator, shown, self.client.roster())?;
         if completes_quorum {
-            self.client.0.courier.send(Command::Published(self.window)).ok();
+            self.client
+                .0
+                .submitter
+                .send(Command::Published(self.window))
+                .ok();
             self.certified.notify_waiters();
         }
         Ok(())
     }
 
     pub fn is_certified(&self, head: &Head) -> bool {
-        self.votes.lock().certificate().is_some_and(|certificate| certificate.statement == *head)
+        self.votes
+            .lock()
+            .certificate()
+            .is_some_and(|certificate| certificate.statement == *head)
     }
 
     /// Whether the certified head covers these results. Their own signatures play no part.
-    pub fn verify(&self, excerpt: &Excerpt) -> bool {
+    pub fn verify(&self, excerpt: &ProvedResults) -> bool {
         if !self.is_certified(&excerpt.attestation.head.statement) {
             return false;
         }
         excerpt.is_covered(self.client.program().shards, self.client.party())
     }
 
-    pub fn report(&self, operator: OperatorId, excerpt: &Excerpt, valid: bool) {
+    pub fn report(&self, operator: OperatorId, excerpt: &ProvedResults, valid: bool) {
         self.client.0.reporter.report(|| Event::Excerpt {
             operator,
             shard: excerpt.attestation.cleared.shard,
@@ -92,14 +108,26 @@ impl Opener {
     }
 
     /// The results must have been verified.
-    pub async fn open_all(self: &Arc<Self>, mut results: Vec<ResultView>) -> Result<Vec<Opened>, Error> {
-        let needs_keys = results.iter().any(|result| self.own_ciphertext(result).is_some());
-        let pad_keys = if needs_keys { self.pad_keys(&results).await } else { None };
+    pub async fn open_all(
+        self: &Arc<Self>,
+        mut results: Vec<ResultView>,
+    ) -> Result<Vec<Opened>, Error> {
+        let needs_keys = results
+            .iter()
+            .any(|result| self.own_ciphertext(result).is_some());
+        let pad_keys = if needs_keys {
+            self.pad_keys(&results).await
+        } else {
+            None
+        };
         let job = |results: Vec<ResultView>| {
             let opener = self.clone();
             let pad_keys = pad_keys.clone();
             move || -> Result<Vec<Opened>, Error> {
-                results.into_iter().map(|result| opener.open(result, pad_keys.as_deref())).collect()
+                results
+                    .into_iter()
+                    .map(|result| opener.open(result, pad_keys.as_deref()))
+                    .collect()
             }
         };
         if results.len() <= CHUNK {
@@ -113,15 +141,16 @@ impl Opener {
         Ok(try_join_all(tasks).await?.into_iter().flatten().collect())
     }
 
-    /// From our disk, from an envelope in these certified results, or else from the operators.
+    /// From our disk, from a set of wrapped keys in these certified results, or else from the
+    /// operators.
     async fn pad_keys(&self, results: &[ResultView]) -> Option<Arc<PadKeys>> {
         let client = &self.client;
         if let Some(keys) = client.kept_pad_keys(self.epoch) {
             return Some(keys);
         }
-        let mut envelopes = results.iter().flat_map(|result| &result.envelopes);
-        if let Some((_, bytes)) = envelopes.find(|(owner, _)| *owner == client.party())
-            && let Some(keys) = envelope::open(client.committee(), &client.0.key, bytes)
+        let mut wrapped_keys = results.iter().flat_map(|result| &result.wrapped_keys);
+        if let Some((_, bytes)) = wrapped_keys.find(|(owner, _)| *owner == client.party())
+            && let Some(keys) = wrapped_keys::open(client.committee(), &client.0.key, bytes)
         {
             tracing::info!(path = "keys-from-envelope", window = %self.window, "took pad keys from the results");
             let keys = Arc::new(keys);
@@ -132,22 +161,36 @@ impl Opener {
     }
 
     fn own_ciphertext<'a>(&self, result: &'a ResultView) -> Option<&'a Vec<u8>> {
-        let Outcome::Result { private, .. } = &result.outcome else { return None };
-        let (_, ciphertext) = private.iter().find(|(recipient, _)| *recipient == self.client.party())?;
+        let Outcome::Result { private, .. } = &result.outcome else {
+            return None;
+        };
+        let (_, ciphertext) = private
+            .iter()
+            .find(|(recipient, _)| *recipient == self.client.party())?;
         Some(ciphertext)
     }
 
     fn open(&self, result: ResultView, pad_keys: Option<&PadKeys>) -> Result<Opened, Error> {
         let ciphertext = self.own_ciphertext(&result).cloned();
         let is_unreadable = ciphertext.is_some() && pad_keys.is_none();
-        let ResultView { auction, parameters, outcome, named, .. } = result;
+        let ResultView {
+            auction,
+            parameters,
+            outcome,
+            blamed,
+            ..
+        } = result;
         let mut private = None;
         if let Some(mut bytes) = ciphertext
             && let Some(pad_keys) = pad_keys
         {
             pad_keys.open_output(self.window, auction, &mut bytes);
-            let seat =
-                Seat { window: self.window, auction, parameters: &parameters, party: self.client.party() };
+            let seat = Participant {
+                window: self.window,
+                auction,
+                parameters: &parameters,
+                party: self.client.party(),
+            };
             let outputs = self.client.engine().finish(&seat, &bytes);
             private = Some(outputs.map_err(|error| Error::Program(error.to_string()))?);
         }
@@ -155,6 +198,12 @@ impl Opener {
             Outcome::Abort { guilty } => Ending::Abort { guilty },
             Outcome::Result { public, .. } => Ending::Result { public, private },
         };
-        Ok(Opened { auction, parameters, ending, named, is_unreadable })
+        Ok(Opened {
+            auction,
+            parameters,
+            ending,
+            blamed,
+            is_unreadable,
+        })
     }
 }

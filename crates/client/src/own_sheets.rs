@@ -1,6 +1,6 @@
 //! Taking back from the operators the sheets that this party has signed, page by page.
 
-use crate::{Client, diary::Filled};
+use crate::{Client, journal::SheetWithValues};
 use bulkhead_primitives::{OperatorId, Shard};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
@@ -13,17 +13,21 @@ use std::{collections::BTreeSet, sync::Arc};
 /// What the operators have shown so far.
 struct Findings {
     known: BTreeSet<SheetId>,
-    fresh: Vec<Arc<Filled>>,
+    fresh: Vec<Arc<SheetWithValues>>,
 }
 
 impl Client {
-    /// All of this party's sheets that some quorum of operators holds, except those that are `known`.
+    /// All of this party's sheets that some quorum of operators holds, except those that are
+    /// `known`.
     pub(crate) async fn sheets_at_operators(
         &self,
         shard: Shard,
         known: BTreeSet<SheetId>,
-    ) -> Vec<Arc<Filled>> {
-        let findings = Mutex::new(Findings { known, fresh: Vec::new() });
+    ) -> Vec<Arc<SheetWithValues>> {
+        let findings = Mutex::new(Findings {
+            known,
+            fresh: Vec::new(),
+        });
         let read = |operator| self.read_own_sheets(operator, shard, &findings);
         let mut reading: FuturesUnordered<_> = self.committee().operators().map(read).collect();
         for _ in 0..self.committee().quorum() {
@@ -33,16 +37,36 @@ impl Client {
         findings.into_inner().fresh
     }
 
-    async fn read_own_sheets(&self, operator: OperatorId, shard: Shard, findings: &Mutex<Findings>) {
+    async fn read_own_sheets(
+        &self,
+        operator: OperatorId,
+        shard: Shard,
+        findings: &Mutex<Findings>,
+    ) {
         let mut cursor = None;
         loop {
             let is_answer = move |reply: &Reply| match reply {
-                Reply::MySheets { shard: of, after, .. } => *of == shard && *after == cursor,
+                Reply::MySheets {
+                    shard: of, after, ..
+                } => *of == shard && *after == cursor,
                 _ => false,
             };
-            let request = Request::MySheets { shard, after: cursor };
-            let (_, reply) = self.0.board.ask([operator], &request, is_answer).next().await;
-            let Reply::MySheets { sheets, is_last, .. } = &*reply else { return };
+            let request = Request::MySheets {
+                shard,
+                after: cursor,
+            };
+            let (_, reply) = self
+                .0
+                .board
+                .ask([operator], &request, is_answer)
+                .next()
+                .await;
+            let Reply::MySheets {
+                sheets, is_last, ..
+            } = &*reply
+            else {
+                return;
+            };
 
             let mut furthest = cursor;
             let mut findings = findings.lock();
@@ -57,7 +81,11 @@ impl Client {
                     }
                     let values = vec![None; sheet.header.bids.len()];
                     findings.known.insert(id);
-                    findings.fresh.push(Arc::new(Filled { id, sheet: sheet.clone(), values }));
+                    findings.fresh.push(Arc::new(SheetWithValues {
+                        id,
+                        sheet: sheet.clone(),
+                        values,
+                    }));
                 }
                 furthest = furthest.max(Some(id));
             }

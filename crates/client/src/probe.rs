@@ -1,18 +1,21 @@
 //! Noticing that an answer is overdue.
 //!
-//! A machine that loses power closes no connection, and forgets who was waiting for what. A bidder that only
-//! listens would never find out. But thousands of bidders wait at any time, so they must not all keep asking
-//! every operator. A waiting bidder therefore asks just one operator for its calendar every two seconds, each in
-//! turn. If that one does not answer, or says that a window which the bidder waits for has closed, the bidder
-//! calls the roll of all operators, once a second, until a quorum say that all is well. How long an operator has to
-//! answer follows the measured round trip.
+//! A machine that loses power closes no connection, and forgets who was waiting for what. A bidder
+//! that only listens would never find out. But thousands of bidders wait at any time, so they must
+//! not all keep asking every operator. A waiting bidder therefore asks just one operator for its
+//! calendar every two seconds, each in turn. If that one does not answer, or says that a window
+//! which the bidder waits for has closed, the bidder calls the roll of all operators, once a
+//! second, until a quorum say that all is well. How long an operator has to answer follows the
+//! measured round trip.
 //!
-//! An idle bidder asks less often still. That is one that has no sheet in the round, and waits only for a close that
-//! the schedule puts well ahead. It is back at the full pace before the closing rush begins.
+//! An idle bidder asks less often still. That is one that has no sheet in the round, and waits only
+//! for a close that the schedule puts well ahead. It is back at the full pace before the closing
+//! rush begins.
 //!
-//! Nothing here decides what a bidder believes. A cheater can only bring about one roll call in each turn.
+//! Nothing here decides what a bidder believes. A cheater can only bring about one roll call in
+//! each turn.
 
-use crate::{Client, subscription::Subscription, switchboard::Switchboard};
+use crate::{Client, quorum_rpc::QuorumRpc, subscription::Subscription};
 use bulkhead_host::Host;
 use bulkhead_primitives::{Committee, Instant, OperatorId, Window};
 use bulkhead_protocol::{
@@ -35,9 +38,10 @@ use tokio::sync::Notify;
 const PROBE_PAUSES: RangeInclusive<Duration> = Duration::from_millis(1500)..=Duration::from_secs(2);
 const IDLE_PROBE_PAUSE: Duration = Duration::from_secs(15);
 
-/// The operators that have left a roll call unanswered, for as long as it lacks a quorum. Their lines are eager.
+/// The operators that have left a roll call unanswered, for as long as it lacks a quorum. Their
+/// lines are eager.
 #[derive(Default)]
-pub(crate) struct Silence {
+pub(crate) struct Unresponsive {
     operators: Mutex<BTreeSet<OperatorId>>,
     changed: Notify,
     /// When the roll call began, if one is under way.
@@ -46,7 +50,7 @@ pub(crate) struct Silence {
     is_watched: AtomicBool,
 }
 
-impl Silence {
+impl Unresponsive {
     pub fn includes(&self, operator: OperatorId) -> bool {
         self.operators.lock().contains(&operator)
     }
@@ -69,7 +73,8 @@ impl Silence {
 }
 
 impl Client {
-    /// Whether a quorum answers, as far as is known. This never waits, but has the links probed at the full pace.
+    /// Whether a quorum answers, as far as is known. This never waits, but has the links probed at
+    /// the full pace.
     pub fn is_in_touch(&self) -> bool {
         self.0.silence.is_watched.store(true, Relaxed);
         let called = *self.0.silence.called.lock();
@@ -83,8 +88,8 @@ impl Client {
 pub(crate) struct Prober {
     pub host: Host,
     pub committee: Committee,
-    pub board: Arc<Switchboard<Reply>>,
-    pub silence: Arc<Silence>,
+    pub board: Arc<QuorumRpc<Reply>>,
+    pub silence: Arc<Unresponsive>,
     pub subscription: Arc<Subscription>,
 }
 
@@ -133,29 +138,45 @@ impl Prober {
         if self.board.expects_answers() {
             return true;
         }
-        let Some(awaited) = self.board.first_awaited() else { return false };
+        let Some(awaited) = self.board.first_awaited() else {
+            return false;
+        };
         let now = self.host.now();
-        let is_idle = self.subscription.is_idle_until(awaited, self.host.wall_clock() + timing::NEAR_CLOSE);
+        let is_idle = self
+            .subscription
+            .is_idle_until(awaited, self.host.wall_clock() + timing::NEAR_CLOSE);
         !is_idle || now.since(last_probe) >= IDLE_PROBE_PAUSE
     }
 
     fn is_overdue(&self, open: Window) -> bool {
-        self.board.first_awaited().is_some_and(|awaited| awaited < open)
+        self.board
+            .first_awaited()
+            .is_some_and(|awaited| awaited < open)
     }
 
     async fn seems_well(&self, operator: OperatorId) -> bool {
-        let Some(line) = self.board.line(operator) else { return false };
+        let Some(line) = self.board.line(operator) else {
+            return false;
+        };
         let asked = self.host.now();
         let timeout = self.board.timeout(timing::HEARTBEAT);
-        let mut probe =
-            self.board.probe([operator], &Request::Calendar, is_calendar).pausing(2 * timeout..=2 * timeout);
-        let Some((_, reply)) = self.host.timeout(timeout, probe.next()).await else { return false };
-        self.board.note_round_trip(operator, self.host.now().since(asked));
-        // If the answer came on a new link, the probe has found a dead one, and the others may be dead too.
-        !line.is_closed() && matches!(&*reply, Reply::Calendar(calendar) if !self.is_overdue(calendar.open))
+        let mut probe = self
+            .board
+            .probe([operator], &Request::Calendar, is_calendar)
+            .pausing(2 * timeout..=2 * timeout);
+        let Some((_, reply)) = self.host.timeout(timeout, probe.next()).await else {
+            return false;
+        };
+        self.board
+            .note_round_trip(operator, self.host.now().since(asked));
+        // If the answer came on a new link, the probe has found a dead one, and the others may be
+        // dead too.
+        !line.is_closed()
+            && matches!(&*reply, Reply::Calendar(calendar) if !self.is_overdue(calendar.open))
     }
 
-    /// Waits until a quorum have answered. Gives a window before which an honest operator has seen all close.
+    /// Waits until a quorum have answered. Gives a window before which an honest operator has seen
+    /// all close.
     async fn call_roll(&self) -> Window {
         let mut silent: BTreeSet<OperatorId> = self.committee.operators().collect();
         let mut roll = self
@@ -187,6 +208,6 @@ impl Prober {
         self.silence.set(BTreeSet::new());
         *self.silence.called.lock() = None;
         open.sort_unstable();
-        open[open.len() - self.committee.witnesses()]
+        open[open.len() - self.committee.one_honest()]
     }
 }

@@ -10,8 +10,9 @@ const DELAY_BY_HAND: Duration = Duration::from_secs(1);
 const DELAY_MAX: Duration = Duration::from_secs(30);
 
 impl Client {
-    /// The window to bid in, and when it closes. The clock may move on from the first that is not agreed, but only
-    /// as far as the operators take bids. `None` before there is a calendar, and after a retired rule's last round.
+    /// The window to bid in, and when it closes. The clock may move on from the first that is not
+    /// agreed, but only as far as the operators take bids. `None` before there is a calendar, and
+    /// after a retired rule's last round.
     pub fn current_window(&self) -> Option<(Window, Time)> {
         let calendar = self.known_calendar()?;
         let open = calendar.open;
@@ -29,8 +30,9 @@ impl Client {
         Some((window, calendar.close_of(window, self.program())))
     }
 
-    /// Prepares for each window. Bids can then be signed even while the cluster is out of reach, and those that a
-    /// lost disk held are known again. No bid waits for this: [`Self::submit`] fetches whatever it still lacks.
+    /// Prepares for each window. Bids can then be signed even while the cluster is out of reach,
+    /// and those that a lost disk held are known again. No bid waits for this: [`Self::submit`]
+    /// fetches whatever it still lacks.
     pub async fn stay_ready(&self) -> Infallible {
         let mut calendar = self.calendar().await;
         while calendar.retired_before(calendar.open.round).is_none() {
@@ -45,10 +47,15 @@ impl Client {
         std::future::pending().await
     }
 
-    /// A window has just closed. The operators are computing its results, and all bidders have heard of it at once.
+    /// A window has just closed. The operators are computing its results, and all bidders have
+    /// heard of it at once.
     fn delay(&self, calendar: &Calendar) -> Duration {
         let is_by_hand = calendar.schedule.close == Time::NEVER;
-        let longest = if is_by_hand { DELAY_BY_HAND } else { DELAY_MAX.min(calendar.schedule.period / 3) };
+        let longest = if is_by_hand {
+            DELAY_BY_HAND
+        } else {
+            DELAY_MAX.min(calendar.schedule.period / 3)
+        };
         self.0.host.rng().random_range(longest * 2 / 3..=longest)
     }
 
@@ -67,7 +74,8 @@ impl Client {
         self.get_ready(next.round, &[]).await;
     }
 
-    /// Fetches the auctions that this party can bid in. A long listing is worth that only to one that is bidding.
+    /// Fetches the auctions that this party can bid in. A long listing is worth that only to one
+    /// that is bidding.
     async fn fetch_ahead(&self, round: u64) {
         let listed = self.count_auctions(round).await;
         let is_short = listed as usize <= listing_page_length(&self.program().form);

@@ -11,25 +11,30 @@ use bulkhead_protocol::{
 use rand::seq::SliceRandom;
 use std::{sync::Arc, time::Duration};
 
-/// How long an operator may take over one piece before the next is tried. It doubles up to this, once all have been.
-const PATIENCE_MAX: Duration = Duration::from_secs(30);
+/// How long an operator may take over one piece before the next is tried. It doubles up to this,
+/// once all have been.
+const TIMEOUT_MAX: Duration = Duration::from_secs(30);
 /// A cheater can make us hold no more than this.
 const RECORD_BYTES_MAX: usize = 4 << 30;
 
 impl Client {
-    /// The verified record of a shard, once it is published. It is large, so one operator is asked at a time.
+    /// The verified record of a shard, once it is published. It is large, so one operator is asked
+    /// at a time.
     pub async fn record(&self, shard: Shard, ledger: &Arc<Ledger>) -> Record {
         let host = &self.0.host;
-        let mut patience = self.0.board.timeout(timing::HEDGE);
+        let mut timeout = self.0.board.timeout(timing::HEDGE);
         loop {
             let mut operators = self.reachable();
             operators.shuffle(&mut host.rng());
             for operator in operators {
-                let Some(bytes) = self.download(operator, shard, patience).await else { continue };
+                let Some(bytes) = self.download(operator, shard, timeout).await else {
+                    continue;
+                };
                 let (ledger, mut random) = (ledger.clone(), host.rng());
                 let check = move || {
                     let record = Record::decode(&bytes).ok()?;
-                    (record.shard() == shard && record.verify(&ledger, &mut random).is_ok()).then_some(record)
+                    (record.shard() == shard && record.verify(&ledger, &mut random).is_ok())
+                        .then_some(record)
                 };
                 match host.compute(check).await {
                     Some(record) => return record,
@@ -37,18 +42,31 @@ impl Client {
                 }
             }
             host.sleep(timing::HEDGE).await;
-            patience = PATIENCE_MAX.min(patience * 2);
+            timeout = TIMEOUT_MAX.min(timeout * 2);
         }
     }
 
-    async fn download(&self, operator: OperatorId, shard: Shard, patience: Duration) -> Option<Vec<u8>> {
+    async fn download(
+        &self,
+        operator: OperatorId,
+        shard: Shard,
+        timeout: Duration,
+    ) -> Option<Vec<u8>> {
         let mut bytes = Vec::new();
         for number in 0..(RECORD_BYTES_MAX / PIECE_BYTES) as u32 {
             let is_answer = move |reply: &Reply| matches!(reply, Reply::Record(it) if (it.shard, it.number) == (shard, number));
-            let mut inquiry =
-                self.0.board.ask([operator], &Request::Record { shard, piece: number }, is_answer);
-            let (_, reply) = self.0.host.timeout(patience, inquiry.next()).await?;
-            let Reply::Record(piece) = &*reply else { return None };
+            let mut inquiry = self.0.board.ask(
+                [operator],
+                &Request::Record {
+                    shard,
+                    piece: number,
+                },
+                is_answer,
+            );
+            let (_, reply) = self.0.host.timeout(timeout, inquiry.next()).await?;
+            let Reply::Record(piece) = &*reply else {
+                return None;
+            };
             bytes.extend_from_slice(&piece.bytes);
             if number + 1 >= piece.of {
                 return Some(bytes);

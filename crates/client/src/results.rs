@@ -1,55 +1,65 @@
 //! Fetching, verifying and decrypting results.
 //!
-//! A result is believed on the five signatures of its window's head. Each operator sends its own with its answer, and
-//! until there are five the answers are only kept: nothing is opened, and everyone is still asked.
+//! A result is believed on the five signatures of its window's head. Each operator sends its own
+//! with its answer, and until there are five the answers are only kept: nothing is opened, and
+//! everyone is still asked.
 //!
-//! Signatures cannot show that nothing was left out or put in, so the bidder also waits until t + 1 operators, one of
-//! which is honest, have each auction in their excerpts, or t + 1 have not. An excerpt costs nothing unless it brings
-//! news.
+//! Signatures cannot show that nothing was left out or put in, so the bidder also waits until t + 1
+//! operators, one of which is honest, have each auction in their excerpts, or t + 1 have not. An
+//! excerpt costs nothing unless it brings news.
 //!
-//! Of a long excerpt most operators send only the table of contents. It comes from the others, or in pages: see
-//! [`Delivery`].
+//! Of a long excerpt most operators send only the table of contents. It comes from the others, or
+//! in pages: see [`Delivery`].
 
 use crate::{
     Client, Error,
-    courier::Command,
-    diary::{Errand, Note},
     download::{Download, HEDGE},
+    journal::{JournalCommand, JournalRecord},
     opener::Opener,
-    switchboard::{Answers, Inquiry},
+    quorum_rpc::{Answers, Inquiry},
+    submitter::Command,
 };
-use bulkhead_primitives::{AuctionId, Certificate, Digest, Epoch, OperatorId, Party, Shard, Window};
+use bulkhead_primitives::{
+    AuctionId, Certificate, Digest, OperatorId, Party, SeedEpoch, Shard, Window,
+};
 use bulkhead_protocol::{
     bidder::{Interest, Reply, Request},
     page::{self, Delivery},
-    results::{Cleared, Excerpt, Head, SignedHead},
+    results::{Head, ProvedResults, ShardResult, SignedHead},
 };
 use futures::future::try_join_all;
 use serde_json::{Map, Value as Json};
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
-/// An operator remembers who is watching, so there is seldom a need to say it again. The prober says it
-/// sooner once the window has closed.
+/// An operator remembers who is watching, so there is seldom a need to say it again. The prober
+/// says it sooner once the window has closed.
 const WATCH_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(64);
 
 /// What to fetch besides the auctions in which this party bid, is a parameter or gets an output.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Focus {
     pub also: Interest,
-    /// `None` looks in every shard. A party that knows where its auctions are can spare the operators that.
+    /// `None` looks in every shard. A party that knows where its auctions are can spare the
+    /// operators that.
     pub shards: Option<Vec<u16>>,
 }
 
 impl Focus {
-    pub const OWN: Self = Self { also: Interest::NamingMe, shards: None };
-    pub const EVERYTHING: Self = Self { also: Interest::All, shards: None };
+    pub const OWN: Self = Self {
+        also: Interest::NamingMe,
+        shards: None,
+    };
+    pub const EVERYTHING: Self = Self {
+        also: Interest::All,
+        shards: None,
+    };
 }
 
 /// One window's results, as far as this party asked for them.
 #[derive(Clone)]
 pub struct Published {
     pub head: Certificate<Head>,
-    pub shards: Vec<Cleared>,
+    pub shards: Vec<ShardResult>,
     /// In order of auction.
     pub results: Vec<Opened>,
 }
@@ -71,7 +81,7 @@ pub struct Opened {
     pub parameters: Vec<u64>,
     pub ending: Ending,
     /// The bidders who provably cheated in it.
-    pub named: Vec<Party>,
+    pub blamed: Vec<Party>,
     /// It has a private output for this party, to which there are no keys any more. Only
     /// [`Client::readable_results`] ever gives such a result.
     pub is_unreadable: bool,
@@ -90,28 +100,41 @@ pub enum Ending {
 }
 
 impl Client {
-    /// Waits for a window to be published. Call it early, so that the operators need not be asked afterwards.
+    /// Waits for a window to be published. Call it early, so that the operators need not be asked
+    /// afterwards.
     pub async fn results(&self, window: Window, focus: &Focus) -> Result<Published, Error> {
         let published = self.readable_results(window, focus).await?;
         published.check_readable()?;
         Ok(published)
     }
 
-    /// As [`Self::results`], but gives all the rest even if a private output cannot be decrypted. The caller must
-    /// look at [`Opened::is_unreadable`], or it will take a lost award for none.
-    pub async fn readable_results(&self, window: Window, focus: &Focus) -> Result<Published, Error> {
+    /// As [`Self::results`], but gives all the rest even if a private output cannot be decrypted.
+    /// The caller must look at [`Opened::is_unreadable`], or it will take a lost award for none.
+    pub async fn readable_results(
+        &self,
+        window: Window,
+        focus: &Focus,
+    ) -> Result<Published, Error> {
         let (epoch, _) = self.listing(window.round, &[]).await;
         let published = self.gather(window, epoch, focus).await?;
         if published.check_readable().is_err() && self.kept_pad_keys(epoch).is_some() {
-            // The keys came in an envelope, later than some page that needed them.
+            // The keys came in a set of wrapped keys, later than some page that needed them.
             return self.gather(window, epoch, focus).await;
         }
         Ok(published)
     }
 
-    async fn gather(&self, window: Window, epoch: Epoch, focus: &Focus) -> Result<Published, Error> {
+    async fn gather(
+        &self,
+        window: Window,
+        epoch: SeedEpoch,
+        focus: &Focus,
+    ) -> Result<Published, Error> {
         let opener = Arc::new(Opener::new(self.clone(), window, epoch));
-        let mut indices = focus.shards.clone().unwrap_or_else(|| (0..self.program().shards).collect());
+        let mut indices = focus
+            .shards
+            .clone()
+            .unwrap_or_else(|| (0..self.program().shards).collect());
         if indices.is_empty() {
             // Any shard shows the head.
             indices.push(self.program().shard_of(self.party().number));
@@ -121,49 +144,97 @@ impl Client {
             if let Interest::These(auctions) = &mut also {
                 auctions.retain(|auction| self.program().shard_of(*auction) == index);
             }
-            self.0.host.spawn(Gathering::new(opener.clone(), window.shard(index), also).run())
+            self.0
+                .host
+                .spawn(Gathering::new(opener.clone(), window.shard(index), also).run())
         };
         let gathered = try_join_all(indices.into_iter().map(gather)).await?;
 
         let (shards, results): (Vec<_>, Vec<_>) = gathered.into_iter().unzip();
-        let mut results: Vec<Opened> = results.into_iter().flat_map(BTreeMap::into_values).collect();
+        let mut results: Vec<Opened> = results
+            .into_iter()
+            .flat_map(BTreeMap::into_values)
+            .collect();
         results.sort_by_key(|result| result.auction);
         let head = opener.head().ok_or(Error::Stopped)?;
         self.check_chain(&head.statement)?;
-        Ok(Published { head, shards, results })
+        Ok(Published {
+            head,
+            shards,
+            results,
+        })
     }
 
-    /// The window after the last that was marked as read, in this process or before a restart. If none was,
-    /// the first of the earliest round that this party had bid in when it started.
+    /// The window after the last that was marked as read, in this process or before a restart. If
+    /// none was, the first of the earliest round that this party had bid in when it started.
     pub fn first_unread(&self) -> Option<Window> {
-        let after_read = self.0.read.lock().as_ref().map(|head| head.window.next(self.program().form.stages));
-        let start = |round| Window { deployment: self.0.welcome.deployment, round, stage: 0 };
+        let after_read = self
+            .0
+            .read
+            .lock()
+            .as_ref()
+            .map(|head| head.window.next(self.program().form.stages));
+        let start = |round| Window {
+            deployment: self.0.welcome.deployment,
+            round,
+            stage: 0,
+        };
         after_read.or(self.0.first_round.map(start))
     }
 
-    /// Notes durably that a window's results have been dealt with, and lets go of the rounds that are over.
+    /// Notes durably that a window's results have been dealt with, and lets go of the rounds that
+    /// are over.
     pub async fn mark_read(&self, head: &Head) -> Result<(), Error> {
-        if self.0.read.lock().as_ref().is_some_and(|read| head.window <= read.window) {
+        if self
+            .0
+            .read
+            .lock()
+            .as_ref()
+            .is_some_and(|read| head.window <= read.window)
+        {
             return Ok(());
         }
         *self.0.read.lock() = Some(head.clone());
         let before = head.window.next(self.program().form.stages).round;
         let destroy_before = head.window.round.saturating_sub(self.0.keep_rounds);
-        self.0.scribe.send(Errand::Note(head.window.round, Note::Read(head.clone()))).ok();
-        self.0.scribe.send(Errand::Shelve { before, destroy_before }).ok();
-        self.0.courier.send(Command::ForgetBefore(before)).ok();
-        self.0.register.lock().await.forget_before(Window { round: before, stage: 0, ..head.window });
+        self.0
+            .journal_writer
+            .send(JournalCommand::Note(
+                head.window.round,
+                JournalRecord::Read(head.clone()),
+            ))
+            .ok();
+        self.0
+            .journal_writer
+            .send(JournalCommand::Shelve {
+                before,
+                destroy_before,
+            })
+            .ok();
+        self.0.submitter.send(Command::ForgetBefore(before)).ok();
+        self.0.register.lock().await.forget_before(Window {
+            round: before,
+            stage: 0,
+            ..head.window
+        });
         self.0.listings.lock().retain(|round, _| *round >= before);
         self.flush().await
     }
 
     fn check_chain(&self, head: &Head) -> Result<(), Error> {
-        let expected = match (head.window.previous(self.program().form.stages), &*self.0.read.lock()) {
+        let expected = match (
+            head.window.previous(self.program().form.stages),
+            &*self.0.read.lock(),
+        ) {
             (None, _) => Digest::ZERO,
             (Some(before), Some(read)) if read.window == before => read.link(),
             _ => return Ok(()),
         };
-        if head.previous == expected { Ok(()) } else { Err(Error::Fork(head.window)) }
+        if head.previous == expected {
+            Ok(())
+        } else {
+            Err(Error::Fork(head.window))
+        }
     }
 }
 
@@ -175,7 +246,7 @@ struct Gathering {
     opener: Arc<Opener>,
     shard: Shard,
     also: Interest,
-    cleared: Option<Cleared>,
+    cleared: Option<ShardResult>,
     opened: BTreeMap<AuctionId, Opened>,
     /// What each operator says concerns us.
     answers: BTreeMap<OperatorId, Contents>,
@@ -183,10 +254,17 @@ struct Gathering {
 
 impl Gathering {
     fn new(opener: Arc<Opener>, shard: Shard, also: Interest) -> Self {
-        Self { opener, shard, also, cleared: None, opened: BTreeMap::new(), answers: BTreeMap::new() }
+        Self {
+            opener,
+            shard,
+            also,
+            cleared: None,
+            opened: BTreeMap::new(),
+            answers: BTreeMap::new(),
+        }
     }
 
-    async fn run(mut self) -> Result<(Cleared, BTreeMap<AuctionId, Opened>), Error> {
+    async fn run(mut self) -> Result<(ShardResult, BTreeMap<AuctionId, Opened>), Error> {
         let client = self.opener.client.clone();
         let shard = self.shard;
         let is_answer = move |reply: &Reply| match reply {
@@ -195,16 +273,24 @@ impl Gathering {
             Reply::Certified(head) => head.statement.window == shard.window,
             _ => false,
         };
-        let request = Request::Watch { shard, also: self.also.clone() };
-        let mut watch =
-            client.0.board.ask_all(&request, is_answer).pausing(WATCH_PAUSES).due_after(shard.window);
+        let request = Request::Watch {
+            shard,
+            also: self.also.clone(),
+        };
+        let mut watch = client
+            .0
+            .board
+            .ask_all(&request, is_answer)
+            .pausing(WATCH_PAUSES)
+            .due_after(shard.window);
         for (operator, reply) in self.answers_until_certified(&mut watch).await? {
             if self.hear(operator, &reply).await? {
                 watch.excuse(operator);
             }
         }
         let contents = loop {
-            if let Some(contents) = agreed_contents(&self.answers, client.committee().witnesses()) {
+            if let Some(contents) = agreed_contents(&self.answers, client.committee().one_honest())
+            {
                 break contents;
             }
             let (operator, reply) = watch.next().await;
@@ -215,30 +301,36 @@ impl Gathering {
         };
 
         // Asking for what is on its way would only lengthen the operators' queues.
-        let mut patience = client.0.host.sleep(client.0.board.timeout(HEDGE));
+        let mut timeout = client.0.host.sleep(client.0.board.timeout(HEDGE));
         while self.awaits_a_sender(&contents) {
             let (operator, reply) = tokio::select! {
                 biased;
                 answer = watch.next() => answer,
-                () = &mut patience => break,
+                () = &mut timeout => break,
             };
             if self.hear(operator, &reply).await? {
                 watch.excuse(operator);
             }
         }
 
-        let missing = contents.iter().filter(|(auction, _)| !self.opened.contains_key(auction));
+        let missing = contents
+            .iter()
+            .filter(|(auction, _)| !self.opened.contains_key(auction));
         let mut download = Download::new(self.opener.clone(), shard, missing.copied());
         loop {
             if self.has_all(&contents)
                 && let Some(cleared) = self.cleared.take()
             {
                 // A cheater may have shown us true results that do not concern us.
-                self.opened
-                    .retain(|auction, _| contents.binary_search_by_key(auction, |entry| entry.0).is_ok());
+                self.opened.retain(|auction, _| {
+                    contents
+                        .binary_search_by_key(auction, |entry| entry.0)
+                        .is_ok()
+                });
                 return Ok((cleared, self.opened));
             }
-            // An operator that has answered is up and has the results. An excerpt may still be on its way.
+            // An operator that has answered is up and has the results. An excerpt may still be on
+            // its way.
             let sources: Vec<OperatorId> = self.answers.keys().copied().collect();
             tokio::select! {
                 biased;
@@ -257,7 +349,9 @@ impl Gathering {
 
     fn has_all(&self, contents: &Contents) -> bool {
         self.opened.len() >= contents.len()
-            && contents.iter().all(|(auction, _)| self.opened.contains_key(auction))
+            && contents
+                .iter()
+                .all(|(auction, _)| self.opened.contains_key(auction))
     }
 
     /// Whether we lack results that an operator which has yet to answer should send unasked.
@@ -266,18 +360,26 @@ impl Gathering {
         let committee = client.committee();
         let size_bytes = contents.iter().map(|(_, size_bytes)| size_bytes).sum();
         if self.has_all(contents)
-            || Delivery::of(size_bytes, client.program().shards) != Delivery::FromSenders
+            || Delivery::of(size_bytes, client.program().shards) != Delivery::FromAssigned
         {
             return false;
         }
-        let is_sender =
-            |operator: &OperatorId| page::is_sender(*operator, client.party(), self.shard, committee);
+        let is_sender = |operator: &OperatorId| {
+            page::is_sender(*operator, client.party(), self.shard, committee)
+        };
         let reachable = client.0.board.reachable();
-        reachable.into_iter().filter(is_sender).any(|sender| !self.answers.contains_key(&sender))
+        reachable
+            .into_iter()
+            .filter(is_sender)
+            .any(|sender| !self.answers.contains_key(&sender))
     }
 
-    /// Waits for a certified head, and gives the first answer that each operator has sent until then, unchecked.
-    async fn answers_until_certified(&self, watch: &mut Inquiry<Reply>) -> Result<Answers<Reply>, Error> {
+    /// Waits for a certified head, and gives the first answer that each operator has sent until
+    /// then, unchecked.
+    async fn answers_until_certified(
+        &self,
+        watch: &mut Inquiry<Reply>,
+    ) -> Result<Answers<Reply>, Error> {
         let mut unchecked = Answers::new();
         loop {
             let (operator, reply) = tokio::select! {
@@ -285,7 +387,9 @@ impl Gathering {
                 () = self.opener.certified() => return Ok(unchecked),
                 answer = watch.next() => answer,
             };
-            let Some(head) = head_of(&reply) else { continue };
+            let Some(head) = head_of(&reply) else {
+                continue;
+            };
             self.opener.count(operator, head)?;
             if !unchecked.contains_key(&operator) && self.contents_of(&reply).is_some() {
                 unchecked.insert(operator, reply);
@@ -296,9 +400,13 @@ impl Gathering {
 
     /// False if the reply is of no use.
     async fn hear(&mut self, operator: OperatorId, reply: &Reply) -> Result<bool, Error> {
-        let Some(head) = head_of(reply) else { return Ok(false) };
+        let Some(head) = head_of(reply) else {
+            return Ok(false);
+        };
         self.opener.count(operator, head)?;
-        let Some(contents) = self.contents_of(reply) else { return Ok(false) };
+        let Some(contents) = self.contents_of(reply) else {
+            return Ok(false);
+        };
         let is_valid = match reply {
             Reply::Results(excerpt) => self.take(operator, excerpt).await?,
             _ => self.opener.is_certified(&head.statement),
@@ -313,9 +421,11 @@ impl Gathering {
     fn contents_of(&self, reply: &Reply) -> Option<Contents> {
         let contents = match reply {
             Reply::Contents { auctions, .. } => auctions.clone(),
-            Reply::Results(excerpt) => {
-                excerpt.results.iter().map(|result| (result.auction, result.size_bytes())).collect()
-            }
+            Reply::Results(excerpt) => excerpt
+                .results
+                .iter()
+                .map(|result| (result.auction, result.size_bytes()))
+                .collect(),
             _ => return None,
         };
         if !self.covers(head_of(reply)?.statement.auctions, &contents) {
@@ -325,9 +435,12 @@ impl Gathering {
     }
 
     /// Opens whatever is new in an excerpt. False if it is not valid.
-    async fn take(&mut self, operator: OperatorId, excerpt: &Excerpt) -> Result<bool, Error> {
+    async fn take(&mut self, operator: OperatorId, excerpt: &ProvedResults) -> Result<bool, Error> {
         let cleared = &excerpt.attestation.cleared;
-        let news = excerpt.results.iter().filter(|result| !self.opened.contains_key(&result.auction));
+        let news = excerpt
+            .results
+            .iter()
+            .filter(|result| !self.opened.contains_key(&result.auction));
         let news: Vec<_> = news.cloned().collect();
         let repeats = news.is_empty() && self.cleared.as_ref() == Some(cleared);
         let valid = repeats || self.opener.verify(excerpt);
@@ -339,26 +452,35 @@ impl Gathering {
         Ok(valid)
     }
 
-    fn keep(&mut self, cleared: Cleared, opened: Vec<Opened>) {
+    fn keep(&mut self, cleared: ShardResult, opened: Vec<Opened>) {
         self.cleared = Some(cleared);
-        self.opened.extend(opened.into_iter().map(|result| (result.auction, result)));
+        self.opened
+            .extend(opened.into_iter().map(|result| (result.auction, result)));
     }
 
-    /// Whether an answer has all that was asked for by name, in a window of so many auctions. If not, it may be
-    /// to an earlier question.
+    /// Whether an answer has all that was asked for by name, in a window of so many auctions. If
+    /// not, it may be to an earlier question.
     fn covers(&self, listed: u32, shown: &Contents) -> bool {
         // An operator that names an auction twice must not count twice.
         if !shown.is_sorted_by(|earlier, later| earlier.0 < later.0) {
             return false;
         }
         let (program, index) = (self.opener.client.program(), self.shard.index);
-        let has = |auction| shown.binary_search_by_key(&auction, |entry| entry.0).is_ok();
+        let has = |auction| {
+            shown
+                .binary_search_by_key(&auction, |entry| entry.0)
+                .is_ok()
+        };
         match &self.also {
-            Interest::All => (index.into()..listed).step_by(program.shards.into()).all(has),
+            Interest::All => (index.into()..listed)
+                .step_by(program.shards.into())
+                .all(has),
             Interest::NamingMe => true,
-            Interest::These(auctions) => {
-                auctions.iter().copied().filter(|it| *it < listed && program.shard_of(*it) == index).all(has)
-            }
+            Interest::These(auctions) => auctions
+                .iter()
+                .copied()
+                .filter(|it| *it < listed && program.shard_of(*it) == index)
+                .all(has),
         }
     }
 }

@@ -1,10 +1,10 @@
 //! The calendar, as the operators push it.
 //!
-//! Each gateway sends its calendar on a new link and after every change. The bidder keeps the last from each
-//! operator, and believes what t + 1 of them say. A link that has died in silence pushes nothing, so whoever waits
-//! for a change is watched over by the [prober](crate::probe).
+//! Each gateway sends its calendar on a new link and after every change. The bidder keeps the last
+//! from each operator, and believes what t + 1 of them say. A link that has died in silence pushes
+//! nothing, so whoever waits for a change is watched over by the [prober](crate::probe).
 
-use crate::{Client, switchboard::repeated};
+use crate::{Client, quorum_rpc::repeated};
 use bulkhead_primitives::{Committee, OperatorId, Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply, Request},
@@ -34,7 +34,11 @@ struct State {
 
 impl Subscription {
     pub fn new(committee: Committee) -> Self {
-        Self { committee, state: Mutex::default(), changed: Notify::new() }
+        Self {
+            committee,
+            state: Mutex::default(),
+            changed: Notify::new(),
+        }
     }
 
     pub fn set_program(&self, program: Program) {
@@ -56,13 +60,19 @@ impl Subscription {
         let mut opens: Vec<Window> = state.claims.iter().map(|(_, claim)| claim.open).collect();
         opens.sort_unstable();
 
-        // A saved sheet has a receipt from an honest operator of any quorum, and that one had seen its round open.
-        let first_new_round = opens[self.committee.quorum() - 1].round.saturating_add(OPEN_ROUNDS);
-        state.first_new_round = Some(first_new_round.min(state.first_new_round.unwrap_or(u64::MAX)));
+        // A saved sheet has a receipt from an honest operator of any quorum, and that one had seen
+        // its round open.
+        let first_new_round = opens[self.committee.quorum() - 1]
+            .round
+            .saturating_add(OPEN_ROUNDS);
+        state.first_new_round =
+            Some(first_new_round.min(state.first_new_round.unwrap_or(u64::MAX)));
 
         // Some honest operator has got at least this far.
-        let open = opens[opens.len() - self.committee.witnesses()];
-        let Some(believed) = state.judge(open, self.committee.witnesses()) else { return };
+        let open = opens[opens.len() - self.committee.one_honest()];
+        let Some(believed) = state.judge(open, self.committee.one_honest()) else {
+            return;
+        };
         if state.believed.as_ref() != Some(&believed) {
             state.believed = Some(believed);
             drop(state);
@@ -72,13 +82,19 @@ impl Subscription {
 
     /// Whether no earlier process of this party can have had a sheet saved in the round.
     pub fn opened_after_start(&self, round: u64) -> bool {
-        self.state.lock().first_new_round.is_some_and(|first| round >= first)
+        self.state
+            .lock()
+            .first_new_round
+            .is_some_and(|first| round >= first)
     }
 
-    /// Whether the party has no sheet in the window's round, and the window is not due to close before `time`.
+    /// Whether the party has no sheet in the window's round, and the window is not due to close
+    /// before `time`.
     pub fn is_idle_until(&self, window: Window, time: Time) -> bool {
         let state = self.state.lock();
-        let (Some(calendar), Some(program)) = (&state.believed, &state.program) else { return false };
+        let (Some(calendar), Some(program)) = (&state.believed, &state.program) else {
+            return false;
+        };
         if calendar.retired_before(window.round).is_some() {
             return true;
         }
@@ -107,10 +123,13 @@ impl Subscription {
 
 impl State {
     fn judge(&self, open: Window, witnesses: usize) -> Option<Calendar> {
-        // Newest first, or cheaters could side with what an operator said before its link died, and undo a change.
+        // Newest first, or cheaters could side with what an operator said before its link died, and
+        // undo a change.
         let mut agreed = None;
         for recent in witnesses..=self.claims.len() {
-            let closes = self.claims[..recent].iter().map(|(_, claim)| (claim.schedule, &claim.moves));
+            let closes = self.claims[..recent]
+                .iter()
+                .map(|(_, claim)| (claim.schedule, &claim.moves));
             agreed = repeated(closes, witnesses);
             if agreed.is_some() {
                 break;
@@ -118,8 +137,16 @@ impl State {
         }
         let (schedule, moves) = agreed?;
         // On fewer words than these, cheaters could tell a bidder to stop bidding.
-        let last_round = repeated(self.claims.iter().filter_map(|(_, claim)| claim.last_round), witnesses);
-        let mut calendar = Calendar { open, schedule, moves: moves.clone(), last_round };
+        let last_round = repeated(
+            self.claims.iter().filter_map(|(_, claim)| claim.last_round),
+            witnesses,
+        );
+        let mut calendar = Calendar {
+            open,
+            schedule,
+            moves: moves.clone(),
+            last_round,
+        };
         // A close and a retirement are final, though an operator that has restarted may be behind.
         if let Some(before) = &self.believed {
             calendar.open = open.max(before.open);
@@ -130,13 +157,23 @@ impl State {
 }
 
 impl Client {
-    /// The schedule, the closes that outages have moved, and a window that some honest operator has seen open or
-    /// passed. This asks the operators, and waits until a quorum have answered.
+    /// The schedule, the closes that outages have moved, and a window that some honest operator has
+    /// seen open or passed. This asks the operators, and waits until a quorum have answered.
     pub async fn calendar(&self) -> Calendar {
         let quorum = self.committee().quorum();
-        let asking = self.0.board.ask_all(&Request::Calendar, |reply| matches!(reply, Reply::Calendar(_)));
+        let asking = self.0.board.ask_all(&Request::Calendar, |reply| {
+            matches!(reply, Reply::Calendar(_))
+        });
         // Each answer has been through `hear` before it gets here.
-        asking.until(|answers| if answers.len() >= quorum { self.known_calendar() } else { None }).await
+        asking
+            .until(|answers| {
+                if answers.len() >= quorum {
+                    self.known_calendar()
+                } else {
+                    None
+                }
+            })
+            .await
     }
 
     /// The calendar as the operators last told it. It is `None` only until a quorum have.
@@ -146,9 +183,17 @@ impl Client {
 
     /// Waits for the calendar to differ from `known`, without asking for it over and over.
     pub async fn calendar_after(&self, known: &Calendar) -> Calendar {
-        // Nobody is asked. The question stands only so that the prober looks after the links meanwhile.
-        let _waiting = self.0.board.ask([], &Request::Calendar, |_| false).due_after(known.open);
-        self.0.subscription.until(|calendar| calendar != known).await
+        // Nobody is asked. The question stands only so that the prober looks after the links
+        // meanwhile.
+        let _waiting = self
+            .0
+            .board
+            .ask([], &Request::Calendar, |_| false)
+            .due_after(known.open);
+        self.0
+            .subscription
+            .until(|calendar| calendar != known)
+            .await
     }
 
     /// Whether this party is known to have a sheet in this round or a later one.
@@ -163,9 +208,17 @@ mod tests {
     use bulkhead_protocol::{close::Moves, motion::Schedule};
 
     fn calendar(round: u64, close_micros: u64) -> Calendar {
-        let schedule = Schedule { close: Time { unix_micros: close_micros }, ..Schedule::BY_HAND };
+        let schedule = Schedule {
+            close: Time {
+                unix_micros: close_micros,
+            },
+            ..Schedule::BY_HAND
+        };
         Calendar {
-            open: Window { round, ..Window::first(0) },
+            open: Window {
+                round,
+                ..Window::first(0)
+            },
             schedule,
             moves: Moves::default(),
             last_round: None,
@@ -189,7 +242,8 @@ mod tests {
     #[test]
     fn a_round_is_new_only_if_a_whole_quorum_had_not_seen_it_open() {
         let subscription = Subscription::new(Committee::Seven);
-        // Two cheaters and two that are behind say round 0. The fifth may have given a receipt in round 8.
+        // Two cheaters and two that are behind say round 0. The fifth may have given a receipt in
+        // round 8.
         for (operator, round) in [(0, 0), (1, 0), (2, 0), (3, 0), (4, 7)] {
             subscription.hear(OperatorId(operator), calendar(round, 100));
         }

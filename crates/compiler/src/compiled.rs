@@ -1,27 +1,32 @@
-//! What the compiler makes: one program for the committee, and one for each giver and each recipient.
+//! What the compiler makes: one program for the committee, and one for each sender and each
+//! recipient.
 //!
-//! All are in the core form, and share one table of variables and one of mechanisms. Labels are gone: there is
-//! no `Annotate` and no `Endorse`, and the labels left in `Input` and `Declassify` are empty. A `Claim` stays only
-//! in the programs of bidders.
+//! All are in the core form, and share one table of variables and one of mechanisms. Labels are
+//! gone: there is no `Annotate` and no `Endorse`, and the labels left in `Input` and `Declassify`
+//! are empty. A `Claim` stays only in the programs of bidders.
 //!
 //! # The committee's program
-//! A variable is [`Mechanism::Shared`] or else [clear](Mechanism::is_clear).
+//! A variable is [`Mechanism::Shared`] or else [clear](Mechanism::is_plaintext).
 //!
-//! - **Clear to shared is implicit.** Wherever a shared value is wanted, a clear one may stand: as an operand,
-//!   a yield, a list of a `Reduce` or `Scan`, an initial value of a `Loop`, or the value of a `Keep`.
-//! - **Shared to clear is explicit.** The only statement with a shared operand and a clear result that depends
-//!   on it is a `Declassify`, which is then an opening. Its `when` is clear, and where that does not hold
-//!   nothing is opened and the result is zero. A `Declassify` with a shared result opens nothing.
-//! - These are always clear: constants, parameters, lengths and whatever decides one, an input's senders and
-//!   slots, an output's `to` and `when`, an abort's operands, and the values of a public output.
-//! - A block's parameter for a row of a `Map` or `Loop` has its list's mechanism. One for a carried value or
-//!   for either row of a `Reduce` or `Scan` has that of the matching result.
-//! - An `Input` gives the senders and the slots as in the source, and then one column for each *yield of the
-//!   giver's program*. The column's mechanism says how it travels: [`Mechanism::Signed`] in the clear part of a
-//!   bid, [`Mechanism::Shared`] in the sealed part, and [`Mechanism::Commitment`] in the sealed part with a
-//!   nonce, under one hash in the clear part. The program is certain to release every committed column to
-//!   everyone in its input's stage. So they are opened as the stage starts, a bid that does not match its hash
-//!   is dropped, and from then on they are clear.
+//! - **Clear to shared is implicit.** Wherever a shared value is wanted, a clear one may stand: as
+//!   an operand, a yield, a list of a `Reduce` or `Scan`, an initial value of a `Loop`, or the
+//!   value of a `StoreRequest`.
+//! - **Shared to clear is explicit.** The only statement with a shared operand and a clear result
+//!   that depends on it is a `Declassify`, which is then an opening. Its `when` is clear, and where
+//!   that does not hold nothing is opened and the result is zero. A `Declassify` with a shared
+//!   result opens nothing.
+//! - These are always clear: constants, parameters, lengths and whatever decides one, an input's
+//!   senders and slots, an output's `to` and `when`, an abort's operands, and the values of a
+//!   public output.
+//! - A block's parameter for a row of a `Map` or `Loop` has its list's mechanism. One for a carried
+//!   value or for either row of a `Reduce` or `Scan` has that of the matching result.
+//! - An `Input` gives the senders and the slots as in the source, and then one column for each
+//!   *yield of the sender's program*. The column's mechanism says how it travels:
+//!   [`Mechanism::Signed`] in plaintext part of a bid, [`Mechanism::Shared`] in the ciphertext, and
+//!   [`Mechanism::Commitment`] in the ciphertext with a nonce, under one hash in plaintext part.
+//!   The program is certain to release every committed column to everyone in its input's stage. So
+//!   they are opened as the stage starts, a bid that does not match its hash is dropped, and from
+//!   then on they are clear.
 //! - An `Output` sends one column for each *parameter of the recipient's program*.
 //! - An `Abort` is never moved or dropped.
 
@@ -51,7 +56,10 @@ pub struct Network {
 impl Default for Network {
     /// One machine, or one data centre.
     fn default() -> Self {
-        Self { round_trip_micros: 1_000, megabits_per_second: 10_000 }
+        Self {
+            round_trip_micros: 1_000,
+            megabits_per_second: 10_000,
+        }
     }
 }
 
@@ -64,22 +72,26 @@ pub struct Compiled {
     pub program: Program,
     /// For each variable.
     pub mechanisms: Vec<Mechanism>,
-    /// For each scalar of lasting state. One that is not shared is public.
+    /// For each scalar of persistent state. One that is not shared is public.
     pub state: Vec<Mechanism>,
-    /// For each stage, what it or an earlier one defines and a later one uses. One that is not shared is public.
+    /// For each stage, what it or an earlier one defines and a later one uses. One that is not
+    /// shared is public.
     pub carried: Vec<Vec<Var>>,
-    /// For each input, what its giver computes from one bid. The parameters are the sender, the slot (for a
-    /// single input, `true`) and the columns of the input's shape; the yields are what is sent. All are scalars.
-    /// The statements are pure, and may include `Parameter` and `Auction`.
-    pub givers: Vec<Block>,
-    /// For each output, what one recipient computes. The parameters are what it is sent, and the yields are
-    /// the columns of the output's shape. The statements are as for `givers`. A public output has none.
+    /// For each input, what its sender computes from one bid. The parameters are the sender, the
+    /// slot (for a single input, `true`) and the columns of the input's shape; the yields are what
+    /// is sent. All are scalars. The statements are pure, and may include `Parameter` and
+    /// `Auction`.
+    pub senders: Vec<Block>,
+    /// For each output, what one recipient computes. The parameters are what it is sent, and the
+    /// yields are the columns of the output's shape. The statements are as for `senders`. A public
+    /// output has none.
     pub recipients: Vec<Block>,
 }
 
 impl Compiled {
-    /// Rises whenever one compiled program would come to take other bytes in a bid, or to give others in a result or
-    /// a carry. Running deployments are then refused. Other circuits for the same results need no new version.
+    /// Rises whenever one compiled program would come to take other bytes in a bid, or to give
+    /// others in a result or a carry. Running deployments are then refused. Other circuits for the
+    /// same results need no new version.
     pub const VERSION: u32 = 16;
 
     /// The program's name. Nodes that agree on it agree on what its bids and results are.

@@ -44,10 +44,24 @@ impl Split {
         let mut labels = labels::check(&central)?;
         let (choreography, fates) = selection::select(&central, &mut labels, options)?;
         validator::validate(&choreography, &central, &mut labels).map_err(|flaw| {
-            let error = Diagnostic::new("internal", Span::default(), "the compiler's own split is not safe");
-            vec![error.note(flaw.to_string()).help("this is a bug in the compiler, not in the program")]
+            let error = Diagnostic::new(
+                "internal",
+                Span::default(),
+                "the compiler's own split is not safe",
+            );
+            vec![
+                error
+                    .note(flaw.to_string())
+                    .help("this is a bug in the compiler, not in the program"),
+            ]
         })?;
-        Ok(Self { options, central, labels, fates, choreography })
+        Ok(Self {
+            options,
+            central,
+            labels,
+            fates,
+            choreography,
+        })
     }
 
     /// The program as one trusted party would run it.

@@ -2,7 +2,7 @@
 
 use crate::{
     Compiled, Options,
-    choreography::{Action, Choreography, Place, Step, givers_name},
+    choreography::{Action, Choreography, Location, Step, senders_name},
     rewrite,
 };
 use bulkhead_language::ir::{Block, Printer, Program, Var};
@@ -10,17 +10,21 @@ use std::fmt;
 
 pub fn project(choreography: &Choreography, options: Options) -> Compiled {
     let interface = &choreography.program.interface;
-    let empty = || Block { parameters: Vec::new(), statements: Vec::new(), yields: Vec::new() };
-    let mut givers = vec![empty(); interface.inputs.len()];
+    let empty = || Block {
+        parameters: Vec::new(),
+        statements: Vec::new(),
+        yields: Vec::new(),
+    };
+    let mut senders = vec![empty(); interface.inputs.len()];
     let mut recipients = vec![empty(); interface.outputs.len()];
     let mut stages = Vec::new();
     for steps in &choreography.stages {
         let mut committee = empty();
         for Step { at, action } in steps {
             let own = match *at {
-                Place::Giver(input) => &mut givers[input],
-                Place::Committee => &mut committee,
-                Place::Recipient(output) => &mut recipients[output],
+                Location::Sender(input) => &mut senders[input],
+                Location::Committee => &mut committee,
+                Location::Recipient(output) => &mut recipients[output],
             };
             match action {
                 Action::Take(vars) => own.parameters.clone_from(vars),
@@ -32,7 +36,10 @@ pub fn project(choreography: &Choreography, options: Options) -> Compiled {
         }
         stages.push(committee.statements);
     }
-    let program = Program { stages, ..choreography.program.clone() };
+    let program = Program {
+        stages,
+        ..choreography.program.clone()
+    };
     Compiled {
         version: Compiled::VERSION,
         options,
@@ -40,7 +47,7 @@ pub fn project(choreography: &Choreography, options: Options) -> Compiled {
         state: choreography.state.clone(),
         carried: rewrite::carried(&program),
         program,
-        givers,
+        senders,
         recipients,
     }
 }
@@ -49,8 +56,19 @@ pub fn project(choreography: &Choreography, options: Options) -> Compiled {
 impl fmt::Display for Compiled {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let remark = |var| format!(" @{}", self.mechanism(var));
-        let (printer, interface) = (Printer { program: &self.program, remark: &remark }, self.interface());
-        let list = |vars: &[Var]| vars.iter().map(|&var| printer.var(var)).collect::<Vec<_>>().join(", ");
+        let (printer, interface) = (
+            Printer {
+                program: &self.program,
+                remark: &remark,
+            },
+            self.interface(),
+        );
+        let list = |vars: &[Var]| {
+            vars.iter()
+                .map(|&var| printer.var(var))
+                .collect::<Vec<_>>()
+                .join(", ")
+        };
         let block = |f: &mut fmt::Formatter, block: &Block, take: &str, give: &str| {
             writeln!(f, "    {take} {}", list(&block.parameters))?;
             block
@@ -59,15 +77,31 @@ impl fmt::Display for Compiled {
                 .try_for_each(|statement| f.write_str(&printer.statement(statement, 1)))?;
             writeln!(f, "    {give} {}", list(&block.yields))
         };
-        writeln!(f, "program {}, version {}, hash {}", interface.name, self.version, self.hash())?;
-        for (input, giver) in self.givers.iter().enumerate() {
-            writeln!(f, "\nrole {}, giving {}", givers_name(interface, input), interface.inputs[input].name)?;
-            block(f, giver, "take", "send")?;
+        writeln!(
+            f,
+            "program {}, version {}, hash {}",
+            interface.name,
+            self.version,
+            self.hash()
+        )?;
+        for (input, sender) in self.senders.iter().enumerate() {
+            writeln!(
+                f,
+                "\nrole {}, giving {}",
+                senders_name(interface, input),
+                interface.inputs[input].name
+            )?;
+            block(f, sender, "take", "send")?;
         }
         for (name, statements) in interface.stages.iter().zip(&self.program.stages) {
             writeln!(f, "\nrole operator, once stage {name} is sealed")?;
             for statement in statements {
-                f.write_str(&printer.statement(statement, 1).replace(" to {}", "").replace(" {}\n", "\n"))?;
+                f.write_str(
+                    &printer
+                        .statement(statement, 1)
+                        .replace(" to {}", "")
+                        .replace(" {}\n", "\n"),
+                )?;
             }
         }
         for (output, recipient) in interface.outputs.iter().zip(&self.recipients) {

@@ -39,7 +39,11 @@ pub fn is_pure(statement: &Statement) -> bool {
 pub fn rows(op: &Op) -> impl Iterator<Item = (Var, Var)> {
     let (lists, parameters) = match op {
         Op::Map { lists, body } => (&lists[..], &body.parameters[..]),
-        Op::Loop { lists, initial, body } => (&lists[..], &body.parameters[initial.len()..]),
+        Op::Loop {
+            lists,
+            initial,
+            body,
+        } => (&lists[..], &body.parameters[initial.len()..]),
         _ => (&[][..], &[][..]),
     };
     lists.iter().copied().zip(parameters.iter().copied())
@@ -49,18 +53,27 @@ pub fn rows(op: &Op) -> impl Iterator<Item = (Var, Var)> {
 pub fn add_rows(op: &mut Op, list: Var, row: Var) {
     let (lists, body, place) = match op {
         Op::Map { lists, body } => (lists, body, 0),
-        Op::Loop { lists, initial, body } => (lists, body, initial.len()),
+        Op::Loop {
+            lists,
+            initial,
+            body,
+        } => (lists, body, initial.len()),
         _ => return,
     };
     lists.insert(0, list);
     body.parameters.insert(place, row);
 }
 
-/// Pairs of a variable and one that is made from it, by this statement but not by those in its body.
+/// Pairs of a variable and one that is made from it, by this statement but not by those in its
+/// body.
 pub fn dependencies(Statement { results, op, .. }: &Statement) -> Vec<(Var, Var)> {
-    let pairs = |from: &[Var], to: &[Var]| from.iter().copied().zip(to.to_vec()).collect::<Vec<_>>();
-    let all =
-        |from: &[Var]| from.iter().flat_map(|&from| results.iter().map(move |&to| (from, to))).collect();
+    let pairs =
+        |from: &[Var], to: &[Var]| from.iter().copied().zip(to.to_vec()).collect::<Vec<_>>();
+    let all = |from: &[Var]| {
+        from.iter()
+            .flat_map(|&from| results.iter().map(move |&to| (from, to)))
+            .collect()
+    };
     let parts: Vec<Vec<_>> = match op {
         Op::Map { body, .. } => vec![rows(op).collect(), pairs(&body.yields, results)],
         Op::Reduce { lists, body } | Op::Scan { lists, body } => {
@@ -79,7 +92,9 @@ pub fn dependencies(Statement { results, op, .. }: &Statement) -> Vec<(Var, Var)
                 pairs(carried, results),
             ]
         }
-        Op::Sort { keys, lists } | Op::Group { keys, lists } => vec![pairs(lists, results), all(keys)],
+        Op::Sort { keys, lists } | Op::Group { keys, lists } => {
+            vec![pairs(lists, results), all(keys)]
+        }
         _ => vec![all(&op.operands())],
     };
     parts.concat()
@@ -114,21 +129,38 @@ impl Aliases {
     }
 }
 
-/// Puts aliases into effect, drops labels and the copies that carried them, and then whatever nothing needs.
+/// Puts aliases into effect, drops labels and the copies that carried them, and then whatever
+/// nothing needs.
 pub fn simplify(program: &mut Program, aliases: &mut Aliases) {
-    program.stages.iter_mut().flatten().for_each(|statement| forward(statement, aliases));
-    // The first sweep keeps the first list of each body for its length, which may turn out not to be needed.
+    program
+        .stages
+        .iter_mut()
+        .flatten()
+        .for_each(|statement| forward(statement, aliases));
+    // The first sweep keeps the first list of each body for its length, which may turn out not to
+    // be needed.
     for _ in 0..2 {
         let live = live_variables(program);
-        program.stages.iter_mut().for_each(|stage| sweep(stage, &live));
+        program
+            .stages
+            .iter_mut()
+            .for_each(|stage| sweep(stage, &live));
     }
 }
 
 fn forward(statement: &mut Statement, aliases: &mut Aliases) {
-    statement.op.operands_mut().into_iter().for_each(|operand| *operand = aliases.resolve(*operand));
+    statement
+        .op
+        .operands_mut()
+        .into_iter()
+        .for_each(|operand| *operand = aliases.resolve(*operand));
     if let Some(body) = statement.op.body_mut() {
-        body.statements.iter_mut().for_each(|inner| forward(inner, aliases));
-        body.yields.iter_mut().for_each(|yielded| *yielded = aliases.resolve(*yielded));
+        body.statements
+            .iter_mut()
+            .for_each(|inner| forward(inner, aliases));
+        body.yields
+            .iter_mut()
+            .for_each(|yielded| *yielded = aliases.resolve(*yielded));
     }
     match &mut statement.op {
         Op::Annotate { value, .. } | Op::Endorse { value, .. } => {
@@ -153,9 +185,14 @@ fn live_variables(program: &Program) -> Vec<bool> {
     let mut needs = vec![Vec::new(); program.variables.len()];
     let mut found = Vec::new();
     program.visit(|statement| {
-        dependencies(statement).into_iter().for_each(|(from, to)| needs[to.index()].push(from));
+        dependencies(statement)
+            .into_iter()
+            .for_each(|(from, to)| needs[to.index()].push(from));
         if let Some((first, _)) = rows(&statement.op).next() {
-            statement.results.iter().for_each(|result| needs[result.index()].push(first));
+            statement
+                .results
+                .iter()
+                .for_each(|result| needs[result.index()].push(first));
         }
         if has_effect(&statement.op) {
             found.extend(statement.op.operands());
@@ -171,12 +208,16 @@ fn live_variables(program: &Program) -> Vec<bool> {
 }
 
 fn has_effect(op: &Op) -> bool {
-    matches!(op, Op::Input { .. } | Op::Keep { .. } | Op::Output { .. } | Op::Abort { .. })
+    matches!(
+        op,
+        Op::Input { .. } | Op::Keep { .. } | Op::Output { .. } | Op::Abort { .. }
+    )
 }
 
 fn sweep(statements: &mut Vec<Statement>, live: &[bool]) {
     let flags = |vars: &[Var]| vars.iter().map(|var| live[var.index()]).collect::<Vec<_>>();
-    statements.retain(|statement| has_effect(&statement.op) || flags(&statement.results).contains(&true));
+    statements
+        .retain(|statement| has_effect(&statement.op) || flags(&statement.results).contains(&true));
     for Statement { results, op, .. } in statements {
         let mut kept = flags(results);
         let mut kept_rows = flags(&rows(op).map(|(_, row)| row).collect::<Vec<_>>());
@@ -188,7 +229,11 @@ fn sweep(statements: &mut Vec<Statement>, live: &[bool]) {
                 retain(lists, &kept_rows);
                 retain(&mut body.parameters, &kept_rows);
             }
-            Op::Loop { lists, initial, body } => {
+            Op::Loop {
+                lists,
+                initial,
+                body,
+            } => {
                 kept = flags(&body.parameters[..initial.len()]);
                 retain(lists, &kept_rows);
                 retain(initial, &kept);
@@ -202,7 +247,10 @@ fn sweep(statements: &mut Vec<Statement>, live: &[bool]) {
             _ => continue,
         }
         retain(results, &kept);
-        if let Some(Block { statements, yields, .. }) = op.body_mut() {
+        if let Some(Block {
+            statements, yields, ..
+        }) = op.body_mut()
+        {
             retain(yields, &kept);
             sweep(statements, live);
         }

@@ -4,9 +4,14 @@ use bulkhead_compiler::{Options, Split, compile};
 use bulkhead_language::Source;
 
 fn outcome(parties: usize, body: &str) -> Result<(), String> {
-    let roles: String = (0..parties).map(|party| format!("party P{party};")).collect();
-    let source = format!("committee 7 tolerating 2; family Carrier; {roles} program big() {{ {body} }}");
-    compile(&source, Options::default()).map(drop).map_err(|errors| errors[0].code.clone())
+    let roles: String = (0..parties)
+        .map(|party| format!("party P{party};"))
+        .collect();
+    let source =
+        format!("committee 7 tolerating 2; family Carrier; {roles} program big() {{ {body} }}");
+    compile(&source, Options::default())
+        .map(drop)
+        .map_err(|errors| errors[0].code.clone())
 }
 
 fn joined(count: usize, by: &str, each: impl Fn(usize) -> String) -> String {
@@ -15,18 +20,37 @@ fn joined(count: usize, by: &str, each: impl Fn(usize) -> String) -> String {
 
 #[test]
 fn a_written_label_with_a_million_coalitions_is_refused() {
-    let readers = joined(20, " & ", |pair| format!("(P{} | P{})", 2 * pair, 2 * pair + 1));
-    assert_eq!(outcome(40, &format!("let x: u8 {{read: {readers}}} = 1;")), Err("label-too-long".into()));
+    let readers = joined(20, " & ", |pair| {
+        format!("(P{} | P{})", 2 * pair, 2 * pair + 1)
+    });
+    assert_eq!(
+        outcome(40, &format!("let x: u8 {{read: {readers}}} = 1;")),
+        Err("label-too-long".into())
+    );
 }
 
 #[test]
 fn an_inferred_label_that_is_too_long_turns_stricter() {
-    let values =
-        joined(20, "", |pair| format!("let x{pair}: u8 {{read: P{} | P{}}} = 1;", 2 * pair, 2 * pair + 1));
-    let total = format!("{values} let total = {};", joined(20, " + ", |pair| format!("x{pair}")));
-    assert_eq!(outcome(40, &format!("{total} output total to P0;")), Err("leak".into()));
+    let values = joined(20, "", |pair| {
+        format!(
+            "let x{pair}: u8 {{read: P{} | P{}}} = 1;",
+            2 * pair,
+            2 * pair + 1
+        )
+    });
+    let total = format!(
+        "{values} let total = {};",
+        joined(20, " + ", |pair| format!("x{pair}"))
+    );
     assert_eq!(
-        outcome(40, &format!("{total} output total to P0 = declassify total to {{read: P0}};")),
+        outcome(40, &format!("{total} output total to P0;")),
+        Err("leak".into())
+    );
+    assert_eq!(
+        outcome(
+            40,
+            &format!("{total} output total to P0 = declassify total to {{read: P0}};")
+        ),
         Ok(())
     );
 }
@@ -35,7 +59,10 @@ fn an_inferred_label_that_is_too_long_turns_stricter() {
 fn long_labels_on_many_values_run_out_of_effort() {
     let readers = joined(60, " | ", |party| format!("P{party}"));
     assert_eq!(
-        outcome(60, &format!("let x: [u8; 1000] {{read: {readers}}} = [1; 1000];")),
+        outcome(
+            60,
+            &format!("let x: [u8; 1000] {{read: {readers}}} = [1; 1000];")
+        ),
         Err("too-large".into())
     );
 }
@@ -63,9 +90,19 @@ fn a_long_computation_is_not_copied_to_every_recipient() {
     let body = "input bid: u32? from P0 {read: P0, trust: P0};
         let mut x = endorse bid.or(0) to {trust: all};
         for _ in indices(50) { for _ in indices(50) { x = x * x + 3; } }";
-    let outputs = joined(60, "", |output| format!("output t{output} to P0 = x + {output};"));
-    let source = format!("committee 7 tolerating 2; party P0; program big() {{ {body} {outputs} }}");
-    assert!(compile(&source, Options::default()).expect("it is safe").program.variables.len() < 10_000);
+    let outputs = joined(60, "", |output| {
+        format!("output t{output} to P0 = x + {output};")
+    });
+    let source =
+        format!("committee 7 tolerating 2; party P0; program big() {{ {body} {outputs} }}");
+    assert!(
+        compile(&source, Options::default())
+            .expect("it is safe")
+            .program
+            .variables
+            .len()
+            < 10_000
+    );
 }
 
 #[test]
@@ -83,7 +120,12 @@ fn a_secret_that_there_is_no_time_to_follow_is_listed_in_every_release() {
         }}"
     );
     let split = Split::of(&text, Options::default()).expect("it is safe");
-    let releases = split.explain(Source { path: "big.bh", text: &text }).releases;
+    let releases = split
+        .explain(Source {
+            path: "big.bh",
+            text: &text,
+        })
+        .releases;
     assert_eq!(releases[0].depends_on.len(), 64);
     assert!(
         releases[1].depends_on.contains(&"bid.f63".to_owned()),

@@ -9,7 +9,12 @@ const SLOT_STEER: &str = include_str!("misleading/slot_steer.bh");
 const SLOT_BLAME: &str = include_str!("misleading/slot_blame.bh");
 
 fn explained(text: &str) -> Explanation {
-    Split::of(text, Options::default()).expect("it is accepted").explain(Source { path: "case.bh", text })
+    Split::of(text, Options::default())
+        .expect("it is accepted")
+        .explain(Source {
+            path: "case.bh",
+            text,
+        })
 }
 
 fn with_bids(body: &str) -> String {
@@ -26,13 +31,18 @@ fn with_bids(body: &str) -> String {
 fn first(text: &str, kind: &str) -> Json {
     let releases = serde_json::to_value(explained(text).releases).expect("it is plain data");
     let mut releases = releases.as_array().into_iter().flatten();
-    releases.find(|release| release["kind"] == kind).expect(kind).clone()
+    releases
+        .find(|release| release["kind"] == kind)
+        .expect(kind)
+        .clone()
 }
 
 /// Who, through what, and of which input.
 fn sways(release: &Json) -> Vec<[&str; 3]> {
     let sways = release["swayed_by"].as_array().into_iter().flatten();
-    sways.map(|sway| ["who", "through", "input"].map(|key| sway[key].as_str().unwrap_or(""))).collect()
+    sways
+        .map(|sway| ["who", "through", "input"].map(|key| sway[key].as_str().unwrap_or("")))
+        .collect()
 }
 
 #[track_caller]
@@ -40,16 +50,28 @@ fn assert_text_and_page_say(text: &str, words: &str) {
     let explanation = explained(text);
     let report = explanation.release_report();
     assert!(report.contains(words), "{report}");
-    let page = explanation.html(text).replace("<code>", "`").replace("</code>", "`");
+    let page = explanation
+        .html(text)
+        .replace("<code>", "`")
+        .replace("</code>", "`");
     assert!(page.contains(words), "{page}");
 }
 
 #[test]
 fn eight_bids_do_not_pass_for_a_winner() {
     let release = first(WIDE_RELEASE, "declassify");
-    assert_eq!(release["type"], "[{ sender: party, slot: u8, price: u32 }?; 8]");
-    assert_eq!(release["size"], json!({"bits": 8 * (1 + 32 + 8 + 32), "bits_per_row": 0}));
-    assert_eq!(release["expression"], "offers.smallest(8, |offer| offer.price)");
+    assert_eq!(
+        release["type"],
+        "[{ sender: party, slot: u8, price: u32 }?; 8]"
+    );
+    assert_eq!(
+        release["size"],
+        json!({"bits": 8 * (1 + 32 + 8 + 32), "bits_per_row": 0})
+    );
+    assert_eq!(
+        release["expression"],
+        "offers.smallest(8, |offer| offer.price)"
+    );
     assert_eq!(first(WIDE_RELEASE, "output")["type"], release["type"]);
     assert_text_and_page_say(
         WIDE_RELEASE,
@@ -68,44 +90,65 @@ fn a_shipper_that_picks_a_price_by_its_slot_is_named() {
 
 #[test]
 fn a_carrier_that_has_the_shipper_blamed_by_turning_up_is_named() {
-    let expected = [["any Carrier", "presence", "complaints"], ["whoever lists the auction", "listing", ""]];
+    let expected = [
+        ["any Carrier", "presence", "complaints"],
+        ["whoever lists the auction", "listing", ""],
+    ];
     assert_eq!(sways(&first(SLOT_BLAME, "abort")), expected);
     // The output is a constant, and the abort takes it away.
     assert_eq!(sways(&first(SLOT_BLAME, "output")), expected[..1]);
-    assert_text_and_page_say(SLOT_BLAME, "any Carrier: by whether it sends `complaints` at all.");
+    assert_text_and_page_say(
+        SLOT_BLAME,
+        "any Carrier: by whether it sends `complaints` at all.",
+    );
 }
 
 #[test]
 fn only_the_fields_that_count_are_named() {
-    let text = with_bids("output total to all = declassify bids.sum_by(|bid| bid.price) to {read: all};");
+    let text =
+        with_bids("output total to all = declassify bids.sum_by(|bid| bid.price) to {read: all};");
     let output = first(&text, "output");
-    assert_eq!(sways(&output), [["any Carrier", "value", "bids"], ["any Carrier", "presence", "bids"]]);
+    assert_eq!(
+        sways(&output),
+        [
+            ["any Carrier", "value", "bids"],
+            ["any Carrier", "presence", "bids"]
+        ]
+    );
     assert_eq!(output["swayed_by"][0]["fields"], json!(["bids.price"]));
 }
 
 #[test]
 fn a_small_release_that_is_repeated_is_counted_every_time() {
-    let unrolled =
-        "output all_of to all = indices(8).map(|n| declassify bids.get(n).or_zero().price to {read: all});";
+    let unrolled = "output all_of to all = indices(8).map(|n| declassify bids.get(n).or_zero().price to {read: all});";
     let release = first(&with_bids(unrolled), "declassify");
     assert_eq!(release["values"], 8);
     assert_eq!(release["size"], json!({"bits": 256, "bits_per_row": 0}));
 
     let in_a_loop = "for bid in bids { let one = declassify bid.price to {read: all}; }";
-    assert_eq!(first(&with_bids(in_a_loop), "declassify")["size"], json!({"bits": 0, "bits_per_row": 32}));
+    assert_eq!(
+        first(&with_bids(in_a_loop), "declassify")["size"],
+        json!({"bits": 0, "bits_per_row": 32})
+    );
 }
 
 #[test]
 fn neither_a_comment_nor_its_length_hides_a_part_of_an_expression() {
     let sum = ["bids.sum_by(|bid| bid.price)"; 4].join(" + ");
-    let text = with_bids(&format!("let x = declassify 0 // to {{read: nobody}}\n + {sum} to{{read: all}};"));
-    assert_eq!(first(&text, "declassify")["expression"], format!("0 + {sum}"));
+    let text = with_bids(&format!(
+        "let x = declassify 0 // to {{read: nobody}}\n + {sum} to{{read: all}};"
+    ));
+    assert_eq!(
+        first(&text, "declassify")["expression"],
+        format!("0 + {sum}")
+    );
 }
 
 #[test]
 fn whoever_makes_a_loop_run_sways_what_it_releases() {
-    let text =
-        with_bids("let drawn = random(u8); for _ in bids { let shown = declassify drawn to {read: all}; }");
+    let text = with_bids(
+        "let drawn = random(u8); for _ in bids { let shown = declassify drawn to {read: all}; }",
+    );
     assert!(sways(&first(&text, "declassify")).contains(&["any Carrier", "presence", "bids"]));
 }
 
@@ -120,7 +163,9 @@ fn a_variable_does_not_pass_for_the_sender_of_a_bid() {
                 output bids to spy = declassify (endorse bids to {{trust: all}}) to {{read: spy}};
             }}"
         );
-        let spy = format!("`{keyword}` (worked out on line 3; can be the party `Alice` or the party `Bob`)");
+        let spy = format!(
+            "`{keyword}` (worked out on line 3; can be the party `Alice` or the party `Bob`)"
+        );
         assert_text_and_page_say(&text, &format!("`bids` is sent to {spy}."));
         assert_eq!(first(&text, "declassify")["to"], spy.replace('`', ""));
     }
@@ -134,7 +179,10 @@ fn the_senders_of_one_input_do_not_pass_for_those_of_another() {
         let price = (endorse bids to {trust: all}).first().or_zero().value;
         let told = asks.map(|ask| declassify price to {read: ask.sender});
     }";
-    assert_eq!(first(text, "declassify")["to"], "the sender of that row of asks");
+    assert_eq!(
+        first(text, "declassify")["to"],
+        "the sender of that row of asks"
+    );
 }
 
 #[test]
@@ -164,14 +212,19 @@ fn an_open_input_is_said_to_be_seen_before_the_close() {
         input cries: [u32] from Carrier {read: all, trust: sender};
         output lowest to all = (endorse cries to {read: all, trust: all}).min_by(|cry| cry.value);
     }";
-    assert_text_and_page_say(text, "It travels in the clear, so operators can read it before the close.");
+    assert_text_and_page_say(
+        text,
+        "It travels in the clear, so operators can read it before the close.",
+    );
 }
 
 #[test]
 fn a_row_that_is_addressed_to_another_does_not_pass_for_the_bidders_own() {
     let only_of_recipient = |party: &str| {
         let table = format!("bids.by_party(|bid| {party}, |_, own| own.sum_by(|bid| bid.price))");
-        let text = with_bids(&format!("output totals to each = declassify {table} to {{read: each}};"));
+        let text = with_bids(&format!(
+            "output totals to each = declassify {table} to {{read: each}};"
+        ));
         first(&text, "declassify")["secrets"][0]["only_of_recipient"].clone()
     };
     assert_eq!(only_of_recipient("bid.sender"), 0);
@@ -182,7 +235,11 @@ fn a_row_that_is_addressed_to_another_does_not_pass_for_the_bidders_own() {
 /// The sentences about the first `declassify` of a program in `misleading/`.
 macro_rules! said_of {
     ($name:literal) => {
-        first(include_str!(concat!("misleading/", $name, ".bh")), "declassify")["text"].to_string()
+        first(
+            include_str!(concat!("misleading/", $name, ".bh")),
+            "declassify",
+        )["text"]
+            .to_string()
     };
 }
 
@@ -202,7 +259,10 @@ fn a_price_per_mile_does_not_pass_for_a_transit_time() {
 
 #[test]
 fn bids_that_went_through_a_filter_are_still_said_to_be_as_they_were_sent() {
-    assert_says(&said_of!("filtered"), "It holds values of `offers.price` exactly as they were sent.");
+    assert_says(
+        &said_of!("filtered"),
+        "It holds values of `offers.price` exactly as they were sent.",
+    );
 }
 
 #[test]
@@ -214,14 +274,23 @@ fn two_recipients_with_one_name_are_both_listed() {
     );
     assert_text_and_page_say(text, "`winner` (worked out on line 12; can be any Carrier)");
     let variables = explained(text).variables;
-    let price = variables.iter().find(|variable| variable.name == "price").expect("it is named");
+    let price = variables
+        .iter()
+        .find(|variable| variable.name == "price")
+        .expect("it is named");
     assert_eq!(price.label.matches("winner").count(), 2, "{}", price.label);
 }
 
 #[test]
 fn a_recipient_is_known_by_whom_it_can_be_and_not_by_its_name() {
-    assert_says(&said_of!("listed_winner"), "The Broker listed as `winner` may learn");
-    assert_says(&said_of!("zero_party"), "can be any Carrier or the party `Broker`");
+    assert_says(
+        &said_of!("listed_winner"),
+        "The Broker listed as `winner` may learn",
+    );
+    assert_says(
+        &said_of!("zero_party"),
+        "can be any Carrier or the party `Broker`",
+    );
     let text = include_str!("misleading/false_winner.bh");
     assert_text_and_page_say(text, "can be any Carrier or the party `Broker`");
 }
@@ -236,14 +305,26 @@ fn everyones_bids_do_not_pass_for_the_recipients_own() {
     assert_says(&said_of!("half_own"), "the recipient's own `offers.loads`");
 
     let honest = include_str!("misleading/receipt.bh").replace("|_, offer|", "|_, offers|");
-    assert_text_and_page_say(&honest, "That is worked out from the recipient's own `offers.price`.");
-    assert_says(&first(&honest, "output")["text"].to_string(), "the recipient's own `offers.price`");
+    assert_text_and_page_say(
+        &honest,
+        "That is worked out from the recipient's own `offers.price`.",
+    );
+    assert_says(
+        &first(&honest, "output")["text"].to_string(),
+        "the recipient's own `offers.price`",
+    );
 }
 
 #[test]
 fn one_recipient_that_gets_only_its_own_bids_does_not_speak_for_the_others() {
-    assert_says(&said_of!("own_and_shipper"), "`offers.price` of any Carrier (the party of that row");
-    assert_says(&said_of!("two_senders"), "and also the sender of another row of `offers`");
+    assert_says(
+        &said_of!("own_and_shipper"),
+        "`offers.price` of any Carrier (the party of that row",
+    );
+    assert_says(
+        &said_of!("two_senders"),
+        "and also the sender of another row of `offers`",
+    );
 }
 
 #[test]
@@ -251,7 +332,10 @@ fn each_call_of_a_helper_is_a_release_of_its_own() {
     let releases = explained(include_str!("misleading/nested_helper.bh")).releases;
     assert_eq!(releases.len(), 2);
     assert_eq!(releases[1].depends_on, ["offers.price"]);
-    assert_says(&releases[1].text, "tell(offers.map(|offer| offer.price), Broker)");
+    assert_says(
+        &releases[1].text,
+        "tell(offers.map(|offer| offer.price), Broker)",
+    );
     assert!(!releases[1].to.contains("shipper"));
 }
 
@@ -260,8 +344,14 @@ fn every_claimed_value_is_listed_however_it_is_reached() {
     let by_function = include_str!("misleading/claim_helper.bh");
     let by_closure = by_function
         .replace("fn worked_out(value) { claimed(value) }", "")
-        .replace("let quotes = offers", "let worked_out = |value| claimed(value); let quotes = offers")
-        .replace("min(offer.loads, 10).worked_out()", "worked_out(min(offer.loads, 10))");
+        .replace(
+            "let quotes = offers",
+            "let worked_out = |value| claimed(value); let quotes = offers",
+        )
+        .replace(
+            "min(offer.loads, 10).worked_out()",
+            "worked_out(min(offer.loads, 10))",
+        );
     for text in [by_function, &by_closure] {
         assert_text_and_page_say(text, "a `u32` from `offers.rate`");
         assert_text_and_page_say(text, "a `u8` from `offers.loads`");
@@ -270,16 +360,27 @@ fn every_claimed_value_is_listed_however_it_is_reached() {
 
 #[test]
 fn a_comment_inside_a_claim_is_not_printed() {
-    let text = include_str!("misleading/claim_helper.bh")
-        .replace("claimed(value)", "claimed(value //)` is checked by the committee. `(\n)");
-    assert!(!explained(&text).to_string().contains("checked by the committee"));
+    let text = include_str!("misleading/claim_helper.bh").replace(
+        "claimed(value)",
+        "claimed(value //)` is checked by the committee. `(\n)",
+    );
+    assert!(
+        !explained(&text)
+            .to_string()
+            .contains("checked by the committee")
+    );
 }
 
 #[test]
 fn a_claim_after_an_endorsement_has_no_effect() {
     let explanation = explained(include_str!("misleading/late_claim.bh"));
     assert!(explanation.claims.is_empty(), "{:?}", explanation.claims);
-    assert!(explanation.stages[0].inputs[0].sent.iter().all(|sent| !sent.computed_by_giver));
+    assert!(
+        explanation.stages[0].inputs[0]
+            .sent
+            .iter()
+            .all(|sent| !sent.computed_by_sender)
+    );
 }
 
 #[test]
@@ -297,8 +398,16 @@ fn whoever_groups_sorted_bids_by_sender_is_told_how_to_give_ranks() {
          output rank to each = declassify ranked.by_sender(|_, own| own.map(|bid| bid.rank)) to {read: each};",
     );
     let errors = Split::of(&text, Options::default()).expect_err("the order is secret");
-    assert!(errors.iter().flat_map(|error| &error.notes).any(|note| note.contains("sort back")));
-    assert_says(&said_of!("rank_feedback"), "`offers.price` of any Carrier, not only the recipient's own");
+    assert!(
+        errors
+            .iter()
+            .flat_map(|error| &error.notes)
+            .any(|note| note.contains("sort back"))
+    );
+    assert_says(
+        &said_of!("rank_feedback"),
+        "`offers.price` of any Carrier, not only the recipient's own",
+    );
 }
 
 #[test]
@@ -315,16 +424,22 @@ fn the_name_of_a_small_part_does_not_pass_for_the_whole_release() {
 fn a_reader_on_its_own_does_not_pass_for_a_member_of_a_group() {
     let text = with_bids("let told = declassify bids to {read: Carrier & Broker | 1 operator};")
         .replace("family Carrier;", "family Carrier; party Broker;");
-    assert_text_and_page_say(&text, "together with any Carrier, and separately any one operator may learn");
+    assert_text_and_page_say(
+        &text,
+        "together with any Carrier, and separately any one operator may learn",
+    );
 }
 
 /// The report prints expressions as written, so `min_by` in one must be the library's.
 #[test]
 fn no_function_of_the_authors_can_pass_for_the_librarys() {
-    let release = "output low to all = declassify min_by(bids, |bid| bid.price).is_some() to {read: all};";
+    let release =
+        "output low to all = declassify min_by(bids, |bid| bid.price).is_some() to {read: all};";
     let programs = [
         with_bids(release) + "fn min_by(rows, key) { rows.max_by(key) }",
-        with_bids(&format!("let min_by = |rows, key| rows.max_by(key); {release}")),
+        with_bids(&format!(
+            "let min_by = |rows, key| rows.max_by(key); {release}"
+        )),
         with_bids(&format!("let min_by = max_by; {release}")),
         with_bids(
             "let pick = |min_by| declassify min_by(bids, |bid| bid.price) to {read: all}; pick(max_by);",
@@ -334,5 +449,8 @@ fn no_function_of_the_authors_can_pass_for_the_librarys() {
         let errors = Split::of(&text, Options::default()).expect_err(&text);
         assert_eq!(errors[0].message, "the library has a function `min_by`");
     }
-    explained(&with_bids(&format!("let min_by = 3; {}", release.replace("min_by(bids,", "bids.min_by("))));
+    explained(&with_bids(&format!(
+        "let min_by = 3; {}",
+        release.replace("min_by(bids,", "bids.min_by(")
+    )));
 }

@@ -1,15 +1,17 @@
 //! Making one epoch's seeds, with no dealer. No I/O.
 //!
-//! 1. Each holder of a seed sends the other holders a contribution. The seed is the hash of them all, so one
-//!    honest holder makes it unpredictable to those outside.
+//! 1. Each holder of a seed sends the other holders a contribution. The seed is the hash of them
+//!    all, so one honest holder makes it unpredictable to those outside.
 //! 2. Each operator sends all a commitment to each of its seeds.
-//! 3. If every seed's holders agree, each operator saves its seeds and signs the list of commitments.
+//! 3. If every seed's holders agree, each operator saves its seeds and signs the list of
+//!    commitments.
 //!
-//! It takes every operator, and a cheater can hold it up. It cannot make honest holders keep different seeds.
+//! It takes every operator, and a cheater can hold it up. It cannot make honest holders keep
+//! different seeds.
 
 use crate::message::Part;
-use bulkhead_primitives::{Committee, Digest, Epoch, OperatorId, Roster, Signature};
-use bulkhead_sharing::{Holders, Seed};
+use bulkhead_mpc_core::{Holders, Seed};
+use bulkhead_primitives::{Committee, Digest, OperatorId, Roster, SeedEpoch, Signature};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -29,7 +31,10 @@ impl Draw {
         random.fill_bytes(&mut nonce.0);
         let contributions =
             Holders::including(committee, me).map(|holders| (holders, Seed::generate(random)));
-        Self { nonce, contributions: contributions.collect() }
+        Self {
+            nonce,
+            contributions: contributions.collect(),
+        }
     }
 }
 
@@ -45,7 +50,7 @@ pub(crate) struct Outcome {
 pub(crate) struct Ceremony {
     committee: Committee,
     me: OperatorId,
-    epoch: Epoch,
+    epoch: SeedEpoch,
     draw: Draw,
     parts: BTreeMap<OperatorId, Part>,
     seeds: Option<HeldSeeds>,
@@ -59,8 +64,16 @@ struct Signing {
 }
 
 impl Ceremony {
-    pub fn new(committee: Committee, me: OperatorId, epoch: Epoch, draw: Draw) -> Self {
-        Self { committee, me, epoch, draw, parts: BTreeMap::new(), seeds: None, signed: None }
+    pub fn new(committee: Committee, me: OperatorId, epoch: SeedEpoch, draw: Draw) -> Self {
+        Self {
+            committee,
+            me,
+            epoch,
+            draw,
+            parts: BTreeMap::new(),
+            seeds: None,
+            signed: None,
+        }
     }
 
     fn shared_with(&self, peer: OperatorId) -> impl Iterator<Item = Holders> + use<> {
@@ -75,8 +88,14 @@ impl Ceremony {
                 .shared_with(peer)
                 .map(|holders| self.draw.contributions[&holders].clone())
                 .collect(),
-            commitments: self.seeds.as_ref().map(|seeds| seeds.iter().map(commit).collect()),
-            signature: self.signed.as_ref().map(|signing| signing.signatures[&self.me]),
+            commitments: self
+                .seeds
+                .as_ref()
+                .map(|seeds| seeds.iter().map(commit).collect()),
+            signature: self
+                .signed
+                .as_ref()
+                .map(|signing| signing.signatures[&self.me]),
         }
     }
 
@@ -84,7 +103,10 @@ impl Ceremony {
     pub fn hear(&mut self, from: OperatorId, part: Part) -> bool {
         let held = Holders::including(self.committee, from).count();
         let well_formed = part.contributions.len() == self.shared_with(from).count()
-            && part.commitments.as_ref().is_none_or(|commitments| commitments.len() == held);
+            && part
+                .commitments
+                .as_ref()
+                .is_none_or(|commitments| commitments.len() == held);
         if !well_formed {
             return false;
         }
@@ -100,44 +122,78 @@ impl Ceremony {
     fn combine(&self) -> Option<HeldSeeds> {
         let contribution = |holders: Holders, member: OperatorId| match member == self.me {
             true => self.draw.contributions.get(&holders),
-            false => self
-                .parts
-                .get(&member)?
-                .contributions
-                .get(self.shared_with(member).position(|other| other == holders)?),
+            false => self.parts.get(&member)?.contributions.get(
+                self.shared_with(member)
+                    .position(|other| other == holders)?,
+            ),
         };
         let seed = |holders: Holders| {
-            let contributions: Option<Vec<_>> =
-                holders.members().map(|member| contribution(holders, member)).collect();
+            let contributions: Option<Vec<_>> = holders
+                .members()
+                .map(|member| contribution(holders, member))
+                .collect();
             Some((holders, Seed::combine(contributions?)))
         };
-        Holders::including(self.committee, self.me).map(seed).collect()
+        Holders::including(self.committee, self.me)
+            .map(seed)
+            .collect()
     }
 
     fn commitment(&self, holders: Holders, member: OperatorId) -> Option<Digest> {
         if member == self.me {
-            return Some(self.seeds.as_ref()?.get(&holders)?.commitment(self.epoch, holders));
+            return Some(
+                self.seeds
+                    .as_ref()?
+                    .get(&holders)?
+                    .commitment(self.epoch, holders),
+            );
         }
-        let place = Holders::including(self.committee, member).position(|other| other == holders)?;
-        self.parts.get(&member)?.commitments.as_ref()?.get(place).copied()
+        let index =
+            Holders::including(self.committee, member).position(|other| other == holders)?;
+        self.parts
+            .get(&member)?
+            .commitments
+            .as_ref()?
+            .get(index)
+            .copied()
     }
 
     /// `Some` once every seed's holders agree, until we have signed.
     pub fn outcome(&self) -> Option<Outcome> {
         let seeds = self.seeds.clone().filter(|_| self.signed.is_none())?;
         let agreed = |holders: Holders| {
-            let mut claims = holders.members().map(|member| self.commitment(holders, member));
-            claims.next()?.filter(|first| claims.all(|claim| claim == Some(*first)))
+            let mut claims = holders
+                .members()
+                .map(|member| self.commitment(holders, member));
+            claims
+                .next()?
+                .filter(|first| claims.all(|claim| claim == Some(*first)))
         };
-        let nonce = |operator| self.parts.get(&operator).map_or(self.draw.nonce, |part| part.nonce);
-        let commitments = Holders::all(self.committee).map(agreed).collect::<Option<_>>()?;
-        Some(Outcome { nonces: self.committee.operators().map(nonce).collect(), commitments, seeds })
+        let nonce = |operator| {
+            self.parts
+                .get(&operator)
+                .map_or(self.draw.nonce, |part| part.nonce)
+        };
+        let commitments = Holders::all(self.committee)
+            .map(agreed)
+            .collect::<Option<_>>()?;
+        Some(Outcome {
+            nonces: self.committee.operators().map(nonce).collect(),
+            commitments,
+            seeds,
+        })
     }
 
     /// Records our signature on the outcome's digest. The seeds must be on disk.
     pub fn signed(&mut self, roster: Roster, digest: Digest, signature: Signature) {
-        self.signed = Some(Signing { roster, digest, signatures: BTreeMap::from([(self.me, signature)]) });
-        self.committee.peers(self.me).for_each(|peer| self.take_signature(peer));
+        self.signed = Some(Signing {
+            roster,
+            digest,
+            signatures: BTreeMap::from([(self.me, signature)]),
+        });
+        self.committee
+            .peers(self.me)
+            .for_each(|peer| self.take_signature(peer));
     }
 
     /// Stops gathering signatures, so that a changed part can lead to another outcome.
@@ -160,8 +216,8 @@ impl Ceremony {
         (signatures.len() == self.committee.size()).then(|| signatures.values().copied().collect())
     }
 
-    /// The peers whose part in the current step is missing, or at odds with ours. That is no proof of guilt:
-    /// a cheater can set two honest holders at odds.
+    /// The peers whose part in the current step is missing, or at odds with ours. That is no proof
+    /// of guilt: a cheater can set two honest holders at odds.
     pub fn awaited(&self) -> Vec<OperatorId> {
         let is_awaited = |&peer: &OperatorId| match (&self.signed, &self.seeds) {
             (Some(signing), _) => !signing.signatures.contains_key(&peer),
@@ -195,9 +251,15 @@ mod tests {
 
     #[test]
     fn all_reach_the_same_commitments_to_21_different_seeds() {
-        let outcomes: Vec<_> =
-            exchange(|_, _, _| ()).iter().map(|ceremony| ceremony.outcome().unwrap()).collect();
-        assert!(outcomes.iter().all(|outcome| outcome.commitments == outcomes[0].commitments));
+        let outcomes: Vec<_> = exchange(|_, _, _| ())
+            .iter()
+            .map(|ceremony| ceremony.outcome().unwrap())
+            .collect();
+        assert!(
+            outcomes
+                .iter()
+                .all(|outcome| outcome.commitments == outcomes[0].commitments)
+        );
         let seeds = outcomes.iter().flat_map(|outcome| outcome.seeds.values());
         let any_name = Holders::all(Committee::Seven).next().unwrap();
         let distinct: std::collections::BTreeSet<_> =

@@ -1,22 +1,24 @@
 //! Getting a genesis: from the disk, from the first ceremony, or from peers who are past it.
 //!
-//! A node with an empty disk cannot tell a new cluster from an old one, and need not. It offers its part in
-//! a ceremony, and peers who have a genesis answer with that. A second one would take their signatures.
+//! A node with an empty disk cannot tell a new cluster from an old one, and need not. It offers its
+//! part in a ceremony, and peers who have a genesis answer with that. A second one would take their
+//! signatures.
 //!
-//! Our draw is saved before it is sent, and each outcome before it is signed, so a crash only delays the
-//! ceremony. A peer that loses its disk halfway comes back with another draw, and we sign again. More than
-//! one genesis may thus get every signature, and there is no log yet to choose between them. So:
+//! Our draw is saved before it is sent, and each outcome before it is signed, so a crash only
+//! delays the ceremony. A peer that loses its disk halfway comes back with another draw, and we
+//! sign again. More than one genesis may thus get every signature, and there is no log yet to
+//! choose between them. So:
 //!
-//! 1. A node *locks* on the first complete genesis that it signed itself or that t + 1 peers show. It saves
-//!    that, tells all, and signs and locks nothing else.
+//! 1. A node *locks* on the first complete genesis that it signed itself or that t + 1 peers show.
+//!    It saves that, tells all, and signs and locks nothing else.
 //! 2. It *founds* on a genesis once a quorum has locked on it, or t + 1 have founded on it.
 //!
 //! Two quorums share an honest operator, so all who found do so on the same one.
 
 use crate::{
-    Error, Seat,
+    Error, NodeContext,
     ceremony::{Ceremony, Draw, Outcome},
-    door::{Door, Visit, WorkerLink},
+    endpoint::{Endpoint, Inbound, WorkerLink},
     message::{Message, Part},
     vault::Vault,
 };
@@ -29,7 +31,8 @@ use bulkhead_protocol::{
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// We keep the seeds of all that we sign. A cheater who uses these up has only held up the ceremony.
+/// We keep the seeds of all that we sign. A cheater who uses these up has only held up the
+/// ceremony.
 const OUTCOMES_MAX: usize = 64;
 
 /// Our side of the first ceremony, as the vault keeps it.
@@ -43,16 +46,16 @@ pub(crate) struct Progress {
 pub(crate) struct Founded {
     pub genesis: Unanimous<Genesis>,
     /// The genesis has a nonce that this very process drew, so no other can have acted under it.
-    pub first_life: bool,
+    pub first_incarnation: bool,
     /// The workers that called in the meantime, by address.
     pub workers: BTreeMap<String, WorkerLink>,
 }
 
 pub(crate) async fn found(
-    seat: &Seat,
+    seat: &NodeContext,
     folder: &mut OwnFolder,
     vault: &mut Vault,
-    door: &mut Door,
+    endpoint: &mut Endpoint,
 ) -> Result<Founded, Error> {
     if let Some(genesis) = vault.contents.genesis.clone() {
         if genesis.statement.keys != seat.config.cluster.keys() {
@@ -60,7 +63,11 @@ pub(crate) async fn found(
                 "this disk belongs to a cluster with other keys than the cluster file's",
             ));
         }
-        return Ok(Founded { genesis, first_life: false, workers: BTreeMap::new() });
+        return Ok(Founded {
+            genesis,
+            first_incarnation: false,
+            workers: BTreeMap::new(),
+        });
     }
     let drew = vault.contents.founding.is_none();
     let progress = vault.contents.founding.clone().unwrap_or_else(|| Progress {
@@ -70,10 +77,22 @@ pub(crate) async fn found(
     });
     let ceremony = Ceremony::new(seat.committee, seat.me, 0, progress.draw.clone());
     let (reports, workers) = Default::default();
-    let mut founding = Founding { seat, door, vault, progress, ceremony, signing: None, reports, workers };
+    let mut founding = Founding {
+        seat,
+        endpoint,
+        vault,
+        progress,
+        ceremony,
+        signing: None,
+        reports,
+        workers,
+    };
     founding.save().await?;
     let genesis = founding.run().await?;
-    let seeds = founding.progress.outcome_of(&genesis.statement).map(|outcome| outcome.seeds.clone());
+    let seeds = founding
+        .progress
+        .outcome_of(&genesis.statement)
+        .map(|outcome| outcome.seeds.clone());
     let (workers, took_part) = (founding.workers, seeds.is_some());
     if took_part {
         folder.become_founder().await?;
@@ -83,23 +102,31 @@ pub(crate) async fn found(
     vault.contents.rebuilding = !took_part;
     vault.contents.genesis = Some(genesis.clone());
     vault.save().await?;
-    door.broadcast(&Message::Founded(genesis.clone()));
-    let path = if took_part { "founded" } else { "control-disk-empty" };
+    endpoint.broadcast(&Message::Founded(genesis.clone()));
+    let path = if took_part {
+        "founded"
+    } else {
+        "control-disk-empty"
+    };
     tracing::info!(path, genesis = %genesis.statement.id(), "has a genesis");
-    Ok(Founded { genesis, first_life: drew && took_part, workers })
+    Ok(Founded {
+        genesis,
+        first_incarnation: drew && took_part,
+        workers,
+    })
 }
 
 impl Progress {
     fn outcome_of(&self, genesis: &Genesis) -> Option<&Outcome> {
-        self.signed
-            .iter()
-            .find(|outcome| outcome.nonces == genesis.nonces && outcome.commitments == genesis.seeds)
+        self.signed.iter().find(|outcome| {
+            outcome.nonces == genesis.nonces && outcome.commitments == genesis.seeds
+        })
     }
 }
 
 struct Founding<'a> {
-    seat: &'a Seat,
-    door: &'a mut Door,
+    seat: &'a NodeContext,
+    endpoint: &'a mut Endpoint,
     vault: &'a mut Vault,
     progress: Progress,
     ceremony: Ceremony,
@@ -117,16 +144,16 @@ struct Report {
 
 impl Founding<'_> {
     async fn run(&mut self) -> Result<Unanimous<Genesis>, Error> {
-        let mut beat = self.seat.host.sleep(self.seat.pulse());
+        let mut heartbeat = self.seat.host.sleep(self.seat.heartbeat());
         loop {
             tokio::select! {
                 biased;
-                () = &mut beat => {
-                    beat = self.seat.host.sleep(self.seat.pulse());
+                () = &mut heartbeat => {
+                    heartbeat = self.seat.host.sleep(self.seat.heartbeat());
                     self.tell(self.seat.peers());
                     self.seat.status.send_replace(self.status());
                 }
-                visit = self.door.next() => self.receive(visit),
+                visit = self.endpoint.next() => self.receive(visit),
             }
             if self.progress.locked.is_none() {
                 self.sign().await?;
@@ -143,26 +170,42 @@ impl Founding<'_> {
         self.vault.save().await
     }
 
-    fn receive(&mut self, visit: Visit) {
+    fn receive(&mut self, visit: Inbound) {
         match visit {
-            Visit::Connected(peer) => self.tell([peer]),
-            Visit::Peer(from, message) => match *message {
+            Inbound::Connected(peer) => self.tell([peer]),
+            Inbound::Peer(from, message) => match *message {
                 Message::Founding(part) => self.hear_part(from, part),
-                Message::Locked(genesis) => self.hear_report(from, Report { genesis, has_founded: false }),
-                Message::Founded(genesis) => self.hear_report(from, Report { genesis, has_founded: true }),
+                Message::Locked(genesis) => self.hear_report(
+                    from,
+                    Report {
+                        genesis,
+                        has_founded: false,
+                    },
+                ),
+                Message::Founded(genesis) => self.hear_report(
+                    from,
+                    Report {
+                        genesis,
+                        has_founded: true,
+                    },
+                ),
                 _ => {}
             },
-            Visit::Admin(Request::Status, admin) => {
+            Inbound::Admin(Request::Status, admin) => {
                 _ = admin.send(codec::encode(&Reply::Status(self.status().into())))
             }
-            Visit::Worker(link) => _ = self.workers.insert(link.address.clone(), link),
-            Visit::Report(number, None) => self.workers.retain(|_, link| link.number != number),
-            Visit::Admin(..) | Visit::Report(..) => {}
+            Inbound::Worker(link) => _ = self.workers.insert(link.address.clone(), link),
+            Inbound::Report(number, None) => self.workers.retain(|_, link| link.number != number),
+            Inbound::Admin(..) | Inbound::Report(..) => {}
         }
     }
 
     fn hear_part(&mut self, from: OperatorId, part: Part) {
-        if self.signing.take_if(|genesis| genesis.nonces[from.index()] != part.nonce).is_some() {
+        if self
+            .signing
+            .take_if(|genesis| genesis.nonces[from.index()] != part.nonce)
+            .is_some()
+        {
             tracing::info!(path = "founding-again", %from, "a peer has drawn afresh");
             self.ceremony.reopen();
         }
@@ -174,7 +217,10 @@ impl Founding<'_> {
     fn hear_report(&mut self, from: OperatorId, report: Report) {
         let Report { genesis, .. } = &report;
         if genesis.statement.keys == self.seat.config.cluster.keys()
-            && genesis.statement.roster().is_some_and(|roster| genesis.verify(&roster))
+            && genesis
+                .statement
+                .roster()
+                .is_some_and(|roster| genesis.verify(&roster))
         {
             self.reports.insert(from, report);
         }
@@ -183,12 +229,17 @@ impl Founding<'_> {
     fn tell(&self, peers: impl IntoIterator<Item = OperatorId>) {
         for peer in peers {
             let locked = self.progress.locked.clone().map(Message::Locked);
-            self.door.send(peer, &locked.unwrap_or_else(|| Message::Founding(self.ceremony.part_for(peer))));
+            self.endpoint.send(
+                peer,
+                &locked.unwrap_or_else(|| Message::Founding(self.ceremony.part_for(peer))),
+            );
         }
     }
 
     async fn sign(&mut self) -> Result<(), Error> {
-        let Some(outcome) = self.ceremony.outcome() else { return Ok(()) };
+        let Some(outcome) = self.ceremony.outcome() else {
+            return Ok(());
+        };
         let keys = self.seat.config.cluster.keys();
         let genesis = Genesis {
             format: FORMAT,
@@ -203,25 +254,35 @@ impl Founding<'_> {
             self.progress.signed.push(outcome);
             self.save().await?;
         }
-        let roster = genesis.roster().expect("the keys were checked at the start");
+        let roster = genesis
+            .roster()
+            .expect("the keys were checked at the start");
         let digest = genesis.digest(roster.genesis());
-        self.ceremony.signed(roster, digest, self.seat.key.sign(&digest));
+        self.ceremony
+            .signed(roster, digest, self.seat.key.sign(&digest));
         self.signing = Some(genesis);
         self.tell(self.seat.peers());
         Ok(())
     }
 
-    /// One that we do not remember signing may be that of an earlier cluster with the same keys, so it takes
-    /// more witnesses than can be cheaters.
+    /// One that we do not remember signing may be that of an earlier cluster with the same keys, so
+    /// it takes more witnesses than can be cheaters.
     async fn lock(&mut self) -> Result<(), Error> {
         let is_credible = |Unanimous { statement, .. }: &&Unanimous<Genesis>| {
             self.progress.outcome_of(statement).is_some()
-                || self.backers(statement).count() >= self.seat.committee.witnesses()
+                || self.backers(statement).count() >= self.seat.committee.one_honest()
         };
-        let shown = self.reports.values().map(|report| &report.genesis).find(is_credible).cloned();
+        let shown = self
+            .reports
+            .values()
+            .map(|report| &report.genesis)
+            .find(is_credible)
+            .cloned();
         let complete = self.signing.clone().zip(self.ceremony.signatures());
-        self.progress.locked =
-            shown.or(complete.map(|(statement, signatures)| Unanimous { statement, signatures }));
+        self.progress.locked = shown.or(complete.map(|(statement, signatures)| Unanimous {
+            statement,
+            signatures,
+        }));
         if self.progress.locked.is_some() {
             self.save().await?;
             self.tell(self.seat.peers());
@@ -230,25 +291,34 @@ impl Founding<'_> {
     }
 
     fn backers(&self, genesis: &Genesis) -> impl Iterator<Item = &Report> {
-        self.reports.values().filter(move |report| report.genesis.statement == *genesis)
+        self.reports
+            .values()
+            .filter(move |report| report.genesis.statement == *genesis)
     }
 
     fn settled(&self) -> Option<&Unanimous<Genesis>> {
         let (committee, ours) = (self.seat.committee, self.progress.locked.as_ref());
-        self.reports.values().map(|report| &report.genesis).find(|Unanimous { statement, .. }| {
-            let locks = self.backers(statement).count()
-                + usize::from(ours.is_some_and(|ours| ours.statement == *statement));
-            locks >= committee.quorum()
-                || self.backers(statement).filter(|report| report.has_founded).count()
-                    >= committee.witnesses()
-        })
+        self.reports.values().map(|report| &report.genesis).find(
+            |Unanimous { statement, .. }| {
+                let locks = self.backers(statement).count()
+                    + usize::from(ours.is_some_and(|ours| ours.statement == *statement));
+                locks >= committee.quorum()
+                    || self
+                        .backers(statement)
+                        .filter(|report| report.has_founded)
+                        .count()
+                        >= committee.one_honest()
+            },
+        )
     }
 
     fn status(&self) -> Status {
         let awaited = match &self.progress.locked {
             Some(ours) => {
                 let agrees = |peer: &OperatorId| {
-                    self.reports.get(peer).is_some_and(|report| report.genesis.statement == ours.statement)
+                    self.reports
+                        .get(peer)
+                        .is_some_and(|report| report.genesis.statement == ours.statement)
                 };
                 self.seat.peers().filter(|peer| !agrees(peer)).collect()
             }

@@ -1,8 +1,8 @@
 //! An operator's control node. It never sees a bid, and nothing that grows with their number passes
 //! through it.
 //!
-//! It founds the cluster with its peers (`founding`, `ceremony`), keeps the operator's seeds (`vault`),
-//! follows the log and keeps its ledger, and from there:
+//! It founds the cluster with its peers (`founding`, `ceremony`), keeps the operator's seeds
+//! (`vault`), follows the log and keeps its ledger, and from there:
 //!
 //! | does | in |
 //! | --- | --- |
@@ -11,17 +11,18 @@
 //! | gathers approvals for its administrator's motions | `node::motions` |
 //! | lets only the folder that holds a worker's seat be fed | `node::seats` |
 //! | places shards on its workers, and feeds them | `placement`, `node::workers` |
-//! | puts the shards' results in one certified order | `node::publishing`, `chronicle` |
+//! | puts the shards' results in one certified order | `node::publishing`, `result_store` |
 //!
-//! Every message to a peer may be lost, so each beat of the node repeats whatever still matters.
+//! Every message to a peer may be lost, so each heartbeat of the node repeats whatever still
+//! matters.
 
 mod ceremony;
-mod chronicle;
-mod door;
+mod endpoint;
 mod founding;
 pub mod message;
 mod node;
 mod placement;
+mod result_store;
 mod vault;
 
 use bulkhead_folder::OwnFolder;
@@ -51,7 +52,11 @@ impl Config {
             cluster,
             listen: operator.control.listen().into(),
             admin: operator.admin.clone(),
-            workers: operator.workers.iter().map(|worker| worker.address.clone()).collect(),
+            workers: operator
+                .workers
+                .iter()
+                .map(|worker| worker.address.clone())
+                .collect(),
             policy: operator.policy,
         }
     }
@@ -72,7 +77,7 @@ pub enum Error {
     )]
     OtherFormat(u32),
     #[error(transparent)]
-    Log(#[from] bulkhead_log::Error),
+    Log(#[from] bulkhead_consensus::Error),
     #[error(transparent)]
     Folder(#[from] bulkhead_folder::Error),
 }
@@ -89,7 +94,7 @@ pub async fn run_watched(
     key: SecretKey,
     status: watch::Sender<Status>,
 ) -> Result<Infallible, Error> {
-    let seat = Seat::new(host, config, key, status)?;
+    let seat = NodeContext::new(host, config, key, status)?;
     let address = &seat.config.cluster.operators[seat.me.index()].control;
     tracing::info!(
         operator = seat.me.0,
@@ -99,13 +104,16 @@ pub async fn run_watched(
     );
     let mut folder = OwnFolder::open(&seat.host).await?;
     let mut vault = vault::Vault::open(&seat.host).await?;
-    let (mut door, log_links) = door::Door::open(&seat).await?;
-    let founded = founding::found(&seat, &mut folder, &mut vault, &mut door).await?;
-    node::Node::open(seat, folder, vault, door, log_links, founded).await?.run().await
+    let (mut endpoint, log_links) = endpoint::Endpoint::open(&seat).await?;
+    let founded = founding::found(&seat, &mut folder, &mut vault, &mut endpoint).await?;
+    node::Node::open(seat, folder, vault, endpoint, log_links, founded)
+        .await?
+        .run()
+        .await
 }
 
 /// Who and where this node is.
-struct Seat {
+struct NodeContext {
     host: Host,
     config: Config,
     key: SecretKey,
@@ -114,25 +122,44 @@ struct Seat {
     status: watch::Sender<Status>,
 }
 
-impl Seat {
-    fn new(host: Host, config: Config, key: SecretKey, status: watch::Sender<Status>) -> Result<Self, Error> {
-        let roster = Roster::new(Digest::ZERO, config.cluster.keys())
-            .ok_or(Error::Config("the cluster file must list 4 or 7 operators, with different keys"))?;
-        let me = roster.operator(key.public()).ok_or(Error::Config("this key is not in the cluster file"))?;
+impl NodeContext {
+    fn new(
+        host: Host,
+        config: Config,
+        key: SecretKey,
+        status: watch::Sender<Status>,
+    ) -> Result<Self, Error> {
+        let roster = Roster::new(Digest::ZERO, config.cluster.keys()).ok_or(Error::Config(
+            "the cluster file must list 4 or 7 operators, with different keys",
+        ))?;
+        let me = roster
+            .operator(key.public())
+            .ok_or(Error::Config("this key is not in the cluster file"))?;
         if roster.operator(&config.admin).is_some() {
-            return Err(Error::Config("the administrator needs a key of its own, not an operator's"));
+            return Err(Error::Config(
+                "the administrator needs a key of its own, not an operator's",
+            ));
         }
         if config.policy.pulse_ms == 0 || config.policy.leader_slack_ms == 0 {
-            return Err(Error::Config("pulse_ms and leader_slack_ms must be at least 1"));
+            return Err(Error::Config(
+                "pulse_ms and leader_slack_ms must be at least 1",
+            ));
         }
-        Ok(Self { host, config, key, me, committee: roster.committee(), status })
+        Ok(Self {
+            host,
+            config,
+            key,
+            me,
+            committee: roster.committee(),
+            status,
+        })
     }
 
     fn peers(&self) -> impl Iterator<Item = OperatorId> + Clone + use<> {
         self.committee.peers(self.me)
     }
 
-    fn pulse(&self) -> Duration {
+    fn heartbeat(&self) -> Duration {
         Duration::from_millis(self.config.policy.pulse_ms)
     }
 }

@@ -1,22 +1,26 @@
 //! What control nodes say to each other, outside the log. Each frame is one message.
 
 use bulkhead_host::{Limits, LinkKind};
-use bulkhead_primitives::{Certificate, Digest, Epoch, Signature, Signed, Window};
+use bulkhead_mpc_core::{Holders, Seed};
+use bulkhead_primitives::{Certificate, Digest, SeedEpoch, Signature, Signed, Window};
 use bulkhead_protocol::{
     genesis::{Genesis, Unanimous},
-    results::{Cleared, Head},
+    results::{Head, ShardResult},
 };
-use bulkhead_sharing::{Holders, Seed};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-pub const LIMITS: Limits = Limits { kind: LinkKind::Control, frame_bytes: 2 << 20, queue_bytes: 8 << 20 };
+pub const LIMITS: Limits = Limits {
+    kind: LinkKind::Control,
+    frame_bytes: 2 << 20,
+    queue_bytes: 8 << 20,
+};
 
-/// The first frame on a link between control nodes. The log has links of its own, so that no vote waits
-/// behind anything else.
+/// The first frame on a link between control nodes. The log has links of its own, so that no vote
+/// waits behind anything else.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Greeting {
-    /// [`bulkhead_log::Message`]s follow.
+    /// [`bulkhead_consensus::Message`]s follow.
     Log,
     /// [`Message`]s follow.
     Control,
@@ -34,35 +38,36 @@ pub enum Message {
         attempt: Digest,
         part: Part,
     },
-    WantSeeds(Epoch),
+    WantSeeds(SeedEpoch),
     /// Those that both of us are holders of.
     Seeds {
-        epoch: Epoch,
+        epoch: SeedEpoch,
         seeds: Vec<(Holders, Seed)>,
     },
     /// The answer if those seeds are gone.
     Erased {
-        before: Epoch,
+        before: SeedEpoch,
     },
     /// My signatures on motions, by their digests.
     Approvals(Vec<(Digest, Signature)>),
-    Cleared(Certificate<Cleared>),
+    Cleared(Certificate<ShardResult>),
     Head(Signed<Head>),
     /// Asks for this window and some after it.
     WantPublished(Window),
     /// In order.
     Published(Vec<Published>),
-    Standing(Vec<Standing>),
+    Standing(Vec<DeploymentProgress>),
 }
 
-pub(crate) const RATION_PERIOD: Duration = Duration::from_millis(100);
+pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
 /// How many bytes are read from one peer in a period.
-pub(crate) const RATION_BYTES: usize = 4 << 20;
+pub(crate) const RATE_LIMITER_BYTES: usize = 4 << 20;
 
 impl Message {
-    /// The ration that it counts against, and how many one peer may send in a period. The rest are as good as
-    /// lost. What a cheater can provoke from an honest peer never shares a ration with that peer's results.
-    pub(crate) fn ration(&self) -> (&'static str, usize) {
+    /// The ration that it counts against, and how many one peer may send in a period. The rest are
+    /// as good as lost. What a cheater can provoke from an honest peer never shares a ration with
+    /// that peer's results.
+    pub(crate) fn rate_limiter(&self) -> (&'static str, usize) {
         match self {
             Self::Founding(_) | Self::Locked(_) | Self::Founded(_) | Self::Renewing { .. } => {
                 ("ceremony", 32)
@@ -93,12 +98,12 @@ pub struct Part {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Published {
     pub head: Certificate<Head>,
-    pub shards: Vec<Cleared>,
+    pub shards: Vec<ShardResult>,
 }
 
 /// How one deployment stands with the sender.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct DeploymentProgress {
     /// The first window that it has not published.
     pub unpublished: Window,
     /// The first window of which its workers have not stored every shard's record.

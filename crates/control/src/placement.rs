@@ -1,14 +1,15 @@
 //! Which of this operator's workers has which shard. No I/O.
 //!
-//! A shard that moves arrives on an empty disk, and rebuilds from 5 of its 6 peers. Were three operators to
-//! move the same shard at once, none could. So a shard moves only while a quorum of *other* operators say
-//! that they serve it, and only after we have been saying for a while that we do not: of two operators that
-//! decide at once, at least one then hears of the other.
+//! A shard that moves arrives on an empty disk, and rebuilds from 5 of its 6 peers. Were three
+//! operators to move the same shard at once, none could. So a shard moves only while a quorum of
+//! *other* operators say that they serve it, and only after we have been saying for a while that we
+//! do not: of two operators that decide at once, at least one then hears of the other.
 //!
 //! - A lost worker's shards go to the least loaded of its siblings.
-//! - A draining worker's shards go likewise, and a worker with two shards more than a sibling gives one up.
-//!   Before such a move we give notice, and if the way is not clear we withdraw it for a random time.
-//!   It also waits until the shard is served where it is: after two moves in a row, no disk has all of it.
+//! - A draining worker's shards go likewise, and a worker with two shards more than a sibling gives
+//!   one up. Before such a move we give notice, and if the way is not clear we withdraw it for a
+//!   random time. It also waits until the shard is served where it is: after two moves in a row, no
+//!   disk has all of it.
 
 use bulkhead_primitives::{DeploymentId, Instant};
 use rand::{Rng, RngExt};
@@ -19,12 +20,12 @@ use std::{
 };
 
 /// One shard of every window of a deployment.
-pub(crate) type Post = (DeploymentId, u16);
+pub(crate) type ShardKey = (DeploymentId, u16);
 
 /// What outlasts a restart.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Layout {
-    pub homes: BTreeMap<Post, String>,
+    pub homes: BTreeMap<ShardKey, String>,
     pub draining: BTreeSet<String>,
 }
 
@@ -42,9 +43,9 @@ pub(crate) struct Survey<'a> {
     /// The configured ones first, in their order.
     pub workers: &'a [(&'a str, Health)],
     /// Whether the shard can move without leaving it short of operators.
-    pub may_move: &'a dyn Fn(Post) -> bool,
+    pub may_move: &'a dyn Fn(ShardKey) -> bool,
     /// Whether its home has caught up with it, or there is nothing to catch up with.
-    pub is_at_home: &'a dyn Fn(Post) -> bool,
+    pub is_at_home: &'a dyn Fn(ShardKey) -> bool,
 }
 
 impl Layout {
@@ -52,30 +53,43 @@ impl Layout {
         self.homes.values().filter(|home| *home == worker).count()
     }
 
-    fn least_loaded<'a>(&self, survey: &Survey<'a>, fit: impl Fn(Health) -> bool) -> Option<&'a str> {
-        let candidates =
-            survey.workers.iter().filter(|(worker, health)| fit(*health) && !self.draining.contains(*worker));
-        candidates.map(|(worker, _)| *worker).min_by_key(|worker| self.load(worker))
+    fn least_loaded<'a>(
+        &self,
+        survey: &Survey<'a>,
+        fit: impl Fn(Health) -> bool,
+    ) -> Option<&'a str> {
+        let candidates = survey
+            .workers
+            .iter()
+            .filter(|(worker, health)| fit(*health) && !self.draining.contains(*worker));
+        candidates
+            .map(|(worker, _)| *worker)
+            .min_by_key(|worker| self.load(worker))
     }
 
-    /// Gives a home to a shard that has none, if there is any worker. With nothing amiss the outcome depends
-    /// only on the configuration, so a control node that has lost its disk puts shards back where they were.
-    pub fn settle(&mut self, post: Post, survey: &Survey) -> bool {
+    /// Gives a home to a shard that has none, if there is any worker. With nothing amiss the
+    /// outcome depends only on the configuration, so a control node that has lost its disk puts
+    /// shards back where they were.
+    pub fn settle(&mut self, post: ShardKey, survey: &Survey) -> bool {
         let home = self
             .least_loaded(survey, |health| health != Health::Lost)
             .filter(|_| !self.homes.contains_key(&post));
-        home.map(|home| self.homes.insert(post, home.into())).is_some()
+        home.map(|home| self.homes.insert(post, home.into()))
+            .is_some()
     }
 
     /// Where a shard had better be, and whether it is out of service where it is.
-    fn better_home<'a>(&self, post: Post, survey: &Survey<'a>) -> Option<(&'a str, bool)> {
-        let (home, target) =
-            (self.homes.get(&post)?, self.least_loaded(survey, |health| health == Health::Alive)?);
+    fn better_home<'a>(&self, post: ShardKey, survey: &Survey<'a>) -> Option<(&'a str, bool)> {
+        let (home, target) = (
+            self.homes.get(&post)?,
+            self.least_loaded(survey, |health| health == Health::Alive)?,
+        );
         match survey.workers.iter().find(|(worker, _)| worker == home)?.1 {
             Health::Lost => Some((target, true)),
             Health::Awaited => None,
             Health::Alive if !(survey.is_at_home)(post) => None,
-            Health::Alive => (self.draining.contains(home) || self.load(home) > self.load(target) + 1)
+            Health::Alive => (self.draining.contains(home)
+                || self.load(home) > self.load(target) + 1)
                 .then_some((target, false)),
         }
     }
@@ -85,26 +99,39 @@ impl Layout {
 pub(crate) struct Mover {
     /// Long enough for what we say to reach every peer, as a rule.
     notice: Duration,
-    leaving: BTreeSet<Post>,
+    leaving: BTreeSet<ShardKey>,
     due: Instant,
 }
 
 impl Mover {
     pub fn new(notice: Duration) -> Self {
-        Self { notice, leaving: BTreeSet::new(), due: Instant::default() }
+        Self {
+            notice,
+            leaving: BTreeSet::new(),
+            due: Instant::default(),
+        }
     }
 
     /// If so, peers must be told that we do not serve it.
-    pub fn is_leaving(&self, post: Post) -> bool {
+    pub fn is_leaving(&self, post: ShardKey) -> bool {
         self.leaving.contains(&post)
     }
 
     /// Moves what is due to move, and says which.
-    pub fn step(&mut self, layout: &mut Layout, survey: &Survey, random: &mut impl Rng) -> Vec<Post> {
+    pub fn step(
+        &mut self,
+        layout: &mut Layout,
+        survey: &Survey,
+        random: &mut impl Rng,
+    ) -> Vec<ShardKey> {
         let is_due = survey.now >= self.due;
-        let moved = rearrange(layout, survey, |post, stranded| stranded || is_due && self.is_leaving(post));
+        let moved = rearrange(layout, survey, |post, stranded| {
+            stranded || is_due && self.is_leaving(post)
+        });
         if is_due && self.leaving.is_empty() {
-            self.leaving = rearrange(&mut layout.clone(), survey, |_, _| true).into_iter().collect();
+            self.leaving = rearrange(&mut layout.clone(), survey, |_, _| true)
+                .into_iter()
+                .collect();
             self.due = survey.now + self.notice;
         } else if is_due {
             self.leaving.clear();
@@ -114,8 +141,12 @@ impl Mover {
     }
 }
 
-fn rearrange(layout: &mut Layout, survey: &Survey, allowed: impl Fn(Post, bool) -> bool) -> Vec<Post> {
-    let mut posts: Vec<Post> = layout.homes.keys().copied().collect();
+fn rearrange(
+    layout: &mut Layout,
+    survey: &Survey,
+    allowed: impl Fn(ShardKey, bool) -> bool,
+) -> Vec<ShardKey> {
+    let mut posts: Vec<ShardKey> = layout.homes.keys().copied().collect();
     posts.retain(|&post| match layout.better_home(post, survey) {
         Some((target, stranded)) if allowed(post, stranded) && (survey.may_move)(post) => {
             layout.homes.insert(post, target.into());
@@ -150,7 +181,10 @@ mod tests {
         };
         assert!((0..6).all(|index| layout.settle((0, index), &first)));
         layout.draining = draining.iter().map(|worker| worker.to_string()).collect();
-        let (mut mover, mut random) = (Mover::new(Duration::from_secs(1)), StdRng::from_seed([0; 32]));
+        let (mut mover, mut random) = (
+            Mover::new(Duration::from_secs(1)),
+            StdRng::from_seed([0; 32]),
+        );
         for second in 0..20 {
             let survey = Survey {
                 now: Instant::default() + Duration::from_secs(second),
@@ -160,25 +194,51 @@ mod tests {
             };
             mover.step(&mut layout, &survey, &mut random);
         }
-        workers.iter().map(|(worker, _)| layout.load(worker)).collect()
+        workers
+            .iter()
+            .map(|(worker, _)| layout.load(worker))
+            .collect()
     }
 
     #[test]
     fn shards_follow_the_workers() {
-        assert_eq!(loads_after(&[("a", Awaited), ("b", Alive)], &[], true), [3, 3]);
-        assert_eq!(loads_after(&[("a", Alive), ("b", Alive), ("c", Alive)], &[], true), [2, 2, 2]);
+        assert_eq!(
+            loads_after(&[("a", Awaited), ("b", Alive)], &[], true),
+            [3, 3]
+        );
+        assert_eq!(
+            loads_after(&[("a", Alive), ("b", Alive), ("c", Alive)], &[], true),
+            [2, 2, 2]
+        );
         assert_eq!(loads_after(&[("a", Lost), ("b", Alive)], &[], true), [0, 6]);
-        assert_eq!(loads_after(&[("a", Alive), ("b", Alive)], &["b"], true), [6, 0]);
+        assert_eq!(
+            loads_after(&[("a", Alive), ("b", Alive)], &["b"], true),
+            [6, 0]
+        );
     }
 
     #[test]
     fn a_shard_that_is_still_rebuilding_moves_only_if_its_worker_is_lost() {
-        assert_eq!(loads_when(&[("a", Alive), ("b", Alive), ("c", Alive)], &["b"], true, false), [3, 3, 0]);
-        assert_eq!(loads_when(&[("a", Lost), ("b", Alive)], &[], true, false), [0, 6]);
+        assert_eq!(
+            loads_when(
+                &[("a", Alive), ("b", Alive), ("c", Alive)],
+                &["b"],
+                true,
+                false
+            ),
+            [3, 3, 0]
+        );
+        assert_eq!(
+            loads_when(&[("a", Lost), ("b", Alive)], &[], true, false),
+            [0, 6]
+        );
     }
 
     #[test]
     fn a_shard_that_peers_could_not_rebuild_waits_for_its_own_disk() {
-        assert_eq!(loads_after(&[("a", Lost), ("b", Alive)], &[], false), [3, 3]);
+        assert_eq!(
+            loads_after(&[("a", Lost), ("b", Alive)], &[], false),
+            [3, 3]
+        );
     }
 }

@@ -1,15 +1,16 @@
 //! The little that a control node keeps besides the log and the results.
 //!
-//! Each change writes it all to a new journal and destroys the old one, which is how seeds are erased.
+//! Each change writes it all to a new journal and destroys the old one, which is how seeds are
+//! erased.
 
 use crate::{
     Error,
     ceremony::HeldSeeds,
     founding::Progress,
-    placement::{Layout, Post},
+    placement::{Layout, ShardKey},
 };
 use bulkhead_host::Host;
-use bulkhead_primitives::{Epoch, codec};
+use bulkhead_primitives::{SeedEpoch, codec};
 use bulkhead_protocol::{
     genesis::{FORMAT, Genesis, Unanimous},
     incarnation::Announced,
@@ -28,19 +29,22 @@ pub(crate) struct Contents {
     pub founding: Option<Progress>,
     pub genesis: Option<Unanimous<Genesis>>,
     /// For the epoch after the log's, those of the ceremony that we last signed.
-    pub seeds: BTreeMap<Epoch, HeldSeeds>,
+    pub seeds: BTreeMap<SeedEpoch, HeldSeeds>,
     /// The seeds of all earlier epochs are erased, and are never fetched again.
-    pub kept_from: Epoch,
-    /// How long bidders have had to fetch their keys since a window last needed each of the epochs that are kept.
-    pub unused_for: BTreeMap<Epoch, Duration>,
+    pub kept_from: SeedEpoch,
+    /// How long bidders have had to fetch their keys since a window last needed each of the epochs
+    /// that are kept.
+    pub unused_for: BTreeMap<SeedEpoch, Duration>,
     pub announced: Announced,
-    /// This disk is known to have been empty or old, and the log has not recorded a new life since.
+    /// This disk is known to have been empty or old, and the log has not recorded a new incarnation
+    /// since.
     pub rebuilding: bool,
     /// When each of this operator's processes, by its address, last went on by the grace period.
     pub grace_used: BTreeMap<String, u64>,
     pub layout: Layout,
-    /// The shards that a worker has said it serves, or may have served without this disk hearing of it.
-    pub served: BTreeSet<Post>,
+    /// The shards that a worker has said it serves, or may have served without this disk hearing of
+    /// it.
+    pub served: BTreeSet<ShardKey>,
 }
 
 pub(crate) struct Vault {
@@ -53,7 +57,8 @@ fn name(generation: u64) -> String {
     format!("{PREFIX}{generation:020}")
 }
 
-/// The format comes first, so that another release's vault is never taken for a damaged one and wiped.
+/// The format comes first, so that another release's vault is never taken for a damaged one and
+/// wiped.
 fn decode(record: &[u8]) -> Result<Contents, Error> {
     let (format, contents) = record.split_first_chunk().ok_or(Error::Damaged("vault"))?;
     let format = u32::from_le_bytes(*format);
@@ -66,7 +71,10 @@ fn decode(record: &[u8]) -> Result<Contents, Error> {
 impl Vault {
     pub async fn open(host: &Host) -> Result<Self, Error> {
         let names = host.journals().await?;
-        let generations = names.iter().rev().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok());
+        let generations = names
+            .iter()
+            .rev()
+            .filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok());
         let mut newest = None;
         // A crash may have left a newer one empty, or an older one standing.
         for generation in generations.collect::<Vec<u64>>() {
@@ -77,7 +85,11 @@ impl Vault {
             }
         }
         let (generation, contents) = newest.unwrap_or_default();
-        Ok(Self { host: host.clone(), generation, contents })
+        Ok(Self {
+            host: host.clone(),
+            generation,
+            contents,
+        })
     }
 
     pub async fn save(&mut self) -> Result<(), Error> {
@@ -98,6 +110,9 @@ mod tests {
     fn a_vault_of_another_format_is_refused_and_not_called_damaged() {
         let record = |format: u32| codec::encode(&(format.to_le_bytes(), Contents::default()));
         assert!(decode(&record(FORMAT)).is_ok());
-        assert!(matches!(decode(&record(FORMAT + 1)), Err(Error::OtherFormat(_))));
+        assert!(matches!(
+            decode(&record(FORMAT + 1)),
+            Err(Error::OtherFormat(_))
+        ));
     }
 }

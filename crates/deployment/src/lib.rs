@@ -1,27 +1,30 @@
 //! A compiled program as the log describes it, and back.
 //!
-//! The log holds a program's source, never code to be run on trust. Every operator, bidder and auditor compiles
-//! that source itself, which checks its labels, and goes on only if it gets the very same program.
+//! The log holds a program's source, never code to be run on trust. Every operator, bidder and
+//! auditor compiles that source itself, which checks its labels, and goes on only if it gets the
+//! very same program.
 
 pub mod sizing;
 
 use bulkhead_compiler::compile;
 use bulkhead_engine::{Budget, Engine};
 use bulkhead_language::{Diagnostic, Source, interface, scalar::Scalar};
+use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Digest, Party, codec};
 use bulkhead_protocol::{
     circuits::{Circuits, CircuitsSerial, Network},
-    form::{Form, Giver, InputForm, KeyWord},
+    input_schema::{InputSchema, InputSpec, KeyWord, SenderRole},
     limits::Capacity,
     motion::Program,
 };
-use bulkhead_sharing::Shape;
 use std::{sync::Arc, time::Duration};
 
 pub use bulkhead_engine::{BATCH_BYTES_MAX, STREAM_BIDS_MIN};
 
-/// Names this release's circuits. It is the hash of all that a worker is built from: see `build.rs`.
-pub const CIRCUITS_HASH: Digest = Digest(*include_bytes!(concat!(env!("OUT_DIR"), "/circuits_hash")));
+/// Names this release's circuits. It is the hash of all that a worker is built from: see
+/// `build.rs`.
+pub const CIRCUITS_HASH: Digest =
+    Digest(*include_bytes!(concat!(env!("OUT_DIR"), "/circuits_hash")));
 
 /// The memory that one auction may take, unless the operators state another budget.
 pub const AUCTION_BUDGET_BYTES: u64 = 1 << 30;
@@ -32,28 +35,47 @@ pub const AUCTION_TIME: Duration = Duration::from_secs(600);
 pub enum Error {
     #[error("the program does not compile:\n{0}")]
     Rejected(String),
-    #[error("this compiler makes another program of that source; is it another version of Bulkhead?")]
+    #[error(
+        "this compiler makes another program of that source; is it another version of Bulkhead?"
+    )]
     Different,
 }
 
 /// `engine` must run what was compiled from `source`.
-pub fn describe(name: &str, source: &str, engine: &Engine, shards: u16, shape: Shape) -> Program {
+pub fn describe(
+    name: &str,
+    source: &str,
+    engine: &Engine,
+    shards: u16,
+    shape: TripleLayout,
+) -> Program {
     let compiled = engine.program();
-    let bulkhead_compiler::Network { round_trip_micros, megabits_per_second } = compiled.options.network;
-    let network = Network { round_trip_micros, megabits_per_second };
+    let bulkhead_compiler::Network {
+        round_trip_micros,
+        megabits_per_second,
+    } = compiled.options.network;
+    let network = Network {
+        round_trip_micros,
+        megabits_per_second,
+    };
     Program {
         name: name.into(),
         source: source.into(),
         options: codec::encode(&compiled.options),
         hash: compiled.hash(),
         form: form(engine),
-        first_circuits: Circuits { serial: CircuitsSerial(0), hash: CIRCUITS_HASH, network },
+        first_circuits: Circuits {
+            serial: CircuitsSerial(0),
+            hash: CIRCUITS_HASH,
+            network,
+        },
         shards,
         shape,
         capacity: Capacity::UNLIMITED,
-        max_auction_bids: Some(
-            engine.most_bids_within(Budget { memory_bytes: AUCTION_BUDGET_BYTES, time: AUCTION_TIME }),
-        ),
+        max_auction_bids: Some(engine.most_bids_within(Budget {
+            memory_bytes: AUCTION_BUDGET_BYTES,
+            time: AUCTION_TIME,
+        })),
         batch_bytes: BATCH_BYTES_MAX,
         stream_bids_min: 0,
     }
@@ -63,41 +85,65 @@ pub fn describe(name: &str, source: &str, engine: &Engine, shards: u16, shape: S
 pub fn load(program: &Program) -> Result<Engine, Error> {
     let options = codec::decode(&program.options).map_err(|_| Error::Different)?;
     let compiled = compile(&program.source, options).map_err(|diagnostics| {
-        let source = Source { path: &program.name, text: &program.source };
+        let source = Source {
+            path: &program.name,
+            text: &program.source,
+        };
         Error::Rejected(Diagnostic::render_all(&diagnostics, source, false))
     })?;
     let engine = Engine::new(Arc::new(compiled));
     let is_same = engine.program().hash() == program.hash && form(&engine) == program.form;
-    if is_same { Ok(engine) } else { Err(Error::Different) }
+    if is_same {
+        Ok(engine)
+    } else {
+        Err(Error::Different)
+    }
 }
 
-/// The engine with a deployment's circuits, for a caller that has checked that their hash is its own.
+/// The engine with a deployment's circuits, for a caller that has checked that their hash is its
+/// own.
 pub fn tuned(engine: &Engine, circuits: &Circuits) -> Engine {
-    let Network { round_trip_micros, megabits_per_second } = circuits.network;
-    engine.for_network(bulkhead_compiler::Network { round_trip_micros, megabits_per_second })
+    let Network {
+        round_trip_micros,
+        megabits_per_second,
+    } = circuits.network;
+    engine.for_network(bulkhead_compiler::Network {
+        round_trip_micros,
+        megabits_per_second,
+    })
 }
 
-fn form(engine: &Engine) -> Form {
+fn form(engine: &Engine) -> InputSchema {
     let interface = engine.interface();
-    let giver = |giver: &interface::Giver| match *giver {
-        interface::Giver::Role(role) if interface.roles[usize::from(role)].family => Giver::Role(role),
-        interface::Giver::Role(role) => Giver::Only(Party { role, number: 0 }),
-        interface::Giver::Parameter(word) => Giver::Parameter(word),
+    let sender = |sender: &interface::SenderRole| match *sender {
+        interface::SenderRole::Role(role) if interface.roles[usize::from(role)].family => {
+            SenderRole::Role(role)
+        }
+        interface::SenderRole::Role(role) => SenderRole::Only(Party { role, number: 0 }),
+        interface::SenderRole::Parameter(word) => SenderRole::Parameter(word),
     };
-    let input = |(index, input): (usize, &interface::Input)| InputForm {
+    let input = |(index, input): (usize, &interface::Input)| InputSpec {
         stage: input.stage,
-        givers: input.givers.iter().map(giver).collect(),
+        senders: input.senders.iter().map(sender).collect(),
         slots: input.slots,
-        clear_bytes: engine.sizes(index).clear_bytes,
-        sealed_bytes: engine.sizes(index).sealed_bytes,
+        plaintext_bytes: engine.sizes(index).plaintext_bytes,
+        ciphertext_bytes: engine.sizes(index).ciphertext_bytes,
     };
     let parameters = interface.parameter_shape().columns();
-    let key_word = |&index: &usize| KeyWord { index, max: parameters[index].scalar.mask() };
-    Form {
+    let key_word = |&index: &usize| KeyWord {
+        index,
+        max: parameters[index].scalar.mask(),
+    };
+    InputSchema {
         stages: interface.stages.len() as u8,
         parameters: parameters.len(),
-        party_words: (0..parameters.len()).filter(|word| parameters[*word].scalar == Scalar::Party).collect(),
-        state_key: interface.state_key.as_ref().map(|words| words.iter().map(key_word).collect()),
+        party_words: (0..parameters.len())
+            .filter(|word| parameters[*word].scalar == Scalar::Party)
+            .collect(),
+        state_key: interface
+            .state_key
+            .as_ref()
+            .map(|words| words.iter().map(key_word).collect()),
         inputs: interface.inputs.iter().enumerate().map(input).collect(),
     }
 }
@@ -110,7 +156,7 @@ mod tests {
     fn a_program_that_compiles_to_another_hash_is_refused() {
         let source = include_str!("../../../examples/lane.bh");
         let engine = Engine::new(Arc::new(compile(source, Default::default()).unwrap()));
-        let mut program = describe("lane", source, &engine, 1, Shape::SMALL);
+        let mut program = describe("lane", source, &engine, 1, TripleLayout::SMALL);
         assert!(load(&program).is_ok());
         program.hash = bulkhead_primitives::Digest::ZERO;
         assert!(matches!(load(&program), Err(Error::Different)));
@@ -125,7 +171,7 @@ mod tests {
             include_str!("../../../examples/tender.bh"),
         ] {
             let engine = Engine::new(Arc::new(compile(source, Default::default()).unwrap()));
-            let program = describe("rule", source, &engine, 1, Shape::SMALL);
+            let program = describe("rule", source, &engine, 1, TripleLayout::SMALL);
             let carriers = (0..40).map(|number| Party { role: 0, number });
             let shippers = (0..600).map(|number| Party { role: 1, number });
             let parties: Vec<_> = carriers.chain(shippers).map(|party| (party, 256)).collect();
@@ -139,8 +185,13 @@ mod tests {
         let source = include_str!("../../../examples/viaduct/rochambeau.bh");
         let engine = Engine::new(Arc::new(compile(source, Default::default()).unwrap()));
         for input in form(&engine).inputs {
-            let givers = (0..4).flat_map(|role| (0..2).map(move |number| Party { role, number }));
-            assert_eq!(givers.filter(|party| input.may_come_from(*party, &[])).count(), 1);
+            let senders = (0..4).flat_map(|role| (0..2).map(move |number| Party { role, number }));
+            assert_eq!(
+                senders
+                    .filter(|party| input.may_come_from(*party, &[]))
+                    .count(),
+                1
+            );
         }
     }
 }

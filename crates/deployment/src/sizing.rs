@@ -1,11 +1,12 @@
 //! The limits that a deployment and its parties get when the administrators state none.
 //!
-//! Motions carry these as plain numbers, so changing a default here changes nothing that is deployed.
+//! Motions carry these as plain numbers, so changing a default here changes nothing that is
+//! deployed.
 
 use bulkhead_engine::Engine;
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
-    form::{Form, Giver, InputForm},
+    input_schema::{InputSchema, InputSpec, SenderRole},
     limits::{Capacity, Quota},
     motion::Program,
 };
@@ -14,32 +15,38 @@ use std::{
     time::Duration,
 };
 
-/// What a worker takes whatever its limits: the program, its threads' heaps, and what is in flight between operators.
+/// What a worker takes whatever its limits: the program, its threads' heaps, and what is in flight
+/// between operators.
 pub const FIXED_BYTES: u64 = 192 << 20;
 
-/// A sheet's entries in the index and the books stay in memory, for each of the seven operators that its party may
-/// have sent other sheets, and in both open rounds. At about 250 bytes each, they then take three tenths of this.
+/// A sheet's entries in the index and the books stay in memory, for each of the seven operators
+/// that its party may have sent other sheets, and in both open rounds. At about 250 bytes each,
+/// they then take three tenths of this.
 const MEMORY_A_SHEET_BYTES: u64 = 12 << 10;
-/// A bid itself goes to disk when memory is short. What stays is its part of the results: an opening or a
-/// receipt, which is like its fields, or what the rule can make of it if that is more.
+/// A bid itself goes to disk when memory is short. What stays is its part of the results: an
+/// opening or a receipt, which is like its fields, or what the rule can make of it if that is more.
 const MEMORY_A_BID_BYTES: u64 = 16;
-const MEMORY_A_SEALED_BYTE: u64 = 8;
-const MEMORY_A_CLEAR_BYTE: u64 = 2;
+const MEMORY_A_CIPHERTEXT_BYTE: u64 = 8;
+const MEMORY_A_PLAINTEXT_BYTE: u64 = 2;
 /// Results are also kept for the windows before, and are copied to be stored and sent.
 const MEMORY_A_RESULT_BYTE: u64 = 4;
-/// An auction's entries in the listings that a ledger remembers, in the table and among the results take about 1 KiB.
+/// An auction's entries in the listings that a ledger remembers, in the table and among the results
+/// take about 1 KiB.
 const MEMORY_AN_AUCTION_BYTES: u64 = 8 << 10;
 const MEMORY_A_PARAMETER_BYTES: u64 = 512;
 
-/// No default is larger, however few parties share the capacity: a quota that nobody needs only helps a cheater.
+/// No default is larger, however few parties share the capacity: a quota that nobody needs only
+/// helps a cheater.
 const BIDS_MAX: u64 = 400_000;
 /// The same for a role that has one slot in an auction.
 const SINGLE_SLOT_BIDS_MAX: u64 = 10_000;
 const SHEETS_MAX: u64 = 20_000;
 
-/// A role's share is cut for at least so many members, so that the first to come leave room for the next.
+/// A role's share is cut for at least so many members, so that the first to come leave room for the
+/// next.
 const MEMBERS_MIN: u64 = 64;
-/// The same for a role whose members bid only in auctions that name them, as many as there may be auctions.
+/// The same for a role whose members bid only in auctions that name them, as many as there may be
+/// auctions.
 const NAMED_MEMBERS_MIN: u64 = 1024;
 
 /// What each shard has at an operator with so many workers, of so much memory each.
@@ -51,12 +58,16 @@ pub fn default_auction_budget(memory_bytes: u64) -> u64 {
     (memory_bytes / 8).min(crate::AUCTION_BUDGET_BYTES)
 }
 
-/// One window. Short windows are mostly for trials, where an auction that overruns does less harm than a lack of slots.
+/// One window. Short windows are mostly for trials, where an auction that overruns does less harm
+/// than a lack of slots.
 pub fn default_auction_time(period: Option<Duration>) -> Duration {
-    period.map_or(crate::AUCTION_TIME, |period| period.max(Duration::from_secs(60)))
+    period.map_or(crate::AUCTION_TIME, |period| {
+        period.max(Duration::from_secs(60))
+    })
 }
 
-/// What so much memory for one shard pays for. An auction may take a quarter of it, so a larger budget needs more.
+/// What so much memory for one shard pays for. An auction may take a quarter of it, so a larger
+/// budget needs more.
 ///
 /// `engine` must run the program, whose own capacity is not looked at.
 pub fn capacity(
@@ -67,19 +78,25 @@ pub fn capacity(
 ) -> Capacity {
     let form = &program.form;
     let results = engine.result_price(program.max_auction_bids.unwrap_or(u64::MAX));
-    let field_bytes = |input: &InputForm| {
-        MEMORY_A_SEALED_BYTE * input.sealed_bytes as u64 + MEMORY_A_CLEAR_BYTE * input.clear_bytes as u64
+    let field_bytes = |input: &InputSpec| {
+        MEMORY_A_CIPHERTEXT_BYTE * input.ciphertext_bytes as u64
+            + MEMORY_A_PLAINTEXT_BYTE * input.plaintext_bytes as u64
     };
     let fields_bytes = form.inputs.iter().map(field_bytes).max().unwrap_or(0);
     let result_bytes = results.bytes_a_bid.saturating_mul(MEMORY_A_RESULT_BYTE);
     let bid_bytes = result_bytes.max(MEMORY_A_BID_BYTES + fields_bytes);
     let listing_bytes = MEMORY_AN_AUCTION_BYTES + MEMORY_A_PARAMETER_BYTES * form.parameters as u64;
-    // Bids and auctions can both be at their limits, so what an auction gives without bids is priced twice as high.
-    let auction_bytes =
-        results.bytes_an_auction.saturating_mul(2 * MEMORY_A_RESULT_BYTE).saturating_add(listing_bytes);
+    // Bids and auctions can both be at their limits, so what an auction gives without bids is
+    // priced twice as high.
+    let auction_bytes = results
+        .bytes_an_auction
+        .saturating_mul(2 * MEMORY_A_RESULT_BYTE)
+        .saturating_add(listing_bytes);
     // All stages of a round are open together.
     let stages_with_bids: BTreeSet<_> = form.inputs.iter().map(|input| input.stage).collect();
-    let divisible_bytes = memory_bytes.saturating_sub(FIXED_BYTES).max(memory_bytes / 4);
+    let divisible_bytes = memory_bytes
+        .saturating_sub(FIXED_BYTES)
+        .max(memory_bytes / 4);
     let window_bytes = divisible_bytes / stages_with_bids.len().max(1) as u64;
     Capacity {
         bids: window_bytes / bid_bytes,
@@ -91,7 +108,8 @@ pub fn capacity(
 
 /// By role, the quota of each member if these are all the parties.
 ///
-/// The roles that give inputs have equal shares of the capacity, and a role's members equal parts of its share.
+/// The roles that give inputs have equal shares of the capacity, and a role's members equal parts
+/// of its share.
 pub fn default_quotas(
     program: &Program,
     capacity: Capacity,
@@ -101,29 +119,44 @@ pub fn default_quotas(
     for party in parties {
         *members.entry(party.role).or_default() += 1;
     }
-    members.into_iter().map(|(role, count)| (role, default_quota(program, capacity, role, count))).collect()
+    members
+        .into_iter()
+        .map(|(role, count)| (role, default_quota(program, capacity, role, count)))
+        .collect()
 }
 
 fn default_quota(program: &Program, capacity: Capacity, role: u8, members: u64) -> Quota {
     let mut bids_max = 0;
     let mut members_min = 1;
     let mut is_open_to_all = false;
-    for (input, giver) in sources(&program.form, role) {
-        bids_max = bids_max.max(if input.slots > 1 { BIDS_MAX } else { SINGLE_SLOT_BIDS_MAX });
-        match giver {
-            Giver::Role(_) => is_open_to_all = true,
-            Giver::Parameter(_) => members_min = NAMED_MEMBERS_MIN,
-            Giver::Only(_) => {}
+    for (input, sender) in sources(&program.form, role) {
+        bids_max = bids_max.max(if input.slots > 1 {
+            BIDS_MAX
+        } else {
+            SINGLE_SLOT_BIDS_MAX
+        });
+        match sender {
+            SenderRole::Role(_) => is_open_to_all = true,
+            SenderRole::Parameter(_) => members_min = NAMED_MEMBERS_MIN,
+            SenderRole::Only(_) => {}
         }
     }
-    let planned = round_up(members).max(if is_open_to_all { MEMBERS_MIN } else { members_min });
+    let planned = round_up(members).max(if is_open_to_all {
+        MEMBERS_MIN
+    } else {
+        members_min
+    });
 
     let mut slots = u64::from(Quota::UNLIMITED.slots);
-    for (input, giver) in sources(&program.form, role) {
-        let givers_in_an_auction = if matches!(giver, Giver::Role(_)) { planned } else { 1 };
-        let share = program.max_auction_bids.unwrap_or(u64::MAX) / input.givers.len() as u64;
-        if share / givers_in_an_auction < u64::from(input.slots) {
-            slots = slots.min(share / givers_in_an_auction);
+    for (input, sender) in sources(&program.form, role) {
+        let senders_in_an_auction = if matches!(sender, SenderRole::Role(_)) {
+            planned
+        } else {
+            1
+        };
+        let share = program.max_auction_bids.unwrap_or(u64::MAX) / input.senders.len() as u64;
+        if share / senders_in_an_auction < u64::from(input.slots) {
+            slots = slots.min(share / senders_in_an_auction);
         }
     }
     let parts = planned * giving_roles(&program.form);
@@ -135,18 +168,18 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: u64) 
 }
 
 /// The inputs that a member of this role could give, and as what.
-fn sources(form: &Form, role: u8) -> Vec<(&InputForm, Giver)> {
+fn sources(form: &InputSchema, role: u8) -> Vec<(&InputSpec, SenderRole)> {
     let mut sources = Vec::new();
     for input in &form.inputs {
-        for giver in &input.givers {
-            let is_of_role = match *giver {
-                Giver::Role(giving) => giving == role,
-                Giver::Only(party) => party.role == role,
+        for sender in &input.senders {
+            let is_of_role = match *sender {
+                SenderRole::Role(giving) => giving == role,
+                SenderRole::Only(party) => party.role == role,
                 // The form does not say which role a parameter has.
-                Giver::Parameter(_) => true,
+                SenderRole::Parameter(_) => true,
             };
             if is_of_role {
-                sources.push((input, *giver));
+                sources.push((input, *sender));
             }
         }
     }
@@ -154,17 +187,18 @@ fn sources(form: &Form, role: u8) -> Vec<(&InputForm, Giver)> {
 }
 
 /// At most. Each parameter that gives an input is taken to have a role of its own.
-fn giving_roles(form: &Form) -> u64 {
-    let mut givers = Vec::new();
-    for giver in form.inputs.iter().flat_map(|input| &input.givers) {
-        if !givers.contains(giver) {
-            givers.push(*giver);
+fn giving_roles(form: &InputSchema) -> u64 {
+    let mut senders = Vec::new();
+    for sender in form.inputs.iter().flat_map(|input| &input.senders) {
+        if !senders.contains(sender) {
+            senders.push(*sender);
         }
     }
-    givers.len().max(1) as u64
+    senders.len().max(1) as u64
 }
 
-/// To three significant bits. So a role that grows is cut anew four times as it doubles, and wastes a fifth at most.
+/// To three significant bits. So a role that grows is cut anew four times as it doubles, and wastes
+/// a fifth at most.
 fn round_up(members: u64) -> u64 {
     let step = 1 << members.max(1).ilog2().saturating_sub(2);
     members.max(1).next_multiple_of(step)
@@ -185,15 +219,24 @@ mod tests {
                 output table to all = {output};
             }}"
         );
-        let engine = Engine::new(Arc::new(bulkhead_compiler::compile(&source, Default::default()).unwrap()));
-        let program = crate::describe("wordy", &source, &engine, 1, bulkhead_sharing::Shape::SMALL);
+        let engine = Engine::new(Arc::new(
+            bulkhead_compiler::compile(&source, Default::default()).unwrap(),
+        ));
+        let program = crate::describe(
+            "wordy",
+            &source,
+            &engine,
+            1,
+            bulkhead_mpc_core::TripleLayout::SMALL,
+        );
         capacity(&program, &engine, MEMORY_BYTES, 0)
     }
 
     #[test]
     fn the_capacity_pays_for_results_that_are_far_larger_than_their_bids() {
-        let capacity =
-            capacity_for("bids.map(|bid| indices(1024).map(|step| bid.value as u64 + step as u64))");
+        let capacity = capacity_for(
+            "bids.map(|bid| indices(1024).map(|step| bid.value as u64 + step as u64))",
+        );
         assert!(capacity.bids * 8192 <= MEMORY_BYTES / 4, "{capacity:?}");
         assert!(capacity.bids * 8192 >= MEMORY_BYTES / 16, "{capacity:?}");
     }
@@ -202,6 +245,9 @@ mod tests {
     fn the_capacity_pays_for_results_that_take_no_bids() {
         let capacity = capacity_for("indices(1024).map(|step| bids.count() as u64 + step as u64)");
         assert!(capacity.auctions * 8192 <= MEMORY_BYTES / 8, "{capacity:?}");
-        assert!(capacity.auctions * 8192 >= MEMORY_BYTES / 32, "{capacity:?}");
+        assert!(
+            capacity.auctions * 8192 >= MEMORY_BYTES / 32,
+            "{capacity:?}"
+        );
     }
 }

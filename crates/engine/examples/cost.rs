@@ -1,4 +1,5 @@
-//! What one operator's engine spends on a Tidewater round, apart from the ANDs and openings themselves.
+//! What one operator's engine spends on a Tidewater round, apart from the ANDs and openings
+//! themselves.
 //!
 //! ```text
 //! cargo run --release -p bulkhead-engine --example cost -- examples/lane.bh
@@ -7,8 +8,8 @@
 use anyhow::{Context, Result, anyhow};
 use bulkhead_compiler::{Network, Options, compile};
 use bulkhead_engine::{Batch, Engine};
+use bulkhead_mpc_core::{Layer, MpcBackend, Outcome, PlaintextBackend, Shares, WhichCarry};
 use bulkhead_primitives::{AuctionId, Digest, Party, Window};
-use bulkhead_sharing::{Carry, InTheClear, Joint, Layer, Outcome, Shares};
 use bulkhead_workload::Tidewater;
 use clap::Parser;
 use futures::executor::block_on;
@@ -45,31 +46,64 @@ struct Arguments {
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let source = std::fs::read_to_string(&arguments.program).context("cannot read the program")?;
-    let far = |rtt_ms: u32| Network { round_trip_micros: 1_000 * rtt_ms, megabits_per_second: 1_000 };
-    let options = Options { naive: arguments.naive, network: arguments.rtt_ms.map(far).unwrap_or_default() };
-    let engine = Engine::new(Arc::new(compile(&source, options).map_err(|errors| anyhow!("{errors:?}"))?));
+    let far = |rtt_ms: u32| Network {
+        round_trip_micros: 1_000 * rtt_ms,
+        megabits_per_second: 1_000,
+    };
+    let options = Options {
+        naive: arguments.naive,
+        network: arguments.rtt_ms.map(far).unwrap_or_default(),
+    };
+    let engine = Engine::new(Arc::new(
+        compile(&source, options).map_err(|errors| anyhow!("{errors:?}"))?,
+    ));
     // One batch for each stream, here one after another.
     let streams = u32::from(engine.streams());
     let batch = |seed: u32| -> Result<Batch> {
         let (auctions, bids) = (2_000 / streams, arguments.bids);
-        let traffic = Tidewater { auctions, bids, seed: seed.into(), ..Tidewater::default() };
+        let traffic = Tidewater {
+            auctions,
+            bids,
+            seed: seed.into(),
+            ..Tidewater::default()
+        };
         Ok(engine.batch_of(&traffic.generate(engine.interface())?, Window::first(0))?)
     };
     let batches: Vec<_> = (0..streams).map(batch).collect::<Result<_>>()?;
-    let count = |input: usize| batches.iter().map(|batch| batch.inputs[input].senders.len()).sum();
+    let count = |input: usize| {
+        batches
+            .iter()
+            .map(|batch| batch.inputs[input].senders.len())
+            .sum()
+    };
     let counts: Vec<usize> = (0..batches[0].inputs.len()).map(count).collect();
     let bids = counts.iter().sum::<usize>() as f64;
 
     if arguments.trace {
-        block_on(engine.clear(&batches[0], &mut Untimed { trace: true, ..Untimed::default() }))?;
+        block_on(engine.clear(
+            &batches[0],
+            &mut Untimed {
+                trace: true,
+                ..Untimed::default()
+            },
+        ))?;
     }
-    let runs: Vec<_> = (0..arguments.runs).map(|_| measure(&engine, &batches)).collect::<Result<_>>()?;
-    let cost = runs.into_iter().min_by_key(|cost| cost.time).context("no runs")?;
+    let runs: Vec<_> = (0..arguments.runs)
+        .map(|_| measure(&engine, &batches))
+        .collect::<Result<_>>()?;
+    let cost = runs
+        .into_iter()
+        .min_by_key(|cost| cost.time)
+        .context("no runs")?;
     let estimated = engine.estimate(2_000, &counts)[0].and_gates;
-    let [ands, estimated, opened] = [cost.ands, estimated, cost.opened_bits].map(|count| count as f64 / bids);
+    let [ands, estimated, opened] =
+        [cost.ands, estimated, cost.opened_bits].map(|count| count as f64 / bids);
     let ms = cost.time.as_secs_f64() * 1e3;
     println!("{bids} bids\nproducts a bid | estimated | opened bits a bid | exchanges | core-ms");
-    println!("{ands:14.1} | {estimated:9.1} | {opened:17.1} | {:9} | {ms:7.1}", cost.exchanges);
+    println!(
+        "{ands:14.1} | {estimated:9.1} | {opened:17.1} | {:9} | {ms:7.1}",
+        cost.exchanges
+    );
     Ok(())
 }
 
@@ -85,12 +119,12 @@ struct Cost {
 fn measure(engine: &Engine, batches: &[Batch]) -> Result<Cost> {
     let mut cost = Cost::default();
     for batch in batches {
-        let (mut joint, start) = (Untimed::default(), Instant::now());
-        block_on(engine.clear(batch, &mut joint))?;
-        cost.time += start.elapsed() - joint.spent;
-        cost.ands += joint.plain.ands;
-        cost.opened_bits += joint.plain.opened_bits;
-        cost.exchanges = cost.exchanges.max(joint.plain.exchanges);
+        let (mut mpc, start) = (Untimed::default(), Instant::now());
+        block_on(engine.clear(batch, &mut mpc))?;
+        cost.time += start.elapsed() - mpc.spent;
+        cost.ands += mpc.plain.ands;
+        cost.opened_bits += mpc.plain.opened_bits;
+        cost.exchanges = cost.exchanges.max(mpc.plain.exchanges);
     }
     Ok(cost)
 }
@@ -98,18 +132,24 @@ fn measure(engine: &Engine, batches: &[Batch]) -> Result<Cost> {
 /// Keeps account of its own time, so that it can be left out.
 #[derive(Default)]
 struct Untimed {
-    plain: InTheClear,
+    plain: PlaintextBackend,
     spent: Duration,
     trace: bool,
 }
 
-impl Joint for Untimed {
+impl MpcBackend for Untimed {
     async fn exchange(&mut self, layer: Layer) -> Outcome {
         let start = Instant::now();
         if self.trace {
-            let gates =
-                layer.gates.iter().map(|gates| format!("{:?} x {}", gates.template, 64 * gates.words()));
-            println!("{:4} {}", self.plain.exchanges, gates.collect::<Vec<_>>().join(", "));
+            let gates = layer
+                .gates
+                .iter()
+                .map(|gates| format!("{:?} x {}", gates.template, 64 * gates.words()));
+            println!(
+                "{:4} {}",
+                self.plain.exchanges,
+                gates.collect::<Vec<_>>().join(", ")
+            );
         }
         let outcome = self.plain.exchange(layer).await;
         self.spent += start.elapsed();
@@ -126,7 +166,7 @@ impl Joint for Untimed {
         self.spent += start.elapsed();
     }
 
-    fn add_carry_pad(&mut self, which: Carry, number: u64, to: [&mut [u8]; 3]) {
+    fn add_carry_pad(&mut self, which: WhichCarry, number: u64, to: [&mut [u8]; 3]) {
         self.plain.add_carry_pad(which, number, to);
     }
 }

@@ -15,36 +15,41 @@ pub struct Batch {
 pub struct Auction {
     pub number: AuctionId,
     pub parameters: Vec<u64>,
-    /// Who equivocated in this auction and window, in bidder order. Their bids may stay in the tables.
+    /// Who equivocated in this auction and window, in bidder order. Their bids may stay in the
+    /// tables.
     pub equivocators: Vec<Party>,
-    /// What the previous window left for this auction; empty if it left nothing. See [`crate::Engine::hand_out`].
+    /// What the previous window left for this auction; empty if it left nothing. See
+    /// [`crate::Engine::hand_out`].
     pub carry: Vec<u8>,
 }
 
-/// The standing bids for one input: auction by auction as in the batch, and within each in bidder order.
+/// The standing bids for one input: auction by auction as in the batch, and within each in bidder
+/// order.
 #[derive(Clone, Default)]
 pub struct Bids {
     /// How many bids each auction has.
     pub counts: Vec<u32>,
     pub senders: Vec<Party>,
     pub slots: Vec<u8>,
-    /// Every bid's [`Prepared::clear`], end to end.
+    /// Every bid's [`PreparedBid::clear`], end to end.
     pub clear: Vec<u8>,
-    /// The three planes of this operator's shares of every bid's [`Prepared::sealed`], end to end.
+    /// The three planes of this operator's shares of every bid's [`PreparedBid::sealed`], end to
+    /// end.
     pub sealed: [Vec<u8>; 3],
 }
 
 /// How one auction ended. Every honest operator gets the same.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Cleared {
+pub struct ClearedAuction {
     pub outcome: Outcome,
-    /// For the next window, and fit for anyone to see. Empty in a program of one stage and no state.
+    /// For the next window, and fit for anyone to see. Empty in a program of one stage and no
+    /// state.
     pub carry: Vec<u8>,
 }
 
 /// One party in one auction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Seat<'a> {
+pub struct Participant<'a> {
     pub window: Window,
     pub auction: AuctionId,
     pub parameters: &'a [u64],
@@ -53,7 +58,7 @@ pub struct Seat<'a> {
 
 /// One bid as its sender's own program leaves it. Both lengths are constants of the input.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Prepared {
+pub struct PreparedBid {
     /// Travels as it is.
     pub clear: Vec<u8>,
     /// Travels under the sender's pads.

@@ -1,9 +1,10 @@
-//! Values as bytes: a scalar is whole bytes, least significant first, and a list is its length and then its
-//! rows. The format is linear, so shares of a value are written just as the value is, plane by plane.
+//! Values as bytes: a scalar is whole bytes, least significant first, and a list is its length and
+//! then its rows. The format is linear, so shares of a value are written just as the value is,
+//! plane by plane.
 
 use crate::{Error, data::Data, segments::Segments};
 use bulkhead_language::{Value, ir::Type, scalar::Scalar};
-use bulkhead_sharing::{Joint, Rows};
+use bulkhead_mpc_core::{MpcBackend, Rows};
 use std::sync::Arc;
 
 /// Says which output, or which input's openings, the next bytes of a result are.
@@ -21,21 +22,41 @@ pub fn put(to: &mut Vec<u8>, scalar: Scalar, word: u64) {
 
 /// The scalar at the start of these bytes.
 pub fn get(bytes: &[u8], scalar: Scalar) -> u64 {
-    let short = || bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-    bytes.first_chunk().map_or_else(short, |word| u64::from_le_bytes(*word)) & scalar.mask()
+    let short = || {
+        bytes
+            .iter()
+            .rev()
+            .fold(0, |word, &byte| word << 8 | u64::from(byte))
+    };
+    bytes
+        .first_chunk()
+        .map_or_else(short, |word| u64::from_le_bytes(*word))
+        & scalar.mask()
 }
 
 pub fn put_public(to: &mut Rows, scalar: Scalar, word: u64) {
-    to.planes.iter_mut().zip([word, 0, 0]).for_each(|(plane, word)| put(plane, scalar, word));
+    to.planes
+        .iter_mut()
+        .zip([word, 0, 0])
+        .for_each(|(plane, word)| put(plane, scalar, word));
 }
 
 /// Reveals these bytes to every operator.
-pub async fn open(rows: &Rows, joint: &mut impl Joint) -> Vec<u8> {
+pub async fn open(rows: &Rows, mpc: &mut impl MpcBackend) -> Vec<u8> {
     if rows.bytes() == 0 {
         return Vec::new();
     }
-    let words = |plane: &Vec<u8>| plane.chunks(8).map(|bytes| get(bytes, Scalar::Unsigned(64))).collect();
-    let opened = joint.open(&bulkhead_sharing::Shares { planes: rows.planes.each_ref().map(words) }).await;
+    let words = |plane: &Vec<u8>| {
+        plane
+            .chunks(8)
+            .map(|bytes| get(bytes, Scalar::Unsigned(64)))
+            .collect()
+    };
+    let opened = mpc
+        .open(&bulkhead_mpc_core::Shares {
+            planes: rows.planes.each_ref().map(words),
+        })
+        .await;
     let mut bytes: Vec<u8> = opened.iter().flat_map(|word| word.to_le_bytes()).collect();
     bytes.truncate(rows.bytes());
     bytes
@@ -57,9 +78,13 @@ pub enum Piece {
 }
 
 impl Finished {
-    pub fn clear(data: &Data) -> Result<Self, Error> {
+    pub fn plaintext(data: &Data) -> Result<Self, Error> {
         let planes = vec![data.column.words()?.into_owned()];
-        Ok(Self { scalar: data.column.scalar, nesting: data.nesting.clone(), planes })
+        Ok(Self {
+            scalar: data.column.scalar,
+            nesting: data.nesting.clone(),
+            planes,
+        })
     }
 
     pub fn shared(data: &Data) -> Self {
@@ -70,16 +95,25 @@ impl Finished {
         }
     }
 
-    /// Goes through the value at a level of nesting, where 0 means a whole lane, in the order of its bytes.
+    /// Goes through the value at a level of nesting, where 0 means a whole lane, in the order of
+    /// its bytes.
     pub fn visit(&self, level: usize, place: usize, meet: &mut impl FnMut(Piece)) {
-        let Some(segments) = self.nesting.get(level) else { return meet(Piece::Scalar(place)) };
+        let Some(segments) = self.nesting.get(level) else {
+            return meet(Piece::Scalar(place));
+        };
         meet(Piece::Length(segments.run(place).len() as u64));
-        segments.run(place).for_each(|row| self.visit(level + 1, row as usize, meet));
+        segments
+            .run(place)
+            .for_each(|row| self.visit(level + 1, row as usize, meet));
     }
 
     pub fn put_share(&self, place: usize, to: &mut Rows) {
         for (index, plane) in to.planes.iter_mut().enumerate() {
-            put(plane, self.scalar, self.planes.get(index).map_or(0, |words| words[place]));
+            put(
+                plane,
+                self.scalar,
+                self.planes.get(index).map_or(0, |words| words[place]),
+            );
         }
     }
 
@@ -112,9 +146,14 @@ impl<'a> Reader<'a> {
         Ok(get(self.bytes(width(scalar))?, scalar))
     }
 
-    /// Every row takes a byte at least, so a false length runs out of bytes before it runs out of memory.
+    /// Every row takes a byte at least, so a false length runs out of bytes before it runs out of
+    /// memory.
     pub fn value(&mut self, ty: Type) -> Result<Value, Error> {
-        let Some(depth) = ty.depth.checked_sub(1) else { return self.word(ty.scalar).map(Value::Word) };
-        (0..self.word(Scalar::COUNT)?).map(|_| self.value(Type { depth, ..ty })).collect()
+        let Some(depth) = ty.depth.checked_sub(1) else {
+            return self.word(ty.scalar).map(Value::Word);
+        };
+        (0..self.word(Scalar::COUNT)?)
+            .map(|_| self.value(Type { depth, ..ty }))
+            .collect()
     }
 }

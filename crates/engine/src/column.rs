@@ -8,7 +8,8 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-/// Cheap to clone. It takes the cheapest form that its contents allow, whatever mechanism it was given.
+/// Cheap to clone. It takes the cheapest form that its contents allow, whatever mechanism it was
+/// given.
 #[derive(Clone)]
 pub struct Column {
     pub scalar: Scalar,
@@ -19,12 +20,12 @@ pub struct Column {
 #[derive(Clone)]
 enum Cells {
     Uniform(u64),
-    Clear(Arc<Clear>),
+    Clear(Arc<Plaintext>),
     /// Some may be shared.
     Wires(Arc<[Wire]>),
 }
 
-struct Clear {
+struct Plaintext {
     words: Vec<u64>,
     /// Made when the column first meets a shared one.
     wires: OnceLock<Number>,
@@ -32,26 +33,46 @@ struct Clear {
 
 impl Column {
     pub fn uniform(scalar: Scalar, lanes: usize, word: u64) -> Self {
-        Self { scalar, lanes, cells: Cells::Uniform(word) }
+        Self {
+            scalar,
+            lanes,
+            cells: Cells::Uniform(word),
+        }
     }
 
-    pub fn clear(scalar: Scalar, words: Vec<u64>) -> Self {
+    pub fn plaintext(scalar: Scalar, words: Vec<u64>) -> Self {
         let (lanes, first) = (words.len(), words.first().copied().unwrap_or(0));
         if words.iter().all(|&word| word == first) {
             return Self::uniform(scalar, lanes, first);
         }
-        Self { scalar, lanes, cells: Cells::Clear(Arc::new(Clear { words, wires: OnceLock::new() })) }
+        Self {
+            scalar,
+            lanes,
+            cells: Cells::Clear(Arc::new(Plaintext {
+                words,
+                wires: OnceLock::new(),
+            })),
+        }
     }
 
     pub fn from_wires(scalar: Scalar, lanes: usize, wires: Number) -> Self {
         debug_assert_eq!(wires.len(), scalar.bits() as usize);
-        let word =
-            wires.iter().rev().try_fold(0, |word, wire| Some(word << 1 | u64::from(wire.as_constant()?)));
-        Self { scalar, lanes, cells: word.map_or_else(|| Cells::Wires(wires.into()), Cells::Uniform) }
+        let word = wires.iter().rev().try_fold(0, |word, wire| {
+            Some(word << 1 | u64::from(wire.as_constant()?))
+        });
+        Self {
+            scalar,
+            lanes,
+            cells: word.map_or_else(|| Cells::Wires(wires.into()), Cells::Uniform),
+        }
     }
 
     pub fn as_uniform(&self) -> Option<u64> {
-        if let Cells::Uniform(word) = self.cells { Some(word) } else { None }
+        if let Cells::Uniform(word) = self.cells {
+            Some(word)
+        } else {
+            None
+        }
     }
 
     pub fn is_shared(&self) -> bool {
@@ -68,7 +89,10 @@ impl Column {
                 .fold(0, |varying, word| varying | (word ^ clear.words[0]))
                 .count_ones()
                 .into(),
-            Cells::Wires(wires) => wires.iter().filter(|wire| wire.as_constant().is_none()).count() as u64,
+            Cells::Wires(wires) => wires
+                .iter()
+                .filter(|wire| wire.as_constant().is_none())
+                .count() as u64,
         }
     }
 
@@ -77,7 +101,9 @@ impl Column {
         match &self.cells {
             Cells::Uniform(word) => Ok(vec![*word; self.lanes].into()),
             Cells::Clear(clear) => Ok((&clear.words).into()),
-            Cells::Wires(_) if self.is_shared() => Err(Error::Invalid("a secret is used in the clear")),
+            Cells::Wires(_) if self.is_shared() => {
+                Err(Error::Invalid("a secret is used in the clear"))
+            }
             Cells::Wires(wires) => Ok(bulkhead_circuit::public_values(wires, self.lanes).into()),
         }
     }
@@ -96,9 +122,10 @@ impl Column {
         let width = self.scalar.bits() as usize;
         match &self.cells {
             Cells::Uniform(word) => bulkhead_circuit::constant(*word, width),
-            Cells::Clear(clear) => {
-                clear.wires.get_or_init(|| circuit.public_number(&clear.words, width)).clone()
-            }
+            Cells::Clear(clear) => clear
+                .wires
+                .get_or_init(|| circuit.public_number(&clear.words, width))
+                .clone(),
             Cells::Wires(wires) => wires.to_vec(),
         }
     }
@@ -115,9 +142,9 @@ impl Column {
     /// In shares, even if everyone knows it. A constant stays as it is.
     pub fn concealed(&self, circuit: &mut Circuit) -> Self {
         match self.cells {
-            Cells::Clear(_) => {
-                self.rewire(circuit, self.lanes, |circuit, wire| circuit.conceal(wire, self.lanes))
-            }
+            Cells::Clear(_) => self.rewire(circuit, self.lanes, |circuit, wire| {
+                circuit.conceal(wire, self.lanes)
+            }),
             _ => self.clone(),
         }
     }
@@ -126,8 +153,10 @@ impl Column {
         match &self.cells {
             Cells::Uniform(word) => Self::uniform(self.scalar, route.lanes(), *word),
             _ if route.is_identity() => self.clone(),
-            Cells::Clear(clear) => Self::clear(self.scalar, route.apply(&clear.words)),
-            Cells::Wires(_) => self.rewire(circuit, route.lanes(), |circuit, wire| circuit.take(wire, route)),
+            Cells::Clear(clear) => Self::plaintext(self.scalar, route.apply(&clear.words)),
+            Cells::Wires(_) => self.rewire(circuit, route.lanes(), |circuit, wire| {
+                circuit.take(wire, route)
+            }),
         }
     }
 
@@ -147,8 +176,12 @@ impl Column {
         }
         if let [Some(mut words), Some(new)] = Self::all_words([self, new]) {
             let cells = words.to_mut();
-            route.indices().iter().zip(&*new).for_each(|(&lane, &word)| cells[lane as usize] = word);
-            return Self::clear(self.scalar, words.into_owned());
+            route
+                .indices()
+                .iter()
+                .zip(&*new)
+                .for_each(|(&lane, &word)| cells[lane as usize] = word);
+            return Self::plaintext(self.scalar, words.into_owned());
         }
         let [whole, old, new] = [self, old, new].map(|column| column.wires(circuit));
         let changes = circuit.bitwise(&old, &new, Circuit::xor);
@@ -162,15 +195,24 @@ impl Column {
     pub fn concatenate(circuit: &mut Circuit, scalar: Scalar, parts: &[&Self]) -> Self {
         if !parts.iter().any(|part| part.is_shared()) {
             let words: Vec<_> = parts.iter().flat_map(|part| part.words()).collect();
-            return Self::clear(scalar, words.concat());
+            return Self::plaintext(scalar, words.concat());
         }
-        let numbers: Vec<_> = parts.iter().map(|part| (part.wires(circuit), part.lanes)).collect();
+        let numbers: Vec<_> = parts
+            .iter()
+            .map(|part| (part.wires(circuit), part.lanes))
+            .collect();
         let wires = (0..scalar.bits() as usize).map(|bit| {
-            let pieces: Vec<_> =
-                numbers.iter().map(|(number, lanes)| (number[bit].clone(), *lanes)).collect();
+            let pieces: Vec<_> = numbers
+                .iter()
+                .map(|(number, lanes)| (number[bit].clone(), *lanes))
+                .collect();
             circuit.concatenate(&pieces)
         });
-        Self::from_wires(scalar, parts.iter().map(|part| part.lanes).sum(), wires.collect())
+        Self::from_wires(
+            scalar,
+            parts.iter().map(|part| part.lanes).sum(),
+            wires.collect(),
+        )
     }
 
     /// Each column's words, unless any of them is shared.
@@ -185,7 +227,11 @@ impl Column {
         lanes: usize,
         gate: impl Fn(&mut Circuit, &Wire) -> Wire,
     ) -> Self {
-        let wires = self.wires(circuit).iter().map(|wire| gate(circuit, wire)).collect();
+        let wires = self
+            .wires(circuit)
+            .iter()
+            .map(|wire| gate(circuit, wire))
+            .collect();
         Self::from_wires(self.scalar, lanes, wires)
     }
 }

@@ -1,8 +1,8 @@
 //! Commitments: a hash of one bid's committed columns, its place and a nonce of its own.
 //!
-//! The hash travels in the clear under the bidder's signature, and what it hashes travels sealed. The
-//! operators open that without the bidder, and publish it with the result. Anyone who has the bidder's sheet
-//! can then check it, and trusts no operator in doing so.
+//! The hash travels in plaintext under the bidder's signature, and what it hashes travels sealed.
+//! The operators open that without the bidder, and publish it with the result. Anyone who has the
+//! bidder's sheet can then check it, and trusts no operator in doing so.
 
 use crate::{
     Engine, Error,
@@ -46,19 +46,36 @@ impl<'a> Opening<'a> {
 
     pub(crate) fn read(from: &mut Reader<'a>, input: usize, length: usize) -> Result<Self, Error> {
         let sender = Party::from_word(from.word(Scalar::Party)?);
-        let &[slot, honest @ (0 | 1)] = from.bytes(2)? else { return Err(BAD_RESULT) };
-        Ok(Self { input, sender, slot, honest: honest == 1, bytes: from.bytes(length)? })
+        let &[slot, honest @ (0 | 1)] = from.bytes(2)? else {
+            return Err(BAD_RESULT);
+        };
+        Ok(Self {
+            input,
+            sender,
+            slot,
+            honest: honest == 1,
+            bytes: from.bytes(length)?,
+        })
     }
 }
 
 impl Engine {
-    /// Whether the operators' verdict on an opening is right, given the clear part of the bid itself.
+    /// Whether the operators' verdict on an opening is right, given the plaintext part of the bid
+    /// itself.
     ///
-    /// An `honest` opening that passes is what the bidder committed to, whatever the operators did. That
-    /// a dishonest one is really what was sealed rests on the certificate of its result.
-    pub fn check_opening(&self, window: Window, auction: AuctionId, opening: &Opening, clear: &[u8]) -> bool {
+    /// An `honest` opening that passes is what the bidder committed to, whatever the operators did.
+    /// That a dishonest one is really what was sealed rests on the certificate of its result.
+    pub fn check_opening(
+        &self,
+        window: Window,
+        auction: AuctionId,
+        opening: &Opening,
+        clear: &[u8],
+    ) -> bool {
         let layout = self.layouts.get(opening.input);
         let commitment = layout.and_then(|layout| clear.get(layout.bytes(Part::Clear)..));
-        commitment.is_some_and(|commitment| (commitment == opening.hash(window, auction)) == opening.honest)
+        commitment.is_some_and(|commitment| {
+            (commitment == opening.hash(window, auction)) == opening.honest
+        })
     }
 }

@@ -1,17 +1,17 @@
 //! What a stage will cost, and which shape of circuit makes that least.
 
 use crate::{
-    BATCH_BYTES_MAX, Batch, Cleared, Engine, Error, Price, STREAM_BIDS_MIN, Seat, Shape,
-    price::PENDING_GATE_BYTES,
+    BATCH_BYTES_MAX, Batch, ClearedAuction, CostModel, Engine, Error, Participant, Price,
+    STREAM_BIDS_MIN, price::PENDING_GATE_BYTES,
 };
 use bulkhead_circuit::{Circuit, PENDING_GATES};
 use bulkhead_compiler::{Compiled, Network};
 use bulkhead_language::{
-    interface::{Giver, Input},
+    interface::{Input, SenderRole},
     scalar::Scalar,
 };
+use bulkhead_mpc_core::{GROUP_BITS, PlaintextBackend, TripleLayout as Layout, Usage};
 use bulkhead_primitives::{Party, Window};
-use bulkhead_sharing::{GROUP_BITS, InTheClear, Shape as Layout, Usage};
 use futures::FutureExt;
 use std::{
     collections::BTreeSet,
@@ -21,10 +21,11 @@ use std::{
     },
 };
 
-/// Wide gates need a pool for each template, which is worth keeping only if an exchange takes as long as sending
-/// this many bits to each peer. That is about 10 ms at 1 Gbit/s, or 2 ms at 5.
+/// Wide gates need a pool for each template, which is worth keeping only if an exchange takes as
+/// long as sending this many bits to each peer. That is about 10 ms at 1 Gbit/s, or 2 ms at 5.
 const WIDE_FROM_BITS: u64 = 800_000;
-/// They are also worth it from this round trip on, however slow the link. Narrow gates take four times the exchanges.
+/// They are also worth it from this round trip on, however slow the link. Narrow gates take four
+/// times the exchanges.
 const WIDE_FROM_MICROS: u32 = 10_000;
 /// A fast link is no reason to go wide: then the processors are the limit, and not the link.
 const FASTEST_MEGABITS: u64 = 2_500;
@@ -32,19 +33,22 @@ const FASTEST_MEGABITS: u64 = 2_500;
 const WIDE_STREAMS: u8 = 8;
 /// So only about one bit in so many holds anything up.
 const OVERLAP: u64 = 2;
-/// One and a half opened bits. A product costs a bit to each peer whenever it is made, and the wide gates that spend
-/// products also open more bits. The price never depends on how many are ready, so no operator's word picks a circuit.
-const PRODUCT_PRICE: u64 = 3 * Shape::OPENED_BIT / 2;
+/// One and a half opened bits. A product costs a bit to each peer whenever it is made, and the wide
+/// gates that spend products also open more bits. The price never depends on how many are ready, so
+/// no operator's word picks a circuit.
+const PRODUCT_PRICE: u64 = 3 * CostModel::OPENED_BIT / 2;
 /// In the choice of streams, a bid counts once for each of these that the program may need for it.
 const BYTES_A_PLAIN_BID: u64 = 1 << 10;
 /// A real round's sizes are not known in advance, so a dry run takes auctions in these proportions.
 const SAMPLE: [usize; 8] = [8, 2, 24, 4, 12, 3, 6, 5];
-/// A dry run has no more bids than this in its mean auction, and no more auctions. The rest is scaled.
+/// A dry run has no more bids than this in its mean auction, and no more auctions. The rest is
+/// scaled.
 const SAMPLE_BIDS_MAX: u64 = 1 << 12;
 const SAMPLE_AUCTIONS_MAX: u64 = 1 << 9;
 /// A dry run is cut down until its [`Price`] is no more than this much of a processor's time.
 const DRY_RUN_SECONDS_MAX: f64 = 0.5;
-/// Wide gadgets can build far more gates than a price says. So a dry run is also given up after so many.
+/// Wide gadgets can build far more gates than a price says. So a dry run is also given up after so
+/// many.
 const DRY_RUN_GATES_MAX: u64 = 2_500_000;
 /// Making up a bid, and reading it in, for each of its bytes.
 const SECONDS_A_BID_BYTE: f64 = 3e-8;
@@ -54,7 +58,7 @@ const FOOTPRINT_SLACK: f64 = 6.0;
 /// Of one stage, in one shard.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Estimate {
-    /// Prepared products, in the words of 64 lanes that use them. An AND takes one.
+    /// Triples, in the words of 64 lanes that use them. An AND takes one.
     pub and_gates: u64,
     /// One after another, each taking half a round trip.
     pub exchanges: u64,
@@ -62,7 +66,7 @@ pub struct Estimate {
     pub sent_bytes: u64,
     /// After the close, by all streams together, in whole groups.
     pub opened_bits: u64,
-    /// The most turns of loops in a stream, which take time even in the clear.
+    /// The most turns of loops in a stream, which take time even in plaintext.
     pub turns: u64,
     /// Of the batches that run at once.
     pub memory_bytes: u64,
@@ -105,24 +109,26 @@ impl Round {
     }
 }
 
-/// How many bits an operator can send to each peer in half a round trip, if it sends so many megabits a second.
+/// How many bits an operator can send to each peer in half a round trip, if it sends so many
+/// megabits a second.
 fn bits_in_flight(compiled: &Compiled, network: Network, megabits: u64) -> u64 {
     u64::from(network.round_trip_micros) * megabits / 2 / peers(compiled)
 }
 
-/// A layer costs half a round trip, and a gate costs the time to send its bits to every peer. The batches of a
-/// shard run side by side, so they wait together but take turns on the link.
-pub fn shape(compiled: &Compiled, network: Network) -> Shape {
+/// A layer costs half a round trip, and a gate costs the time to send its bits to every peer. The
+/// batches of a shard run side by side, so they wait together but take turns on the link.
+pub fn shape(compiled: &Compiled, network: Network) -> CostModel {
     let megabits = u64::from(network.megabits_per_second);
     let usable_bits = bits_in_flight(compiled, network, megabits.min(FASTEST_MEGABITS));
     if usable_bits < WIDE_FROM_BITS && network.round_trip_micros < WIDE_FROM_MICROS {
         // An AND takes one bit for its triple, and two to use it.
-        return Shape::narrow(
-            bits_in_flight(compiled, network, megabits) / (3 * u64::from(Layout::STANDARD.streams())),
+        return CostModel::narrow(
+            bits_in_flight(compiled, network, megabits)
+                / (3 * u64::from(Layout::STANDARD.streams())),
         );
     }
     let opened_bits = 2 * usable_bits / u64::from(WIDE_STREAMS);
-    Shape::wide(OVERLAP * opened_bits * Shape::OPENED_BIT, PRODUCT_PRICE)
+    CostModel::wide(OVERLAP * opened_bits * CostModel::OPENED_BIT, PRODUCT_PRICE)
 }
 
 fn peers(compiled: &Compiled) -> u64 {
@@ -132,14 +138,25 @@ fn peers(compiled: &Compiled) -> u64 {
 impl Engine {
     /// How many streams the cost model counts on.
     pub fn streams(&self) -> u8 {
-        if self.shape.is_wide() { WIDE_STREAMS } else { Layout::STANDARD.streams() }
+        if self.shape.is_wide() {
+            WIDE_STREAMS
+        } else {
+            Layout::STANDARD.streams()
+        }
     }
 
     /// How many of so many `streams` are given auctions, in a round with so many bids in all.
     ///
-    /// Each stream pays for a whole group of every template in every layer, however few lanes it has. With wide gates
-    /// that would be most of a small round's bytes, so a stream is used only if it gets `stream_bids_min` bids.
-    pub fn busy_streams(&self, streams: u8, stream_bids_min: u32, auctions: usize, bids: usize) -> u8 {
+    /// Each stream pays for a whole group of every template in every layer, however few lanes it
+    /// has. With wide gates that would be most of a small round's bytes, so a stream is used only
+    /// if it gets `stream_bids_min` bids.
+    pub fn busy_streams(
+        &self,
+        streams: u8,
+        stream_bids_min: u32,
+        auctions: usize,
+        bids: usize,
+    ) -> u8 {
         let auctions = auctions.max(1) as u64;
         let mut busy = auctions.min(streams.into());
         if self.shape.is_wide() && stream_bids_min > 0 {
@@ -155,21 +172,24 @@ impl Engine {
         self.shape.is_wide()
     }
 
-    /// What clearing this batch would use, from its public part alone. `None` if it cannot be run as it stands.
+    /// What clearing this batch would use, from its public part alone. `None` if it cannot be run
+    /// as it stands.
     pub fn usage_of(&self, mut batch: Batch) -> Option<Usage> {
-        // Peers see how much we prepare. If that depended on our shares, it would tell two cheaters of a third.
+        // Peers see how much we prepare. If that depended on our shares, it would tell two cheaters
+        // of a third.
         for plane in batch.inputs.iter_mut().flat_map(|bids| &mut bids.sealed) {
             plane.fill(0);
         }
-        let mut joint = InTheClear::default();
-        self.clear(&batch, &mut joint).now_or_never()?.ok()?;
-        Some(joint.usage)
+        let mut mpc = PlaintextBackend::default();
+        self.clear(&batch, &mut mpc).now_or_never()?.ok()?;
+        Some(mpc.usage)
     }
 
     /// The cost of each stage of so many auctions with so many bids in all for each input.
     ///
-    /// It runs some made-up auctions in the clear, as large as it can afford, and scales up as their [`Price`] grows.
-    /// Nothing may depend on it being right: a program whose work follows the values that it releases can cost more.
+    /// It runs some made-up auctions in plaintext, as large as it can afford, and scales up as
+    /// their [`Price`] grows. Nothing may depend on it being right: a program whose work follows
+    /// the values that it releases can cost more.
     pub fn estimate(&self, auctions: usize, bids_per_input: &[usize]) -> Vec<Estimate> {
         if auctions == 0 {
             return vec![Estimate::default(); self.interface().stages.len()];
@@ -178,17 +198,27 @@ impl Engine {
         let prices = self.prices(round.auctions_a_batch(), round.bids);
         let sampled = self.sample(round, &prices, bids_per_input);
         let is_bound = sampled.is_none();
-        let counts = sampled.unwrap_or_else(|| prices.iter().map(|price| self.bound(round, price)).collect());
+        let counts = sampled.unwrap_or_else(|| {
+            prices
+                .iter()
+                .map(|price| self.bound(round, price))
+                .collect()
+        });
 
         // Openings are folded to half their size on any link that is slower than the default.
         let is_folded = self.network.megabits_per_second < Network::default().megabits_per_second;
         let footprint = self.footprint(round.bids);
         let batches_a_stream = round.batches().div_ceil(round.streams);
-        let row_bytes = footprint.memory_bytes as f64 * round.auctions_a_batch() as f64 / FOOTPRINT_SLACK;
+        let row_bytes =
+            footprint.memory_bytes as f64 * round.auctions_a_batch() as f64 / FOOTPRINT_SLACK;
         let mut estimates = Vec::new();
         for counts in counts {
-            let sent_bits =
-                counts.products + if is_folded { counts.opened_bits / 2.0 } else { counts.opened_bits };
+            let sent_bits = counts.products
+                + if is_folded {
+                    counts.opened_bits / 2.0
+                } else {
+                    counts.opened_bits
+                };
             let gate_bytes = counts.pending_gates * PENDING_GATE_BYTES;
             estimates.push(Estimate {
                 and_gates: counts.and_gates as u64,
@@ -206,12 +236,25 @@ impl Engine {
 
     fn deal(&self, auctions: u64, bids_per_input: &[usize]) -> Round {
         let bids = (bids_per_input.iter().copied().max().unwrap_or(0) as u64).div_ceil(auctions);
-        let all_bids = bids_per_input.iter().fold(0, |sum: usize, &bids| sum.saturating_add(bids));
-        let streams = self.busy_streams(self.streams(), STREAM_BIDS_MIN, auctions as usize, all_bids).into();
-        let auction_bytes = bids.saturating_mul(self.bytes_a_bid(bids)).min(BATCH_BYTES_MAX);
-        let batches_a_stream =
-            auctions.saturating_mul(auction_bytes).div_ceil(streams * BATCH_BYTES_MAX).max(1);
-        Round { auctions, bids, streams, batches_a_stream }
+        let all_bids = bids_per_input
+            .iter()
+            .fold(0, |sum: usize, &bids| sum.saturating_add(bids));
+        let streams = self
+            .busy_streams(self.streams(), STREAM_BIDS_MIN, auctions as usize, all_bids)
+            .into();
+        let auction_bytes = bids
+            .saturating_mul(self.bytes_a_bid(bids))
+            .min(BATCH_BYTES_MAX);
+        let batches_a_stream = auctions
+            .saturating_mul(auction_bytes)
+            .div_ceil(streams * BATCH_BYTES_MAX)
+            .max(1);
+        Round {
+            auctions,
+            bids,
+            streams,
+            batches_a_stream,
+        }
     }
 
     fn bound(&self, round: Round, price: &Price) -> Counts {
@@ -227,8 +270,14 @@ impl Engine {
         }
     }
 
-    /// For each stage. `prices` are those of one of the round's batches. `None` if even the least dry run is too dear.
-    fn sample(&self, round: Round, prices: &[Price], bids_per_input: &[usize]) -> Option<Vec<Counts>> {
+    /// For each stage. `prices` are those of one of the round's batches. `None` if even the least
+    /// dry run is too dear.
+    fn sample(
+        &self,
+        round: Round,
+        prices: &[Price],
+        bids_per_input: &[usize],
+    ) -> Option<Vec<Counts>> {
         // A loop takes as many turns as its longest list has rows, and its lanes choose its gates.
         let has_loops = prices.iter().any(|price| price.loop_exchanges > 0.0);
         let weights = if has_loops {
@@ -240,20 +289,31 @@ impl Engine {
         };
         let sample_auctions = weights.len() as u64;
         let total_weight = weights.iter().sum::<usize>() as u64;
-        let unevenness = weights.iter().max().map_or(1, |&most| most as u64 * sample_auctions / total_weight);
-        let bids = self.affordable_bids(sample_auctions, unevenness, round.bids.min(SAMPLE_BIDS_MAX))?;
+        let unevenness = weights
+            .iter()
+            .max()
+            .map_or(1, |&most| most as u64 * sample_auctions / total_weight);
+        let bids =
+            self.affordable_bids(sample_auctions, unevenness, round.bids.min(SAMPLE_BIDS_MAX))?;
         let is_thinned = bids < round.bids;
         // For a real batch's auctions, so that both prices are for circuits of one form.
-        let sample_prices =
-            if is_thinned { self.prices(round.auctions_a_batch(), bids) } else { prices.to_vec() };
+        let sample_prices = if is_thinned {
+            self.prices(round.auctions_a_batch(), bids)
+        } else {
+            prices.to_vec()
+        };
 
         let mut engine = self.clone();
-        let mut times_smaller = round.auctions as f64 / round.batches() as f64 / sample_auctions as f64;
+        let mut times_smaller =
+            round.auctions as f64 / round.batches() as f64 / sample_auctions as f64;
         if !has_loops {
-            times_smaller *=
-                growth(prices.iter().map(|it| it.ands).sum(), sample_prices.iter().map(|it| it.ands).sum());
+            times_smaller *= growth(
+                prices.iter().map(|it| it.ands).sum(),
+                sample_prices.iter().map(|it| it.ands).sum(),
+            );
         }
-        // With fewer lanes and a cheaper exchange, gadgets take the forms that they would in a real batch.
+        // With fewer lanes and a cheaper exchange, gadgets take the forms that they would in a real
+        // batch.
         engine.shape.exchange = (self.shape.exchange as f64 / times_smaller) as u64;
         if is_thinned {
             // What a long loop spends on wide gates must not be scaled up with its turns.
@@ -262,55 +322,72 @@ impl Engine {
         let count = |input: usize, weight: usize| {
             let in_round = bids_per_input.get(input).copied().unwrap_or(0) as u128;
             let in_sample = in_round * u128::from(sample_auctions * bids) * weight as u128;
-            in_sample.div_ceil(u128::from(round.auctions * round.bids.max(1)) * u128::from(total_weight))
+            in_sample
+                .div_ceil(u128::from(round.auctions * round.bids.max(1)) * u128::from(total_weight))
                 as usize
         };
         let stages = engine.dry_run(&weights, count).ok()?;
 
         let mut counts = Vec::new();
         for ((run, price), sample_price) in stages.into_iter().zip(prices).zip(&sample_prices) {
-            // Lanes grow with the auctions. What fills up the last group of a layer is paid once in each batch.
-            let lanes =
-                growth(price.ands, sample_price.ands) * round.auctions as f64 / sample_auctions as f64;
+            // Lanes grow with the auctions. What fills up the last group of a layer is paid once in
+            // each batch.
+            let lanes = growth(price.ands, sample_price.ands) * round.auctions as f64
+                / sample_auctions as f64;
             let layers = growth(price.exchanges, sample_price.exchanges);
             let in_whole_groups = |used: u64, taken: u64| {
-                used as f64 * lanes + taken.saturating_sub(used) as f64 * layers * round.batches() as f64
+                used as f64 * lanes
+                    + taken.saturating_sub(used) as f64 * layers * round.batches() as f64
             };
-            let wide = if is_thinned { self.wide_products_of(price) * round.batches() as f64 } else { 0.0 };
-            let joint = run.joint;
+            let wide = if is_thinned {
+                self.wide_products_of(price) * round.batches() as f64
+            } else {
+                0.0
+            };
+            let mpc = run.mpc;
             counts.push(Counts {
-                and_gates: joint.ands as f64 * lanes,
-                products: in_whole_groups(joint.ands, joint.usage.products()) + wide,
-                opened_bits: in_whole_groups(joint.opened_bits, joint.opened_bits_in_whole_groups),
-                exchanges: joint.exchanges as f64 * layers,
+                and_gates: mpc.ands as f64 * lanes,
+                products: in_whole_groups(mpc.ands, mpc.usage.products()) + wide,
+                opened_bits: in_whole_groups(mpc.opened_bits, mpc.opened_bits_in_whole_groups),
+                exchanges: mpc.exchanges as f64 * layers,
                 // A dry run is thinned only where it would build more gates than may wait.
                 pending_gates: run.pending_gates as f64,
-                usage: joint.usage,
+                usage: mpc.usage,
             });
         }
         Some(counts)
     }
 
-    /// The most bids in a mean auction, up to `wanted`, with which a dry run of so many auctions is quick.
-    /// The largest auction has `unevenness` times as many.
-    pub(crate) fn affordable_bids(&self, auctions: u64, unevenness: u64, wanted: u64) -> Option<u64> {
+    /// The most bids in a mean auction, up to `wanted`, with which a dry run of so many auctions is
+    /// quick. The largest auction has `unevenness` times as many.
+    pub(crate) fn affordable_bids(
+        &self,
+        auctions: u64,
+        unevenness: u64,
+        wanted: u64,
+    ) -> Option<u64> {
         let sizes = self.layouts.iter().map(|layout| layout.sizes());
-        let bid_bytes: usize =
-            sizes.map(|sizes| size_of::<Party>() + sizes.clear_bytes + sizes.sealed_bytes).sum();
+        let bid_bytes: usize = sizes
+            .map(|sizes| size_of::<Party>() + sizes.plaintext_bytes + sizes.ciphertext_bytes)
+            .sum();
         let is_affordable = |bids: u64| {
             let prices = self.prices(auctions.div_ceil(unevenness), bids * unevenness);
             let reading_s = (auctions * bids) as f64 * bid_bytes as f64 * SECONDS_A_BID_BYTE;
-            reading_s + prices.iter().map(|price| price.processor_s).sum::<f64>() <= DRY_RUN_SECONDS_MAX
+            reading_s + prices.iter().map(|price| price.processor_s).sum::<f64>()
+                <= DRY_RUN_SECONDS_MAX
         };
         if is_affordable(wanted) {
             return Some(wanted);
         }
         let halvings = (1..u64::BITS).map(|halvings| wanted >> halvings);
         let fewer: Vec<_> = halvings.take_while(|&bids| bids >= 2).collect();
-        fewer.get(fewer.partition_point(|&bids| !is_affordable(bids))).copied()
+        fewer
+            .get(fewer.partition_point(|&bids| !is_affordable(bids)))
+            .copied()
     }
 
-    /// Runs every stage on made-up auctions, one for each weight. `count` gives an input's bids in one of them.
+    /// Runs every stage on made-up auctions, one for each weight. `count` gives an input's bids in
+    /// one of them.
     pub(crate) fn dry_run(
         &self,
         weights: &[usize],
@@ -319,23 +396,37 @@ impl Engine {
         let mut stages: Vec<DryRun> = Vec::new();
         let mut gates_left = DRY_RUN_GATES_MAX;
         for stage in (0..=u8::MAX).take(self.interface().stages.len()) {
-            let mut batch = self.empty_batch(Window { deployment: 0, round: 0, stage });
+            let mut batch = self.empty_batch(Window {
+                deployment: 0,
+                round: 0,
+                stage,
+            });
             for &weight in weights {
                 self.make_up_auction(&mut batch, |input| count(input, weight));
             }
-            let earlier = stages.last_mut().map_or(&mut [][..], |earlier| &mut earlier.endings);
+            let earlier = stages
+                .last_mut()
+                .map_or(&mut [][..], |earlier| &mut earlier.endings);
             for (auction, ending) in batch.auctions.iter_mut().zip(earlier) {
                 auction.carry = std::mem::take(&mut ending.carry);
             }
-            let meter = Arc::new(Meter { gates_max: Some(gates_left), ..Meter::default() });
-            let engine = Self { meter: meter.clone(), ..self.clone() };
-            let mut joint = InTheClear::new(stage.into());
-            let endings =
-                engine.clear(&batch, &mut joint).now_or_never().expect("a committee of one never waits")?;
+            let meter = Arc::new(Meter {
+                gates_max: Some(gates_left),
+                ..Meter::default()
+            });
+            let engine = Self {
+                meter: meter.clone(),
+                ..self.clone()
+            };
+            let mut mpc = PlaintextBackend::new(stage.into());
+            let endings = engine
+                .clear(&batch, &mut mpc)
+                .now_or_never()
+                .expect("a committee of one never waits")?;
             gates_left = gates_left.saturating_sub(meter.gates_built.load(Ordering::Relaxed));
             let bidders: BTreeSet<_> = batch.inputs.iter().flat_map(|bids| &bids.senders).collect();
             stages.push(DryRun {
-                joint,
+                mpc,
                 endings,
                 bidders: bidders.len(),
                 pending_gates: meter.most_pending.load(Ordering::Relaxed),
@@ -344,26 +435,44 @@ impl Engine {
         Ok(stages)
     }
 
-    /// It makes up what the givers send, and does not run their programs, which may take any time.
+    /// It makes up what the senders send, and does not run their programs, which may take any time.
     fn make_up_auction(&self, batch: &mut Batch, count: impl Fn(usize) -> usize) {
         let interface = self.compiled.interface();
         let window = batch.window;
         let auction = batch.auctions.len() as u32;
         let word = |scalar: Scalar, seed: usize| {
-            if scalar == Scalar::Party { 0 } else { (1 + seed as u64 % 7) & scalar.mask() }
+            if scalar == Scalar::Party {
+                0
+            } else {
+                (1 + seed as u64 % 7) & scalar.mask()
+            }
         };
         let columns = interface.parameter_shape().columns();
-        let parameters: Vec<_> = columns.iter().map(|ty| word(ty.scalar, auction as usize)).collect();
+        let parameters: Vec<_> = columns
+            .iter()
+            .map(|ty| word(ty.scalar, auction as usize))
+            .collect();
         batch.begin(auction, &parameters, Vec::new());
-        for (index, input) in
-            interface.inputs.iter().enumerate().filter(|(_, input)| input.stage == window.stage)
+        for (index, input) in interface
+            .inputs
+            .iter()
+            .enumerate()
+            .filter(|(_, input)| input.stage == window.stage)
         {
-            for (seed, (party, slot)) in made_up_places(input, &parameters, count(index)).enumerate() {
-                let seat = Seat { window, auction, parameters: &parameters, party };
+            for (seed, (party, slot)) in
+                made_up_places(input, &parameters, count(index)).enumerate()
+            {
+                let seat = Participant {
+                    window,
+                    auction,
+                    parameters: &parameters,
+                    party,
+                };
                 if self.may_give(&seat, index, slot) {
                     let fields = self.layouts[index].fields.iter();
-                    let sent: Vec<_> =
-                        fields.map(|field| word(field.scalar, seed + auction as usize)).collect();
+                    let sent: Vec<_> = fields
+                        .map(|field| word(field.scalar, seed + auction as usize))
+                        .collect();
                     batch.inputs[index].push_unshared(
                         party,
                         slot,
@@ -385,34 +494,61 @@ pub(crate) struct Meter {
 
 impl Meter {
     pub fn note(&self, circuit: &Circuit) {
-        self.gates_built.fetch_add(circuit.gates_built(), Ordering::Relaxed);
-        self.most_pending.fetch_max(circuit.most_pending() as u64, Ordering::Relaxed);
+        self.gates_built
+            .fetch_add(circuit.gates_built(), Ordering::Relaxed);
+        self.most_pending
+            .fetch_max(circuit.most_pending() as u64, Ordering::Relaxed);
     }
 }
 
 /// One stage of a dry run.
 pub(crate) struct DryRun {
-    pub joint: InTheClear,
-    pub endings: Vec<Cleared>,
+    pub mpc: PlaintextBackend,
+    pub endings: Vec<ClearedAuction>,
     pub bidders: usize,
     pending_gates: u64,
 }
 
 /// How many times larger a count is than in the sample.
 fn growth(real: f64, in_sample: f64) -> f64 {
-    if in_sample > 0.0 { real / in_sample } else { 1.0 }
+    if in_sample > 0.0 {
+        real / in_sample
+    } else {
+        1.0
+    }
 }
 
 /// Senders and slots for some bids, in bidder order: a few busy bidders, and more that are not.
-fn made_up_places(input: &Input, parameters: &[u64], bids: usize) -> impl Iterator<Item = (Party, u8)> {
-    let (first, members) = match input.givers.first() {
-        Some(Giver::Role(role)) => (Party { role: *role, number: 0 }, bids),
-        Some(Giver::Parameter(word)) => (Party::from_word(parameters.get(*word).copied().unwrap_or(0)), 1),
+fn made_up_places(
+    input: &Input,
+    parameters: &[u64],
+    bids: usize,
+) -> impl Iterator<Item = (Party, u8)> {
+    let (first, members) = match input.senders.first() {
+        Some(SenderRole::Role(role)) => (
+            Party {
+                role: *role,
+                number: 0,
+            },
+            bids,
+        ),
+        Some(SenderRole::Parameter(word)) => (
+            Party::from_word(parameters.get(*word).copied().unwrap_or(0)),
+            1,
+        ),
         None => (Party::from_word(0), 0),
     };
     let slots = move |rank: usize| (bids / 4 / (rank + 1)).clamp(1, input.slots.into());
     let places = (0..members).flat_map(move |rank| {
-        (0..slots(rank)).map(move |slot| (Party { number: first.number + rank as u32, ..first }, slot as u8))
+        (0..slots(rank)).map(move |slot| {
+            (
+                Party {
+                    number: first.number + rank as u32,
+                    ..first
+                },
+                slot as u8,
+            )
+        })
     });
     places.take(bids)
 }

@@ -1,11 +1,13 @@
 //! The most that one auction can cost, from the program alone.
 //!
-//! This is an abstract interpretation: it runs the program on bounds for the lengths of its lists, in place of
-//! the lists. The bounds on rows and turns hold whatever the bids say. The bytes that a row takes are an estimate.
-//! They leave out what the engine spends on a small batch to save exchanges, which it keeps to some tens of MiB.
+//! This is an abstract interpretation: it runs the program on bounds for the lengths of its lists,
+//! in place of the lists. The bounds on rows and turns hold whatever the bids say. The bytes that a
+//! row takes are an estimate. They leave out what the engine spends on a small batch to save
+//! exchanges, which it keeps to some tens of MiB.
 //!
-//! Three things rest on it: which parties may be admitted, what a round's results can add up to, and how a round is
-//! cut into batches. The last picks the mask of every gate, so it must follow from the program alone.
+//! Three things rest on it: which parties may be admitted, what a round's results can add up to,
+//! and how a round is cut into batches. The last picks the mask of every gate, so it must follow
+//! from the program alone.
 
 use crate::{Engine, bytes};
 use bulkhead_compiler::{Compiled, Mechanism};
@@ -17,15 +19,17 @@ use std::{collections::BTreeMap, sync::atomic::Ordering};
 
 /// The compiler refuses a range that may be longer, unless it only numbers the rows of a list.
 const LONGEST_RANGE: u64 = 4096;
-/// A scalar takes this much in the clear, with the routes that move it, and three times its bits on top for its
-/// shares and the gates that wait on them.
+/// A scalar takes this much in plaintext, with the routes that move it, and three times its bits on
+/// top for its shares and the gates that wait on them.
 const SCALAR_BYTES: u64 = 32;
 const BYTES_A_BIT: u64 = 3;
-/// A list that only waits to be read takes its shares, or a word for each scalar in the clear. We count so many times that.
+/// A list that only waits to be read takes its shares, or a word for each scalar in plaintext. We
+/// count so many times that.
 const WAITING_SLACK: u64 = 2;
 /// Rows are numbered in 32 bits.
 pub const BIDS_MAX: u64 = 1 << 31;
-/// Loops within loops whose lists all grow take exponential time to follow. After so many statements we give up.
+/// Loops within loops whose lists all grow take exponential time to follow. After so many
+/// statements we give up.
 const STATEMENTS_FOLLOWED: u64 = 500_000;
 /// A list that still grows ever faster after so many turns of a loop has no useful bound.
 const TURNS_FOLLOWED: u64 = 8;
@@ -34,16 +38,19 @@ const TURNS_FOLLOWED: u64 = 8;
 pub struct Footprint {
     /// Of the longest list.
     pub rows: u64,
-    /// Of the step that takes the most, or of all the variables that are alive at once if that is more.
+    /// Of the step that takes the most, or of all the variables that are alive at once if that is
+    /// more.
     pub memory_bytes: u64,
     /// Of all loops, which run one after another.
     pub turns: u64,
-    /// Of the outputs of all stages, and of the state and the variables that they carry on. Unlike the rest, these
-    /// outlast the auction's batch. The openings of commitments are left out, since they are as large as their bids.
+    /// Of the outputs of all stages, and of the state and the variables that they carry on. Unlike
+    /// the rest, these outlast the auction's batch. The openings of commitments are left out, since
+    /// they are as large as their bids.
     pub result_bytes: u64,
 }
 
-/// A line that lies above [`Footprint::result_bytes`], so that it bounds a round however its bids are spread.
+/// A line that lies above [`Footprint::result_bytes`], so that it bounds a round however its bids
+/// are spread.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ResultPrice {
     pub bytes_an_auction: u64,
@@ -65,9 +72,14 @@ pub struct Extent {
 impl Engine {
     /// The most that an auction can cost in which no input has more than so many bids.
     pub fn footprint(&self, bids: u64) -> Footprint {
-        let unbounded =
-            Footprint { rows: u64::MAX, memory_bytes: u64::MAX, turns: u64::MAX, result_bytes: u64::MAX };
-        self.analyse(bids).map_or(unbounded, |analysis| analysis.footprint)
+        let unbounded = Footprint {
+            rows: u64::MAX,
+            memory_bytes: u64::MAX,
+            turns: u64::MAX,
+            result_bytes: u64::MAX,
+        };
+        self.analyse(bids)
+            .map_or(unbounded, |analysis| analysis.footprint)
     }
 
     /// For auctions in which no input has more than `bids_max` bids.
@@ -75,17 +87,25 @@ impl Engine {
         let bytes_an_auction = self.footprint(1).result_bytes;
         let mut bytes_a_bid = 0;
         let mut fewest = 2;
-        // Results never shrink with more bids. So in each step, the fewest bids pay for the results of the most.
+        // Results never shrink with more bids. So in each step, the fewest bids pay for the results
+        // of the most.
         while fewest <= bids_max.min(BIDS_MAX) {
             let most = bids_max.min(fewest + fewest / 4);
-            let added_bytes = self.footprint(most).result_bytes.saturating_sub(bytes_an_auction);
+            let added_bytes = self
+                .footprint(most)
+                .result_bytes
+                .saturating_sub(bytes_an_auction);
             bytes_a_bid = added_bytes.div_ceil(fewest).max(bytes_a_bid);
             fewest = most + 1;
         }
-        ResultPrice { bytes_an_auction, bytes_a_bid }
+        ResultPrice {
+            bytes_an_auction,
+            bytes_a_bid,
+        }
     }
 
-    /// For an auction in which no input has more than so many bids, by each statement's first result.
+    /// For an auction in which no input has more than so many bids, by each statement's first
+    /// result.
     pub(crate) fn extents(&self, bids: u64) -> Option<Vec<Extent>> {
         Some(self.analyse(bids)?.extents)
     }
@@ -108,19 +128,25 @@ impl Engine {
         let statements: Vec<_> = self.compiled.program.stages.iter().flatten().collect();
         analysis.block(&statements, &[]);
         analysis.note_carries();
-        if analysis.has_given_up() { None } else { Some(analysis) }
+        if analysis.has_given_up() {
+            None
+        } else {
+            Some(analysis)
+        }
     }
 
-    /// The most rows that any variable has had, in any batch that this engine or a clone of it has cleared.
-    /// It is what [`Footprint::rows`] bounds, if each batch was one auction.
+    /// The most rows that any variable has had, in any batch that this engine or a clone of it has
+    /// cleared. It is what [`Footprint::rows`] bounds, if each batch was one auction.
     pub fn most_rows_built(&self) -> u64 {
         self.most_rows.load(Ordering::Relaxed)
     }
 
-    /// The memory that each bid may take, in an auction of about so many. It is remembered, so it is cheap.
+    /// The memory that each bid may take, in an auction of about so many. It is remembered, so it
+    /// is cheap.
     pub fn bytes_a_bid(&self, bids: u64) -> u64 {
         let bids = bids.clamp(1, BIDS_MAX).next_power_of_two();
-        *self.bytes_a_bid[bids.ilog2() as usize].get_or_init(|| self.footprint(bids).memory_bytes / bids)
+        *self.bytes_a_bid[bids.ilog2() as usize]
+            .get_or_init(|| self.footprint(bids).memory_bytes / bids)
     }
 }
 
@@ -147,7 +173,12 @@ struct Lists {
 impl Size {
     /// Of which nothing is known but its lengths.
     fn opaque(lists: Vec<Lists>) -> Self {
-        Self { depth: 0, lists, largest: u64::MAX, sum: u64::MAX }
+        Self {
+            depth: 0,
+            lists,
+            largest: u64::MAX,
+            sum: u64::MAX,
+        }
     }
 
     fn outer(&self) -> Lists {
@@ -156,26 +187,38 @@ impl Size {
 
     /// Its rows, each in a lane of its own.
     fn rows(&self) -> Self {
-        Self { lists: self.lists.iter().skip(1).copied().collect(), ..*self }
+        Self {
+            lists: self.lists.iter().skip(1).copied().collect(),
+            ..*self
+        }
     }
 
     /// A copy of any one of its lanes in each of so many.
     fn copied(&self, lanes: u64) -> Self {
-        let mut copy = Self { sum: u64::MAX, ..self.clone() };
+        let mut copy = Self {
+            sum: u64::MAX,
+            ..self.clone()
+        };
         let mut rows = lanes;
         for lists in &mut copy.lists {
-            rows = rows.saturating_mul(lists.longest).min(lanes.saturating_mul(lists.rows));
+            rows = rows
+                .saturating_mul(lists.longest)
+                .min(lanes.saturating_mul(lists.rows));
             lists.rows = rows;
         }
         copy
     }
 
     fn lengths(&self) -> impl Iterator<Item = u64> {
-        self.lists.iter().flat_map(|lists| [lists.longest, lists.rows])
+        self.lists
+            .iter()
+            .flat_map(|lists| [lists.longest, lists.rows])
     }
 
     fn lengths_mut(&mut self) -> impl Iterator<Item = &mut u64> {
-        self.lists.iter_mut().flat_map(|lists| [&mut lists.longest, &mut lists.rows])
+        self.lists
+            .iter_mut()
+            .flat_map(|lists| [&mut lists.longest, &mut lists.rows])
     }
 }
 
@@ -226,7 +269,11 @@ impl Analysis<'_> {
         let mut last_read = BTreeMap::new();
         for (index, statement) in statements.iter().enumerate() {
             // An output is held until the stage ends.
-            let until = if matches!(statement.op, Op::Output { .. }) { end } else { index };
+            let until = if matches!(statement.op, Op::Output { .. }) {
+                end
+            } else {
+                index
+            };
             let variables = reads(statement);
             self.followed += 1 + variables.len() as u64 / 8;
             for var in variables {
@@ -253,9 +300,16 @@ impl Analysis<'_> {
 
     fn waiting_bytes(&self, var: Var) -> u64 {
         let size = &self.sizes[var.index()];
-        let scalars = size.lists.last().map_or(self.lanes[size.depth], |lists| lists.rows);
+        let scalars = size
+            .lists
+            .last()
+            .map_or(self.lanes[size.depth], |lists| lists.rows);
         let bits = u64::from(self.compiled.program[var].ty.scalar.bits());
-        let bytes = if self.compiled.mechanism(var).is_clear() { 8 } else { (3 * bits).div_ceil(8) };
+        let bytes = if self.compiled.mechanism(var).is_plaintext() {
+            8
+        } else {
+            (3 * bits).div_ceil(8)
+        };
         scalars.saturating_mul(WAITING_SLACK * bytes)
     }
 
@@ -273,7 +327,9 @@ impl Analysis<'_> {
     fn note_result(&mut self, op: &Op) {
         match op {
             Op::Output { to, values, .. } => {
-                let recipients = to.map_or(0, |to| self.sizes[to.index()].outer().rows).max(1);
+                let recipients = to
+                    .map_or(0, |to| self.sizes[to.index()].outer().rows)
+                    .max(1);
                 self.add_result_bytes(recipients, bytes::TAG);
                 for &value in values {
                     self.note_written(value);
@@ -306,17 +362,25 @@ impl Analysis<'_> {
     }
 
     fn note_extent(&mut self, statement: &Statement) {
-        let Some(first) = statement.results.first() else { return };
+        let Some(first) = statement.results.first() else {
+            return;
+        };
         let lanes = self.lanes();
         let list = match &statement.op {
             Op::Loop { lists, .. } => lists.first().copied(),
             // These read a list where it lies.
             Op::Length(_) => None,
-            Op::Index { index, .. } if self.compiled.mechanism(*index).is_clear() => None,
-            op => op.operands().into_iter().find(|&var| self.compiled.program[var].ty.depth > 0),
+            Op::Index { index, .. } if self.compiled.mechanism(*index).is_plaintext() => None,
+            op => op
+                .operands()
+                .into_iter()
+                .find(|&var| self.compiled.program[var].ty.depth > 0),
         };
         let Lists { longest, rows } = list.map(|list| self.read(list).outer()).unwrap_or_default();
-        let results = statement.results.iter().flat_map(|var| &self.sizes[var.index()].lists);
+        let results = statement
+            .results
+            .iter()
+            .flat_map(|var| &self.sizes[var.index()].lists);
         let result_rows = results.map(|lists| lists.rows).max().unwrap_or(0);
 
         let extent = &mut self.extents[first.index()];
@@ -338,7 +402,9 @@ impl Analysis<'_> {
                 deepest = deepest.max(self.deepest_use(inner));
             }
         }
-        used.iter().map(|var| self.sizes[var.index()].depth).fold(deepest, usize::max)
+        used.iter()
+            .map(|var| self.sizes[var.index()].depth)
+            .fold(deepest, usize::max)
     }
 
     fn define(&mut self, variables: &[Var], sizes: Vec<Size>) {
@@ -349,7 +415,8 @@ impl Analysis<'_> {
             size.lists.resize(ty.depth.into(), Lists::default());
             let scalars = size.lists.last().map_or(self.lanes(), |lists| lists.rows);
             if ty.scalar.is_signed() {
-                // A negative number is a huge one once it is cast back, however small it was before.
+                // A negative number is a huge one once it is cast back, however small it was
+                // before.
                 size.largest = u64::MAX;
                 size.sum = u64::MAX;
             } else {
@@ -364,7 +431,11 @@ impl Analysis<'_> {
 
     /// Returns the bytes that they take.
     fn note_rows(&mut self, var: Var, size: &Size) -> u64 {
-        let rows = size.lists.iter().map(|lists| lists.rows).fold(self.lanes(), u64::max);
+        let rows = size
+            .lists
+            .iter()
+            .map(|lists| lists.rows)
+            .fold(self.lanes(), u64::max);
         self.footprint.rows = self.footprint.rows.max(rows);
         let bits = u64::from(self.compiled.program[var].ty.scalar.bits());
         let bytes = rows.saturating_mul(SCALAR_BYTES + BYTES_A_BIT * bits);
@@ -390,14 +461,29 @@ impl Analysis<'_> {
     fn results(&mut self, Statement { results, op, .. }: &Statement) -> Vec<Size> {
         match op {
             Op::Input { input, .. } => {
-                self.senders.insert(results[0], self.compiled.interface().inputs[*input].slots.into());
-                vec![Size::opaque(vec![Lists { longest: self.bids, rows: self.bids }]); results.len()]
+                self.senders.insert(
+                    results[0],
+                    self.compiled.interface().inputs[*input].slots.into(),
+                );
+                vec![
+                    Size::opaque(vec![Lists {
+                        longest: self.bids,
+                        rows: self.bids
+                    }]);
+                    results.len()
+                ]
             }
             Op::Map { lists, body } => self.map(lists, body),
-            Op::Loop { lists, initial, body } => self.repeat(lists, initial, body),
-            Op::Reduce { lists, .. } | Op::Scan { lists, .. } => {
-                self.read_all(lists).into_iter().map(|list| Size::opaque(list.lists)).collect()
-            }
+            Op::Loop {
+                lists,
+                initial,
+                body,
+            } => self.repeat(lists, initial, body),
+            Op::Reduce { lists, .. } | Op::Scan { lists, .. } => self
+                .read_all(lists)
+                .into_iter()
+                .map(|list| Size::opaque(list.lists))
+                .collect(),
             Op::Reach { keys, amounts, .. } => {
                 self.read_all(&[*keys, *amounts]);
                 vec![Size::opaque(Vec::new())]
@@ -409,16 +495,28 @@ impl Analysis<'_> {
                 let count = self.read(*count);
                 let longest = count.largest.min(LONGEST_RANGE.max(self.footprint.rows));
                 let rows = count.sum.min(self.lanes().saturating_mul(longest));
-                vec![Size { largest: longest, ..Size::opaque(vec![Lists { longest, rows }]) }]
+                vec![Size {
+                    largest: longest,
+                    ..Size::opaque(vec![Lists { longest, rows }])
+                }]
             }
             Op::Length(list) => {
                 let list = &self.sizes[list.index()];
                 let is_copied = list.depth < self.depth();
-                let sum = if is_copied { u64::MAX } else { list.outer().rows };
-                vec![Size { largest: list.outer().longest, sum, ..Size::default() }]
+                let sum = if is_copied {
+                    u64::MAX
+                } else {
+                    list.outer().rows
+                };
+                vec![Size {
+                    largest: list.outer().longest,
+                    sum,
+                    ..Size::default()
+                }]
             }
             Op::Index { list, index } => {
-                // A clear index reads the list where it lies. A secret one needs all of it in every lane.
+                // A clear index reads the list where it lies. A secret one needs all of it in every
+                // lane.
                 if self.compiled.mechanism(*index) == Mechanism::Shared {
                     self.read(*list);
                 }
@@ -428,7 +526,10 @@ impl Analysis<'_> {
                 let list = self.read(*list);
                 let mut flat = list.rows();
                 if let Some(joined) = flat.lists.first_mut() {
-                    joined.longest = joined.longest.saturating_mul(list.outer().longest).min(joined.rows);
+                    joined.longest = joined
+                        .longest
+                        .saturating_mul(list.outer().longest)
+                        .min(joined.rows);
                 }
                 vec![flat]
             }
@@ -444,9 +545,18 @@ impl Analysis<'_> {
     fn scalar(&mut self, op: &Op) -> Size {
         let unknown = Size::opaque(Vec::new());
         match *op {
-            Op::Constant(word) => Size { largest: word, ..unknown },
-            Op::Cast(value) | Op::Annotate { value, .. } | Op::Declassify { value, .. } => self.read(value),
-            Op::Select { condition, then, otherwise } => {
+            Op::Constant(word) => Size {
+                largest: word,
+                ..unknown
+            },
+            Op::Cast(value) | Op::Annotate { value, .. } | Op::Declassify { value, .. } => {
+                self.read(value)
+            }
+            Op::Select {
+                condition,
+                then,
+                otherwise,
+            } => {
                 let one = self.read(then);
                 let other = self.read(otherwise);
                 let is_minimum = self.comparisons.get(&condition) == Some(&[then, otherwise]);
@@ -472,13 +582,18 @@ impl Analysis<'_> {
                         sum: left.sum.saturating_add(right.sum),
                         ..unknown
                     },
-                    Binary::Multiply | Binary::SaturatingMultiply => {
-                        Size { largest: left.largest.saturating_mul(right.largest), ..unknown }
-                    }
-                    Binary::And => Size { largest: left.largest.min(right.largest), ..unknown },
-                    Binary::SaturatingSubtract | Binary::Divide | Binary::Remainder | Binary::ShiftRight => {
-                        left
-                    }
+                    Binary::Multiply | Binary::SaturatingMultiply => Size {
+                        largest: left.largest.saturating_mul(right.largest),
+                        ..unknown
+                    },
+                    Binary::And => Size {
+                        largest: left.largest.min(right.largest),
+                        ..unknown
+                    },
+                    Binary::SaturatingSubtract
+                    | Binary::Divide
+                    | Binary::Remainder
+                    | Binary::ShiftRight => left,
                     _ => unknown,
                 }
             }
@@ -488,11 +603,21 @@ impl Analysis<'_> {
 
     fn group(&mut self, keys: &[Var], lists: &[Var]) -> Vec<Size> {
         // A group of one sender's bids has no more rows than the sender has slots.
-        let slots = keys.iter().filter_map(|key| self.senders.get(key).copied()).min().unwrap_or(u64::MAX);
+        let slots = keys
+            .iter()
+            .filter_map(|key| self.senders.get(key).copied())
+            .min()
+            .unwrap_or(u64::MAX);
         let mut grouped = self.read_all(lists);
         for list in &mut grouped {
             let groups = list.outer();
-            list.lists = vec![groups, Lists { longest: groups.longest.min(slots), ..groups }];
+            list.lists = vec![
+                groups,
+                Lists {
+                    longest: groups.longest.min(slots),
+                    ..groups
+                },
+            ];
         }
         grouped
     }
@@ -509,7 +634,13 @@ impl Analysis<'_> {
             list.largest = list.largest.max(item.largest);
             list.sum = list.sum.saturating_add(item.sum);
         }
-        list.lists.insert(0, Lists { longest: length, rows: length.saturating_mul(self.lanes()) });
+        list.lists.insert(
+            0,
+            Lists {
+                longest: length,
+                rows: length.saturating_mul(self.lanes()),
+            },
+        );
         list
     }
 
@@ -518,8 +649,14 @@ impl Analysis<'_> {
         let statements: Vec<_> = body.statements.iter().collect();
         self.block(&statements, &body.yields);
         let yields = self.read_all(&body.yields);
-        // The next turn of a loop around this body must not take its variables for ones from outside.
-        for var in body.statements.iter().flat_map(|statement| &statement.results).chain(&body.parameters) {
+        // The next turn of a loop around this body must not take its variables for ones from
+        // outside.
+        for var in body
+            .statements
+            .iter()
+            .flat_map(|statement| &statement.results)
+            .chain(&body.parameters)
+        {
             self.sizes[var.index()].depth = 0;
         }
         yields
@@ -541,9 +678,15 @@ impl Analysis<'_> {
     fn repeat(&mut self, lists: &[Var], initial: &[Var], body: &Block) -> Vec<Size> {
         let lists = self.read_all(lists);
         let turns = lists.first().map_or(0, |list| list.outer().longest);
-        let rows: Vec<_> = lists.iter().map(|list| list.rows().copied(self.lanes())).collect();
-        let mut carried: Vec<_> =
-            self.read_all(initial).into_iter().map(|it| Size::opaque(it.lists)).collect();
+        let rows: Vec<_> = lists
+            .iter()
+            .map(|list| list.rows().copied(self.lanes()))
+            .collect();
+        let mut carried: Vec<_> = self
+            .read_all(initial)
+            .into_iter()
+            .map(|it| Size::opaque(it.lists))
+            .collect();
         let turns_before = self.footprint.turns;
         let mut last_growth = Vec::new();
         for turn in 1..=turns {
@@ -553,7 +696,8 @@ impl Analysis<'_> {
             }
             let is_steady = growth == last_growth;
             if is_steady || turn == TURNS_FOLLOWED {
-                for (length, &added) in carried.iter_mut().flat_map(Size::lengths_mut).zip(&growth) {
+                for (length, &added) in carried.iter_mut().flat_map(Size::lengths_mut).zip(&growth)
+                {
                     let turns_left = if is_steady { turns - turn } else { u64::MAX };
                     *length = length.saturating_add(added.saturating_mul(turns_left));
                 }
@@ -568,8 +712,9 @@ impl Analysis<'_> {
         carried
     }
 
-    /// The last turn works on the longest lists. It also tests the guess that each length grows at its `rate`: a
-    /// list that began long may only now be overtaken by one that it copies, and then its own readers grow too.
+    /// The last turn works on the longest lists. It also tests the guess that each length grows at
+    /// its `rate`: a list that began long may only now be overtaken by one that it copies, and then
+    /// its own readers grow too.
     fn last_turns(&mut self, body: &Block, carried: &mut [Size], rows: &[Size], rates: &[u64]) {
         let mut tries = 0;
         loop {
@@ -591,8 +736,8 @@ impl Analysis<'_> {
         }
     }
 
-    /// Widens the carried sizes by one turn, and returns how much each length grew. It leaves the turns of the
-    /// body's own loops in the footprint.
+    /// Widens the carried sizes by one turn, and returns how much each length grew. It leaves the
+    /// turns of the body's own loops in the footprint.
     fn turn(&mut self, body: &Block, carried: &mut [Size], rows: &[Size]) -> Vec<u64> {
         if self.has_given_up() {
             return Vec::new();

@@ -1,12 +1,12 @@
 //! Where each column of a bid lies in its bytes.
 //!
 //! ```text
-//! clear part    the clear columns, then the commitment's hash
-//! sealed part   the shared columns, then the committed columns and their nonce
+//! plaintext part    the plaintext columns, then the commitment's hash
+//! ciphertext   the shared columns, then the committed columns and their nonce
 //! ```
 //!
-//! A scalar takes whole bytes, least significant first. Its spare bits are ignored, so every string of the
-//! right length is a bid.
+//! A scalar takes whole bytes, least significant first. Its spare bits are ignored, so every string
+//! of the right length is a bid.
 
 use crate::bytes::width;
 use bulkhead_compiler::{Compiled, Mechanism};
@@ -18,8 +18,8 @@ pub const NONCE_BYTES: usize = 32;
 /// The lengths of the two parts of every bid for one input.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Sizes {
-    pub clear_bytes: usize,
-    pub sealed_bytes: usize,
+    pub plaintext_bytes: usize,
+    pub ciphertext_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,16 +39,24 @@ pub struct Field {
 
 #[derive(Default)]
 pub struct Layout {
-    /// One for each yield of the giver's program.
+    /// One for each yield of the sender's program.
     pub fields: Vec<Field>,
 }
 
 impl Layout {
     pub fn of(compiled: &Compiled, input: usize) -> Self {
         let is_ours = |op: &Op| matches!(op, Op::Input { input: other, .. } if *other == input);
-        let statement = compiled.program.stages.iter().flatten().find(|statement| is_ours(&statement.op));
+        let statement = compiled
+            .program
+            .stages
+            .iter()
+            .flatten()
+            .find(|statement| is_ours(&statement.op));
         let mut layout = Self::default();
-        for &column in statement.iter().flat_map(|statement| statement.results.iter().skip(2)) {
+        for &column in statement
+            .iter()
+            .flat_map(|statement| statement.results.iter().skip(2))
+        {
             let part = match compiled.mechanism(column) {
                 Mechanism::Signed | Mechanism::Replicated => Part::Clear,
                 Mechanism::Shared | Mechanism::Local => Part::Shared,
@@ -79,8 +87,8 @@ impl Layout {
 
     pub fn sizes(&self) -> Sizes {
         Sizes {
-            clear_bytes: self.bytes(Part::Clear) + self.opening_bytes().min(HASH_BYTES),
-            sealed_bytes: self.bytes(Part::Shared) + self.opening_bytes(),
+            plaintext_bytes: self.bytes(Part::Clear) + self.opening_bytes().min(HASH_BYTES),
+            ciphertext_bytes: self.bytes(Part::Shared) + self.opening_bytes(),
         }
     }
 }

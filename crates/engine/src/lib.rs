@@ -1,15 +1,15 @@
 //! Runs projected programs: a bidder's on one bid, the committee's on a whole batch of auctions.
 //!
 //! ```text
-//! giver       JSON --prepare--> clear bytes, sealed bytes
-//! committee   tables of those, the sealed part in shares --clear--> an Outcome and a carry for each auction
+//! sender       JSON --prepare--> plaintext bytes, ciphertext
+//! committee   tables of those, the ciphertext in shares --clear--> an Outcome and a carry for each auction
 //! recipient   the Outcome's bytes --public, finish--> JSON
 //! ```
 //!
-//! There is no I/O here. All that the committee's side knows of the other operators is a
-//! [`Joint`](bulkhead_sharing::Joint), and the calls that it makes there follow from the program, the public
-//! part of the batch and what the program has released: so all operators make the same ones, and they say
-//! nothing about any secret.
+//! There is no I/O here. All that the committee's side knows of the other operators is an
+//! [`MpcBackend`](bulkhead_mpc_core::MpcBackend), and the calls that it makes there follow from the
+//! program, the public part of the batch and what the program has released: so all operators make
+//! the same ones, and they say nothing about any secret.
 
 mod batch;
 mod bidder;
@@ -27,8 +27,8 @@ mod price;
 mod rehearsal;
 mod segments;
 
-pub use batch::{Auction, Batch, Bids, Cleared, Prepared, Seat};
-pub use bulkhead_circuit::Shape;
+pub use batch::{Auction, Batch, Bids, ClearedAuction, Participant, PreparedBid};
+pub use bulkhead_circuit::CostModel;
 pub use commitment::Opening;
 pub use committee::Dormant;
 pub use estimate::Estimate;
@@ -47,7 +47,8 @@ use std::sync::{Arc, OnceLock, atomic::AtomicU64};
 pub const BATCH_BYTES_MAX: u64 = 256 << 20;
 /// The fewest bids for which a round takes another stream: see [`Engine::busy_streams`].
 pub const STREAM_BIDS_MIN: u32 = 4_096;
-/// How many products the loops of one batch may spend on wide gates: 16 MiB to each peer, or a few hundred turns.
+/// How many products the loops of one batch may spend on wide gates: 16 MiB to each peer, or a few
+/// hundred turns.
 const LOOP_PRODUCTS_MAX: u64 = 1 << 27;
 
 /// One compiled program, ready to be run in any role. Cheap to clone.
@@ -58,7 +59,7 @@ pub struct Engine {
     layouts: Arc<[Layout]>,
     /// What the circuits are tuned for.
     network: Network,
-    shape: Shape,
+    shape: CostModel,
     /// See [`LOOP_PRODUCTS_MAX`].
     loop_products_max: u64,
     /// [`Engine::bytes_a_bid`], for each power of two.
@@ -75,7 +76,7 @@ pub enum Error {
     #[error(transparent)]
     Bid(#[from] Mismatch),
     #[error("this party may not give that input in this stage and slot")]
-    NotAGiver,
+    NotASender,
     #[error("the {0} does not fit this program")]
     Malformed(&'static str),
     /// Admission keeps auctions far below this, unless the deployment has no budget.
@@ -89,8 +90,9 @@ pub enum Error {
 impl Engine {
     /// The program must come from this process's own compiler. It is not checked again.
     pub fn new(compiled: Arc<Compiled>) -> Self {
-        let layouts =
-            (0..compiled.interface().inputs.len()).map(|input| Layout::of(&compiled, input)).collect();
+        let layouts = (0..compiled.interface().inputs.len())
+            .map(|input| Layout::of(&compiled, input))
+            .collect();
         let network = compiled.options.network;
         let shape = estimate::shape(&compiled, network);
         Self {
@@ -105,18 +107,23 @@ impl Engine {
         }
     }
 
-    /// With the circuits for another network than the one that it was compiled for. They give the same results.
+    /// With the circuits for another network than the one that it was compiled for. They give the
+    /// same results.
     pub fn for_network(&self, network: Network) -> Self {
-        Self { network, shape: estimate::shape(&self.compiled, network), ..self.clone() }
+        Self {
+            network,
+            shape: estimate::shape(&self.compiled, network),
+            ..self.clone()
+        }
     }
 
-    /// With circuits of another shape than the program's network calls for, to compare them. Operators that
-    /// clear a batch together must use the same.
-    pub fn with_shape(self, shape: Shape) -> Self {
+    /// With circuits of another shape than the program's network calls for, to compare them.
+    /// Operators that clear a batch together must use the same.
+    pub fn with_shape(self, shape: CostModel) -> Self {
         Self { shape, ..self }
     }
 
-    pub fn shape(&self) -> Shape {
+    pub fn shape(&self) -> CostModel {
         self.shape
     }
 
@@ -130,6 +137,9 @@ impl Engine {
 
     /// Zero for an input that the program does not have.
     pub fn sizes(&self, input: usize) -> Sizes {
-        self.layouts.get(input).map(Layout::sizes).unwrap_or_default()
+        self.layouts
+            .get(input)
+            .map(Layout::sizes)
+            .unwrap_or_default()
     }
 }

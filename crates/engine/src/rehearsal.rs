@@ -1,80 +1,119 @@
-//! A whole workload through the givers', the committee's and the recipients' programs, in one process.
+//! A whole workload through the senders', the committee's and the recipients' programs, in one
+//! process.
 
-use crate::{Auction, Batch, Bids, Cleared, Dormant, Engine, Error, Prepared, Seat};
+use crate::{
+    Auction, Batch, Bids, ClearedAuction, Dormant, Engine, Error, Participant, PreparedBid,
+};
 use bulkhead_language::interpreter::Verdict;
+use bulkhead_mpc_core::{MpcBackend, PlaintextBackend};
 use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, Window};
-use bulkhead_sharing::{InTheClear, Joint};
-use bulkhead_workload::{Line, Row, Standing, Workload};
+use bulkhead_workload::{ResultRow, Row, Standing, Workload};
 use futures::executor::block_on;
 
 pub struct Rehearsal<J> {
     /// What the bidders learnt, to compare with [`bulkhead_workload::evaluate`].
-    pub lines: Vec<Line>,
+    pub lines: Vec<ResultRow>,
     /// Each window's, as it was left.
     pub joints: Vec<J>,
 }
 
 /// Rehearses with a committee of one, which counts what a real one would have to do.
-pub fn rehearse(engine: &Engine, workload: &Workload) -> Result<Rehearsal<InTheClear>, Error> {
-    rehearse_with(engine, workload, InTheClear::new, InTheClear::open_output)
-}
-
-/// Rehearses with any [`Joint`] for which, as for [`InTheClear`], a bit is its own share.
-///
-/// `joint` makes one for each window, counting from 0, and `unmask` takes a recipient's pad off its bytes.
-pub fn rehearse_with<J: Joint>(
+pub fn rehearse(
     engine: &Engine,
     workload: &Workload,
-    mut joint: impl FnMut(u64) -> J,
+) -> Result<Rehearsal<PlaintextBackend>, Error> {
+    rehearse_with(
+        engine,
+        workload,
+        PlaintextBackend::new,
+        PlaintextBackend::open_output,
+    )
+}
+
+/// Rehearses with any [`MpcBackend`] for which, as for [`PlaintextBackend`], a bit is its own
+/// share.
+///
+/// `mpc` makes one for each window, counting from 0, and `unmask` takes a recipient's pad off its
+/// bytes.
+pub fn rehearse_with<J: MpcBackend>(
+    engine: &Engine,
+    workload: &Workload,
+    mut mpc: impl FnMut(u64) -> J,
     unmask: impl Fn(&J, Party, AuctionId, &mut [u8]),
 ) -> Result<Rehearsal<J>, Error> {
     let interface = engine.interface();
     let (mut lines, mut joints, mut carries) = (Vec::new(), Vec::new(), Vec::new());
     for round in 0..workload.rounds {
         let first = lines.len();
-        lines.extend(workload.listings(round).iter().map(|listing| Line::new(round, listing.auction)));
+        lines.extend(
+            workload
+                .listings(round)
+                .iter()
+                .map(|listing| ResultRow::new(round, listing.auction)),
+        );
         for stage in (0..).take(interface.stages.len()) {
-            let mut batch = engine.batch_of(workload, Window { deployment: 0, round, stage })?;
+            let mut batch = engine.batch_of(
+                workload,
+                Window {
+                    deployment: 0,
+                    round,
+                    stage,
+                },
+            )?;
             let unclaimed = engine.hand_out(std::mem::take(&mut carries), &mut batch.auctions)?;
             let dormant = Dormant::numbered(unclaimed, batch.auctions.len(), 0, 1);
-            let mut joint = joint(joints.len() as u64);
-            let endings = block_on(engine.clear(&batch, &mut joint))?;
-            for ((auction, Cleared { outcome, carry }), line) in
+            let mut mpc = mpc(joints.len() as u64);
+            let endings = block_on(engine.clear(&batch, &mut mpc))?;
+            for ((auction, ClearedAuction { outcome, carry }), line) in
                 batch.auctions.iter().zip(endings).zip(&mut lines[first..])
             {
-                let unmask = |party, bytes: &mut [u8]| unmask(&joint, party, auction.number, bytes);
-                line.record(interface, engine.verdict(batch.window, auction, outcome, unmask)?);
+                let unmask = |party, bytes: &mut [u8]| unmask(&mpc, party, auction.number, bytes);
+                line.record(
+                    interface,
+                    engine.verdict(batch.window, auction, outcome, unmask)?,
+                );
                 carries.push(carry);
             }
-            carries.extend(block_on(engine.pass_on(&dormant, &mut joint))?);
-            joints.push(joint);
+            carries.extend(block_on(engine.pass_on(&dormant, &mut mpc))?);
+            joints.push(mpc);
         }
     }
     Ok(Rehearsal { lines, joints })
 }
 
 impl Engine {
-    /// For rehearsing a whole round. Its one batch then gets the circuits that the streams' batches would, which are
-    /// smaller but share the link.
+    /// For rehearsing a whole round. Its one batch then gets the circuits that the streams' batches
+    /// would, which are smaller but share the link.
     pub fn in_one_batch(&self) -> Self {
         let mut shape = self.shape;
         shape.exchange = shape.exchange.saturating_mul(self.streams().into());
         self.clone().with_shape(shape)
     }
 
-    /// All of one window of a workload as a batch without carries, each sealed bit being its own share.
-    /// The nonces are no secret, so this is for tests and measurements only.
+    /// All of one window of a workload as a batch without carries, each sealed bit being its own
+    /// share. The nonces are no secret, so this is for tests and measurements only.
     pub fn batch_of(&self, workload: &Workload, window: Window) -> Result<Batch, Error> {
-        let mut rows: Vec<&Row> = workload.rows.iter().filter(|row| row.round == window.round).collect();
+        let mut rows: Vec<&Row> = workload
+            .rows
+            .iter()
+            .filter(|row| row.round == window.round)
+            .collect();
         rows.sort_by_key(|row| row.auction);
         let mut batch = self.empty_batch(window);
         for listing in workload.listings(window.round) {
             let start = |auction: AuctionId| rows.partition_point(|row| row.auction < auction);
-            let seat =
-                |party| Seat { window, auction: listing.auction, parameters: &listing.parameters, party };
-            let sent = rows[start(listing.auction)..start(listing.auction + 1)].iter().copied();
-            let standing =
-                Standing::of(sent.filter(|row| self.may_give(&seat(row.party), row.input, row.slot)));
+            let seat = |party| Participant {
+                window,
+                auction: listing.auction,
+                parameters: &listing.parameters,
+                party,
+            };
+            let sent = rows[start(listing.auction)..start(listing.auction + 1)]
+                .iter()
+                .copied();
+            let standing = Standing::of(
+                sent.filter(|row| self.may_give(&seat(row.party), row.input, row.slot)),
+            );
             batch.begin(listing.auction, &listing.parameters, standing.equivocators);
             for bid in standing.bids {
                 let nonce = Digest::of("rehearsal", &(listing.auction, bid.party, bid.slot)).0;
@@ -100,23 +139,40 @@ impl Engine {
         };
         let finish = |(party, mut bytes): (Party, Vec<u8>)| {
             unmask(party, &mut bytes);
-            let seat = Seat { window, auction: auction.number, parameters: &auction.parameters, party };
+            let seat = Participant {
+                window,
+                auction: auction.number,
+                parameters: &auction.parameters,
+                party,
+            };
             Ok((party, self.finish(&seat, &bytes)?))
         };
         Ok(Verdict::Result {
             public,
-            private: private.into_iter().map(finish).collect::<Result<_, Error>>()?,
+            private: private
+                .into_iter()
+                .map(finish)
+                .collect::<Result<_, Error>>()?,
         })
     }
 
     pub(crate) fn empty_batch(&self, window: Window) -> Batch {
-        Batch { window, auctions: Vec::new(), inputs: vec![Bids::default(); self.layouts.len()] }
+        Batch {
+            window,
+            auctions: Vec::new(),
+            inputs: vec![Bids::default(); self.layouts.len()],
+        }
     }
 }
 
 impl Batch {
     /// Adds an auction, to which the bids that are pushed next belong.
-    pub(crate) fn begin(&mut self, number: AuctionId, parameters: &[u64], equivocators: Vec<Party>) {
+    pub(crate) fn begin(
+        &mut self,
+        number: AuctionId,
+        parameters: &[u64],
+        equivocators: Vec<Party>,
+    ) {
         self.auctions.push(Auction {
             number,
             parameters: parameters.to_vec(),
@@ -128,13 +184,18 @@ impl Batch {
 }
 
 impl Bids {
-    pub(crate) fn push_unshared(&mut self, sender: Party, slot: u8, bid: &Prepared) {
-        self.counts.last_mut().into_iter().for_each(|count| *count += 1);
+    pub(crate) fn push_unshared(&mut self, sender: Party, slot: u8, bid: &PreparedBid) {
+        self.counts
+            .last_mut()
+            .into_iter()
+            .for_each(|count| *count += 1);
         self.senders.push(sender);
         self.slots.push(slot);
         self.clear.extend(&bid.clear);
         self.sealed[0].extend(&bid.sealed);
         let length = self.sealed[0].len();
-        self.sealed.iter_mut().for_each(|plane| plane.resize(length, 0));
+        self.sealed
+            .iter_mut()
+            .for_each(|plane| plane.resize(length, 0));
     }
 }

@@ -38,7 +38,11 @@ impl Segments {
     }
 
     pub fn from_offsets(offsets: Vec<u32>) -> Self {
-        Self { offsets, owners: OnceLock::new(), pairing: OnceLock::new() }
+        Self {
+            offsets,
+            owners: OnceLock::new(),
+            pairing: OnceLock::new(),
+        }
     }
 
     pub fn lanes(&self) -> usize {
@@ -74,8 +78,8 @@ impl Segments {
         self.longest().next_power_of_two().ilog2()
     }
 
-    /// Cuts each run into the fewest groups of at most `most(length)` rows, as evenly as can be. Returns each lane's
-    /// groups, and each group's rows.
+    /// Cuts each run into the fewest groups of at most `most(length)` rows, as evenly as can be.
+    /// Returns each lane's groups, and each group's rows.
     pub fn cut(&self, most: impl Fn(u32) -> u32) -> (Segments, Segments) {
         let mut groups_of_lanes = Vec::with_capacity(self.lanes());
         let mut sizes = Vec::new();
@@ -91,7 +95,9 @@ impl Segments {
     pub fn owners(&self) -> &Route {
         self.owners.get_or_init(|| {
             let mut owners = Vec::with_capacity(self.rows());
-            (0..).zip(self.runs()).for_each(|(lane, run)| owners.resize(run.end as usize, lane));
+            (0..)
+                .zip(self.runs())
+                .for_each(|(lane, run)| owners.resize(run.end as usize, lane));
             Route::new(self.lanes(), owners)
         })
     }
@@ -110,7 +116,8 @@ impl Segments {
         (taken, Route::new(self.rows(), rows))
     }
 
-    /// The rows of each segment whose places in it pass a test, which also gets the segment's length.
+    /// The rows of each segment whose places in it pass a test, which also gets the segment's
+    /// length.
     pub fn rows_where(&self, test: impl Fn(u32, u32) -> bool) -> Route {
         let (mut rows, mut kept) = (vec![0; self.rows()], 0);
         for run in self.runs() {
@@ -136,8 +143,16 @@ impl Segments {
             heads.extend((0..next.end - next.start).map(|place| run.start + 2 * place));
             paired.extend(next.start..next.start + (run.end - run.start) / 2);
         }
-        let tails = paired.iter().map(|&pair| heads[pair as usize] + 1).collect();
+        let tails = paired
+            .iter()
+            .map(|&pair| heads[pair as usize] + 1)
+            .collect();
         let [heads, tails] = [heads, tails].map(|rows| Route::new(self.rows(), rows));
-        Pairing { heads, paired: Route::new(next.rows(), paired), tails, next: Arc::new(next) }
+        Pairing {
+            heads,
+            paired: Route::new(next.rows(), paired),
+            tails,
+            next: Arc::new(next),
+        }
     }
 }

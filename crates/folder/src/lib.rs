@@ -1,7 +1,10 @@
-//! What a node's data folder remembers of its own seat. [`bulkhead_protocol::folder`] has the rules.
+//! What a node's data folder remembers of its own seat. [`bulkhead_protocol::folder`] has the
+//! rules.
 //!
-//! - A folder syncs its generation before its node acts as the holder. So it never takes a seat twice.
-//! - A folder that has been replaced syncs that before its node stops. So no node starts on it again, even cut off.
+//! - A folder syncs its generation before its node acts as the holder. So it never takes a seat
+//!   twice.
+//! - A folder that has been replaced syncs that before its node stops. So no node starts on it
+//!   again, even cut off.
 //!
 //! Only the operator undoes either, with [`admit`].
 
@@ -36,7 +39,9 @@ pub struct Record {
 /// `None` if the folder is empty.
 pub async fn read(host: &Host) -> Result<Option<Record>, Error> {
     let (_, records) = host.open_journal(JOURNAL).await?;
-    let Some(record) = records.last() else { return Ok(None) };
+    let Some(record) = records.last() else {
+        return Ok(None);
+    };
     codec::decode(record).map(Some).map_err(|_| Error::Damaged)
 }
 
@@ -46,11 +51,21 @@ async fn write(host: &Host, record: Record) -> Result<(), Error> {
     Ok(journal.sync().await?)
 }
 
-/// Makes this a new folder, which will take its seat as that generation, or without one from whichever folder holds it.
-/// Any data that it has stays, and counts as an old disk's.
+/// Makes this a new folder, which will take its seat as that generation, or without one from
+/// whichever folder holds it. Any data that it has stays, and counts as an old disk's.
 pub async fn admit(host: &Host, generation: Option<Generation>) -> Result<Identity, Error> {
-    let identity = Identity { id: host.rng().random(), generation };
-    write(host, Record { identity, retired_by: None }).await?;
+    let identity = Identity {
+        id: host.rng().random(),
+        generation,
+    };
+    write(
+        host,
+        Record {
+            identity,
+            retired_by: None,
+        },
+    )
+    .await?;
     Ok(identity)
 }
 
@@ -64,11 +79,17 @@ impl OwnFolder {
     /// To start a node on an empty folder is to say that it replaces whichever holds the seat.
     pub async fn open(host: &Host) -> Result<Self, Error> {
         let identity = match read(host).await? {
-            Some(Record { retired_by: Some(by), .. }) => return Err(Error::Retired { by }),
+            Some(Record {
+                retired_by: Some(by),
+                ..
+            }) => return Err(Error::Retired { by }),
             Some(record) => record.identity,
             None => admit(host, None).await?,
         };
-        Ok(Self { host: host.clone(), identity })
+        Ok(Self {
+            host: host.clone(),
+            identity,
+        })
     }
 
     pub fn id(&self) -> FolderId {
@@ -77,8 +98,18 @@ impl OwnFolder {
 
     /// For a control node that has taken part in the first ceremony.
     pub async fn become_founder(&mut self) -> Result<(), Error> {
-        self.identity = Identity { id: Folder::FOUNDER.id, generation: Some(Folder::FOUNDER.generation) };
-        write(&self.host, Record { identity: self.identity, retired_by: None }).await
+        self.identity = Identity {
+            id: Folder::FOUNDER.id,
+            generation: Some(Folder::FOUNDER.generation),
+        };
+        write(
+            &self.host,
+            Record {
+                identity: self.identity,
+                retired_by: None,
+            },
+        )
+        .await
     }
 
     /// Compares this folder with the one that a ledger names, and syncs what follows from that.
@@ -89,7 +120,14 @@ impl OwnFolder {
             Role::Retired { by } => return Err(self.retire(by).await),
             Role::Holder(folder) if self.identity.generation.is_none() => {
                 self.identity.generation = Some(folder.generation);
-                write(&self.host, Record { identity: self.identity, retired_by: None }).await?;
+                write(
+                    &self.host,
+                    Record {
+                        identity: self.identity,
+                        retired_by: None,
+                    },
+                )
+                .await?;
             }
             Role::Holder(_) | Role::Claimant(_) | Role::Early => {}
         }
@@ -98,8 +136,20 @@ impl OwnFolder {
 
     /// Gives the error with which the node is to stop.
     pub async fn retire(&self, by: Generation) -> Error {
-        tracing::warn!(path = "folder-retired", by, "another folder holds this node's seat");
-        match write(&self.host, Record { identity: self.identity, retired_by: Some(by) }).await {
+        tracing::warn!(
+            path = "folder-retired",
+            by,
+            "another folder holds this node's seat"
+        );
+        match write(
+            &self.host,
+            Record {
+                identity: self.identity,
+                retired_by: Some(by),
+            },
+        )
+        .await
+        {
             Ok(()) => Error::Retired { by },
             Err(error) => error,
         }

@@ -5,12 +5,19 @@ use bulkhead_primitives::SecretKey;
 use bytes::Bytes;
 use std::{error::Error, time::Instant};
 
-const LIMITS: Limits = Limits { kind: LinkKind::Joint, frame_bytes: 1 << 20, queue_bytes: 16 << 20 };
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Mpc,
+    frame_bytes: 1 << 20,
+    queue_bytes: 16 << 20,
+};
 
 type Outcome<T = ()> = Result<T, Box<dyn Error + Send + Sync>>;
 
 fn main() -> Outcome {
-    let (runtime, folder) = (Runtime::new(Threads { light: 4, heavy: 1 })?, tempfile::tempdir_in(".")?);
+    let (runtime, folder) = (
+        Runtime::new(Threads { light: 4, heavy: 1 })?,
+        tempfile::tempdir_in(".")?,
+    );
     let host = runtime.host(folder.path());
     runtime.block_on(host.clone().spawn(async move {
         let key = SecretKey::generate(&mut host.rng());
@@ -18,7 +25,13 @@ fn main() -> Outcome {
         handshakes(&host, &key, &mut listener).await?;
         round_trips(&host, pair(&host, &key, &mut listener).await?).await;
         for (frame_bytes, frames) in [(200, 2_000_000), (256 << 10, 8_000)] {
-            throughput(&host, pair(&host, &key, &mut listener).await?, frame_bytes, frames).await;
+            throughput(
+                &host,
+                pair(&host, &key, &mut listener).await?,
+                frame_bytes,
+                frames,
+            )
+            .await;
         }
         commits(&host).await
     }))
@@ -26,7 +39,10 @@ fn main() -> Outcome {
 
 async fn pair(host: &Host, key: &SecretKey, listener: &mut Listener) -> Outcome<(Link, Link)> {
     let address = listener.address();
-    let (near, far) = tokio::join!(host.connect(&address, key, key.public(), LIMITS), listener.accept());
+    let (near, far) = tokio::join!(
+        host.connect(&address, key, key.public(), LIMITS),
+        listener.accept()
+    );
     Ok((near?, far.admit(LIMITS)))
 }
 
@@ -41,7 +57,11 @@ async fn handshakes(host: &Host, key: &SecretKey, listener: &mut Listener) -> Ou
     for _ in &attempts {
         listener.accept().await;
     }
-    println!("{} handshakes at once, both ends: {:.0?}", attempts.len(), start.elapsed());
+    println!(
+        "{} handshakes at once, both ends: {:.0?}",
+        attempts.len(),
+        start.elapsed()
+    );
     Ok(())
 }
 
@@ -83,7 +103,10 @@ async fn commits(host: &Host) -> Outcome {
             (0..records).for_each(|_| journal.append(vec![1; 200].into()));
             journal.sync().await?;
         }
-        println!("a commit of {records} records of 200 bytes: {:.2?}", start.elapsed() / commits);
+        println!(
+            "a commit of {records} records of 200 bytes: {:.2?}",
+            start.elapsed() / commits
+        );
     }
     Ok(())
 }

@@ -1,5 +1,5 @@
-//! What a [`Host`](crate::Host) is made of. Node code has no use for this module: it is for those who
-//! supply a world, real or simulated, or who tamper with one.
+//! What a [`Host`](crate::Host) is made of. Node code has no use for this module: it is for those
+//! who supply a world, real or simulated, or who tamper with one.
 
 use crate::{LinkKind, LinkReport};
 use bulkhead_primitives::{Instant, PublicKey, SecretKey, Time};
@@ -75,7 +75,8 @@ pub trait File: Send + Sync {
 }
 
 pub trait Network: Send + Sync {
-    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>>;
+    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey)
+    -> Attempt<'a, Box<dyn Acceptor>>;
     /// Fails unless whoever answers holds `peer`'s secret key.
     fn connect<'a>(
         &'a self,
@@ -106,12 +107,17 @@ pub struct Connection {
 
 pub trait Reader: Send + Sync {
     /// The next frame. The end of the connection is an error, and so is a frame over the limit.
-    fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>>;
+    fn poll_read(
+        &mut self,
+        context: &mut Context,
+        frame_bytes_max: usize,
+    ) -> Poll<io::Result<Bytes>>;
     /// What has been read, and not yet given out as frames.
     fn buffered_bytes(&self) -> usize {
         0
     }
-    /// See [`Incoming::recognise`](crate::Incoming::recognise). A world with no shortage of sockets need do nothing.
+    /// See [`Incoming::recognise`](crate::Incoming::recognise). A world with no shortage of sockets
+    /// need do nothing.
     fn recognise(&self, _peer: &PublicKey, _kind: LinkKind) {}
 }
 

@@ -1,7 +1,8 @@
 //! A link that mends itself.
 //!
 //! Frames sent while there is no connection wait for the next attempt at one, and are dropped if it
-//! fails, so a dead peer costs no memory. [`Event::Connected`] is the cue to send again what matters.
+//! fails, so a dead peer costs no memory. [`Event::Connected`] is the cue to send again what
+//! matters.
 
 use crate::{Host, Limits, Sender, Task, backend::Connection, outbox::FRAME_OVERHEAD_BYTES};
 use bulkhead_primitives::{PublicKey, SecretKey};
@@ -57,24 +58,40 @@ pub(crate) struct Delivery<From> {
 }
 
 /// One peer's way into a queue of events. It stops reading while its share of the queue is full.
-pub(crate) struct Chute<From> {
+pub(crate) struct PeerInlet<From> {
     from: From,
     queue: mpsc::UnboundedSender<Delivery<From>>,
     room: Arc<Semaphore>,
     room_bytes: u32,
 }
 
-impl<From: Copy> Chute<From> {
+impl<From: Copy> PeerInlet<From> {
     pub fn new(from: From, queue: mpsc::UnboundedSender<Delivery<From>>, limits: Limits) -> Self {
         let room_bytes = limits.queue_bytes.clamp(1, 1 << 28);
-        Self { from, queue, room: Arc::new(Semaphore::new(room_bytes)), room_bytes: room_bytes as u32 }
+        Self {
+            from,
+            queue,
+            room: Arc::new(Semaphore::new(room_bytes)),
+            room_bytes: room_bytes as u32,
+        }
     }
 
     pub async fn deliver(&self, event: Event) {
-        let bytes = FRAME_OVERHEAD_BYTES + if let Event::Frame(frame) = &event { frame.len() } else { 0 };
+        let bytes = FRAME_OVERHEAD_BYTES
+            + if let Event::Frame(frame) = &event {
+                frame.len()
+            } else {
+                0
+            };
         let cost = bytes.min(self.room_bytes as usize) as u32;
         if let Ok(room) = self.room.clone().acquire_many_owned(cost).await {
-            self.queue.send(Delivery { from: self.from, event, _room: room }).ok();
+            self.queue
+                .send(Delivery {
+                    from: self.from,
+                    event,
+                    _room: room,
+                })
+                .ok();
         }
     }
 }
@@ -83,18 +100,29 @@ impl Host {
     /// Keeps a link up for as long as the events are held, and tries again whenever it is down.
     pub fn dial(&self, dial: Dial) -> (Sender, Events) {
         let (deliveries, queue) = mpsc::unbounded_channel();
-        let chute = Chute::new((), deliveries, dial.limits);
+        let chute = PeerInlet::new((), deliveries, dial.limits);
         let (sender, task) = self.dial_into(dial, chute, Arc::default());
         (sender, Events { queue, _task: task })
     }
 
     /// `back` cuts a pause between attempts short.
-    pub(crate) fn dial_into<From>(&self, dial: Dial, chute: Chute<From>, back: Arc<Notify>) -> (Sender, Task)
+    pub(crate) fn dial_into<From>(
+        &self,
+        dial: Dial,
+        chute: PeerInlet<From>,
+        back: Arc<Notify>,
+    ) -> (Sender, Task)
     where
         From: Copy + Send + Sync + 'static,
     {
         let sender = Sender::new(dial.limits.queue_bytes);
-        let dialler = Dialler { host: self.clone(), dial, outbox: sender.clone(), chute, back };
+        let dialler = Dialler {
+            host: self.clone(),
+            dial,
+            outbox: sender.clone(),
+            chute,
+            back,
+        };
         (sender, self.spawn(dialler.run()))
     }
 }
@@ -103,24 +131,37 @@ struct Dialler<From> {
     host: Host,
     dial: Dial,
     outbox: Sender,
-    chute: Chute<From>,
+    chute: PeerInlet<From>,
     back: Arc<Notify>,
 }
 
 impl<From: Copy + Send + Sync + 'static> Dialler<From> {
     async fn run(self) {
-        let Dial { address, key, peer, limits, .. } = &self.dial;
+        let Dial {
+            address,
+            key,
+            peer,
+            limits,
+            ..
+        } = &self.dial;
         let mut random = self.host.rng();
         let mut pause = PAUSE_MIN;
         while !self.outbox.is_closed() {
-            match self.host.backends().network.connect(address, key, peer, limits.kind).await {
+            match self
+                .host
+                .backends()
+                .network
+                .connect(address, key, peer, limits.kind)
+                .await
+            {
                 Ok(connection) => {
                     let (start, taken) = (self.host.now(), self.outbox.frames_taken());
                     let outcome = self.converse(connection).await;
                     tracing::debug!(address, ?outcome, "link lost");
                     self.chute.deliver(Event::Disconnected).await;
-                    // A quiet link goes on backing off from a peer that hangs up at once. A busy one cannot
-                    // tell that from a break, so only the shortest pause limits how often it dials.
+                    // A quiet link goes on backing off from a peer that hangs up at once. A busy
+                    // one cannot tell that from a break, so only the shortest pause limits how
+                    // often it dials.
                     let was_busy = self.outbox.frames_taken() >= taken + BUSY_FRAMES;
                     if was_busy || self.host.now().since(start) > PAUSE_MAX {
                         pause = PAUSE_MIN;
@@ -133,24 +174,33 @@ impl<From: Copy + Send + Sync + 'static> Dialler<From> {
             }
             let rest = random.random_range(pause / 2..=pause);
             self.host.sleep(PAUSE_MIN / 2).await;
-            self.host.timeout(rest - PAUSE_MIN / 2, self.back.notified()).await;
+            self.host
+                .timeout(rest - PAUSE_MIN / 2, self.back.notified())
+                .await;
             pause = (pause * 3 / 2).min(PAUSE_MAX);
         }
     }
 
     async fn converse(&self, connection: Connection) -> io::Result<()> {
-        let Connection { mut reader, mut writer, .. } = connection;
+        let Connection {
+            mut reader,
+            mut writer,
+            ..
+        } = connection;
         if let Some(greeting) = &self.dial.greeting {
             writer.write(vec![greeting.clone()]).await?;
         }
         // Writing is a task of its own, so that a link can encrypt and decrypt at once.
         let (host, outbox) = (self.host.clone(), self.outbox.clone());
-        let writing = self.host.spawn(async move { outbox.drain_into(&mut *writer, &host).await });
+        let writing = self
+            .host
+            .spawn(async move { outbox.drain_into(&mut *writer, &host).await });
         let reading = async {
             self.chute.deliver(Event::Connected).await;
             loop {
                 let frame =
-                    poll_fn(|context| reader.poll_read(context, self.dial.limits.frame_bytes)).await?;
+                    poll_fn(|context| reader.poll_read(context, self.dial.limits.frame_bytes))
+                        .await?;
                 self.chute.deliver(Event::Frame(frame)).await;
             }
         };

@@ -1,14 +1,18 @@
-//! A queue that shares its reader's time evenly among its senders: start-time fair queueing (Goyal, Vin and Cheng, 1996).
+//! A queue that shares its reader's time evenly among its senders: start-time fair queueing (Goyal,
+//! Vin and Cheng, 1996).
 //!
-//! Taking turns by the message is not enough, since a cheater chooses messages that cost a thousand times what an
-//! honest one does. So each sender is charged the time from when its message is handed out until the reader asks for
-//! the next, and whoever has had the least goes first. That needs no list of prices, and so covers work that nobody
-//! thought of. A sender that was idle waits for about one message of each busy sender, however long their queues are.
+//! Taking turns by the message is not enough, since a cheater chooses messages that cost a thousand
+//! times what an honest one does. So each sender is charged the time from when its message is
+//! handed out until the reader asks for the next, and whoever has had the least goes first. That
+//! needs no list of prices, and so covers work that nobody thought of. A sender that was idle waits
+//! for about one message of each busy sender, however long their queues are.
 //!
-//! A flood still takes all the time that nobody else wants, from the other tasks on that core. Where honest senders
-//! need little, the reader can [cap](FairQueue::cap_senders) every sender as well.
+//! A flood still takes all the time that nobody else wants, from the other tasks on that core.
+//! Where honest senders need little, the reader can [cap](FairQueue::cap_senders) every sender as
+//! well.
 //!
-//! The queue drops nothing and limits no length. Whoever sends into it gives each sender only so much room.
+//! The queue drops nothing and limits no length. Whoever sends into it gives each sender only so
+//! much room.
 
 use crate::Host;
 use bulkhead_primitives::Instant;
@@ -18,11 +22,13 @@ use std::{
 };
 use tokio::sync::mpsc;
 
-/// The reader may stand still in an honest sender's turn, for its disk or because the process is paused.
+/// The reader may stand still in an honest sender's turn, for its disk or because the process is
+/// paused.
 const CHARGE_MAX: Duration = Duration::from_millis(10);
 /// After this much work the reader lets other tasks run.
 const SLICE: Duration = Duration::from_millis(1);
-/// A sender that is capped has one part in this many of the time, and may save up so much work for a burst.
+/// A sender that is capped has one part in this many of the time, and may save up so much work for
+/// a burst.
 const CAP_PARTS: u32 = 8;
 const CAP_BURST: Duration = Duration::from_millis(40);
 
@@ -31,13 +37,16 @@ pub struct FairQueue<Sender, Item> {
     arrivals: mpsc::UnboundedReceiver<Item>,
     sender_of: fn(&Item) -> Sender,
     lanes: BTreeMap<Sender, Lane<Item>>,
-    /// The senders that wait for a turn: by their virtual time, and then in the order that they came.
+    /// The senders that wait for a turn: by their virtual time, and then in the order that they
+    /// came.
     waiting: BTreeMap<(Duration, u64), Sender>,
-    /// The senders that have items and are over the cap, each with the moment at which it no longer is.
+    /// The senders that have items and are over the cap, each with the moment at which it no longer
+    /// is.
     resting: BTreeSet<(Instant, Sender)>,
     is_capped: bool,
     tickets_issued: u64,
-    /// The virtual time of the latest turn. A sender that was idle starts from here, so it cannot save time up.
+    /// The virtual time of the latest turn. A sender that was idle starts from here, so it cannot
+    /// save time up.
     virtual_now: Duration,
     /// Whose item the reader is working on, and since when.
     turn: Option<(Sender, Instant)>,
@@ -53,7 +62,11 @@ struct Lane<Item> {
 
 impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
     /// Senders must be few, since none is ever forgotten. Each one's items keep their order.
-    pub fn new(host: &Host, arrivals: mpsc::UnboundedReceiver<Item>, sender_of: fn(&Item) -> Sender) -> Self {
+    pub fn new(
+        host: &Host,
+        arrivals: mpsc::UnboundedReceiver<Item>,
+        sender_of: fn(&Item) -> Sender,
+    ) -> Self {
         Self {
             host: host.clone(),
             arrivals,
@@ -69,14 +82,16 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
         }
     }
 
-    /// From now on no sender gets more than an eighth of the time for long, even if nobody else waits.
+    /// From now on no sender gets more than an eighth of the time for long, even if nobody else
+    /// waits.
     pub fn cap_senders(&mut self) {
         self.is_capped = true;
     }
 
     /// The next item. Cancelling this loses nothing.
     ///
-    /// The last turn ends with this call and not with its first poll, which a `select!` may put off for other work.
+    /// The last turn ends with this call and not with its first poll, which a `select!` may put off
+    /// for other work.
     pub fn recv(&mut self) -> impl Future<Output = Item> {
         self.end_turn();
         async move {
@@ -88,7 +103,10 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
                 if let Some(item) = self.try_recv() {
                     return item;
                 }
-                let rested = self.resting.first().map_or(Instant::NEVER, |(until, _)| *until);
+                let rested = self
+                    .resting
+                    .first()
+                    .map_or(Instant::NEVER, |(until, _)| *until);
                 tokio::select! {
                     biased;
                     Some(item) = self.arrivals.recv() => self.enqueue(item),
@@ -101,7 +119,9 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
     pub fn try_recv(&mut self) -> Option<Item> {
         self.end_turn();
         for _ in 0..self.arrivals.len() {
-            let Ok(item) = self.arrivals.try_recv() else { break };
+            let Ok(item) = self.arrivals.try_recv() else {
+                break;
+            };
             self.enqueue(item);
         }
         while let Some(&(until, sender)) = self.resting.first()
@@ -113,11 +133,15 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
         self.begin_turn()
     }
 
-    /// One more item that had arrived by the last [`Self::recv`], unless the reader has had its slice of time.
+    /// One more item that had arrived by the last [`Self::recv`], unless the reader has had its
+    /// slice of time.
     pub fn more(&mut self) -> Option<Item> {
         let (sender, since) = self.turn?;
-        let has_more =
-            !self.waiting.is_empty() || self.lanes.get(&sender).is_some_and(|lane| !lane.items.is_empty());
+        let has_more = !self.waiting.is_empty()
+            || self
+                .lanes
+                .get(&sender)
+                .is_some_and(|lane| !lane.items.is_empty());
         let worked = self.worked_since_yield + self.host.now().since(since);
         if !has_more || worked >= SLICE {
             return None;
@@ -128,8 +152,12 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
 
     /// Says that the reader is done with the last item. Asking for the next says so too.
     pub fn end_turn(&mut self) {
-        let Some((sender, since)) = self.turn.take() else { return };
-        let Some(lane) = self.lanes.get_mut(&sender) else { return };
+        let Some((sender, since)) = self.turn.take() else {
+            return;
+        };
+        let Some(lane) = self.lanes.get_mut(&sender) else {
+            return;
+        };
         let worked = self.host.now().since(since);
         self.worked_since_yield += worked;
         lane.virtual_time += worked.min(CHARGE_MAX);
@@ -157,10 +185,15 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
 
     /// For a sender that has items, and is neither waiting nor resting.
     fn schedule(&mut self, sender: Sender) {
-        let Some(lane) = self.lanes.get_mut(&sender) else { return };
+        let Some(lane) = self.lanes.get_mut(&sender) else {
+            return;
+        };
         if self.is_capped {
             let now = self.host.now();
-            let debt = lane.refilled.since(now).saturating_sub(CAP_PARTS * CAP_BURST);
+            let debt = lane
+                .refilled
+                .since(now)
+                .saturating_sub(CAP_PARTS * CAP_BURST);
             if !debt.is_zero() {
                 self.resting.insert((now + debt, sender));
                 return;
@@ -168,7 +201,8 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
         }
         lane.virtual_time = lane.virtual_time.max(self.virtual_now);
         self.tickets_issued += 1;
-        self.waiting.insert((lane.virtual_time, self.tickets_issued), sender);
+        self.waiting
+            .insert((lane.virtual_time, self.tickets_issued), sender);
     }
 
     fn begin_turn(&mut self) -> Option<Item> {

@@ -1,7 +1,7 @@
 //! Named, append-only sequences of records that survive a crash.
 //!
-//! Each is a Commonware journal of one section, so one file of checksummed pages: a group commit is one
-//! flush, and a torn tail is cut off when the journal is next opened.
+//! Each is a Commonware journal of one section, so one file of checksummed pages: a group commit is
+//! one flush, and a torn tail is cut off when the journal is next opened.
 
 use crate::{Host, commonware::Context};
 use bytes::Bytes;
@@ -26,7 +26,10 @@ pub struct DiskError {
 }
 
 fn failure(journal: &str, reason: impl ToString) -> DiskError {
-    DiskError { journal: journal.into(), reason: reason.to_string() }
+    DiskError {
+        journal: journal.into(),
+        reason: reason.to_string(),
+    }
 }
 
 /// An open journal. Only one may be open under each name.
@@ -43,20 +46,41 @@ impl Host {
     /// A name is made of letters, digits, `-` and `_`.
     pub async fn open_journal(&self, name: &str) -> Result<(Journal, Vec<Bytes>), DiskError> {
         let mut found = Vec::new();
-        let journal = self.replay_journal(name, |record| found.push(record)).await?;
+        let journal = self
+            .replay_journal(name, |record| found.push(record))
+            .await?;
         Ok((journal, found))
     }
 
     /// The same for a journal that may not fit in memory. It gives the records one by one.
-    pub async fn replay_journal(&self, name: &str, take: impl FnMut(Bytes)) -> Result<Journal, DiskError> {
-        let records = replay(Context::new(self), folder(name), take).await.map_err(|e| failure(name, e))?;
-        Ok(Journal { host: self.clone(), name: name.into(), records: Some(records), pending: vec![] })
+    pub async fn replay_journal(
+        &self,
+        name: &str,
+        take: impl FnMut(Bytes),
+    ) -> Result<Journal, DiskError> {
+        let records = replay(Context::new(self), folder(name), take)
+            .await
+            .map_err(|e| failure(name, e))?;
+        Ok(Journal {
+            host: self.clone(),
+            name: name.into(),
+            records: Some(records),
+            pending: vec![],
+        })
     }
 
     /// The names of all journals, sorted.
     pub async fn journals(&self) -> Result<Vec<String>, DiskError> {
-        let folders = self.backends().disk.folders().await.map_err(|error| failure("*", error))?;
-        Ok(folders.iter().filter_map(|folder| Some(folder.strip_prefix(FOLDER_PREFIX)?.into())).collect())
+        let folders = self
+            .backends()
+            .disk
+            .folders()
+            .await
+            .map_err(|error| failure("*", error))?;
+        Ok(folders
+            .iter()
+            .filter_map(|folder| Some(folder.strip_prefix(FOLDER_PREFIX)?.into()))
+            .collect())
     }
 
     /// Durably removes a journal that is not open, if there is one.
@@ -72,7 +96,11 @@ fn folder(name: &str) -> String {
     format!("{FOLDER_PREFIX}{name}")
 }
 
-async fn replay(context: Context, partition: String, mut take: impl FnMut(Bytes)) -> Result<Records, Error> {
+async fn replay(
+    context: Context,
+    partition: String,
+    mut take: impl FnMut(Bytes),
+) -> Result<Records, Error> {
     // Making the file now keeps that cost out of the first commit.
     context.open(&partition, &SECTION.to_be_bytes()).await?;
     let config = variable::Config {
@@ -84,7 +112,9 @@ async fn replay(context: Context, partition: String, mut take: impl FnMut(Bytes)
         write_buffer: BUFFER_BYTES,
     };
     let records = Records::init(context, config).await?;
-    let mut replay = records.replay(SECTION, 0, BUFFER_BYTES, ReadOptions::default()).await?;
+    let mut replay = records
+        .replay(SECTION, 0, BUFFER_BYTES, ReadOptions::default())
+        .await?;
     while let Some(item) = replay.next().await {
         let (_section, _offset, _size, record) = item?;
         take(record);
@@ -100,12 +130,14 @@ impl Journal {
 
     /// Makes every record appended so far durable, with one flush.
     ///
-    /// After a sync that failed or was cancelled, every later one fails: a kernel may forget the pages
-    /// that it could not write, and then report the next flush as a success.
+    /// After a sync that failed or was cancelled, every later one fails: a kernel may forget the
+    /// pages that it could not write, and then report the next flush as a success.
     pub async fn sync(&mut self) -> Result<(), DiskError> {
         let failed = |error: Error| failure(&self.name, error);
-        let mut records =
-            self.records.take().ok_or_else(|| failure(&self.name, "an earlier sync did not finish"))?;
+        let mut records = self
+            .records
+            .take()
+            .ok_or_else(|| failure(&self.name, "an earlier sync did not finish"))?;
         for record in std::mem::take(&mut self.pending) {
             (records, _, _) = records.append(SECTION, &record).await.map_err(failed)?;
         }

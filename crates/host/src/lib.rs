@@ -1,21 +1,23 @@
 //! A node's only way to the clock, the disk, the network, randomness and other threads.
 //!
-//! Code that touches the world through a [`Host`] alone is deterministic given that host, so the very
-//! same code runs on a machine ([`Runtime`]) and in the seeded simulator. What a host promises:
+//! Code that touches the world through a [`Host`] alone is deterministic given that host, so the
+//! very same code runs on a machine ([`Runtime`]) and in the seeded simulator. What a host
+//! promises:
 //!
-//! - **The wall clock** may be wrong by any amount, and may jump. The monotonic clock does not. A node may stand
-//!   still for any length of time.
-//! - **Tasks** stop when their [`Task`] is dropped. Heavy ones have threads of their own, so that they
-//!   never keep a receipt or a vote waiting.
+//! - **The wall clock** may be wrong by any amount, and may jump. The monotonic clock does not. A
+//!   node may stand still for any length of time.
+//! - **Tasks** stop when their [`Task`] is dropped. Heavy ones have threads of their own, so that
+//!   they never keep a receipt or a vote waiting.
 //! - **A [`Journal`]** holds, after any crash, a prefix of what was appended that includes all that
 //!   was synced. Nothing stops a disk from being swapped for an older or an empty one.
-//! - **A [`Spool`]** gives back what it was given or an error, and holds nothing once the process has ended.
-//! - **A [`Link`]** delivers whole frames that only its peer's key can have sent and nobody else can
-//!   read. Frames may be lost, repeated or reordered, but nothing arrives before, or without, a
+//! - **A [`Spool`]** gives back what it was given or an error, and holds nothing once the process
+//!   has ended.
+//! - **A [`Link`]** delivers whole frames that only its peer's key can have sent and nobody else
+//!   can read. Frames may be lost, repeated or reordered, but nothing arrives before, or without, a
 //!   connection's first frame. Sending never blocks. Both ends agree on its [`LinkKind`].
-//! - **No peer can take what the others need.** The disk has threads and file descriptors that no link can
-//!   use. Each peer has a few name lookups of its own, and callers share the remaining descriptors fairly.
-//!   An [`Inbox`] shares its reader's time evenly among the peers.
+//! - **No peer can take what the others need.** The disk has threads and file descriptors that no
+//!   link can use. Each peer has a few name lookups of its own, and callers share the remaining
+//!   descriptors fairly. An [`Inbox`] shares its reader's time evenly among the peers.
 
 pub mod backend;
 pub mod commonware;
@@ -27,7 +29,7 @@ mod link;
 mod link_budget;
 mod mesh;
 mod outbox;
-mod ration;
+mod rate_limiter;
 mod real;
 mod spool;
 mod task;
@@ -41,7 +43,7 @@ pub use link::{Incoming, Limits, Link, LinkKind, LinkReport, Listener, Receiver}
 pub use link_budget::{Charge, LinkBudget};
 pub use mesh::{Inbox, Mesh};
 pub use outbox::Sender;
-pub use ration::Ration;
+pub use rate_limiter::RateLimiter;
 pub use real::{Duplex, PlainListener, Resolver, Runtime, Threads, open_file_limit};
 pub use spool::{Extent, Spool, SpoolBudget, Spooled};
 pub use task::{Task, Tasks};
@@ -77,7 +79,13 @@ struct Shared {
 
 impl Host {
     pub fn new(backends: Backends) -> Self {
-        Self { shared: Arc::new(Shared { backends, sent_bytes: AtomicU64::new(0) }), containment: None }
+        Self {
+            shared: Arc::new(Shared {
+                backends,
+                sent_bytes: AtomicU64::new(0),
+            }),
+            containment: None,
+        }
     }
 
     /// What this host is made of, for building another that wraps some of it.
@@ -123,7 +131,8 @@ impl Host {
         let host = self.clone();
         Box::pin(async move {
             while host.wall_clock() < moment {
-                host.sleep(moment.since(host.wall_clock()).min(LONGEST_NAP)).await;
+                host.sleep(moment.since(host.wall_clock()).min(LONGEST_NAP))
+                    .await;
             }
         })
     }
@@ -151,12 +160,18 @@ impl Host {
     }
 
     /// Starts a task that never computes for more than about a millisecond between awaits.
-    pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
         Task::start(self, Pool::Light, work)
     }
 
     /// Starts a task that computes for as long as it likes between awaits.
-    pub fn spawn_heavy<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+    pub fn spawn_heavy<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
         Task::start(self, Pool::Heavy, work)
     }
 

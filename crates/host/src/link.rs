@@ -15,12 +15,12 @@ use std::{future::poll_fn, io, time::Duration};
 /// How long a closed link goes on trying to write its last frames.
 const LINGER: Duration = Duration::from_secs(2);
 
-/// How many times the largest frame a decoded one may take. The densest honest message, a list of small numbers,
-/// takes four times its length.
+/// How many times the largest frame a decoded one may take. The densest honest message, a list of
+/// small numbers, takes four times its length.
 const DECODED_FRAMES_MAX: usize = 4;
 
-/// What a link is for. An operator has one key for all its links, so both ends also agree on this in the handshake,
-/// and what is said on one kind of link is never heard on another.
+/// What a link is for. An operator has one key for all its links, so both ends also agree on this
+/// in the handshake, and what is said on one kind of link is never heard on another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LinkKind {
     /// From a bidder to a gateway.
@@ -36,10 +36,10 @@ pub enum LinkKind {
     /// Between different operators' workers, for books, seals and results.
     Counterpart,
     /// Between different operators' workers, for the computation.
-    Joint,
+    Mpc,
     /// Between one operator's workers.
     Sibling,
-    /// Between any two workers, for the lasting state of another shard.
+    /// Between any two workers, for the persistent state of another shard.
     Carry,
 }
 
@@ -51,7 +51,7 @@ impl LinkKind {
         Self::Control,
         Self::Log,
         Self::Counterpart,
-        Self::Joint,
+        Self::Mpc,
         Self::Sibling,
         Self::Carry,
     ];
@@ -65,7 +65,7 @@ impl LinkKind {
             Self::Control => "bulkhead-control/1",
             Self::Log => "bulkhead-log/1",
             Self::Counterpart => "bulkhead-counterpart/1",
-            Self::Joint => "bulkhead-joint/1",
+            Self::Mpc => "bulkhead-joint/1",
             Self::Sibling => "bulkhead-sibling/1",
             Self::Carry => "bulkhead-carry/1",
         }
@@ -83,7 +83,8 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// Decodes a peer's frame, unless it would swell far beyond the largest frame that the peer may send.
+    /// Decodes a peer's frame, unless it would swell far beyond the largest frame that the peer may
+    /// send.
     pub fn decode<T: DeserializeOwned>(&self, frame: &[u8]) -> Result<T, codec::Malformed> {
         codec::decode_within(frame, DECODED_FRAMES_MAX * self.frame_bytes)
     }
@@ -107,9 +108,11 @@ pub struct Link {
 }
 
 impl Link {
-    /// From now on the link's memory counts against a budget, together with that of its peer's other links there.
+    /// From now on the link's memory counts against a budget, together with that of its peer's
+    /// other links there.
     pub fn join(&mut self, budget: &LinkBudget) {
-        self.sender.set_share(budget.join(&self.peer, self.sender.clone()));
+        self.sender
+            .set_share(budget.join(&self.peer, self.sender.clone()));
         self.receiver.buffered = self.sender.charge(0);
         // The task that writes may have ended already.
         if self.sender.is_closed() {
@@ -173,7 +176,10 @@ impl Listener {
     /// Cancelling this loses nothing.
     pub async fn accept(&mut self) -> Incoming {
         let connection = poll_fn(|context| self.acceptor.poll_accept(context)).await;
-        Incoming { host: self.host.clone(), connection }
+        Incoming {
+            host: self.host.clone(),
+            connection,
+        }
     }
 }
 
@@ -183,7 +189,7 @@ pub struct Incoming {
     connection: Connection,
 }
 
-/// Lets go of a link's queue and its place in a budget, however the task that writes it ends.
+/// Lets go of a link's queue and its index in a budget, however the task that writes it ends.
 struct Ending(Sender);
 
 impl Drop for Ending {
@@ -203,15 +209,25 @@ impl Incoming {
         self.connection.kind
     }
 
-    /// Says that the caller's key is one that we know. If file descriptors run short, its links then compete with
-    /// those of other known keys, and no longer with strangers'.
+    /// Says that the caller's key is one that we know. If file descriptors run short, its links
+    /// then compete with those of other known keys, and no longer with strangers'.
     pub fn recognise(&self) {
         self.connection.reader.recognise(self.peer(), self.kind());
     }
 
-    /// If the caller came for another kind of link, the link is over before it has carried anything.
+    /// If the caller came for another kind of link, the link is over before it has carried
+    /// anything.
     pub fn admit(self, limits: Limits) -> Link {
-        let Self { host, connection: Connection { peer, kind, reader, mut writer } } = self;
+        let Self {
+            host,
+            connection:
+                Connection {
+                    peer,
+                    kind,
+                    reader,
+                    mut writer,
+                },
+        } = self;
         let sender = Sender::new(limits.queue_bytes);
         let ended = kind != limits.kind;
         if ended {
@@ -236,7 +252,11 @@ impl Incoming {
             ended,
             buffered: Charge::default(),
         };
-        Link { peer, sender, receiver }
+        Link {
+            peer,
+            sender,
+            receiver,
+        }
     }
 }
 
@@ -249,10 +269,23 @@ impl Host {
     /// The same, summed up so that the list does not grow with the number of shards.
     pub fn link_statuses(&self, roster: &Roster) -> Vec<LinkStatus> {
         let mut statuses = Vec::<LinkStatus>::new();
-        for LinkReport { peer, kind, round_trip, transport } in self.links() {
-            let Some(peer) = roster.operator(&peer) else { continue };
+        for LinkReport {
+            peer,
+            kind,
+            round_trip,
+            transport,
+        } in self.links()
+        {
+            let Some(peer) = roster.operator(&peer) else {
+                continue;
+            };
             let round_trip_us = round_trip.as_micros() as u64;
-            let status = LinkStatus { peer, kind: kind.alpn().into(), round_trip_us, transport };
+            let status = LinkStatus {
+                peer,
+                kind: kind.alpn().into(),
+                round_trip_us,
+                transport,
+            };
             if !statuses.iter_mut().any(|known| known.absorb(&status)) {
                 statuses.push(status);
             }
@@ -262,10 +295,14 @@ impl Host {
 
     /// Listens as `key` at `"host:port"`. Port 0 is any free one.
     pub async fn listen(&self, address: &str, key: &SecretKey) -> io::Result<Listener> {
-        Ok(Listener { host: self.clone(), acceptor: self.backends().network.listen(address, key).await? })
+        Ok(Listener {
+            host: self.clone(),
+            acceptor: self.backends().network.listen(address, key).await?,
+        })
     }
 
-    /// Tries once to reach `peer` at `"host:port"`. See [`Self::dial`] for a link that mends itself.
+    /// Tries once to reach `peer` at `"host:port"`. See [`Self::dial`] for a link that mends
+    /// itself.
     pub async fn connect(
         &self,
         address: &str,
@@ -273,7 +310,15 @@ impl Host {
         peer: &PublicKey,
         limits: Limits,
     ) -> io::Result<Link> {
-        let connection = self.backends().network.connect(address, key, peer, limits.kind).await?;
-        Ok(Incoming { host: self.clone(), connection }.admit(limits))
+        let connection = self
+            .backends()
+            .network
+            .connect(address, key, peer, limits.kind)
+            .await?;
+        Ok(Incoming {
+            host: self.clone(),
+            connection,
+        }
+        .admit(limits))
     }
 }

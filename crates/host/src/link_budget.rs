@@ -1,8 +1,10 @@
-//! One budget for the memory of many parties' links: what waits to be written, and what is read and not yet dealt with.
+//! One budget for the memory of many parties' links: what waits to be written, and what is read and
+//! not yet dealt with.
 //!
-//! While the budget lasts, only each link's own limits apply. Beyond it, the party that has been above its equal share of
-//! half the budget for the longest loses its links, and may dial again. So a party within its share is never touched, and one that
-//! reads a large reply promptly outlasts those that read nothing.
+//! While the budget lasts, only each link's own limits apply. Beyond it, the party that has been
+//! above its equal share of half the budget for the longest loses its links, and may dial again. So
+//! a party within its share is never touched, and one that reads a large reply promptly outlasts
+//! those that read nothing.
 
 use crate::Sender;
 use bulkhead_primitives::PublicKey;
@@ -47,8 +49,13 @@ pub struct Charge {
 
 impl LinkBudget {
     pub fn new(bytes_max: usize) -> Self {
-        let state =
-            State { bytes_max, bytes: 0, accounts: BTreeMap::new(), numbers: BTreeMap::new(), events: 0 };
+        let state = State {
+            bytes_max,
+            bytes: 0,
+            accounts: BTreeMap::new(),
+            numbers: BTreeMap::new(),
+            events: 0,
+        };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -56,15 +63,30 @@ impl LinkBudget {
         let state = &mut *self.0.lock();
         state.events += 1;
         let number = *state.numbers.entry(key.clone()).or_insert(state.events);
-        let new = || Account { key: key.clone(), bytes: 0, last_within_share: number, links: Vec::new() };
-        state.accounts.entry(number).or_insert_with(new).links.push(link);
-        Share { budget: self.clone(), number }
+        let new = || Account {
+            key: key.clone(),
+            bytes: 0,
+            last_within_share: number,
+            links: Vec::new(),
+        };
+        state
+            .accounts
+            .entry(number)
+            .or_insert_with(new)
+            .links
+            .push(link);
+        Share {
+            budget: self.clone(),
+            number,
+        }
     }
 }
 
 impl State {
     fn close(&mut self, number: u64) -> Vec<Sender> {
-        let Some(account) = self.accounts.remove(&number) else { return Vec::new() };
+        let Some(account) = self.accounts.remove(&number) else {
+            return Vec::new();
+        };
         self.numbers.remove(&account.key);
         self.bytes -= account.bytes;
         account.links
@@ -72,9 +94,12 @@ impl State {
 
     /// Gives the links that must end for the budget to hold.
     fn change(&mut self, number: u64, old_bytes: usize, new_bytes: usize) -> Vec<Sender> {
-        // The shares add up to half, so that parties who sit just within theirs leave room for a large reply.
+        // The shares add up to half, so that parties who sit just within theirs leave room for a
+        // large reply.
         let share_bytes = self.bytes_max / 2 / self.accounts.len().max(1);
-        let Some(account) = self.accounts.get_mut(&number) else { return Vec::new() };
+        let Some(account) = self.accounts.get_mut(&number) else {
+            return Vec::new();
+        };
         self.events += 1;
         if account.bytes <= share_bytes {
             account.last_within_share = self.events;
@@ -84,8 +109,12 @@ impl State {
 
         let mut ended = Vec::new();
         while self.bytes > self.bytes_max {
-            let above = self.accounts.iter().filter(|(_, account)| account.bytes > share_bytes);
-            let Some((&longest, _)) = above.min_by_key(|(_, account)| account.last_within_share) else {
+            let above = self
+                .accounts
+                .iter()
+                .filter(|(_, account)| account.bytes > share_bytes);
+            let Some((&longest, _)) = above.min_by_key(|(_, account)| account.last_within_share)
+            else {
                 break;
             };
             ended.extend(self.close(longest));
@@ -96,7 +125,10 @@ impl State {
 
 impl Share {
     pub fn charge(&self) -> Charge {
-        Charge { share: Some(self.clone()), bytes: 0 }
+        Charge {
+            share: Some(self.clone()),
+            bytes: 0,
+        }
     }
 
     /// It may end any party's links, so the caller must hold no link's lock.
@@ -104,7 +136,11 @@ impl Share {
         if old_bytes == new_bytes {
             return;
         }
-        let ended = self.budget.0.lock().change(self.number, old_bytes, new_bytes);
+        let ended = self
+            .budget
+            .0
+            .lock()
+            .change(self.number, old_bytes, new_bytes);
         for link in ended {
             tracing::info!(
                 path = "link-over-budget",
@@ -117,7 +153,9 @@ impl Share {
     /// The link has ended, and has let go of all that it held.
     pub fn leave(&self, link: &Sender) {
         let mut state = self.budget.0.lock();
-        let Some(account) = state.accounts.get_mut(&self.number) else { return };
+        let Some(account) = state.accounts.get_mut(&self.number) else {
+            return;
+        };
         account.links.retain(|other| !other.is_same(link));
         if account.links.is_empty() {
             state.close(self.number);

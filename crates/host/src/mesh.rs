@@ -1,11 +1,11 @@
 //! Links to all the other operators, with one inbox.
 //!
-//! Each operator dials each other one and sends on the link that it dialled. It hears on the links that
-//! the others dialled, which its listener hands over with [`Mesh::adopt`].
+//! Each operator dials each other one and sends on the link that it dialled. It hears on the links
+//! that the others dialled, which its listener hands over with [`Mesh::adopt`].
 
 use crate::{
     Dial, Event, FairQueue, Host, Limits, Link, Sender, Task,
-    dial::{Chute, Delivery},
+    dial::{Delivery, PeerInlet},
 };
 use bulkhead_primitives::{OperatorId, PublicKey, SecretKey};
 use bytes::Bytes;
@@ -42,19 +42,23 @@ struct Route {
     _task: Task,
 }
 
-/// What the other operators send. No peer can fill more than `queue_bytes` of it with each link, nor take more than
-/// its share of the reader's time while others wait: it is a [`FairQueue`].
+/// What the other operators send. No peer can fill more than `queue_bytes` of it with each link,
+/// nor take more than its share of the reader's time while others wait: it is a [`FairQueue`].
 pub struct Inbox(FairQueue<OperatorId, Delivery<OperatorId>>);
 
 impl Inbox {
     /// `Connected` and `Disconnected` are about the link on which we send to that operator.
     /// Cancelling this loses nothing.
     pub fn recv(&mut self) -> impl Future<Output = (OperatorId, Event)> {
-        self.0.recv().map(|delivery| (delivery.from, delivery.event))
+        self.0
+            .recv()
+            .map(|delivery| (delivery.from, delivery.event))
     }
 
     pub fn try_recv(&mut self) -> Option<(OperatorId, Event)> {
-        self.0.try_recv().map(|delivery| (delivery.from, delivery.event))
+        self.0
+            .try_recv()
+            .map(|delivery| (delivery.from, delivery.event))
     }
 
     /// See [`FairQueue::cap_senders`].
@@ -70,19 +74,44 @@ impl Inbox {
 
 impl Mesh {
     /// A mesh with no routes yet. The greeting tells a peer's listener which mesh a link is for.
-    pub fn new(host: &Host, key: &SecretKey, limits: Limits, greeting: Option<Bytes>) -> (Self, Inbox) {
+    pub fn new(
+        host: &Host,
+        key: &SecretKey,
+        limits: Limits,
+        greeting: Option<Bytes>,
+    ) -> (Self, Inbox) {
         let (deliveries, inbox) = mpsc::unbounded_channel();
         let (routes, adopted) = Default::default();
-        let links =
-            Links { host: host.clone(), key: key.clone(), limits, greeting, deliveries, routes, adopted };
-        (Self(Arc::new(links)), Inbox(FairQueue::new(host, inbox, |delivery| delivery.from)))
+        let links = Links {
+            host: host.clone(),
+            key: key.clone(),
+            limits,
+            greeting,
+            deliveries,
+            routes,
+            adopted,
+        };
+        (
+            Self(Arc::new(links)),
+            Inbox(FairQueue::new(host, inbox, |delivery| delivery.from)),
+        )
     }
 
     /// Says where an operator is, from now on. Saying the same again changes nothing.
     pub fn route(&self, operator: OperatorId, address: &str, peer: &PublicKey) {
-        let Links { host, key, limits, greeting, routes, .. } = &*self.0;
+        let Links {
+            host,
+            key,
+            limits,
+            greeting,
+            routes,
+            ..
+        } = &*self.0;
         let mut routes = routes.write();
-        if routes.get(&operator).is_some_and(|route| route.address == address && route.peer == *peer) {
+        if routes
+            .get(&operator)
+            .is_some_and(|route| route.address == address && route.peer == *peer)
+        {
             return;
         }
         let dial = Dial {
@@ -96,7 +125,13 @@ impl Mesh {
         let (sender, task) = host.dial_into(dial, self.chute(operator), back.clone());
         routes.insert(
             operator,
-            Route { address: address.into(), peer: peer.clone(), sender, back, _task: task },
+            Route {
+                address: address.into(),
+                peer: peer.clone(),
+                sender,
+                back,
+                _task: task,
+            },
         );
     }
 
@@ -105,10 +140,15 @@ impl Mesh {
         self.0.routes.write().remove(&operator);
     }
 
-    /// Hears `operator` on a link that it dialled. The caller has checked that the key is that operator's.
+    /// Hears `operator` on a link that it dialled. The caller has checked that the key is that
+    /// operator's.
     pub fn adopt(&self, operator: OperatorId, link: Link) {
         // It is evidently up, so if we have been failing to reach it, now is the time to try.
-        self.0.routes.read().get(&operator).inspect(|route| route.back.notify_one());
+        self.0
+            .routes
+            .read()
+            .get(&operator)
+            .inspect(|route| route.back.notify_one());
         let (mut receiver, chute) = (link.receiver, self.chute(operator));
         receiver.limit_frames(self.0.limits.frame_bytes);
         let task = self.0.host.spawn(async move {
@@ -127,7 +167,11 @@ impl Mesh {
 
     /// Queues a frame. Returns false if it was dropped for want of a route or of room.
     pub fn send(&self, to: OperatorId, frame: Bytes) -> bool {
-        self.0.routes.read().get(&to).is_some_and(|route| route.sender.send(frame))
+        self.0
+            .routes
+            .read()
+            .get(&to)
+            .is_some_and(|route| route.sender.send(frame))
     }
 
     /// Queues a frame for every operator that has a route.
@@ -137,7 +181,7 @@ impl Mesh {
         }
     }
 
-    fn chute(&self, operator: OperatorId) -> Chute<OperatorId> {
-        Chute::new(operator, self.0.deliveries.clone(), self.0.limits)
+    fn chute(&self, operator: OperatorId) -> PeerInlet<OperatorId> {
+        PeerInlet::new(operator, self.0.deliveries.clone(), self.0.limits)
     }
 }

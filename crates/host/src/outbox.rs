@@ -55,7 +55,10 @@ enum Refusal {
 
 impl Sender {
     pub(crate) fn new(bytes_max: usize) -> Self {
-        Self(Arc::new(Outbox { bytes_max, ..Outbox::default() }))
+        Self(Arc::new(Outbox {
+            bytes_max,
+            ..Outbox::default()
+        }))
     }
 
     /// Queues a frame. If the queue is full or the link is closed, drops it and returns false.
@@ -77,11 +80,11 @@ impl Sender {
         }
     }
 
-    /// Says that so many frames are about to come, so that they share a write, and most likely a packet.
-    /// No frame waits longer than `patience` for the rest.
-    pub fn expect(&self, frames: usize, patience: Duration) {
+    /// Says that so many frames are about to come, so that they share a write, and most likely a
+    /// packet. No frame waits longer than `timeout` for the rest.
+    pub fn expect(&self, frames: usize, timeout: Duration) {
         let mut queue = self.0.queue.lock();
-        queue.gathering = (queue.gathering.0.max(queue.frames.len()) + frames, patience);
+        queue.gathering = (queue.gathering.0.max(queue.frames.len()) + frames, timeout);
     }
 
     /// Keeps writes at least this far apart. A frame that comes alone does not wait.
@@ -113,8 +116,8 @@ impl Sender {
         self.close();
     }
 
-    /// Ends once a [`LinkBudget`](crate::LinkBudget) has ended the link. Whoever serves it should then let go of all
-    /// that it holds for it.
+    /// Ends once a [`LinkBudget`](crate::LinkBudget) has ended the link. Whoever serves it should
+    /// then let go of all that it holds for it.
     pub async fn aborted(&self) {
         loop {
             let changed = self.0.ended.notified();
@@ -125,7 +128,8 @@ impl Sender {
         }
     }
 
-    /// For memory that is held on behalf of this link. It counts nothing unless the link has joined a budget.
+    /// For memory that is held on behalf of this link. It counts nothing unless the link has joined
+    /// a budget.
     pub fn charge(&self, bytes: usize) -> Charge {
         let mut charge = self.0.share.get().map(Share::charge).unwrap_or_default();
         charge.set(bytes);
@@ -144,7 +148,8 @@ impl Sender {
     }
 
     fn push(&self, frame: Bytes) -> Result<(), Refusal> {
-        // A charge may end links, so it is made before the lock is taken, and dropped after it is let go.
+        // A charge may end links, so it is made before the lock is taken, and dropped after it is
+        // let go.
         let mut charge = self.charge(frame.len() + FRAME_OVERHEAD_BYTES);
         let mut queue = self.0.queue.lock();
         if queue.closed {
@@ -201,7 +206,11 @@ impl Sender {
         poll_fn(|context| {
             self.0.filled.register(context.waker());
             let queue = self.0.queue.lock();
-            if queue.frames.len() < frames(&queue) && !queue.closed { Poll::Pending } else { Poll::Ready(()) }
+            if queue.frames.len() < frames(&queue) && !queue.closed {
+                Poll::Pending
+            } else {
+                Poll::Ready(())
+            }
         })
         .await
     }
@@ -210,9 +219,10 @@ impl Sender {
     pub(crate) async fn drain_into(&self, writer: &mut dyn Writer, host: &Host) -> io::Result<()> {
         loop {
             self.holding(|_| 1).await;
-            let (expected, patience) = self.0.queue.lock().gathering;
+            let (expected, timeout) = self.0.queue.lock().gathering;
             if expected > 1 {
-                host.timeout(patience, self.holding(|queue| queue.gathering.0)).await;
+                host.timeout(timeout, self.holding(|queue| queue.gathering.0))
+                    .await;
             }
             let (frames, charge) = self.take_charged();
             if frames.is_empty() {
@@ -222,7 +232,9 @@ impl Sender {
             let buffers = self.charge(2 * bytes.min(WRITE_BUFFER_BYTES));
             writer.write(frames).await?;
             drop((charge, buffers));
-            host.shared.sent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+            host.shared
+                .sent_bytes
+                .fetch_add(bytes as u64, Ordering::Relaxed);
             let spacing = self.0.queue.lock().spacing;
             if !spacing.is_zero() {
                 host.sleep(spacing).await;

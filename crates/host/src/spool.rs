@@ -1,7 +1,9 @@
-//! Bytes that are kept for later: in memory while a budget lasts, and in a scratch file from then on.
+//! Bytes that are kept for later: in memory while a budget lasts, and in a scratch file from then
+//! on.
 //!
-//! A round of the usual size never touches the file, so it waits for no disk. Nothing here is synced or outlives the
-//! process, so it is only for what can be computed again, or read again from a journal.
+//! A round of the usual size never touches the file, so it waits for no disk. Nothing here is
+//! synced or outlives the process, so it is only for what can be computed again, or read again from
+//! a journal.
 
 use crate::{
     DiskError, Host,
@@ -25,12 +27,14 @@ pub struct SpoolBudget {
 
 impl SpoolBudget {
     pub fn new(bytes: u64) -> Self {
-        Self { free_bytes: Arc::new(AtomicU64::new(bytes)) }
+        Self {
+            free_bytes: Arc::new(AtomicU64::new(bytes)),
+        }
     }
 }
 
-/// Holds things that are dropped at about the same time. The budget gets its memory back when the last clone is
-/// dropped, and the disk its room when all that is in the file has been dropped too.
+/// Holds things that are dropped at about the same time. The budget gets its memory back when the
+/// last clone is dropped, and the disk its room when all that is in the file has been dropped too.
 #[derive(Clone)]
 pub struct Spool(Arc<Shared>);
 
@@ -90,15 +94,20 @@ impl Spool {
     /// Takes so much of the budget, if it is there.
     pub fn reserve(&self, memory_bytes: u64) -> bool {
         let bytes = memory_bytes + ALLOCATION_BYTES;
-        let has_room =
-            self.0.budget.free_bytes.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes)).is_ok();
+        let has_room = self
+            .0
+            .budget
+            .free_bytes
+            .fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))
+            .is_ok();
         if has_room {
             self.0.taken_bytes.fetch_add(bytes, Relaxed);
         }
         has_room
     }
 
-    /// For a value that takes so much memory. `None` if the caller is to keep it, and otherwise where its encoding is.
+    /// For a value that takes so much memory. `None` if the caller is to keep it, and otherwise
+    /// where its encoding is.
     pub fn spill(&self, memory_bytes: u64, encode: impl FnOnce() -> Bytes) -> Option<Extent> {
         if self.reserve(memory_bytes) {
             return None;
@@ -117,18 +126,27 @@ impl Spool {
         let file = match &mut *self.0.file.lock() {
             Some(file) => file.clone(),
             none => {
-                tracing::info!(path = "scratch-opened", "memory is short, so a scratch file takes the rest");
+                tracing::info!(
+                    path = "scratch-opened",
+                    "memory is short, so a scratch file takes the rest"
+                );
                 none.insert(disk.scratch()?).clone()
             }
         };
         let offset = file.append(bytes)?;
-        Ok(Extent { file, offset, length: bytes.len() })
+        Ok(Extent {
+            file,
+            offset,
+            length: bytes.len(),
+        })
     }
 }
 
 impl Drop for Shared {
     fn drop(&mut self) {
-        self.budget.free_bytes.fetch_add(*self.taken_bytes.get_mut(), Relaxed);
+        self.budget
+            .free_bytes
+            .fetch_add(*self.taken_bytes.get_mut(), Relaxed);
     }
 }
 
@@ -163,6 +181,9 @@ impl Extent {
 
 impl DiskError {
     pub fn of_scratch(reason: impl ToString) -> Self {
-        Self { journal: "scratch".into(), reason: reason.to_string() }
+        Self {
+            journal: "scratch".into(),
+            reason: reason.to_string(),
+        }
     }
 }

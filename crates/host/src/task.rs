@@ -13,7 +13,8 @@ use std::{
 
 /// A running task. Awaiting it gives its value, and dropping it stops it at its next await.
 ///
-/// A panic in any task brings down the whole process, unless it was started within [`Host::contain`].
+/// A panic in any task brings down the whole process, unless it was started within
+/// [`Host::contain`].
 #[must_use = "a task stops when it is dropped"]
 pub struct Task<T = ()> {
     value: oneshot::Receiver<T>,
@@ -22,7 +23,11 @@ pub struct Task<T = ()> {
 }
 
 impl<T: Send + 'static> Task<T> {
-    pub(crate) fn start(host: &Host, pool: Pool, work: impl Future<Output = T> + Send + 'static) -> Self {
+    pub(crate) fn start(
+        host: &Host,
+        pool: Pool,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Self {
         let (finish, value) = oneshot::channel();
         let (stop, registration) = AbortHandle::new_pair();
         let finished = stop.clone();
@@ -37,7 +42,11 @@ impl<T: Send + 'static> Task<T> {
             None => task.boxed(),
         };
         host.backends().scheduler.spawn(pool, task);
-        Self { value, stop, detached: false }
+        Self {
+            value,
+            stop,
+            detached: false,
+        }
     }
 }
 
@@ -58,7 +67,8 @@ impl<T> Future for Task<T> {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<T> {
         match self.value.poll_unpin(context) {
             Poll::Ready(Ok(value)) => Poll::Ready(value),
-            // A task vanishes without a value only by a panic, which ends its process or its containment.
+            // A task vanishes without a value only by a panic, which ends its process or its
+            // containment.
             Poll::Ready(Err(oneshot::Canceled)) | Poll::Pending => Poll::Pending,
         }
     }

@@ -1,11 +1,16 @@
-//! A process that is out of file descriptors. The limit is the whole process's, so this test is alone in its file.
+//! A process that is out of file descriptors. The limit is the whole process's, so this test is
+//! alone in its file.
 
 use bulkhead_host::{Limits, LinkKind, Runtime, Threads};
 use bulkhead_primitives::SecretKey;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::{fs::File, net::TcpStream, time::Duration};
 
-const LIMITS: Limits = Limits { kind: LinkKind::Bidder, frame_bytes: 1024, queue_bytes: 1024 };
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Bidder,
+    frame_bytes: 1024,
+    queue_bytes: 1024,
+};
 
 #[test]
 fn running_out_of_descriptors_costs_time_and_stops_neither_the_disk_nor_a_listener() {
@@ -19,7 +24,14 @@ fn running_out_of_descriptors_costs_time_and_stops_neither_the_disk_nor_a_listen
         let address = listener.address();
         let _not_accepted_yet = TcpStream::connect(&address).unwrap();
 
-        setrlimit(Resource::Nofile, Rlimit { current: Some(128), ..getrlimit(Resource::Nofile) }).unwrap();
+        setrlimit(
+            Resource::Nofile,
+            Rlimit {
+                current: Some(128),
+                ..getrlimit(Resource::Nofile)
+            },
+        )
+        .unwrap();
         let hoard: Vec<File> = std::iter::from_fn(|| File::open("/dev/null").ok()).collect();
         let accepting = host.spawn(async move { listener.accept().await });
         let disk = host.clone();
@@ -31,7 +43,10 @@ fn running_out_of_descriptors_costs_time_and_stops_neither_the_disk_nor_a_listen
 
         drop(hoard);
         opening.await.unwrap();
-        let (near, far) = tokio::join!(host.connect(&address, &key, key.public(), LIMITS), accepting);
+        let (near, far) = tokio::join!(
+            host.connect(&address, &key, key.public(), LIMITS),
+            accepting
+        );
         assert_eq!(near.unwrap().peer, *far.peer());
     });
 }

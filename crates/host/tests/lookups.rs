@@ -12,7 +12,11 @@ use std::{
     time::Duration,
 };
 
-const LIMITS: Limits = Limits { kind: LinkKind::Counterpart, frame_bytes: 1024, queue_bytes: 1024 };
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Counterpart,
+    frame_bytes: 1024,
+    queue_bytes: 1024,
+};
 /// Not a measure of speed: what starves here does so for good.
 const FOR_EVER: Duration = Duration::from_secs(60);
 
@@ -20,8 +24,8 @@ fn key(number: u8) -> SecretKey {
     SecretKey::from_seed(&[number; 32])
 }
 
-/// Runs a test with a resolver that knows `honest:PORT`, and hangs on any other name. The test is given the number
-/// of lookups that hang.
+/// Runs a test with a resolver that knows `honest:PORT`, and hangs on any other name. The test is
+/// given the number of lookups that hang.
 fn with_a_hanging_resolver(test: impl AsyncFnOnce(Host, &AtomicUsize)) {
     let gate = Arc::new(RwLock::new(()));
     let hanging = Arc::new(AtomicUsize::new(0));
@@ -30,7 +34,10 @@ fn with_a_hanging_resolver(test: impl AsyncFnOnce(Host, &AtomicUsize)) {
         let hanging = hanging.clone();
         move |address: &str| {
             if let Some(port) = address.strip_prefix("honest:") {
-                return Ok(vec![SocketAddr::from(([127, 0, 0, 1], port.parse().map_err(io::Error::other)?))]);
+                return Ok(vec![SocketAddr::from((
+                    [127, 0, 0, 1],
+                    port.parse().map_err(io::Error::other)?,
+                ))]);
             }
             hanging.fetch_add(1, SeqCst);
             drop(gate.read());
@@ -38,12 +45,16 @@ fn with_a_hanging_resolver(test: impl AsyncFnOnce(Host, &AtomicUsize)) {
         }
     };
     let folder = tempfile::tempdir().expect("a temporary folder");
-    let runtime =
-        Runtime::with_resolver(Threads { light: 2, heavy: 1 }, Arc::new(resolver)).expect("threads");
+    let runtime = Runtime::with_resolver(Threads { light: 2, heavy: 1 }, Arc::new(resolver))
+        .expect("threads");
     let _shut = gate.write();
     let host = runtime.host(folder.path());
     let outcome = runtime.block_on(host.timeout(FOR_EVER, test(host.clone(), &hanging)));
-    assert!(outcome.is_some(), "it starved behind {} lookups", hanging.load(SeqCst));
+    assert!(
+        outcome.is_some(),
+        "it starved behind {} lookups",
+        hanging.load(SeqCst)
+    );
 }
 
 /// Connects to a listener of our own by its name.
@@ -52,7 +63,9 @@ async fn reach_by_name(host: &Host, peer: &SecretKey) {
     let name = listener.address().replace("127.0.0.1", "honest");
     let us = key(0);
     let _accepting = host.spawn(async move { listener.accept().await });
-    host.connect(&name, &us, peer.public(), LIMITS).await.expect("a link");
+    host.connect(&name, &us, peer.public(), LIMITS)
+        .await
+        .expect("a link");
 }
 
 #[test]
@@ -61,7 +74,11 @@ fn an_operator_with_ever_new_names_starves_neither_the_disk_nor_compute_nor_othe
         let (mesh, _inbox) = Mesh::new(&host, &key(0), LIMITS, None);
         // More names than Tokio has blocking threads, where both lookups and flushes once ran.
         for number in 0..800 {
-            mesh.route(OperatorId(6), &format!("w{number}.cheater.invalid:7001"), key(6).public());
+            mesh.route(
+                OperatorId(6),
+                &format!("w{number}.cheater.invalid:7001"),
+                key(6).public(),
+            );
             host.sleep(Duration::from_millis(1)).await;
         }
         while hanging.load(SeqCst) == 0 {
@@ -80,7 +97,9 @@ fn an_operator_with_ever_new_names_starves_neither_the_disk_nor_compute_nor_othe
 #[test]
 fn the_links_to_one_dead_name_leave_room_for_the_same_operators_other_names() {
     with_a_hanging_resolver(async |host, hanging| {
-        let meshes: Vec<_> = (0..64).map(|_| Mesh::new(&host, &key(0), LIMITS, None)).collect();
+        let meshes: Vec<_> = (0..64)
+            .map(|_| Mesh::new(&host, &key(0), LIMITS, None))
+            .collect();
         for (mesh, _) in &meshes {
             mesh.route(OperatorId(1), "dead.invalid:7001", key(1).public());
         }

@@ -9,7 +9,11 @@ use tokio::{
     net::{TcpListener, TcpStream},
 };
 
-const LIMITS: Limits = Limits { kind: LinkKind::Joint, frame_bytes: 8 << 20, queue_bytes: 64 << 20 };
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Mpc,
+    frame_bytes: 8 << 20,
+    queue_bytes: 64 << 20,
+};
 
 fn key(number: u8) -> SecretKey {
     SecretKey::from_seed(&[number; 32])
@@ -26,13 +30,18 @@ fn frames_of_every_size_arrive_whole_both_ways_and_each_end_knows_the_other() {
     on_a_host(async |host| {
         let mut listener = host.listen("127.0.0.1:0", &key(0)).await.unwrap();
         let (address, server, client) = (listener.address(), key(0), key(1));
-        let (near, far) =
-            tokio::join!(host.connect(&address, &client, server.public(), LIMITS), listener.accept());
+        let (near, far) = tokio::join!(
+            host.connect(&address, &client, server.public(), LIMITS),
+            listener.accept()
+        );
         assert_eq!(far.peer(), client.public());
         let (mut near, mut far) = (near.unwrap(), far.admit(LIMITS));
-        let sizes = [0, 1, 3, 16_380, 16_384, 0, 262_144, 262_145, 5, 8 << 20].into_iter().chain(0..3000);
-        let frames: Vec<Bytes> =
-            sizes.map(|size| (0..size).map(|i| (i % 251 + size) as u8).collect()).collect();
+        let sizes = [0, 1, 3, 16_380, 16_384, 0, 262_144, 262_145, 5, 8 << 20]
+            .into_iter()
+            .chain(0..3000);
+        let frames: Vec<Bytes> = sizes
+            .map(|size| (0..size).map(|i| (i % 251 + size) as u8).collect())
+            .collect();
         assert!(frames.iter().all(|frame| near.sender.send(frame.clone())));
         for _ in &frames {
             assert!(far.sender.send(far.receiver.recv().await.unwrap()));
@@ -65,12 +74,20 @@ fn a_link_of_one_kind_carries_nothing_to_one_who_expects_another() {
         let mut listener = host.listen("127.0.0.1:0", &server).await.unwrap();
         let address = listener.address();
         for kind in LinkKind::ALL {
-            let connecting = host.connect(&address, &server, server.public(), Limits { kind, ..LIMITS });
+            let connecting = host.connect(
+                &address,
+                &server,
+                server.public(),
+                Limits { kind, ..LIMITS },
+            );
             let (near, far) = tokio::join!(connecting, listener.accept());
             let near = near.unwrap();
             near.sender.send("hello".into());
             assert_eq!(far.kind(), kind);
-            assert_eq!(far.admit(LIMITS).receiver.recv().await.is_some(), kind == LIMITS.kind);
+            assert_eq!(
+                far.admit(LIMITS).receiver.recv().await.is_some(),
+                kind == LIMITS.kind
+            );
         }
     });
 }
@@ -80,10 +97,18 @@ fn a_frame_over_the_limit_ends_the_link_and_a_dial_mends_it() {
     on_a_host(async |host| {
         let mut listener = host.listen("127.0.0.1:0", &key(0)).await.unwrap();
         let (address, peer) = (listener.address(), key(0).public().clone());
-        let (sender, mut events) =
-            host.dial(Dial { address, key: key(1), peer, limits: LIMITS, greeting: Some("hi".into()) });
+        let (sender, mut events) = host.dial(Dial {
+            address,
+            key: key(1),
+            peer,
+            limits: LIMITS,
+            greeting: Some("hi".into()),
+        });
         for _ in 0..2 {
-            let mut link = listener.accept().await.admit(Limits { frame_bytes: 2, ..LIMITS });
+            let mut link = listener.accept().await.admit(Limits {
+                frame_bytes: 2,
+                ..LIMITS
+            });
             assert_eq!(events.recv().await, Event::Connected);
             sender.send("too long".into());
             assert_eq!(link.receiver.recv().await.unwrap(), "hi");
@@ -99,7 +124,9 @@ fn journals_are_kept_listed_and_destroyed() {
         assert!(host.journals().await.unwrap().is_empty());
         let records = [Bytes::new(), "small".into(), vec![7; 1 << 20].into()];
         let (mut journal, _) = host.open_journal("b").await.unwrap();
-        records.iter().for_each(|record| journal.append(record.clone()));
+        records
+            .iter()
+            .for_each(|record| journal.append(record.clone()));
         journal.sync().await.unwrap();
         drop(journal);
         host.open_journal("a").await.unwrap();
@@ -126,7 +153,8 @@ fn light_tasks_run_while_every_heavy_thread_is_busy() {
 #[should_panic(expected = "in a task that nobody awaits")]
 fn a_panic_anywhere_ends_the_process() {
     on_a_host(async |host| {
-        host.compute(|| panic!("in a task that nobody awaits")).detach();
+        host.compute(|| panic!("in a task that nobody awaits"))
+            .detach();
         std::future::pending().await
     });
 }
@@ -134,13 +162,18 @@ fn a_panic_anywhere_ends_the_process() {
 #[test]
 fn a_peer_that_never_reads_costs_a_bounded_queue_and_keeps_no_other_link_waiting() {
     on_a_host(async |host| {
-        let limits = Limits { queue_bytes: 1 << 20, ..LIMITS };
+        let limits = Limits {
+            queue_bytes: 1 << 20,
+            ..LIMITS
+        };
         let mut listener = host.listen("127.0.0.1:0", &key(0)).await.unwrap();
         let address = listener.address();
         let mut link_up = async || {
             let server = key(0);
-            let (near, far) =
-                tokio::join!(host.connect(&address, &server, server.public(), limits), listener.accept());
+            let (near, far) = tokio::join!(
+                host.connect(&address, &server, server.public(), limits),
+                listener.accept()
+            );
             (near.unwrap(), far.admit(limits))
         };
 
@@ -151,12 +184,18 @@ fn a_peer_that_never_reads_costs_a_bounded_queue_and_keeps_no_other_link_waiting
             let (near, far) = link_up().await;
             let mut taken_bytes = 0;
             while host
-                .timeout(Duration::from_millis(100), far.sender.send_when_ready(frame.clone()))
+                .timeout(
+                    Duration::from_millis(100),
+                    far.sender.send_when_ready(frame.clone()),
+                )
                 .await
                 .is_some()
             {
                 taken_bytes += frame.len();
-                assert!(taken_bytes < 256 << 20, "far more than the queue and the kernel's buffers");
+                assert!(
+                    taken_bytes < 256 << 20,
+                    "far more than the queue and the kernel's buffers"
+                );
             }
             deaf.push((near, far));
         }
@@ -174,7 +213,8 @@ fn peers_that_stall_in_a_handshake_or_a_frame_keep_no_other_link_waiting() {
         let mut listener = host.listen("127.0.0.1:0", &server).await.unwrap();
         let address = listener.address();
         let mut stalled = Vec::new();
-        // Each calls through a proxy that passes on only so much: part of the first message, or of the first frame.
+        // Each calls through a proxy that passes on only so much: part of the first message, or of
+        // the first frame.
         for passed_bytes in [1, 50, 100_000, 200_000, 300_000] {
             let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let proxy_address = proxy.local_addr().unwrap().to_string();
@@ -184,11 +224,17 @@ fn peers_that_stall_in_a_handshake_or_a_frame_keep_no_other_link_waiting() {
                 let (from_near, mut to_near) = near.split();
                 let (mut from_far, mut to_far) = far.split();
                 let mut from_near = from_near.take(passed_bytes);
-                let _ = tokio::join!(copy(&mut from_near, &mut to_far), copy(&mut from_far, &mut to_near));
+                let _ = tokio::join!(
+                    copy(&mut from_near, &mut to_far),
+                    copy(&mut from_far, &mut to_near)
+                );
             }));
             let caller = host.clone();
             stalled.push(host.spawn(async move {
-                let Ok(link) = caller.connect(&proxy_address, &key(6), key(0).public(), LIMITS).await else {
+                let Ok(link) = caller
+                    .connect(&proxy_address, &key(6), key(0).public(), LIMITS)
+                    .await
+                else {
                     return;
                 };
                 link.sender.send(vec![0; 1 << 20].into());
@@ -201,8 +247,10 @@ fn peers_that_stall_in_a_handshake_or_a_frame_keep_no_other_link_waiting() {
         }
 
         let honest = key(1);
-        let (near, far) =
-            tokio::join!(host.connect(&address, &honest, server.public(), LIMITS), listener.accept());
+        let (near, far) = tokio::join!(
+            host.connect(&address, &honest, server.public(), LIMITS),
+            listener.accept()
+        );
         let near = near.unwrap();
         near.sender.send("heard".into());
         assert_eq!(far.admit(LIMITS).receiver.recv().await.unwrap(), "heard");

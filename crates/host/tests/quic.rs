@@ -1,7 +1,9 @@
 //! Links that move to QUIC, through a relay that loses or blocks their packets.
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
-use bulkhead_host::{Host, Incoming, Limits, Link, LinkKind, Listener, Runtime, Threads, Transport};
+use bulkhead_host::{
+    Host, Incoming, Limits, Link, LinkKind, Listener, Runtime, Threads, Transport,
+};
 use bulkhead_primitives::SecretKey;
 use bytes::Bytes;
 use std::{
@@ -16,8 +18,15 @@ use tokio::{
     net::{TcpListener, TcpStream, UdpSocket},
 };
 
-const JOINT: Limits = Limits { kind: LinkKind::Joint, frame_bytes: 8 << 20, queue_bytes: 64 << 20 };
-const BIDDER: Limits = Limits { kind: LinkKind::Bidder, ..JOINT };
+const MPC: Limits = Limits {
+    kind: LinkKind::Mpc,
+    frame_bytes: 8 << 20,
+    queue_bytes: 64 << 20,
+};
+const BIDDER: Limits = Limits {
+    kind: LinkKind::Bidder,
+    ..MPC
+};
 const BLOCK_ALL: usize = 1;
 const LOSE_NONE: usize = usize::MAX;
 
@@ -47,16 +56,26 @@ impl Path {
         let tcp = TcpListener::bind("127.0.0.3:0").await.unwrap();
         let udp = UdpSocket::bind(tcp.local_addr().unwrap()).await.unwrap();
         let relay = tcp.local_addr().unwrap().to_string();
-        let packets = Arc::new(Packets { loss_parts: loss_parts.into(), ..Packets::default() });
+        let packets = Arc::new(Packets {
+            loss_parts: loss_parts.into(),
+            ..Packets::default()
+        });
         tokio::spawn(relay_connections(tcp, listener.address()));
         tokio::spawn(relay_packets(udp, listener.address(), packets.clone()));
-        Self { host, listener, relay, packets }
+        Self {
+            host,
+            listener,
+            relay,
+            packets,
+        }
     }
 
     async fn call(&mut self, limits: Limits) -> (Link, Incoming) {
         let caller = key(1);
         let listener = key(0);
-        let connecting = self.host.connect(&self.relay, &caller, listener.public(), limits);
+        let connecting = self
+            .host
+            .connect(&self.relay, &caller, listener.public(), limits);
         let (near, far) = tokio::join!(connecting, self.listener.accept());
         (near.unwrap(), far)
     }
@@ -68,7 +87,11 @@ impl Path {
     }
 
     fn links_on_quic(&self) -> usize {
-        self.host.links().iter().filter(|link| matches!(link.transport, Transport::Quic { .. })).count()
+        self.host
+            .links()
+            .iter()
+            .filter(|link| matches!(link.transport, Transport::Quic { .. }))
+            .count()
     }
 
     async fn until(&self, holds: impl Fn(&Self) -> bool) {
@@ -81,7 +104,8 @@ impl Path {
     async fn assert_calls_go_unanswered(&self) {
         let calls = self.packets.from_caller.load(Relaxed);
         let answers = self.packets.from_listener.load(Relaxed);
-        self.until(|path| path.packets.from_caller.load(Relaxed) >= calls + 4).await;
+        self.until(|path| path.packets.from_caller.load(Relaxed) >= calls + 4)
+            .await;
         assert_eq!(self.packets.from_listener.load(Relaxed), answers);
     }
 }
@@ -117,13 +141,22 @@ fn on_a_path(loss_parts: usize, test: impl AsyncFnOnce(&Runtime, Path)) {
     let runtime = Runtime::new(Threads { light: 2, heavy: 1 }).unwrap();
     let host = runtime.host_without_disk();
     let test = async { test(&runtime, Path::new(host.clone(), loss_parts).await).await };
-    assert!(runtime.block_on(host.timeout(Duration::from_secs(120), test)).is_some(), "it hangs");
+    assert!(
+        runtime
+            .block_on(host.timeout(Duration::from_secs(120), test))
+            .is_some(),
+        "it hangs"
+    );
 }
 
 /// Sends frames of every size there and back.
 async fn echo(near: &mut Link, far: &mut Link, largest_bytes: usize) {
-    let sizes = [0, 1, 1_400, largest_bytes / 3, largest_bytes].into_iter().chain(0..100);
-    let frames: Vec<Bytes> = sizes.map(|size| (0..size).map(|i| (i % 251 + size) as u8).collect()).collect();
+    let sizes = [0, 1, 1_400, largest_bytes / 3, largest_bytes]
+        .into_iter()
+        .chain(0..100);
+    let frames: Vec<Bytes> = sizes
+        .map(|size| (0..size).map(|i| (i % 251 + size) as u8).collect())
+        .collect();
     assert!(frames.iter().all(|frame| near.sender.send(frame.clone())));
     for _ in &frames {
         assert!(far.sender.send(far.receiver.recv().await.unwrap()));
@@ -136,9 +169,12 @@ async fn echo(near: &mut Link, far: &mut Link, largest_bytes: usize) {
 #[test]
 fn a_link_works_while_udp_is_blocked_and_keeps_its_frames_in_order_across_a_move_to_a_lossy_path() {
     on_a_path(BLOCK_ALL, async |_, mut path| {
-        let (mut near, mut far) = path.link(JOINT).await;
+        let (mut near, mut far) = path.link(MPC).await;
         echo(&mut near, &mut far, 1 << 20).await;
-        assert!(matches!(path.host.links()[0].transport, Transport::Tcp { .. }));
+        assert!(matches!(
+            path.host.links()[0].transport,
+            Transport::Tcp { .. }
+        ));
 
         path.packets.loss_parts.store(30, Relaxed);
         while path.packets.from_listener.load(Relaxed) < 5_000 {
@@ -154,7 +190,7 @@ fn a_link_works_while_udp_is_blocked_and_keeps_its_frames_in_order_across_a_move
 #[test]
 fn the_udp_port_answers_a_caller_only_once_its_key_is_recognised() {
     on_a_path(LOSE_NONE, async |_, mut path| {
-        let (_near, far) = path.call(JOINT).await;
+        let (_near, far) = path.call(MPC).await;
         path.assert_calls_go_unanswered().await;
         far.recognise();
         path.until(|path| path.links_on_quic() == 1).await;
@@ -164,7 +200,7 @@ fn the_udp_port_answers_a_caller_only_once_its_key_is_recognised() {
 #[test]
 fn a_peer_that_hangs_up_is_noticed_over_tcp() {
     on_a_path(LOSE_NONE, async |_, mut path| {
-        let (mut near, mut far) = path.link(JOINT).await;
+        let (mut near, mut far) = path.link(MPC).await;
         while path.packets.from_listener.load(Relaxed) < 100 {
             echo(&mut near, &mut far, 10_000).await;
         }
@@ -172,21 +208,31 @@ fn a_peer_that_hangs_up_is_noticed_over_tcp() {
         path.packets.loss_parts.store(BLOCK_ALL, Relaxed);
         drop(far);
         assert_eq!(near.receiver.recv().await, None);
-        assert_eq!(path.links_on_quic(), 1, "QUIC's own timeout has not ended it");
+        assert_eq!(
+            path.links_on_quic(),
+            1,
+            "QUIC's own timeout has not ended it"
+        );
     });
 }
 
 #[test]
 fn a_vote_does_not_queue_behind_products_that_nobody_reads() {
     on_a_path(LOSE_NONE, async |_, mut path| {
-        let (products, _unread) = path.link(JOINT).await;
-        let (mut near, mut far) = path.link(Limits { kind: LinkKind::Counterpart, ..JOINT }).await;
+        let (products, _unread) = path.link(MPC).await;
+        let (mut near, mut far) = path
+            .link(Limits {
+                kind: LinkKind::Counterpart,
+                ..MPC
+            })
+            .await;
         path.until(|path| path.links_on_quic() == 2).await;
         let block = Bytes::from(vec![0; 1 << 20]);
         for _ in 0..32 {
             products.sender.send(block.clone());
         }
-        path.until(|path| path.packets.from_caller.load(Relaxed) > 5_000).await;
+        path.until(|path| path.packets.from_caller.load(Relaxed) > 5_000)
+            .await;
         echo(&mut near, &mut far, 100).await;
     });
 }
@@ -213,7 +259,7 @@ fn a_bidder_moves_only_when_it_is_busy_and_there_is_memory_for_it() {
 fn a_closed_link_still_delivers_its_last_frames() {
     on_a_path(LOSE_NONE, async |_, mut path| {
         for is_used_before in [false, true] {
-            let (mut near, mut far) = path.link(JOINT).await;
+            let (mut near, mut far) = path.link(MPC).await;
             path.until(|path| path.links_on_quic() == 1).await;
             if is_used_before {
                 echo(&mut near, &mut far, 10_000).await;
@@ -231,7 +277,7 @@ fn a_closed_link_still_delivers_its_last_frames() {
 #[test]
 fn what_came_over_tcp_can_be_read_after_the_peer_has_left() {
     on_a_path(BLOCK_ALL, async |_, mut path| {
-        let (near, mut far) = path.link(JOINT).await;
+        let (near, mut far) = path.link(MPC).await;
         assert!(near.sender.send("last".into()));
         path.until(|path| path.host.sent_bytes() > 0).await;
         path.packets.loss_parts.store(LOSE_NONE, Relaxed);

@@ -1,22 +1,23 @@
 //! Following the other operators' books.
 //!
-//! A book travels as a list of ids. Bidders send every sheet to everyone, so a sheet itself is fetched only
-//! if it is still missing a tick later, or at the close.
+//! A book travels as a list of ids. Bidders send every sheet to everyone, so a sheet itself is
+//! fetched only if it is still missing a tick later, or at the close.
 //!
-//! A copy comes from its author, who may tell each of us a different story. So when a seal enters the log and
-//! our copy does not match it, we *search*: every peer is asked for the list, and the one whose hash is right
-//! replaces the copy. Three of the seal's holders are honest, so the search ends.
+//! A copy comes from its author, who may tell each of us a different story. So when a seal enters
+//! the log and our copy does not match it, we *search*: every peer is asked for the list, and the
+//! one whose hash is right replaces the copy. Three of the seal's holders are honest, so the search
+//! ends.
 
 use crate::{
     BookName, Commit, Intake, Message, RETRY_TICKS, Summary,
     messages::Record,
     quota::{Allowance, Usage},
-    store::{Places, Store},
+    store::{Indexes, Store},
 };
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
     ledger::Ledger,
-    seal::Extent,
+    seal::BookPrefix,
     sheet::{CheckedSheet, InspectedSheet, Sheet, SheetId},
 };
 use rand_core::CryptoRng;
@@ -24,10 +25,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 const PAGE_IDS: usize = 8192;
 /// How far a list may run ahead of the sheets that we have for it.
-const MAX_LEAD_IDS: usize = 8 * PAGE_IDS;
+const LEAD_IDS_MAX: usize = 8 * PAGE_IDS;
 const FETCH_SHEETS: usize = 1024;
-/// A request that has had no answer is more often waiting at a busy peer than lost. If it were repeated in full, that
-/// peer would spend its time on the repeats and fall ever further behind. The answer to these few starts the rest.
+/// A request that has had no answer is more often waiting at a busy peer than lost. If it were
+/// repeated in full, that peer would spend its time on the repeats and fall ever further behind.
+/// The answer to these few starts the rest.
 const REFETCH_SHEETS: usize = 16;
 const FETCH_BYTES: u64 = 1 << 20;
 const SERVED_BYTES_A_TICK: u64 = 16 << 20;
@@ -43,7 +45,7 @@ pub(crate) struct Copies {
 pub(crate) struct Copy {
     pub ids: Vec<SheetId>,
     /// The sheets at the start of `ids` that we hold.
-    pub places: Vec<u32>,
+    pub indexes: Vec<u32>,
     /// Whether `ids` is exactly the list under a seal in the log.
     pub logged: bool,
     /// How long the author says that the book is.
@@ -56,25 +58,27 @@ pub(crate) struct Copy {
     fetch_retry: Retry,
     /// The end of the stretch that the last request for sheets was for.
     asked_until: usize,
-    members: Places,
+    members: Indexes,
     usage: Usage,
 }
 
 struct Search {
-    target: Extent,
+    target: BookPrefix,
     lists: BTreeMap<OperatorId, (Vec<SheetId>, Retry)>,
 }
 
 #[derive(Default)]
 struct Peer {
-    /// With each, whether it is under a seal in the log. Those we must have, so they count against nobody.
+    /// With each, whether it is under a seal in the log. Those we must have, so they count against
+    /// nobody.
     asked_for: HashMap<SheetId, bool>,
     fetched: Usage,
-    /// No honest peer passes on a bad signature, and each costs us more to check than it cost to make.
+    /// No honest peer passes on a bad signature, and each costs us more to check than it cost to
+    /// make.
     has_forged: bool,
     served_bytes: u64,
-    /// The length of the book that it kept in the life before this one.
-    previous_life: Option<(BookName, usize)>,
+    /// The length of the book that it kept in the incarnation before this one.
+    previous_incarnation: Option<(BookName, usize)>,
 }
 
 /// Keeps one request in flight. The default asks at once.
@@ -99,53 +103,69 @@ impl Retry {
 
 /// Adds what a page has beyond the end of a list, up to a limit. Returns whether that was anything.
 fn extend(list: &mut Vec<SheetId>, start: u32, page: &[SheetId], limit: usize) -> bool {
-    let new = list.len().checked_sub(start as usize).and_then(|known| page.get(known..)).unwrap_or(&[]);
+    let new = list
+        .len()
+        .checked_sub(start as usize)
+        .and_then(|known| page.get(known..))
+        .unwrap_or(&[]);
     let new = &new[..new.len().min(limit.saturating_sub(list.len()))];
     list.extend_from_slice(new);
     !new.is_empty()
 }
 
-pub(crate) fn starts_with(list: &[SheetId], extent: Extent) -> bool {
-    list.get(..extent.sheets as usize).is_some_and(|start| Extent::of(start) == extent)
+pub(crate) fn starts_with(list: &[SheetId], extent: BookPrefix) -> bool {
+    list.get(..extent.sheets as usize)
+        .is_some_and(|start| BookPrefix::of(start) == extent)
 }
 
 impl Copy {
-    pub fn holds(&self, sheets: u32) -> bool {
-        self.places.len() >= sheets as usize
+    pub fn acks(&self, sheets: u32) -> bool {
+        self.indexes.len() >= sheets as usize
     }
 
     pub fn is_whole(&self) -> bool {
-        self.logged && self.places.len() == self.ids.len()
+        self.logged && self.indexes.len() == self.ids.len()
     }
 
     pub fn journal(&mut self, book: BookName, commit: &mut Commit) {
-        if self.journaled < self.places.len() {
-            let places = self.places[self.journaled..].to_vec();
-            commit.write(&Record::Copy { book, start: self.journaled as u32, places });
-            self.journaled = self.places.len();
+        if self.journaled < self.indexes.len() {
+            let indexes = self.indexes[self.journaled..].to_vec();
+            commit.write(&Record::Copy {
+                book,
+                start: self.journaled as u32,
+                indexes,
+            });
+            self.journaled = self.indexes.len();
         }
     }
 
-    fn cut_to_seal(&mut self, extent: Extent) {
+    fn cut_to_seal(&mut self, extent: BookPrefix) {
         let sheets = extent.sheets as usize;
         self.ids.truncate(sheets);
-        self.places.truncate(sheets);
+        self.indexes.truncate(sheets);
         (self.claimed, self.journaled, self.logged) = (sheets, self.journaled.min(sheets), true);
         self.fetch_retry = Retry::default();
     }
 
-    /// Moves past the sheets that have arrived. A book is never held beyond a repeat, or beyond the allowance.
+    /// Moves past the sheets that have arrived. A book is never held beyond a repeat, or beyond the
+    /// allowance.
     fn catch_up(&mut self, store: &Store, allowance: Allowance, ledger: &Ledger) {
-        while let Some(place) = self.ids.get(self.places.len()).and_then(|id| store.place(id)) {
-            let fits = !self.members.contains(place)
-                && self.usage.has_room(store.at(place).summary(), allowance, ledger);
+        while let Some(index) = self
+            .ids
+            .get(self.indexes.len())
+            .and_then(|id| store.index(id))
+        {
+            let fits = !self.members.contains(index)
+                && self
+                    .usage
+                    .has_room(store.at(index).summary(), allowance, ledger);
             if !self.logged && !fits {
                 return;
             }
-            self.members.insert(place);
-            self.usage.add(store.at(place).summary());
-            self.places.push(place);
-            if self.places.len() == self.asked_until {
+            self.members.insert(index);
+            self.usage.add(store.at(index).summary());
+            self.indexes.push(index);
+            if self.indexes.len() == self.asked_until {
                 self.fetch_retry = Retry::default();
             }
         }
@@ -153,15 +173,29 @@ impl Copy {
 
     /// The next sheets to ask for, if it is time to.
     fn missing(&mut self, is_urgent: bool, store: &Store, ticks: u64) -> Option<Vec<SheetId>> {
-        let end = if is_urgent { self.ids.len() } else { self.overdue };
-        let ids = self.ids.get(self.places.len()..end)?;
-        let is_stuck = ids.first().is_some_and(|id| store.place(id).is_none());
-        let count = if self.fetch_retry.is_unanswered() { REFETCH_SHEETS } else { FETCH_SHEETS };
+        let end = if is_urgent {
+            self.ids.len()
+        } else {
+            self.overdue
+        };
+        let ids = self.ids.get(self.indexes.len()..end)?;
+        let is_stuck = ids.first().is_some_and(|id| store.index(id).is_none());
+        let count = if self.fetch_retry.is_unanswered() {
+            REFETCH_SHEETS
+        } else {
+            FETCH_SHEETS
+        };
         if !is_stuck || !self.fetch_retry.is_due(ticks) {
             return None;
         }
         self.asked_until = end;
-        Some(ids.iter().filter(|id| store.place(id).is_none()).take(count).copied().collect())
+        Some(
+            ids.iter()
+                .filter(|id| store.index(id).is_none())
+                .take(count)
+                .copied()
+                .collect(),
+        )
     }
 }
 
@@ -189,42 +223,66 @@ impl Copies {
 
     /// How long we saw the book to be that its author kept just before this one.
     pub fn sheets_before(&self, book: BookName) -> u32 {
-        let previous = self.peers.get(&book.author).and_then(|peer| peer.previous_life);
-        previous.filter(|(name, _)| name.life + 1 == book.life).map_or(0, |(_, sheets)| sheets as u32)
+        let previous = self
+            .peers
+            .get(&book.author)
+            .and_then(|peer| peer.previous_incarnation);
+        previous
+            .filter(|(name, _)| name.incarnation + 1 == book.incarnation)
+            .map_or(0, |(_, sheets)| sheets as u32)
     }
 
-    pub fn replay(&mut self, book: BookName, start: u32, places: &[u32], store: &Store) -> Option<()> {
+    pub fn replay(
+        &mut self,
+        book: BookName,
+        start: u32,
+        indexes: &[u32],
+        store: &Store,
+    ) -> Option<()> {
         let copy = self.books.entry(book).or_default();
-        copy.places.truncate(start as usize);
+        copy.indexes.truncate(start as usize);
         copy.ids.truncate(start as usize);
-        for &place in places {
-            let sheet = store.sheets().get(place as usize)?;
+        for &index in indexes {
+            let sheet = store.sheets().get(index as usize)?;
             copy.ids.push(sheet.id());
-            copy.places.push(place);
-            copy.members.insert(place);
+            copy.indexes.push(index);
+            copy.members.insert(index);
             copy.usage.add(sheet.summary());
         }
-        copy.journaled = copy.places.len();
+        copy.journaled = copy.indexes.len();
         Some(())
     }
 
     pub fn journal(&mut self, commit: &mut Commit) {
-        self.books.iter_mut().for_each(|(book, copy)| copy.journal(*book, commit));
+        self.books
+            .iter_mut()
+            .for_each(|(book, copy)| copy.journal(*book, commit));
     }
 
     pub fn tick(&mut self) {
         for copy in self.books.values_mut() {
             (copy.overdue, copy.due) = (copy.due, copy.ids.len());
         }
-        self.peers.values_mut().for_each(|peer| peer.served_bytes = 0);
+        self.peers
+            .values_mut()
+            .for_each(|peer| peer.served_bytes = 0);
     }
 
     fn found(&mut self, book: BookName, ids: Vec<SheetId>) {
         self.searches.remove(&book);
-        self.books.insert(book, Copy { claimed: ids.len(), ids, logged: true, ..Copy::default() });
+        self.books.insert(
+            book,
+            Copy {
+                claimed: ids.len(),
+                ids,
+                logged: true,
+                ..Copy::default()
+            },
+        );
     }
 
-    /// Takes the lists of the sealed books that an earlier life had, and whose sheets are already in our store.
+    /// Takes the lists of the sealed books that an earlier incarnation had, and whose sheets are
+    /// already in our store.
     pub fn inherit_sealed(&mut self, earlier: Self) {
         for (book, copy) in earlier.books {
             let is_known = self.books.get(&book).is_some_and(|ours| ours.logged);
@@ -243,9 +301,10 @@ impl Copies {
 }
 
 impl Intake {
-    /// Says that many sheets from bidders still wait to be checked. Whatever the peers' books have and we lack is
-    /// most likely among those, so it gets another tick to turn up. Fetching it from six peers as well would keep
-    /// us behind for as long as the rush lasts. From the close on this changes nothing.
+    /// Says that many sheets from bidders still wait to be checked. Whatever the peers' books have
+    /// and we lack is most likely among those, so it gets another tick to turn up. Fetching it from
+    /// six peers as well would keep us behind for as long as the rush lasts. From the close on this
+    /// changes nothing.
     pub fn note_backlog(&mut self) {
         for copy in self.copies.books.values_mut() {
             (copy.overdue, copy.due) = (0, 0);
@@ -255,8 +314,13 @@ impl Intake {
     /// Looks for the book of each new seal, and drops the books that can no longer be sealed.
     pub(crate) fn follow_ledger(&mut self, ledger: &Ledger) {
         for seal in ledger.seals(self.seat.shard) {
-            let (book, target) =
-                (BookName { author: seal.signer, life: seal.statement.life }, seal.statement.book);
+            let (book, target) = (
+                BookName {
+                    author: seal.signer,
+                    incarnation: seal.statement.incarnation,
+                },
+                seal.statement.book,
+            );
             let copy = self.copies.books.entry(book).or_default();
             if copy.logged || self.copies.searches.contains_key(&book) {
                 continue;
@@ -264,22 +328,42 @@ impl Intake {
             if starts_with(&copy.ids, target) {
                 copy.cut_to_seal(target);
             } else if book.author == self.seat.me && starts_with(&self.book.ids, target) {
-                let places = self.book.places[..target.sheets as usize].to_vec();
-                *copy = Copy { ids: self.book.ids.clone(), places, ..Copy::default() };
+                let indexes = self.book.indexes[..target.sheets as usize].to_vec();
+                *copy = Copy {
+                    ids: self.book.ids.clone(),
+                    indexes,
+                    ..Copy::default()
+                };
                 copy.cut_to_seal(target);
             } else {
-                tracing::info!(path = "search-book", author = book.author.0, "looking for a sealed book");
-                let lists = self.peers(ledger).map(|peer| (peer, Default::default())).collect();
+                tracing::info!(
+                    path = "search-book",
+                    author = book.author.0,
+                    "looking for a sealed book"
+                );
+                let lists = self
+                    .peers(ledger)
+                    .map(|peer| (peer, Default::default()))
+                    .collect();
                 self.copies.searches.insert(book, Search { target, lists });
             }
         }
 
-        let current: Vec<_> =
-            ledger.roster().committee().operators().map(|it| self.book_of(it, ledger)).collect();
-        let Copies { books, searches, peers } = &mut self.copies;
+        let current: Vec<_> = ledger
+            .roster()
+            .committee()
+            .operators()
+            .map(|it| self.book_of(it, ledger))
+            .collect();
+        let Copies {
+            books,
+            searches,
+            peers,
+        } = &mut self.copies;
         books.retain(|book, copy| {
             if !current.contains(book) {
-                peers.entry(book.author).or_default().previous_life = Some((*book, copy.ids.len()));
+                peers.entry(book.author).or_default().previous_incarnation =
+                    Some((*book, copy.ids.len()));
             }
             current.contains(book) || copy.logged || searches.contains_key(book)
         });
@@ -288,24 +372,41 @@ impl Intake {
     /// Shows the peers what has been added to our book.
     pub(crate) fn announce_book(&mut self, ledger: &Ledger) {
         if self.book.announced < self.book.synced {
-            let book = BookName { author: self.seat.me, life: self.seat.life };
-            let page = page(book, &self.book.ids[..self.book.synced], self.book.announced);
-            self.peers(ledger).for_each(|peer| self.send(peer, page.clone()));
+            let book = BookName {
+                author: self.seat.me,
+                incarnation: self.seat.incarnation,
+            };
+            let page = page(
+                book,
+                &self.book.ids[..self.book.synced],
+                self.book.announced,
+            );
+            self.peers(ledger)
+                .for_each(|peer| self.send(peer, page.clone()));
             self.book.announced = self.book.synced;
         }
     }
 
     pub(crate) fn serve_page(&mut self, to: OperatorId, book: BookName, start: u32) {
         let list = match self.copies.get(book) {
-            _ if (book.author, book.life) == (self.seat.me, self.seat.life) => {
+            _ if (book.author, book.incarnation) == (self.seat.me, self.seat.incarnation) => {
                 &self.book.ids[..self.book.synced]
             }
             Some(copy) if copy.logged => &copy.ids,
             _ => return,
         };
-        let Some(remaining) = list.len().checked_sub(start as usize).filter(|&ids| ids > 0) else { return };
+        let Some(remaining) = list
+            .len()
+            .checked_sub(start as usize)
+            .filter(|&ids| ids > 0)
+        else {
+            return;
+        };
         let page = page(book, list, start as usize);
-        if self.copies.may_serve(to, (size_of::<SheetId>() * remaining.min(PAGE_IDS)) as u64) {
+        if self
+            .copies
+            .may_serve(to, (size_of::<SheetId>() * remaining.min(PAGE_IDS)) as u64)
+        {
             self.send(to, page);
         }
     }
@@ -321,11 +422,13 @@ impl Intake {
     ) {
         if book == self.book_of(from, ledger) {
             let copy = self.copies.expect(book, sheets);
-            let limit = copy.claimed.min(copy.places.len() + MAX_LEAD_IDS);
+            let limit = copy.claimed.min(copy.indexes.len() + LEAD_IDS_MAX);
             if extend(&mut copy.ids, start, ids, limit) {
                 copy.page_retry = Retry::default();
                 // Most searches are for a book whose last page was merely slower than its seal.
-                let Copies { books, searches, .. } = &mut self.copies;
+                let Copies {
+                    books, searches, ..
+                } = &mut self.copies;
                 if let Some((copy, search)) = books.get_mut(&book).zip(searches.get(&book))
                     && starts_with(&copy.ids, search.target)
                 {
@@ -348,15 +451,21 @@ impl Intake {
 
     pub(crate) fn serve_sheets(&mut self, to: OperatorId, ids: &[SheetId]) {
         let (mut sheets, mut bytes) = (Vec::new(), 0);
-        for place in ids.iter().take(FETCH_SHEETS).filter_map(|id| self.store.place(id)) {
-            let weight_bytes = u64::from(self.store.at(place).summary().weight_bytes);
+        for index in ids
+            .iter()
+            .take(FETCH_SHEETS)
+            .filter_map(|id| self.store.index(id))
+        {
+            let weight_bytes = u64::from(self.store.at(index).summary().weight_bytes);
             if bytes >= FETCH_BYTES || !self.copies.may_serve(to, weight_bytes) {
                 break;
             }
             bytes += weight_bytes;
-            match self.store.at(place).read() {
+            match self.store.at(index).read() {
                 Ok(sheet) => sheets.push(Sheet::clone(&sheet)),
-                Err(error) => tracing::error!(%error, "cannot read a sheet that a peer has asked for"),
+                Err(error) => {
+                    tracing::error!(%error, "cannot read a sheet that a peer has asked for")
+                }
             }
         }
         if !sheets.is_empty() {
@@ -379,17 +488,28 @@ impl Intake {
         let (wanted, sealed): (Vec<_>, Vec<_>) = (sheets.into_iter().take(FETCH_SHEETS))
             .filter(|sheet| sheet.header.shard == self.seat.shard)
             .filter_map(|sheet| sheet.inspect(ledger).ok())
-            .filter_map(|sheet| peer.asked_for.remove(&sheet.id()).map(|is_sealed| (sheet, is_sealed)))
-            .filter(|(sheet, _)| self.store.place(&sheet.id()).is_none())
+            .filter_map(|sheet| {
+                peer.asked_for
+                    .remove(&sheet.id())
+                    .map(|is_sealed| (sheet, is_sealed))
+            })
+            .filter(|(sheet, _)| self.store.index(&sheet.id()).is_none())
             .unzip();
         let allowance = Allowance::for_fetches(self.stalled_ticks);
         let sheets_before = self.store.sheets().len();
-        for (verdict, is_sealed) in InspectedSheet::verify_all(wanted, random).into_iter().zip(sealed) {
+        for (verdict, is_sealed) in InspectedSheet::verify_all(wanted, random)
+            .into_iter()
+            .zip(sealed)
+        {
             let peer = self.copies.peers.entry(from).or_default();
             match verdict {
                 Err(_) => peer.has_forged = true,
                 Ok(sheet) if is_sealed => drop(self.keep(sheet)),
-                Ok(sheet) if peer.fetched.has_room(Summary::of(&sheet), allowance, ledger) => {
+                Ok(sheet)
+                    if peer
+                        .fetched
+                        .has_room(Summary::of(&sheet), allowance, ledger) =>
+                {
                     peer.fetched.add(Summary::of(&sheet));
                     self.keep(sheet);
                 }
@@ -397,9 +517,13 @@ impl Intake {
             }
         }
         // A copy whose request has been answered, by whomever, may ask for more at once.
-        let is_new = |id: &SheetId| self.store.place(id).is_some_and(|place| place as usize >= sheets_before);
+        let is_new = |id: &SheetId| {
+            self.store
+                .index(id)
+                .is_some_and(|index| index as usize >= sheets_before)
+        };
         for copy in self.copies.books.values_mut() {
-            if copy.ids.get(copy.places.len()).is_some_and(is_new) {
+            if copy.ids.get(copy.indexes.len()).is_some_and(is_new) {
                 copy.fetch_retry = Retry::default();
             }
         }
@@ -414,46 +538,82 @@ impl Intake {
     /// Moves every copy on, and asks for what it still lacks.
     pub(crate) fn complete_copies(&mut self, ledger: &Ledger) {
         self.catch_up_copies(ledger);
-        let (is_urgent, everyone) = (self.sealing.closed || self.recovery.is_some(), self.peers(ledger));
-        let Copies { books, searches, peers } = &mut self.copies;
+        let (is_urgent, everyone) = (
+            self.sealing.closed || self.recovery.is_some(),
+            self.peers(ledger),
+        );
+        let Copies {
+            books,
+            searches,
+            peers,
+        } = &mut self.copies;
         let mut requests = Vec::new();
         let mut late_sheets = Vec::new();
         for (&book, copy) in books {
-            let limit = copy.claimed.min(copy.places.len() + MAX_LEAD_IDS);
+            let limit = copy.claimed.min(copy.indexes.len() + LEAD_IDS_MAX);
             if copy.ids.len() < limit && copy.page_retry.is_due(self.ticks) {
-                requests.push((book.author, Message::WantPage { book, start: copy.ids.len() as u32 }));
+                requests.push((
+                    book.author,
+                    Message::WantPage {
+                        book,
+                        start: copy.ids.len() as u32,
+                    },
+                ));
             }
-            let Some(mut ids) = copy.missing(is_urgent, &self.store, self.ticks) else { continue };
+            let Some(mut ids) = copy.missing(is_urgent, &self.store, self.ticks) else {
+                continue;
+            };
             late_sheets.extend(ids.iter().filter_map(|id| self.late.take(id)));
             let taken: BTreeSet<SheetId> = late_sheets.iter().map(CheckedSheet::id).collect();
             ids.retain(|id| !taken.contains(id));
             if !is_urgent {
-                tracing::info!(path = "fetch-early", sheets = ids.len(), "no bidder has sent us these");
+                tracing::info!(
+                    path = "fetch-early",
+                    sheets = ids.len(),
+                    "no bidder has sent us these"
+                );
             }
-            for source in everyone.clone().filter(|&peer| copy.logged || peer == book.author) {
+            for source in everyone
+                .clone()
+                .filter(|&peer| copy.logged || peer == book.author)
+            {
                 let asked_for = &mut peers.entry(source).or_default().asked_for;
-                if asked_for.len() > MAX_LEAD_IDS {
+                if asked_for.len() > LEAD_IDS_MAX {
                     asked_for.clear();
                 }
-                ids.iter().for_each(|id| *asked_for.entry(*id).or_default() |= copy.logged);
+                ids.iter()
+                    .for_each(|id| *asked_for.entry(*id).or_default() |= copy.logged);
                 requests.push((source, Message::WantSheets(ids.clone())));
             }
         }
         for (&book, Search { target, lists }) in searches {
             for (&source, (list, retry)) in lists {
                 if list.len() < target.sheets as usize && retry.is_due(self.ticks) {
-                    requests.push((source, Message::WantPage { book, start: list.len() as u32 }));
+                    requests.push((
+                        source,
+                        Message::WantPage {
+                            book,
+                            start: list.len() as u32,
+                        },
+                    ));
                 }
             }
         }
         for sheet in late_sheets {
             self.keep(sheet);
         }
-        requests.into_iter().for_each(|(to, request)| self.send(to, request));
+        requests
+            .into_iter()
+            .for_each(|(to, request)| self.send(to, request));
     }
 }
 
 fn page(book: BookName, list: &[SheetId], start: usize) -> Message {
     let ids = list[start..].iter().take(PAGE_IDS).copied().collect();
-    Message::Page { book, start: start as u32, ids, sheets: list.len() as u32 }
+    Message::Page {
+        book,
+        start: start as u32,
+        ids,
+        sheets: list.len() as u32,
+    }
 }

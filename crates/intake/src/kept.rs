@@ -1,8 +1,9 @@
 //! A sheet that an operator holds, in memory or in a scratch file.
 //!
-//! No limit may refuse a sheet that is in a peer's book, since it may be saved. And a party that sends each operator
-//! other sheets fills seven books. So what an operator holds is bounded only by its disk, and once its spool's budget
-//! is used up, memory has no more of a sheet than its entry in the index.
+//! No limit may refuse a sheet that is in a peer's book, since it may be saved. And a party that
+//! sends each operator other sheets fills seven books. So what an operator holds is bounded only by
+//! its disk, and once its spool's budget is used up, memory has no more of a sheet than its entry
+//! in the index.
 
 use bulkhead_host::{DiskError, Extent, Spool};
 use bulkhead_primitives::{DeploymentId, Digest, Party, codec};
@@ -52,18 +53,24 @@ pub(crate) fn memory_bytes(sheet: &Sheet) -> u64 {
 }
 
 impl KeptSheet {
-    /// About what a sheet takes even when it is on disk: this, and its place in a book and in the lists of sheets.
+    /// About what a sheet takes even when it is on disk: this, and its index in a book and in the
+    /// lists of sheets.
     pub const INDEX_BYTES: u64 = 250;
 
     pub fn new(sheet: CheckedSheet, spool: &Spool) -> Self {
         let id = sheet.id();
         let summary = Summary::of(&sheet);
-        let location =
-            match spool.spill(memory_bytes(&sheet), || codec::encode(&(sheet.header_digest(), &*sheet))) {
-                Some(extent) => Location::Disk(extent),
-                None => Location::Memory(sheet),
-            };
-        Self(Arc::new(Entry { id, summary, location }))
+        let location = match spool.spill(memory_bytes(&sheet), || {
+            codec::encode(&(sheet.header_digest(), &*sheet))
+        }) {
+            Some(extent) => Location::Disk(extent),
+            None => Location::Memory(sheet),
+        };
+        Self(Arc::new(Entry {
+            id,
+            summary,
+            location,
+        }))
     }
 
     pub fn id(&self) -> SheetId {
@@ -85,7 +92,11 @@ impl KeptSheet {
             Location::Disk(extent) => {
                 let (header_digest, sheet): (Digest, Sheet) =
                     codec::decode(&extent.read()?).map_err(DiskError::of_scratch)?;
-                Ok(CheckedSheet::from_own_scratch(sheet, self.0.id, header_digest))
+                Ok(CheckedSheet::from_own_scratch(
+                    sheet,
+                    self.0.id,
+                    header_digest,
+                ))
             }
         }
     }

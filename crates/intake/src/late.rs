@@ -1,11 +1,13 @@
 //! Sheets that come just after our close.
 //!
-//! A sheet that is sent in the last moment reaches some operators before the close and others after it. The latter
-//! need it all the same, to hold the books of the former, and fetching it would cost two hops. So they keep it.
+//! A sheet that is sent in the last moment reaches some operators before the close and others after
+//! it. The latter need it all the same, to hold the books of the former, and fetching it would cost
+//! two hops. So they keep it.
 //!
-//! A late sheet is kept, not booked. It is checked as for a receipt, but stays in memory and apart from the store
-//! until some peer's book lists it, and then it is as if we had fetched it. It never enters our own book by this
-//! way, and gets a receipt only if the log counts it. Whatever is not kept can still be fetched.
+//! A late sheet is kept, not booked. It is checked as for a receipt, but stays in memory and apart
+//! from the store until some peer's book lists it, and then it is as if we had fetched it. It never
+//! enters our own book by this way, and gets a receipt only if the log counts it. Whatever is not
+//! kept can still be fetched.
 
 use crate::{Intake, Summary, kept, quota::Usage};
 use bulkhead_primitives::work::{self, Work};
@@ -18,7 +20,8 @@ use std::collections::HashMap;
 #[derive(Default)]
 pub(crate) struct LateSheets {
     sheets: HashMap<SheetId, CheckedSheet>,
-    /// Of all that were ever kept. It is a quota of its own, so a party whose book is full can still be late.
+    /// Of all that were ever kept. It is a quota of its own, so a party whose book is full can
+    /// still be late.
     usage: Usage,
 }
 
@@ -38,23 +41,28 @@ impl Intake {
 
     pub(crate) fn keep_late_sheet(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
         let summary = Summary::of(&sheet);
-        let is_wanted =
-            self.wants_late_sheet(&sheet.id()) && self.objection(summary, &self.late.usage, ledger).is_none();
+        let is_wanted = self.wants_late_sheet(&sheet.id())
+            && self.objection(summary, &self.late.usage, ledger).is_none();
         if is_wanted && self.store.spool.reserve(kept::memory_bytes(&sheet)) {
             self.late.usage.add(summary);
             self.late.sheets.insert(sheet.id(), sheet);
         }
     }
 
-    /// Moves each copy on as far as the late sheets take it. They go into the store, and so onto the disk before any hold.
+    /// Moves each copy on as far as the late sheets take it. They go into the store, and so onto
+    /// the disk before any ack.
     ///
-    /// This runs after every message, so it looks only at the next sheet that each copy lacks. A cheater's book may
-    /// list tens of thousands that do not exist. Late sheets further on are taken when we ask for the rest.
+    /// This runs after every message, so it looks only at the next sheet that each copy lacks. A
+    /// cheater's book may list tens of thousands that do not exist. Late sheets further on are
+    /// taken when we ask for the rest.
     pub(crate) fn take_in_late_sheets(&mut self, ledger: &Ledger) {
         let mut taken = 0;
         while !self.late.sheets.is_empty() {
             self.catch_up_copies(ledger);
-            let found = self.copies.all().find_map(|copy| self.late.take(copy.ids.get(copy.places.len())?));
+            let found = self
+                .copies
+                .all()
+                .find_map(|copy| self.late.take(copy.ids.get(copy.indexes.len())?));
             let Some(sheet) = found else { break };
             self.keep(sheet);
             taken += 1;

@@ -3,21 +3,21 @@
 use crate::Heartbeat;
 use bulkhead_primitives::{OperatorId, Signed};
 use bulkhead_protocol::{
-    incarnation::Life,
-    seal::{Hold, Seal},
+    incarnation::Incarnation,
+    seal::{AvailabilityAck, Seal},
     sheet::{Sheet, SheetId},
 };
 use serde::{Deserialize, Serialize};
 
-/// An operator starts a new book in each life, so an old disk cannot make a book fork.
+/// An operator starts a new book in each incarnation, so an old disk cannot make a book fork.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BookName {
     pub author: OperatorId,
-    pub life: Life,
+    pub incarnation: Incarnation,
 }
 
-/// Only seals, holds and reports of an outage are signed. The rest is believed as far as its sender is, or is checked
-/// against a seal.
+/// Only seals, acks and reports of an outage are signed. The rest is believed as far as its sender
+/// is, or is checked against a seal.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// Part of a book that is `sheets` long so far.
@@ -35,10 +35,10 @@ pub enum Message {
     WantSheets(Vec<SheetId>),
     /// "I have closed. Tell everyone once you hold my book."
     Sealed(Signed<Seal>),
-    Held(Signed<Hold>),
-    /// "I have restarted, and this is my new life."
+    Ack(Signed<AvailabilityAck>),
+    /// "I have restarted, and this is my new incarnation."
     WantReport {
-        life: Life,
+        incarnation: Incarnation,
         /// The asker's own count of ticks, which the answer repeats.
         tick: u64,
     },
@@ -46,17 +46,19 @@ pub enum Message {
     Heartbeat(Heartbeat),
 }
 
-/// "Any receipt that I have given without showing your new life is for a sheet in this much of my book."
+/// "Any receipt that I have given without showing your new incarnation is for a sheet in this much
+/// of my book."
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    pub your_life: Life,
+    pub your_incarnation: Incarnation,
     /// When, by the asker's ticks, it put the question that this answers.
     pub asked_tick: u64,
-    pub my_life: Life,
+    pub my_incarnation: Incarnation,
     pub my_sheets: u32,
     /// The sender lost its own disk and has not caught up, so its book may lack anything.
     pub rebuilding: bool,
-    /// The sender has restarted and not caught up, so its disk may be an old copy that it takes for whole.
+    /// The sender has restarted and not caught up, so its disk may be an old copy that it takes for
+    /// whole.
     pub recovering: bool,
     /// How long the sender last saw the asker's previous book to be.
     pub your_sheets: u32,
@@ -79,7 +81,7 @@ pub(crate) enum Record {
     Copy {
         book: BookName,
         start: u32,
-        places: Vec<u32>,
+        indexes: Vec<u32>,
     },
     /// This operator has stopped taking bids, until the ledger counts more moves than this.
     Closed {

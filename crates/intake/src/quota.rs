@@ -1,12 +1,13 @@
 //! How much of one party's sheets an operator takes.
 //!
-//! An operator gives receipts up to a party's quota. But a book may be longer than that, since an operator that
-//! recovers adds its peers' books to its own, and cannot tell which of their sheets were saved. So a limit
-//! never drops a sheet from a book. It only says how far we follow a peer's, and a book that we have not
-//! followed to its end counts for nothing: we do not hold it, and do not recover from it.
+//! An operator gives receipts up to a party's quota. But a book may be longer than that, since an
+//! operator that recovers adds its peers' books to its own, and cannot tell which of their sheets
+//! were saved. So a limit never drops a sheet from a book. It only says how far we follow a peer's,
+//! and a book that we have not followed to its end counts for nothing: we do not hold it, and do
+//! not recover from it.
 //!
-//! If the window cannot go on without such a book, the limit grows until the book fits. So a flood may cost
-//! time and memory, and never a saved sheet.
+//! If the window cannot go on without such a book, the limit grows until the book fits. So a flood
+//! may cost time and memory, and never a saved sheet.
 
 use crate::{Intake, Summary};
 use bulkhead_primitives::Party;
@@ -48,12 +49,26 @@ struct Sent {
 }
 
 impl Usage {
-    /// Whether the sheet's party has room for it, by the quota of the sheet's own round. What the other parties
-    /// have sent plays no part.
-    pub fn check_room(&self, sheet: Summary, allowance: Allowance, ledger: &Ledger) -> Result<(), Refusal> {
-        let Summary { party, deployment, round, .. } = sheet;
-        let admission = ledger.deployment(deployment).and_then(|it| it.admission(party));
-        let quota = admission.and_then(|it| it.quota(round)).ok_or(Refusal::NoMoreReceipts)?;
+    /// Whether the sheet's party has room for it, by the quota of the sheet's own round. What the
+    /// other parties have sent plays no part.
+    pub fn check_room(
+        &self,
+        sheet: Summary,
+        allowance: Allowance,
+        ledger: &Ledger,
+    ) -> Result<(), Refusal> {
+        let Summary {
+            party,
+            deployment,
+            round,
+            ..
+        } = sheet;
+        let admission = ledger
+            .deployment(deployment)
+            .and_then(|it| it.admission(party));
+        let quota = admission
+            .and_then(|it| it.quota(round))
+            .ok_or(Refusal::NoMoreReceipts)?;
         let sent = self.0.get(&party).copied().unwrap_or_default();
         if sent.sheets >= quota.sheets.saturating_mul(allowance.0) {
             return Err(Refusal::OverSheetQuota(quota.sheets));
@@ -76,8 +91,8 @@ impl Usage {
 }
 
 impl Intake {
-    /// Whether enough peers are talking for the window to go on, and it does not. An outage is no stall, so it
-    /// gives a cheater no more room.
+    /// Whether enough peers are talking for the window to go on, and it does not. An outage is no
+    /// stall, so it gives a cheater no more room.
     pub(crate) fn is_stalled(&self, ledger: &Ledger) -> bool {
         let peers_heard = match &self.recovery {
             Some(recovery) => recovery.peers_heard(),

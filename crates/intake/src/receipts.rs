@@ -1,7 +1,8 @@
 //! Answering bidders.
 //!
-//! Before the close, a receipt says that a sheet is in our book and on our disk. From the close on we say
-//! nothing until the log has fixed the set, and then give a receipt or a refusal that is final.
+//! Before the close, a receipt says that a sheet is in our book and on our disk. From the close on
+//! we say nothing until the log has fixed the set, and then give a receipt or a refusal that is
+//! final.
 
 use crate::{
     Effect, Intake, Summary,
@@ -18,7 +19,7 @@ use bulkhead_protocol::{
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A party with more sheets than this awaiting a verdict has to ask again.
-const MAX_WAITING_SHEETS: usize = 4096;
+const WAITING_SHEETS_MAX: usize = 4096;
 
 /// The sheets whose senders are owed a verdict.
 #[derive(Default)]
@@ -27,26 +28,31 @@ pub(crate) struct Waiting(BTreeMap<Party, BTreeSet<SheetId>>);
 impl Waiting {
     fn add(&mut self, party: Party, id: SheetId) {
         let sheets = self.0.entry(party).or_default();
-        if sheets.len() < MAX_WAITING_SHEETS {
+        if sheets.len() < WAITING_SHEETS_MAX {
             sheets.insert(id);
         }
     }
 }
 
 impl Intake {
-    /// Takes sheets of this shard from their own party. Returns those that are worth checking the signature
-    /// of, which then go to [`Intake::accept`].
+    /// Takes sheets of this shard from their own party. Returns those that are worth checking the
+    /// signature of, which then go to [`Intake::accept`].
     pub fn offer(&mut self, sheets: Vec<InspectedSheet>, ledger: &Ledger) -> Vec<InspectedSheet> {
         let mut unchecked = Vec::new();
         for sheet in sheets {
-            match self.store.place(&sheet.id()) {
+            match self.store.index(&sheet.id()) {
                 _ if !self.is_receipting() => {
                     self.put_off(sheet.party(), sheet.id());
                     if self.wants_late_sheet(&sheet.id()) {
                         unchecked.push(sheet);
                     }
                 }
-                Some(place) => self.enter(sheet.id(), self.store.at(place).summary(), |_| place, ledger),
+                Some(index) => self.enter(
+                    sheet.id(),
+                    self.store.at(index).summary(),
+                    |_| index,
+                    ledger,
+                ),
                 None => unchecked.push(sheet),
             }
         }
@@ -56,7 +62,7 @@ impl Intake {
 
     /// Whether the sheet is here and checked, so that [`Intake::offer`] would not give it back.
     pub fn has(&self, id: &SheetId) -> bool {
-        self.store.place(id).is_some()
+        self.store.index(id).is_some()
     }
 
     pub fn accept(&mut self, sheets: impl IntoIterator<Item = CheckedSheet>, ledger: &Ledger) {
@@ -64,14 +70,19 @@ impl Intake {
             if sheet.header.shard != self.seat.shard {
                 self.refuse(sheet.header.party, vec![sheet.id()], Refusal::Malformed);
             } else if self.is_receipting() {
-                self.enter(sheet.id(), Summary::of(&sheet), |intake| intake.keep(sheet), ledger);
+                self.enter(
+                    sheet.id(),
+                    Summary::of(&sheet),
+                    |intake| intake.keep(sheet),
+                    ledger,
+                );
             } else {
                 self.put_off(sheet.header.party, sheet.id());
                 self.keep_late_sheet(sheet, ledger);
             }
         }
         if self.sealing.closed {
-            // A hold may be waiting for one of these.
+            // An ack may be waiting for one of these.
             self.advance(ledger);
         }
         self.give_verdicts(ledger);
@@ -89,22 +100,38 @@ impl Intake {
     }
 
     /// `keep` puts the sheet into the store, unless it is there, and gives its place.
-    fn enter(&mut self, id: SheetId, sheet: Summary, keep: impl FnOnce(&mut Self) -> u32, ledger: &Ledger) {
+    fn enter(
+        &mut self,
+        id: SheetId,
+        sheet: Summary,
+        keep: impl FnOnce(&mut Self) -> u32,
+        ledger: &Ledger,
+    ) {
         let party = sheet.party;
-        if !self.store.place(&id).is_some_and(|place| self.book.members.contains(place)) {
+        if !self
+            .store
+            .index(&id)
+            .is_some_and(|index| self.book.members.contains(index))
+        {
             if let Some(reason) = self.objection(sheet, &self.book.usage, ledger) {
-                // Another operator may take the sheet all the same, and then its sender must hear of it.
+                // Another operator may take the sheet all the same, and then its sender must hear
+                // of it.
                 self.waiting.add(party, id);
                 return self.refuse(party, vec![id], reason);
             }
-            let place = keep(self);
-            self.book.push(place, self.store.at(place));
+            let index = keep(self);
+            self.book.push(index, self.store.at(index));
         }
         self.next_commit.receipts.push((party, id));
     }
 
     /// Why we do not take the sheet. `usage` is what counts against its party's quota.
-    pub(crate) fn objection(&self, sheet: Summary, usage: &Usage, ledger: &Ledger) -> Option<Refusal> {
+    pub(crate) fn objection(
+        &self,
+        sheet: Summary,
+        usage: &Usage,
+        ledger: &Ledger,
+    ) -> Option<Refusal> {
         let deployment = ledger.deployment(self.seat.shard.window.deployment);
         let admission = deployment.and_then(|deployment| deployment.admission(sheet.party));
         if admission.is_none_or(|admission| admission.until_round.is_some()) {
@@ -114,11 +141,28 @@ impl Intake {
         }
     }
 
-    /// For sheets that are in the book and synced. The lives shown are those known now, at the signing.
+    /// For sheets that are in the book and synced. The incarnations shown are those known now, at
+    /// the signing.
     pub(crate) fn give_receipts(&mut self, sheets: Vec<(Party, SheetId)>, ledger: &Ledger) {
-        let incarnation = |operator| ledger.incarnation(Scope::of(self.seat.shard), operator).cloned();
-        let seen = ledger.roster().committee().operators().filter_map(incarnation).collect();
-        self.issue(sheets, Basis::Book { life: self.seat.life, seen }, ledger);
+        let announcement = |operator| {
+            ledger
+                .announcement(Scope::of(self.seat.shard), operator)
+                .cloned()
+        };
+        let seen = ledger
+            .roster()
+            .committee()
+            .operators()
+            .filter_map(announcement)
+            .collect();
+        self.issue(
+            sheets,
+            Basis::Book {
+                incarnation: self.seat.incarnation,
+                seen,
+            },
+            ledger,
+        );
     }
 
     pub(crate) fn give_verdicts(&mut self, ledger: &Ledger) {
@@ -127,7 +171,8 @@ impl Intake {
         }
         let mut saved = Vec::new();
         for (party, sheets) in std::mem::take(&mut self.waiting.0) {
-            let (counted, late): (Vec<_>, Vec<_>) = sheets.into_iter().partition(|id| self.is_counted(id));
+            let (counted, late): (Vec<_>, Vec<_>) =
+                sheets.into_iter().partition(|id| self.is_counted(id));
             saved.extend(counted.into_iter().map(|id| (party, id)));
             if !late.is_empty() {
                 self.refuse(party, late, Refusal::Late);
@@ -138,19 +183,21 @@ impl Intake {
 
     fn is_counted(&self, id: &SheetId) -> bool {
         self.store
-            .place(id)
+            .index(id)
             .zip(self.sealing.counted.as_ref())
-            .is_some_and(|(place, set)| set.contains(place))
+            .is_some_and(|(index, set)| set.contains(index))
     }
 
     fn issue(&mut self, sheets: Vec<(Party, SheetId)>, basis: Basis, ledger: &Ledger) {
         let signer = (ledger.roster(), self.seat.me, &self.seat.key);
         for (party, receipt) in Receipt::issue(sheets, self.seat.shard, basis, signer) {
-            self.effects.push(Effect::ToBidder(party, Reply::Receipt(Box::new(receipt))));
+            self.effects
+                .push(Effect::ToBidder(party, Reply::Receipt(Box::new(receipt))));
         }
     }
 
     fn refuse(&mut self, party: Party, sheets: Vec<SheetId>, reason: Refusal) {
-        self.effects.push(Effect::ToBidder(party, Reply::Refused { sheets, reason }));
+        self.effects
+            .push(Effect::ToBidder(party, Reply::Refused { sheets, reason }));
     }
 }

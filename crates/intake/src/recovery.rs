@@ -1,41 +1,46 @@
 //! Coming back after a restart, on a disk that may be old or empty.
 //!
-//! Suppose that a sheet is saved with a receipt from our earlier life. Four of our six peers gave the others.
-//! We hear from five, so from three of the four, and one of those at least is honest. Its receipt does not
-//! show our new life, or ours would not have counted. So it signed before it reported to us, and the sheet is
-//! in the part of its book that we now add to ours.
+//! Suppose that a sheet is saved with a receipt from our earlier incarnation. Four of our six peers
+//! gave the others. We hear from five, so from three of the four, and one of those at least is
+//! honest. Its receipt does not show our new incarnation, or ours would not have counted. So it
+//! signed before it reported to us, and the sheet is in the part of its book that we now add to
+//! ours.
 //!
-//! A peer that has restarted on an old copy of its disk, and has not caught up, is no better than a cheater here. So
-//! a sheet is lost only if four of its five signers fail at once: we, and the three that we hear. To wait for five
-//! peers that have caught up would rule that out, but after a power cut there are none. So if our five include one
-//! that is still recovering, we give the sixth a moment, and then go on.
+//! A peer that has restarted on an old copy of its disk, and has not caught up, is no better than a
+//! cheater here. So a sheet is lost only if four of its five signers fail at once: we, and the
+//! three that we hear. To wait for five peers that have caught up would rule that out, but after a
+//! power cut there are none. So if our five include one that is still recovering, we give the sixth
+//! a moment, and then go on.
 //!
-//! "At once" needs care, since a report is out of date by the time that it arrives. Peers that lose their disks in
-//! turn could each tell us that they have nothing, and then catch up unheard. So we keep asking those that are behind,
-//! and count their reports together only if there was one moment at which they were all behind: after each had first
-//! said so, and before we put the question that each has last answered. This is the double collect of atomic snapshots.
+//! "At once" needs care, since a report is out of date by the time that it arrives. Peers that lose
+//! their disks in turn could each tell us that they have nothing, and then catch up unheard. So we
+//! keep asking those that are behind, and count their reports together only if there was one moment
+//! at which they were all behind: after each had first said so, and before we put the question that
+//! each has last answered. This is the double collect of atomic snapshots.
 //!
-//! Nothing in those books is left out for being over a quota, unless it is known not to be saved. That is known
-//! once all six peers have reported: two of the four are honest, so a saved sheet is in two books at least.
+//! Nothing in those books is left out for being over a quota, unless it is known not to be saved.
+//! That is known once all six peers have reported: two of the four are honest, so a saved sheet is
+//! in two books at least.
 //!
 //! We also take the books of the seals in the log, since we may have been among their holders.
 
 use crate::{BookName, Effect, Intake, Message, Report, quota::Allowance};
 use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::{incarnation::Life, ledger::Ledger, timing};
+use bulkhead_protocol::{incarnation::Incarnation, ledger::Ledger, timing};
 use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
 
-/// We wait this long for the last peer: if a party is over its quota, since that report lets us drop sheets, and
-/// if some of the other reports may come from old disks.
+/// We wait this long for the last peer: if a party is over its quota, since that report lets us
+/// drop sheets, and if some of the other reports may come from old disks.
 const LAST_PEER_TICKS: u64 = 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Start {
-    /// The window opened during this life, so no earlier one can have promised anything.
+    /// The window opened during this incarnation, so no earlier one can have promised anything.
     Fresh,
-    /// The disk seems whole. After `grace`, four peers will do instead of five, unless t + 1 of them say
-    /// that the disk is old. If it is old all the same, this operator is one of the two that may be faulty.
+    /// The disk seems whole. After `grace`, four peers will do instead of five, unless t + 1 of
+    /// them say that the disk is old. If it is old all the same, this operator is one of the two
+    /// that may be faulty.
     Restarted { grace: Option<Duration> },
     /// The disk is known to lack something.
     Rebuilding,
@@ -51,13 +56,14 @@ pub(crate) struct Recovery {
 /// A peer's latest report.
 struct Heard {
     report: Report,
-    /// The tick at which we first had a report from the same life of that peer.
+    /// The tick at which we first had a report from the same incarnation of that peer.
     first_tick: u64,
 }
 
 impl Heard {
-    /// Whether the report was true at the end of our tick `moment`. One from a peer that has caught up stays true.
-    /// A peer that is behind has been so for all of its life, since none falls behind without a restart.
+    /// Whether the report was true at the end of our tick `moment`. One from a peer that has caught
+    /// up stays true. A peer that is behind has been so for all of its incarnation, since none
+    /// falls behind without a restart.
     fn is_true_at(&self, moment: u64) -> bool {
         !self.report.is_behind() || (self.first_tick <= moment && moment < self.report.asked_tick)
     }
@@ -66,7 +72,7 @@ impl Heard {
 /// A report whose book we have copied in full, with the sheets that it covers.
 struct ReportedBook<'a> {
     heard: &'a Heard,
-    places: &'a [u32],
+    indexes: &'a [u32],
 }
 
 /// Why a worker has heard enough to end its recovery.
@@ -93,7 +99,11 @@ impl Grounds {
 
 impl Recovery {
     pub fn after(start: Start) -> Option<Self> {
-        (start != Start::Fresh).then(|| Self { start, heard: BTreeMap::new(), last_newcomer_tick: 0 })
+        (start != Start::Fresh).then(|| Self {
+            start,
+            heard: BTreeMap::new(),
+            last_newcomer_tick: 0,
+        })
     }
 
     pub fn peers_heard(&self) -> usize {
@@ -111,20 +121,28 @@ impl Intake {
         self.took_grace
     }
 
-    /// Takes over the journals of this operator's earlier lives, which were lived on other disks. The caller
-    /// vouches that with our own they have all that was promised, so we no longer know of anything that we lack.
+    /// Takes over the journals of this operator's earlier incarnations, which were lived on other
+    /// disks. The caller vouches that with our own they have all that was promised, so we no longer
+    /// know of anything that we lack.
     pub fn inherit(&mut self, journals: &[Vec<Bytes>], grace: Option<Duration>, ledger: &Ledger) {
-        let Some(recovery) = self.recovery.as_mut().filter(|it| it.start == Start::Rebuilding) else {
+        let Some(recovery) = self
+            .recovery
+            .as_mut()
+            .filter(|it| it.start == Start::Rebuilding)
+        else {
             return;
         };
-        let open = |journal: &Vec<Bytes>| Self::open(self.seat.clone(), Start::Fresh, journal, ledger);
-        let Ok(lives) = journals.iter().map(open).collect::<Result<Vec<_>, _>>() else { return };
+        let open =
+            |journal: &Vec<Bytes>| Self::open(self.seat.clone(), Start::Fresh, journal, ledger);
+        let Ok(incarnations) = journals.iter().map(open).collect::<Result<Vec<_>, _>>() else {
+            return;
+        };
         recovery.start = Start::Restarted { grace };
-        for earlier in lives {
+        for earlier in incarnations {
             self.sealing.closed |= earlier.sealing.closed;
-            for (place, sheet) in (0..).zip(earlier.store.sheets()) {
+            for (index, sheet) in (0..).zip(earlier.store.sheets()) {
                 let ours = self.keep(sheet.read().expect("`open` keeps every sheet in memory"));
-                if earlier.book.members.contains(place) && !self.book.members.contains(ours) {
+                if earlier.book.members.contains(index) && !self.book.members.contains(ours) {
                     self.book.push(ours, self.store.at(ours));
                 }
             }
@@ -135,27 +153,41 @@ impl Intake {
     }
 
     pub(crate) fn ask_for_reports(&mut self, ledger: &Ledger) {
-        let Some(recovery) = &self.recovery else { return };
+        let Some(recovery) = &self.recovery else {
+            return;
+        };
         let is_wanted = |peer: &OperatorId| {
-            let life = self.book_of(*peer, ledger).life;
-            recovery
-                .heard
-                .get(peer)
-                .is_none_or(|heard| heard.report.is_behind() || heard.report.my_life != life)
+            let incarnation = self.book_of(*peer, ledger).incarnation;
+            recovery.heard.get(peer).is_none_or(|heard| {
+                heard.report.is_behind() || heard.report.my_incarnation != incarnation
+            })
         };
         for peer in self.peers(ledger).filter(is_wanted).collect::<Vec<_>>() {
-            self.send(peer, Message::WantReport { life: self.seat.life, tick: self.ticks });
+            self.send(
+                peer,
+                Message::WantReport {
+                    incarnation: self.seat.incarnation,
+                    tick: self.ticks,
+                },
+            );
         }
     }
 
-    /// Answers only once the log has shown us the asker's new life, which all our later receipts then show.
-    pub(crate) fn serve_report(&mut self, to: OperatorId, life: Life, asked_tick: u64, ledger: &Ledger) {
+    /// Answers only once the log has shown us the asker's new incarnation, which all our later
+    /// receipts then show.
+    pub(crate) fn serve_report(
+        &mut self,
+        to: OperatorId,
+        incarnation: Incarnation,
+        asked_tick: u64,
+        ledger: &Ledger,
+    ) {
         let book = self.book_of(to, ledger);
-        if book.life == life {
+        if book.incarnation == incarnation {
             let report = Report {
-                your_life: life,
+                your_incarnation: incarnation,
                 asked_tick,
-                my_life: self.seat.life,
+                my_incarnation: self.seat.incarnation,
                 my_sheets: self.book.len() as u32,
                 rebuilding: self
                     .recovery
@@ -164,20 +196,26 @@ impl Intake {
                 recovering: self.is_recovering(),
                 your_sheets: self.copies.sheets_before(book),
             };
-            self.next_commit.effects.push(Effect::ToPeer(to, Message::Report(report)));
+            self.next_commit
+                .effects
+                .push(Effect::ToPeer(to, Message::Report(report)));
         }
     }
 
     pub(crate) fn take_report(&mut self, from: OperatorId, report: Report, ledger: &Ledger) {
         let book = self.book_of(from, ledger);
-        let Some(recovery) = &mut self.recovery else { return };
-        if report.your_life != self.seat.life || report.my_life != book.life {
+        let Some(recovery) = &mut self.recovery else {
+            return;
+        };
+        if report.your_incarnation != self.seat.incarnation
+            || report.my_incarnation != book.incarnation
+        {
             return;
         }
         let mut first_tick = self.ticks;
         match recovery.heard.get(&from) {
             None => recovery.last_newcomer_tick = self.ticks,
-            Some(earlier) if earlier.report.my_life != report.my_life => {}
+            Some(earlier) if earlier.report.my_incarnation != report.my_incarnation => {}
             // The network has reordered two answers.
             Some(earlier) if earlier.report.asked_tick > report.asked_tick => return,
             Some(earlier) => first_tick = earlier.first_tick,
@@ -187,37 +225,48 @@ impl Intake {
     }
 
     pub(crate) fn finish_recovery(&mut self, ledger: &Ledger) {
-        let Some(recovery) = &self.recovery else { return };
+        let Some(recovery) = &self.recovery else {
+            return;
+        };
         if self.sealed_books(ledger).is_none() {
             return;
         }
         let reported = self.reported_books(recovery);
-        let Some((grounds, counted)) = self.find_snapshot(recovery, &reported, ledger) else { return };
+        let Some((grounds, counted)) = self.find_snapshot(recovery, &reported, ledger) else {
+            return;
+        };
         let whole_books = counted.iter().filter(|report| !report.rebuilding).count();
         let has_heard_everyone = whole_books + 1 == ledger.roster().committee().size();
         let mut books_with = vec![0u8; self.store.sheets().len()];
-        for &place in reported.iter().flat_map(|book| book.places) {
-            books_with[place as usize] = books_with[place as usize].saturating_add(1);
+        for &index in reported.iter().flat_map(|book| book.indexes) {
+            books_with[index as usize] = books_with[index as usize].saturating_add(1);
         }
-        let may_wait = self.ticks < LAST_PEER_TICKS && !has_heard_everyone && !self.is_fixed(ledger);
+        let may_wait =
+            self.ticks < LAST_PEER_TICKS && !has_heard_everyone && !self.is_fixed(ledger);
         if may_wait && self.would_overrun_a_quota(&books_with, ledger) {
             return;
         }
         tracing::info!(path = grounds.path(), shard = %self.seat.shard, "recovered a shard's intake");
 
         let books_if_saved = if has_heard_everyone { 2 } else { 1 };
-        for &place in self.copies.all().flat_map(|copy| &copy.places) {
-            let sheet = self.store.at(place);
+        for &index in self.copies.all().flat_map(|copy| &copy.indexes) {
+            let sheet = self.store.at(index);
             // No quota may keep out a sheet that has five receipts.
-            let may_be_saved = books_with[place as usize] >= books_if_saved;
-            let is_wanted =
-                may_be_saved || self.book.usage.has_room(sheet.summary(), Allowance::RECEIPTS, ledger);
-            if is_wanted && !self.book.members.contains(place) {
-                self.book.push(place, sheet);
+            let may_be_saved = books_with[index as usize] >= books_if_saved;
+            let is_wanted = may_be_saved
+                || self
+                    .book
+                    .usage
+                    .has_room(sheet.summary(), Allowance::RECEIPTS, ledger);
+            if is_wanted && !self.book.members.contains(index) {
+                self.book.push(index, sheet);
             }
         }
         // A disk that is known to be current needs no waiting, and is no risk.
-        let is_current = recovery.start == Start::Restarted { grace: Some(Duration::ZERO) };
+        let is_current = recovery.start
+            == Start::Restarted {
+                grace: Some(Duration::ZERO),
+            };
         self.took_grace = grounds == Grounds::GracePeriod && !is_current;
         self.stalled_ticks = 0;
         self.copies.journal(&mut self.next_commit);
@@ -228,11 +277,20 @@ impl Intake {
     fn reported_books<'a>(&'a self, recovery: &'a Recovery) -> Vec<ReportedBook<'a>> {
         let mut books = Vec::new();
         for (&author, heard) in &recovery.heard {
-            let Report { my_life, my_sheets, .. } = heard.report;
-            if let Some(copy) = self.copies.get(BookName { author, life: my_life })
-                && copy.holds(my_sheets)
+            let Report {
+                my_incarnation,
+                my_sheets,
+                ..
+            } = heard.report;
+            if let Some(copy) = self.copies.get(BookName {
+                author,
+                incarnation: my_incarnation,
+            }) && copy.acks(my_sheets)
             {
-                books.push(ReportedBook { heard, places: &copy.places[..my_sheets as usize] });
+                books.push(ReportedBook {
+                    heard,
+                    indexes: &copy.indexes[..my_sheets as usize],
+                });
             }
         }
         books
@@ -245,7 +303,8 @@ impl Intake {
         reported: &[ReportedBook],
         ledger: &Ledger,
     ) -> Option<(Grounds, Vec<Report>)> {
-        // If some reports share a moment, the one at which the last of them was first heard is such a moment.
+        // If some reports share a moment, the one at which the last of them was first heard is such
+        // a moment.
         let first_ticks = reported.iter().map(|book| book.heard.first_tick);
         for moment in first_ticks.chain([self.ticks]) {
             let true_then = reported.iter().filter(|book| book.heard.is_true_at(moment));
@@ -257,11 +316,12 @@ impl Intake {
         None
     }
 
-    /// Whether some party would be over its quota if we took every sheet that is in any reported book.
+    /// Whether some party would be over its quota if we took every sheet that is in any reported
+    /// book.
     fn would_overrun_a_quota(&self, books_with: &[u8], ledger: &Ledger) -> bool {
         let mut usage = self.book.usage.clone();
-        for (place, sheet) in (0..).zip(self.store.sheets()) {
-            if books_with[place as usize] == 0 || self.book.members.contains(place) {
+        for (index, sheet) in (0..).zip(self.store.sheets()) {
+            if books_with[index as usize] == 0 || self.book.members.contains(index) {
                 continue;
             }
             if !usage.has_room(sheet.summary(), Allowance::RECEIPTS, ledger) {
@@ -272,20 +332,29 @@ impl Intake {
         false
     }
 
-    fn grounds_to_go_on(&self, recovery: &Recovery, reports: &[Report], ledger: &Ledger) -> Option<Grounds> {
+    fn grounds_to_go_on(
+        &self,
+        recovery: &Recovery,
+        reports: &[Report],
+        ledger: &Ledger,
+    ) -> Option<Grounds> {
         let committee = ledger.roster().committee();
         let whole = reports.iter().filter(|report| !report.rebuilding).count();
         let has_heard_everyone = reports.len() + 1 == committee.size();
-        let is_in_doubt = reports.iter().any(|report| report.recovering && !report.rebuilding);
+        let is_in_doubt = reports
+            .iter()
+            .any(|report| report.recovering && !report.rebuilding);
         let has_waited = self.ticks >= recovery.last_newcomer_tick + LAST_PEER_TICKS;
         let awaits_last_peer = is_in_doubt && !has_heard_everyone && !has_waited;
 
         let waited = timing::INTAKE_TICK.saturating_mul(self.ticks.try_into().unwrap_or(u32::MAX));
         let is_grace_over =
             matches!(recovery.start, Start::Restarted { grace: Some(grace) } if waited >= grace);
-        // Pages are not signed, so this is hearsay. If one peer's word did, two cheaters could keep us out for good.
+        // Pages are not signed, so this is hearsay. If one peer's word did, two cheaters could keep
+        // us out for good.
         let knows_more = |heard: &&Heard| heard.report.your_sheets as usize > self.book.len();
-        let is_disk_old = recovery.heard.values().filter(knows_more).count() >= committee.witnesses();
+        let is_disk_old =
+            recovery.heard.values().filter(knows_more).count() >= committee.one_honest();
 
         if self.is_fixed(ledger) {
             Some(Grounds::Seals)

@@ -1,19 +1,20 @@
 //! From the close to the agreed set.
 //!
-//! Closing waits for no disk. If this process dies, its seal is either in the log before its next life
-//! begins, and that life then gives no receipts, or it is refused for ever, and the next life seals anew.
-//! A move of the close voids a seal in the same way, and then this life seals anew.
+//! Closing waits for no disk. If this process dies, its seal is either in the log before its next
+//! incarnation begins, and that incarnation then gives no receipts, or it is refused for ever, and
+//! the next incarnation seals anew. A move of the close voids a seal in the same way, and then this
+//! incarnation seals anew.
 
-use crate::{BookName, Effect, Intake, KeptSheet, Message, copies::starts_with, store::Places};
+use crate::{BookName, Effect, Intake, KeptSheet, Message, copies::starts_with, store::Indexes};
 use bulkhead_primitives::{OperatorId, Shard, Signed};
 use bulkhead_protocol::{
-    ledger::{Ledger, Stand},
-    seal::{Extent, Hold, Seal},
+    ledger::{Ledger, WindowState},
+    seal::{AvailabilityAck, BookPrefix, Seal},
 };
 use std::collections::BTreeMap;
 
-/// A shard's inputs, which the log has fixed in every shard of the window. Nothing may be computed on a bid
-/// that does not come from one of these.
+/// A shard's inputs, which the log has fixed in every shard of the window. Nothing may be computed
+/// on a bid that does not come from one of these.
 #[non_exhaustive]
 pub struct AgreedSet {
     pub shard: Shard,
@@ -34,9 +35,9 @@ pub(crate) struct Sealing {
     /// The ledger's count of moves. Seals with any other are void.
     pub moves: u64,
     own: Option<Signed<Seal>>,
-    claims: BTreeMap<OperatorId, Claim>,
+    claims: BTreeMap<OperatorId, AckRequest>,
     /// The agreed set of this shard, once it is fixed and all here.
-    pub counted: Option<Places>,
+    pub counted: Option<Indexes>,
     handed_over: bool,
 }
 
@@ -48,29 +49,33 @@ impl Sealing {
 }
 
 /// A peer's request that we hold its book.
-struct Claim {
+struct AckRequest {
     seal: Seal,
     answer: Answer,
 }
 
 enum Answer {
     NotYet,
-    Held(Signed<Hold>),
+    Held(Signed<AvailabilityAck>),
     Never,
 }
 
 impl Intake {
-    /// Stops giving receipts for good, on the administrator's word and whatever outage there has been.
+    /// Stops giving receipts for good, on the administrator's word and whatever outage there has
+    /// been.
     pub fn close(&mut self, ledger: &Ledger) {
         self.sealing.closed = true;
         self.sealing.is_closed_for_good = true;
         self.advance(ledger);
     }
 
-    /// Opens the shard again if the log has taken a move ahead of the seals. It will never take ours now.
+    /// Opens the shard again if the log has taken a move ahead of the seals. It will never take
+    /// ours now.
     pub(crate) fn follow_moves(&mut self, ledger: &Ledger) {
         let shard = self.seat.shard;
-        let Some(deployment) = ledger.deployment(shard.window.deployment) else { return };
+        let Some(deployment) = ledger.deployment(shard.window.deployment) else {
+            return;
+        };
         let moves = deployment.moves().count(shard);
         if moves <= self.sealing.moves || self.is_fixed(ledger) {
             return;
@@ -80,8 +85,12 @@ impl Intake {
             self.outages.is_suspended = true;
         }
         let is_closed_for_good = self.sealing.is_closed_for_good;
-        self.sealing =
-            Sealing { closed: is_closed_for_good, is_closed_for_good, moves, ..Sealing::default() };
+        self.sealing = Sealing {
+            closed: is_closed_for_good,
+            is_closed_for_good,
+            moves,
+            ..Sealing::default()
+        };
         self.assembly = Default::default();
         self.cutoff = Default::default();
     }
@@ -93,14 +102,28 @@ impl Intake {
     pub(crate) fn take_seal(&mut self, from: OperatorId, signed: Signed<Seal>, ledger: &Ledger) {
         let seal = signed.statement;
         let book = self.book_of(from, ledger);
-        if seal.shard != self.seat.shard || seal.life != book.life || seal.moves != self.sealing.moves {
+        if seal.shard != self.seat.shard
+            || seal.incarnation != book.incarnation
+            || seal.moves != self.sealing.moves
+        {
             return;
         }
-        if self.sealing.claims.get(&from).is_some_and(|claim| claim.seal.life == seal.life) {
+        if self
+            .sealing
+            .claims
+            .get(&from)
+            .is_some_and(|claim| claim.seal.incarnation == seal.incarnation)
+        {
             return;
         }
         self.copies.expect(book, seal.book.sheets);
-        self.sealing.claims.insert(from, Claim { seal, answer: Answer::NotYet });
+        self.sealing.claims.insert(
+            from,
+            AckRequest {
+                seal,
+                answer: Answer::NotYet,
+            },
+        );
         // The link vouches for the claim. The signature matters only if we are to pass the seal on.
         if signed.signer == from && signed.verify(ledger.roster()) {
             self.assembly.add_seal(signed);
@@ -108,16 +131,19 @@ impl Intake {
     }
 
     /// We hold no book before we have closed ourselves, so two cheaters cannot get a seal in early.
-    pub(crate) fn seal_and_hold(&mut self, ledger: &Ledger) {
+    pub(crate) fn seal_and_ack(&mut self, ledger: &Ledger) {
         if !self.sealing.closed || self.is_fixed(ledger) {
             return;
         }
-        if self.sealing.own.is_none() && self.book.synced == self.book.len() && self.is_seal_wanted(ledger) {
+        if self.sealing.own.is_none()
+            && self.book.synced == self.book.len()
+            && self.is_seal_wanted(ledger)
+        {
             let seal = Seal {
                 shard: self.seat.shard,
-                life: self.seat.life,
+                incarnation: self.seat.incarnation,
                 moves: self.sealing.moves,
-                book: Extent::of(&self.book.ids),
+                book: BookPrefix::of(&self.book.ids),
             };
             let seal = Signed::new(seal, ledger.roster(), self.seat.me, &self.seat.key);
             self.assembly.add_seal(seal.clone());
@@ -125,22 +151,33 @@ impl Intake {
             self.announce_book(ledger);
             self.press_seal(ledger);
         }
-        // We have all the seals that the shard needs, and have had for a while. A further one may hide a late bid.
+        // We have all the seals that the shard needs, and have had for a while. A further one may
+        // hide a late bid.
         if self.sufficient_seals(ledger).is_some() {
             return;
         }
         for author in self.peers(ledger) {
-            self.try_to_hold(author, ledger);
+            self.try_to_ack(author, ledger);
         }
     }
 
-    fn try_to_hold(&mut self, author: OperatorId, ledger: &Ledger) {
-        let Some(Claim { seal, answer: answer @ Answer::NotYet }) = self.sealing.claims.get_mut(&author)
+    fn try_to_ack(&mut self, author: OperatorId, ledger: &Ledger) {
+        let Some(AckRequest {
+            seal,
+            answer: answer @ Answer::NotYet,
+        }) = self.sealing.claims.get_mut(&author)
         else {
             return;
         };
-        let book = BookName { author, life: seal.life };
-        let Some(copy) = self.copies.get_mut(book).filter(|copy| copy.holds(seal.book.sheets)) else {
+        let book = BookName {
+            author,
+            incarnation: seal.incarnation,
+        };
+        let Some(copy) = self
+            .copies
+            .get_mut(book)
+            .filter(|copy| copy.acks(seal.book.sheets))
+        else {
             return;
         };
         if !starts_with(&copy.ids, seal.book) {
@@ -148,37 +185,49 @@ impl Intake {
             return;
         }
         copy.journal(book, &mut self.next_commit);
-        let hold = Hold { author, seal: *seal, life: self.seat.life };
-        let hold = Signed::new(hold, ledger.roster(), self.seat.me, &self.seat.key);
-        *answer = Answer::Held(hold.clone());
-        self.broadcast_hold(&hold, ledger);
+        let ack = AvailabilityAck {
+            author,
+            seal: *seal,
+            incarnation: self.seat.incarnation,
+        };
+        let ack = Signed::new(ack, ledger.roster(), self.seat.me, &self.seat.key);
+        *answer = Answer::Held(ack.clone());
+        self.broadcast_ack(&ack, ledger);
     }
 
-    fn broadcast_hold(&mut self, hold: &Signed<Hold>, ledger: &Ledger) {
+    fn broadcast_ack(&mut self, ack: &Signed<AvailabilityAck>, ledger: &Ledger) {
         for peer in self.peers(ledger) {
-            self.next_commit.effects.push(Effect::ToPeer(peer, Message::Held(hold.clone())));
+            self.next_commit
+                .effects
+                .push(Effect::ToPeer(peer, Message::Ack(ack.clone())));
         }
     }
 
-    /// Everyone needs every hold, and not only its seal's author: see `cutoff.rs`.
-    pub(crate) fn repeat_holds(&mut self, ledger: &Ledger) {
+    /// Everyone needs every ack, and not only its seal's author: see `cutoff.rs`.
+    pub(crate) fn repeat_acks(&mut self, ledger: &Ledger) {
         if self.is_fixed(ledger) {
             return;
         }
         for author in self.peers(ledger) {
-            if let Some(Claim { answer: Answer::Held(hold), .. }) = self.sealing.claims.get(&author) {
-                self.broadcast_hold(&hold.clone(), ledger);
+            if let Some(AckRequest {
+                answer: Answer::Held(ack),
+                ..
+            }) = self.sealing.claims.get(&author)
+            {
+                self.broadcast_ack(&ack.clone(), ledger);
             }
         }
     }
 
     /// Pushes our seal towards the log, for as long as it is wanted there.
     pub(crate) fn press_seal(&mut self, ledger: &Ledger) {
-        let Some(seal) = self.sealing.own.clone() else { return };
+        let Some(seal) = self.sealing.own.clone() else {
+            return;
+        };
         if !self.is_seal_wanted(ledger) {
             return;
         }
-        // Even a peer whose hold we have no need of may need to learn that we have closed.
+        // Even a peer whose ack we have no need of may need to learn that we have closed.
         for peer in self.peers(ledger) {
             self.send(peer, Message::Sealed(seal.clone()));
         }
@@ -186,44 +235,75 @@ impl Intake {
     }
 
     pub(crate) fn is_seal_wanted(&self, ledger: &Ledger) -> bool {
-        !self.is_fixed(ledger) && ledger.seals(self.seat.shard).iter().all(|seal| seal.signer != self.seat.me)
+        !self.is_fixed(ledger)
+            && ledger
+                .seals(self.seat.shard)
+                .iter()
+                .all(|seal| seal.signer != self.seat.me)
     }
 
     /// Whether the log has all of this shard's seals.
     pub(crate) fn is_fixed(&self, ledger: &Ledger) -> bool {
         let Shard { window, .. } = self.seat.shard;
         ledger.seals(self.seat.shard).len() == ledger.roster().committee().quorum()
-            || ledger.deployment(window.deployment).is_some_and(|it| it.stand(window) == Stand::Forgotten)
+            || ledger
+                .deployment(window.deployment)
+                .is_some_and(|it| it.stand(window) == WindowState::Forgotten)
     }
 
     /// The book of each seal in the log, if we hold them all.
     pub(crate) fn sealed_books(&self, ledger: &Ledger) -> Option<Vec<&[u32]>> {
-        let places = |seal: &Signed<Seal>| {
-            let copy = self.copies.get(BookName { author: seal.signer, life: seal.statement.life })?;
-            copy.is_whole().then_some(copy.places.as_slice())
+        let indexes = |seal: &Signed<Seal>| {
+            let copy = self.copies.get(BookName {
+                author: seal.signer,
+                incarnation: seal.statement.incarnation,
+            })?;
+            copy.is_whole().then_some(copy.indexes.as_slice())
         };
-        ledger.seals(self.seat.shard).iter().map(places).collect()
+        ledger.seals(self.seat.shard).iter().map(indexes).collect()
     }
 
-    /// Gives the bidders their verdicts once this shard is fixed, and hands the set over once all shards are.
+    /// Gives the bidders their verdicts once this shard is fixed, and hands the set over once all
+    /// shards are.
     pub(crate) fn settle(&mut self, ledger: &Ledger) {
         let (shard, quorum) = (self.seat.shard, ledger.roster().committee().quorum());
         if self.sealing.handed_over {
             return;
         }
-        let Some(books) = self.sealed_books(ledger).filter(|books| books.len() == quorum) else { return };
-        let is_agreed = ledger.deployment(shard.window.deployment).map(|it| it.stand(shard.window))
-            == Some(Stand::Agreed);
+        let Some(books) = self
+            .sealed_books(ledger)
+            .filter(|books| books.len() == quorum)
+        else {
+            return;
+        };
+        let is_agreed = ledger
+            .deployment(shard.window.deployment)
+            .map(|it| it.stand(shard.window))
+            == Some(WindowState::Agreed);
         if self.sealing.counted.is_some() && !is_agreed {
             return;
         }
 
-        let mut counted = Places::default();
-        let union = books.iter().copied().flatten().filter(|&&place| counted.insert(place));
-        let sheets = union.map(|&place| (place, self.store.at(place).clone())).collect();
+        let mut counted = Indexes::default();
+        let union = books
+            .iter()
+            .copied()
+            .flatten()
+            .filter(|&&index| counted.insert(index));
+        let sheets = union
+            .map(|&index| (index, self.store.at(index).clone()))
+            .collect();
         if is_agreed {
-            let (seals, books) = (ledger.seals(shard).to_vec(), books.into_iter().map(Vec::from).collect());
-            self.effects.push(Effect::Agreed(AgreedSet { shard, seals, books, sheets }));
+            let (seals, books) = (
+                ledger.seals(shard).to_vec(),
+                books.into_iter().map(Vec::from).collect(),
+            );
+            self.effects.push(Effect::Agreed(AgreedSet {
+                shard,
+                seals,
+                books,
+                sheets,
+            }));
         }
         (self.sealing.counted, self.sealing.handed_over) = (Some(counted), is_agreed);
         self.late = Default::default();

@@ -11,50 +11,59 @@ pub(crate) struct Store {
     pub spool: Spool,
     sheets: Vec<KeptSheet>,
     /// By the hash of the sheet's id, which is not kept a second time.
-    places: HashTable<u32>,
+    indexes: HashTable<u32>,
     hasher: RandomState,
 }
 
 impl Store {
     pub fn new(spool: Spool) -> Self {
-        Self { spool, sheets: Vec::new(), places: HashTable::new(), hasher: RandomState::new() }
+        Self {
+            spool,
+            sheets: Vec::new(),
+            indexes: HashTable::new(),
+            hasher: RandomState::new(),
+        }
     }
 
     pub fn sheets(&self) -> &[KeptSheet] {
         &self.sheets
     }
 
-    pub fn at(&self, place: u32) -> &KeptSheet {
-        &self.sheets[place as usize]
+    pub fn at(&self, index: u32) -> &KeptSheet {
+        &self.sheets[index as usize]
     }
 
-    pub fn place(&self, id: &SheetId) -> Option<u32> {
+    pub fn index(&self, id: &SheetId) -> Option<u32> {
         work::charge(Work::Lookup, 1);
-        self.places.find(self.hasher.hash_one(id), |&place| self.at(place).id() == *id).copied()
+        self.indexes
+            .find(self.hasher.hash_one(id), |&index| {
+                self.at(index).id() == *id
+            })
+            .copied()
     }
 
     pub fn insert(&mut self, sheet: CheckedSheet) -> u32 {
-        let place = self.sheets.len() as u32;
+        let index = self.sheets.len() as u32;
         self.sheets.push(KeptSheet::new(sheet, &self.spool));
-        let hash = |place: &u32| self.hasher.hash_one(self.sheets[*place as usize].id());
-        self.places.insert_unique(hash(&place), place, hash);
-        place
+        let hash = |index: &u32| self.hasher.hash_one(self.sheets[*index as usize].id());
+        self.indexes.insert_unique(hash(&index), index, hash);
+        index
     }
 }
 
 /// Some of the store's sheets.
 #[derive(Default)]
-pub(crate) struct Places(Vec<bool>);
+pub(crate) struct Indexes(Vec<bool>);
 
-impl Places {
-    pub fn contains(&self, place: u32) -> bool {
-        self.0.get(place as usize) == Some(&true)
+impl Indexes {
+    pub fn contains(&self, index: u32) -> bool {
+        self.0.get(index as usize) == Some(&true)
     }
 
     /// Whether the place is new.
-    pub fn insert(&mut self, place: u32) -> bool {
-        self.0.resize(self.0.len().max(place as usize + 1), false);
-        !std::mem::replace(&mut self.0[place as usize], true)
+    pub fn insert(&mut self, index: u32) -> bool {
+        self.0.resize(self.0.len().max(index as usize + 1), false);
+        !std::mem::replace(&mut self.0[index as usize], true)
     }
 }
 
@@ -62,8 +71,8 @@ impl Places {
 #[derive(Default)]
 pub(crate) struct Book {
     pub ids: Vec<SheetId>,
-    pub places: Vec<u32>,
-    pub members: Places,
+    pub indexes: Vec<u32>,
+    pub members: Indexes,
     pub usage: Usage,
     pub journaled: usize,
     /// Peers are shown no more than this, so a crash never leaves them knowing more than we do.
@@ -76,10 +85,10 @@ impl Book {
         self.ids.len()
     }
 
-    pub fn push(&mut self, place: u32, sheet: &KeptSheet) {
+    pub fn push(&mut self, index: u32, sheet: &KeptSheet) {
         self.ids.push(sheet.id());
-        self.places.push(place);
-        self.members.insert(place);
+        self.indexes.push(index);
+        self.members.insert(index);
         self.usage.add(sheet.summary());
     }
 }

@@ -6,8 +6,8 @@ use bulkhead_protocol::{
     fixtures::{self, party},
     ledger::Entry,
     motion::{Change, Schedule},
-    receipt::Tally,
-    seal::{Extent, Hold, Seal},
+    receipt::ReceiptTally,
+    seal::{AvailabilityAck, BookPrefix, Seal},
     sheet::{InspectedSheet, Refusal, Sheet},
     timing,
 };
@@ -15,7 +15,14 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-const SHARD: Shard = Shard { window: Window { deployment: 0, round: 0, stage: 0 }, index: 0 };
+const SHARD: Shard = Shard {
+    window: Window {
+        deployment: 0,
+        round: 0,
+        stage: 0,
+    },
+    index: 0,
+};
 const RESTARTED: Start = Start::Restarted { grace: None };
 
 struct Node {
@@ -31,8 +38,8 @@ struct Bench {
     nodes: Vec<Node>,
     in_flight: Vec<(OperatorId, OperatorId, Message)>,
     /// What each operator would propose if it led the log.
-    offers: Vec<(OperatorId, Vec<HeldSeal>)>,
-    tallies: BTreeMap<SheetId, Tally>,
+    offers: Vec<(OperatorId, Vec<CertifiedSeal>)>,
+    tallies: BTreeMap<SheetId, ReceiptTally>,
     refusals: BTreeMap<SheetId, Refusal>,
     random: StdRng,
     loss: f64,
@@ -42,8 +49,12 @@ struct Bench {
 
 fn open(operator: usize, start: Start, disk: &[Bytes], ledger: &Ledger) -> Intake {
     let me = OperatorId(operator as u8);
-    let seat =
-        Seat { shard: SHARD, me, key: fixtures::operator_key(me), life: ledger.life(Scope::of(SHARD), me) };
+    let seat = IntakeContext {
+        shard: SHARD,
+        me,
+        key: fixtures::operator_key(me),
+        incarnation: ledger.incarnation(Scope::of(SHARD), me),
+    };
     Intake::open(seat, start, disk, ledger).unwrap()
 }
 
@@ -74,7 +85,10 @@ impl Bench {
     }
 
     fn sheet(&self, bidder: u32, version: u64) -> Sheet {
-        fixtures::sheet(&self.ledger, fixtures::header(SHARD, party(bidder), version))
+        fixtures::sheet(
+            &self.ledger,
+            fixtures::header(SHARD, party(bidder), version),
+        )
     }
 
     fn id(&self, sheet: &Sheet) -> SheetId {
@@ -84,9 +98,14 @@ impl Bench {
     fn submit(&mut self, sheet: &Sheet, operators: impl IntoIterator<Item = usize>) {
         for operator in operators {
             let intake = &mut self.nodes[operator].intake;
-            let unchecked = intake.offer(vec![sheet.clone().inspect(&self.ledger).unwrap()], &self.ledger);
+            let unchecked = intake.offer(
+                vec![sheet.clone().inspect(&self.ledger).unwrap()],
+                &self.ledger,
+            );
             intake.accept(
-                InspectedSheet::verify_all(unchecked, &mut self.random).into_iter().flatten(),
+                InspectedSheet::verify_all(unchecked, &mut self.random)
+                    .into_iter()
+                    .flatten(),
                 &self.ledger,
             );
             self.drive(operator);
@@ -94,18 +113,26 @@ impl Bench {
     }
 
     fn is_saved(&self, sheet: &Sheet) -> bool {
-        self.tallies.get(&self.id(sheet)).is_some_and(|tally| tally.is_saved(self.ledger.roster()))
+        self.tallies
+            .get(&self.id(sheet))
+            .is_some_and(|tally| tally.is_saved(self.ledger.roster()))
     }
 
     fn log(&mut self, entry: &Entry) {
         if self.ledger.apply(entry).is_ok() {
-            self.nodes.iter_mut().for_each(|node| node.intake.ledger_changed(&self.ledger));
+            self.nodes
+                .iter_mut()
+                .for_each(|node| node.intake.ledger_changed(&self.ledger));
         }
     }
 
     /// Restarts an operator on the first `records` of its disk.
     fn restart(&mut self, operator: usize, records: usize, start: Start) {
-        self.log(&fixtures::restart(&self.ledger, SHARD, OperatorId(operator as u8)));
+        self.log(&fixtures::restart(
+            &self.ledger,
+            SHARD,
+            OperatorId(operator as u8),
+        ));
         let node = &mut self.nodes[operator];
         node.disk.truncate(records);
         (node.intake, node.agreed, node.is_up) =
@@ -114,22 +141,32 @@ impl Bench {
 
     fn drive(&mut self, operator: usize) {
         let node = &mut self.nodes[operator];
-        while let Some(commit) = (!node.is_disk_stalled).then(|| node.intake.commit()).flatten() {
+        while let Some(commit) = (!node.is_disk_stalled)
+            .then(|| node.intake.commit())
+            .flatten()
+        {
             node.disk.extend_from_slice(commit.records());
             node.intake.committed(commit, &self.ledger);
         }
         let is_up = node.is_up;
         for effect in node.intake.effects().into_iter().filter(|_| is_up) {
             match effect {
-                Effect::ToPeer(to, message) => self.in_flight.push((OperatorId(operator as u8), to, message)),
+                Effect::ToPeer(to, message) => {
+                    self.in_flight
+                        .push((OperatorId(operator as u8), to, message))
+                }
                 Effect::ToBidder(_, Reply::Receipt(receipt)) => {
                     assert!(receipt.verify(self.ledger.roster()));
                     for (_, id) in receipt.sheets {
-                        self.tallies.entry(id).or_default().add(&receipt.promise, self.ledger.roster());
+                        self.tallies
+                            .entry(id)
+                            .or_default()
+                            .add(&receipt.promise, self.ledger.roster());
                     }
                 }
                 Effect::ToBidder(_, Reply::Refused { sheets, reason }) => {
-                    self.refusals.extend(sheets.into_iter().map(|id| (id, reason)));
+                    self.refusals
+                        .extend(sheets.into_iter().map(|id| (id, reason)));
                 }
                 Effect::ToLog(_) if !self.log_takes_from.contains(&operator) => {}
                 Effect::ToLog(seal) => self.log(&Entry::Seal(seal)),
@@ -148,10 +185,16 @@ impl Bench {
     fn deliver(&mut self) {
         (0..7).for_each(|operator| self.drive(operator));
         while !self.in_flight.is_empty() {
-            let (from, to, message) =
-                self.in_flight.swap_remove(self.random.random_range(0..self.in_flight.len()));
+            let (from, to, message) = self
+                .in_flight
+                .swap_remove(self.random.random_range(0..self.in_flight.len()));
             if self.nodes[to.index()].is_up && !self.random.random_bool(self.loss) {
-                self.nodes[to.index()].intake.receive(from, message, &self.ledger, &mut self.random);
+                self.nodes[to.index()].intake.receive(
+                    from,
+                    message,
+                    &self.ledger,
+                    &mut self.random,
+                );
                 self.drive(to.index());
             }
         }
@@ -159,21 +202,29 @@ impl Bench {
 
     fn wait(&mut self, ticks: usize) {
         for _ in 0..ticks {
-            self.nodes.iter_mut().for_each(|node| node.intake.tick(&self.ledger));
+            self.nodes
+                .iter_mut()
+                .for_each(|node| node.intake.tick(&self.ledger));
             self.deliver();
         }
     }
 
     fn close(&mut self, operators: impl IntoIterator<Item = usize>) {
-        operators.into_iter().for_each(|operator| self.nodes[operator].intake.close(&self.ledger));
+        operators
+            .into_iter()
+            .for_each(|operator| self.nodes[operator].intake.close(&self.ledger));
         self.deliver();
     }
 
     /// The one set on which every operator that is up agrees.
     fn agreed(&mut self) -> BTreeSet<SheetId> {
         self.wait(200);
-        let sets: BTreeSet<_> =
-            self.nodes.iter().filter(|node| node.is_up).map(|node| &node.agreed).collect();
+        let sets: BTreeSet<_> = self
+            .nodes
+            .iter()
+            .filter(|node| node.is_up)
+            .map(|node| &node.agreed)
+            .collect();
         assert_eq!(sets.len(), 1);
         sets.first().unwrap().as_ref().unwrap().clone()
     }
@@ -193,14 +244,19 @@ fn no_receipt_before_the_sync() {
 }
 
 #[test]
-fn no_hold_before_the_sync() {
+fn no_ack_before_the_sync() {
     let mut bench = Bench::new(0);
     bench.nodes[1].is_disk_stalled = true;
     let sheet = bench.sheet(0, 1);
     assert!(!is_held(&mut bench, vec![sheet]));
     bench.nodes[1].is_disk_stalled = false;
     bench.drive(1);
-    assert!(bench.in_flight.iter().any(|(_, _, message)| matches!(message, Message::Held(_))));
+    assert!(
+        bench
+            .in_flight
+            .iter()
+            .any(|(_, _, message)| matches!(message, Message::Ack(_)))
+    );
 }
 
 #[test]
@@ -211,7 +267,11 @@ fn a_shard_is_not_cleared_while_another_of_its_window_takes_bids() {
     for signer in (0..5).map(OperatorId) {
         bench.wait(10);
         assert!(bench.nodes.iter().all(|node| node.agreed.is_none()));
-        bench.log(&Entry::Seal(fixtures::held_seal(&bench.ledger, SHARD.window.shard(1), signer)));
+        bench.log(&Entry::Seal(fixtures::held_seal(
+            &bench.ledger,
+            SHARD.window.shard(1),
+            signer,
+        )));
     }
     assert!(bench.agreed().is_empty());
 }
@@ -224,7 +284,11 @@ fn five_operators_agree_without_waiting_for_any_timer() {
     bench.submit(&sheet, [3]);
     bench.close(2..7);
     bench.deliver();
-    assert!(bench.nodes[2..].iter().all(|node| node.agreed == Some([bench.id(&sheet)].into())));
+    assert!(
+        bench.nodes[2..]
+            .iter()
+            .all(|node| node.agreed == Some([bench.id(&sheet)].into()))
+    );
 }
 
 #[test]
@@ -254,31 +318,56 @@ fn after_the_close_a_sheet_is_either_saved_or_late() {
 #[test]
 fn a_party_over_its_quota_harms_nobody_else() {
     let mut bench = Bench::new(0);
-    let sheets: Vec<_> = (0..21).map(|version| bench.sheet(0, version)).chain([bench.sheet(1, 1)]).collect();
+    let sheets: Vec<_> = (0..21)
+        .map(|version| bench.sheet(0, version))
+        .chain([bench.sheet(1, 1)])
+        .collect();
     sheets.iter().for_each(|sheet| bench.submit(sheet, 0..7));
-    assert_eq!(bench.refusals, [(bench.id(&sheets[20]), Refusal::OverSheetQuota(20))].into());
+    assert_eq!(
+        bench.refusals,
+        [(bench.id(&sheets[20]), Refusal::OverSheetQuota(20))].into()
+    );
     assert!(bench.is_saved(&sheets[19]) && bench.is_saved(&sheets[21]));
 }
 
 /// Operator 0 shows operator 1 a book of these sheets, seals it, and hands them over when asked.
 fn is_held(bench: &mut Bench, sheets: Vec<Sheet>) -> bool {
     let ids: Vec<_> = sheets.iter().map(|sheet| bench.id(sheet)).collect();
-    let (book, extent) = (BookName { author: OperatorId(0), life: 0 }, Extent::of(&ids));
+    let (book, extent) = (
+        BookName {
+            author: OperatorId(0),
+            incarnation: 0,
+        },
+        BookPrefix::of(&ids),
+    );
     let holder = &mut bench.nodes[1].intake;
     holder.close(&bench.ledger);
     for message in [
-        Message::Page { book, start: 0, ids, sheets: extent.sheets },
+        Message::Page {
+            book,
+            start: 0,
+            ids,
+            sheets: extent.sheets,
+        },
         Message::Sealed(fixtures::sign(
             &bench.ledger,
             book.author,
-            Seal { shard: SHARD, life: 0, moves: 0, book: extent },
+            Seal {
+                shard: SHARD,
+                incarnation: 0,
+                moves: 0,
+                book: extent,
+            },
         )),
         Message::Sheets(sheets),
     ] {
         holder.receive(book.author, message, &bench.ledger, &mut bench.random);
     }
     bench.drive(1);
-    bench.in_flight.iter().any(|(_, _, message)| matches!(message, Message::Held(_)))
+    bench
+        .in_flight
+        .iter()
+        .any(|(_, _, message)| matches!(message, Message::Ack(_)))
 }
 
 #[test]
@@ -287,8 +376,11 @@ fn trap_a_book_is_held_only_if_every_sheet_would_get_a_receipt() {
     let honest = bench.sheet(0, 1);
     let mut forged = honest.clone();
     forged.header.bids[0].version += 1;
-    let flood = (0..7 * 20 + 1).map(|version| bench.sheet(0, version)).collect();
-    let held = [vec![honest], vec![forged], flood].map(|sheets| is_held(&mut Bench::new(0), sheets));
+    let flood = (0..7 * 20 + 1)
+        .map(|version| bench.sheet(0, version))
+        .collect();
+    let held =
+        [vec![honest], vec![forged], flood].map(|sheets| is_held(&mut Bench::new(0), sheets));
     assert_eq!(held, [true, false, false]);
 }
 
@@ -336,7 +428,9 @@ fn a_saved_sheet_outlives_every_disk_that_it_was_saved_on() {
 
 #[test]
 fn with_two_dead_only_a_disk_that_seems_current_goes_on_after_the_grace() {
-    let patient = Start::Restarted { grace: Some(10 * timing::INTAKE_TICK) };
+    let patient = Start::Restarted {
+        grace: Some(10 * timing::INTAKE_TICK),
+    };
     for (records, start, goes_on) in [
         (usize::MAX, patient, true),
         (usize::MAX, RESTARTED, false),
@@ -355,8 +449,8 @@ fn with_two_dead_only_a_disk_that_seems_current_goes_on_after_the_grace() {
     }
 }
 
-/// Random bids, closes, power cuts and lost disks on a lossy network, with one operator that gives receipts
-/// and keeps nothing.
+/// Random bids, closes, power cuts and lost disks on a lossy network, with one operator that gives
+/// receipts and keeps nothing.
 #[test]
 fn every_saved_sheet_is_agreed_whatever_happens() {
     let mut saved_in_all = 0;
@@ -365,24 +459,34 @@ fn every_saved_sheet_is_agreed_whatever_happens() {
         bench.loss = 0.3;
         let (mut saved, mut lost_disk) = (BTreeSet::new(), None::<(usize, Start)>);
         for step in 0..60 {
-            lost_disk = lost_disk.filter(|(operator, _)| bench.nodes[*operator].intake.is_recovering());
+            lost_disk =
+                lost_disk.filter(|(operator, _)| bench.nodes[*operator].intake.is_recovering());
             let operator = bench.random.random_range(1..7);
             match bench.random.random_range(0..10) {
                 0 if lost_disk.is_none() => {
-                    let records = bench.random.random_range(0..=bench.nodes[operator].disk.len());
-                    let start = if records == 0 { Start::Rebuilding } else { RESTARTED };
+                    let records = bench
+                        .random
+                        .random_range(0..=bench.nodes[operator].disk.len());
+                    let start = if records == 0 {
+                        Start::Rebuilding
+                    } else {
+                        RESTARTED
+                    };
                     bench.restart(operator, records, start);
                     lost_disk = Some((operator, start));
                 }
                 1 => {
-                    let start = lost_disk.filter(|(lost, _)| *lost == operator).map_or(RESTARTED, |it| it.1);
+                    let start = lost_disk
+                        .filter(|(lost, _)| *lost == operator)
+                        .map_or(RESTARTED, |it| it.1);
                     bench.restart(operator, usize::MAX, start);
                 }
                 2 if step > 30 => bench.close([operator, operator - 1]),
                 3..6 => bench.wait(4),
                 _ => {
                     let sheet = bench.sheet(step % fixtures::BIDDERS, (step / 8).into());
-                    let operators: Vec<_> = (0..7).filter(|_| bench.random.random_bool(0.8)).collect();
+                    let operators: Vec<_> =
+                        (0..7).filter(|_| bench.random.random_bool(0.8)).collect();
                     bench.submit(&sheet, operators);
                     bench.nodes[0].intake = open(0, Start::Fresh, &[], &bench.ledger);
                     saved.extend(bench.is_saved(&sheet).then(|| bench.id(&sheet)));
@@ -392,7 +496,12 @@ fn every_saved_sheet_is_agreed_whatever_happens() {
         bench.close(0..7);
         let agreed = bench.agreed();
         assert!(saved.is_subset(&agreed), "seed {seed}");
-        assert!(!bench.refusals.iter().any(|(id, reason)| *reason == Refusal::Late && agreed.contains(id)));
+        assert!(
+            !bench
+                .refusals
+                .iter()
+                .any(|(id, reason)| *reason == Refusal::Late && agreed.contains(id))
+        );
         saved_in_all += saved.len();
     }
     assert!(saved_in_all > 100);
@@ -404,43 +513,68 @@ fn two_cheaters_cannot_deny_a_current_disk_its_grace() {
     (bench.nodes[5].is_up, bench.nodes[6].is_up) = (false, false);
     bench.submit(&bench.sheet(0, 1), 0..5);
     bench.wait(1);
-    bench.restart(0, usize::MAX, Start::Restarted { grace: Some(10 * timing::INTAKE_TICK) });
+    bench.restart(
+        0,
+        usize::MAX,
+        Start::Restarted {
+            grace: Some(10 * timing::INTAKE_TICK),
+        },
+    );
     let slander = Report {
-        your_life: 1,
+        your_incarnation: 1,
         asked_tick: 0,
-        my_life: 0,
+        my_incarnation: 0,
         my_sheets: u32::MAX,
         rebuilding: false,
         recovering: false,
         your_sheets: 2,
     };
     for cheater in [5, 6] {
-        bench.in_flight.push((OperatorId(cheater), OperatorId(0), Message::Report(slander)));
+        bench
+            .in_flight
+            .push((OperatorId(cheater), OperatorId(0), Message::Report(slander)));
     }
     bench.wait(60);
     assert!(!bench.nodes[0].intake.is_recovering());
 }
 
-/// Operators 0 and 1 are always first with their holds, and restart before the log has ordered the seal.
+/// Operators 0 and 1 are always first with their acks, and restart before the log has ordered the
+/// seal.
 #[test]
 fn holders_that_keep_restarting_cannot_keep_a_seal_out_of_the_log() {
-    let Bench { mut ledger, mut nodes, mut random, .. } = Bench::new(0);
+    let Bench {
+        mut ledger,
+        mut nodes,
+        mut random,
+        ..
+    } = Bench::new(0);
     let (author, intake) = (OperatorId(6), &mut nodes[6].intake);
-    let seal = Seal { shard: SHARD, life: 0, moves: 0, book: Extent::of(&[]) };
+    let seal = Seal {
+        shard: SHARD,
+        incarnation: 0,
+        moves: 0,
+        book: BookPrefix::of(&[]),
+    };
     intake.close(&ledger);
     for _ in 0..5 {
         for holder in (0..6).map(OperatorId) {
-            let hold = Hold { author, seal, life: ledger.life(Scope::of(SHARD), holder) };
+            let ack = AvailabilityAck {
+                author,
+                seal,
+                incarnation: ledger.incarnation(Scope::of(SHARD), holder),
+            };
             intake.receive(
                 holder,
-                Message::Held(fixtures::sign(&ledger, holder, hold)),
+                Message::Ack(fixtures::sign(&ledger, holder, ack)),
                 &ledger,
                 &mut random,
             );
         }
         (0..RETRY_TICKS).for_each(|_| intake.tick(&ledger));
         for cheater in [0, 1].map(OperatorId) {
-            ledger.apply(&fixtures::restart(&ledger, SHARD, cheater)).unwrap();
+            ledger
+                .apply(&fixtures::restart(&ledger, SHARD, cheater))
+                .unwrap();
         }
         for effect in intake.effects() {
             if let Effect::ToLog(held) = effect {
@@ -460,26 +594,62 @@ fn a_peer_that_has_sent_a_forged_sheet_gets_no_more_checked() {
     assert!(!is_held(&mut bench, vec![forged]));
 
     bench.restart(0, 0, RESTARTED);
-    let (book, ids) = (BookName { author: OperatorId(0), life: 1 }, vec![bench.id(&honest)]);
-    for message in [Message::Page { book, start: 0, ids, sheets: 1 }, Message::Sheets(vec![honest])] {
-        bench.nodes[1].intake.receive(book.author, message, &bench.ledger, &mut bench.random);
+    let (book, ids) = (
+        BookName {
+            author: OperatorId(0),
+            incarnation: 1,
+        },
+        vec![bench.id(&honest)],
+    );
+    for message in [
+        Message::Page {
+            book,
+            start: 0,
+            ids,
+            sheets: 1,
+        },
+        Message::Sheets(vec![honest]),
+    ] {
+        bench.nodes[1]
+            .intake
+            .receive(book.author, message, &bench.ledger, &mut bench.random);
     }
     assert!(bench.nodes[1].intake.sheets().is_empty());
 }
 
-/// Four books in the log, each full of one party's sheets, all come from operator 0. So must its own.
+/// Four books in the log, each full of one party's sheets, all come from operator 0. So must its
+/// own.
 #[test]
 fn what_a_peer_serves_of_sealed_books_does_not_use_up_its_allowance() {
     let mut bench = Bench::new(0);
-    let full_book = |first: u64| (0..7 * 20).map(|version| bench.sheet(0, 1000 * first + version)).collect();
+    let full_book = |first: u64| {
+        (0..7 * 20)
+            .map(|version| bench.sheet(0, 1000 * first + version))
+            .collect()
+    };
     let books: Vec<Vec<Sheet>> = (2..6).map(full_book).collect();
     for (author, sheets) in (2..).map(OperatorId).zip(books) {
         let ids: Vec<_> = sheets.iter().map(|sheet| bench.id(sheet)).collect();
-        let extent = Extent::of(&ids);
-        bench.log(&Entry::Seal(fixtures::held_book(&bench.ledger, SHARD, author, extent)));
-        let page = Message::Page { book: BookName { author, life: 0 }, start: 0, ids, sheets: extent.sheets };
+        let extent = BookPrefix::of(&ids);
+        bench.log(&Entry::Seal(fixtures::held_book(
+            &bench.ledger,
+            SHARD,
+            author,
+            extent,
+        )));
+        let page = Message::Page {
+            book: BookName {
+                author,
+                incarnation: 0,
+            },
+            start: 0,
+            ids,
+            sheets: extent.sheets,
+        };
         for message in [page, Message::Sheets(sheets)] {
-            bench.nodes[1].intake.receive(OperatorId(0), message, &bench.ledger, &mut bench.random);
+            bench.nodes[1]
+                .intake
+                .receive(OperatorId(0), message, &bench.ledger, &mut bench.random);
         }
     }
     assert_eq!(bench.nodes[1].intake.sheets().len(), 28 * 20);
@@ -495,7 +665,8 @@ fn a_book_that_has_a_sheet_twice_is_not_held() {
     assert!(!is_held(&mut bench, vec![sheet; 2]));
 }
 
-/// No timer runs before the restarts, so the lists are on the disks only if the holds put them there.
+/// No timer runs before the restarts, so the lists are on the disks only if the acks put them
+/// there.
 #[test]
 fn holders_still_have_a_book_after_a_power_cut_that_its_author_does_not_survive() {
     let mut bench = Bench::new(0);
@@ -506,7 +677,13 @@ fn holders_still_have_a_book_after_a_power_cut_that_its_author_does_not_survive(
     assert_eq!(bench.ledger.seals(SHARD).len(), 5);
     bench.nodes[0].is_up = false;
     (1..7).for_each(|operator| {
-        bench.restart(operator, usize::MAX, Start::Restarted { grace: Some(timing::INTAKE_TICK) })
+        bench.restart(
+            operator,
+            usize::MAX,
+            Start::Restarted {
+                grace: Some(timing::INTAKE_TICK),
+            },
+        )
     });
     assert_eq!(bench.agreed(), [bench.id(&sheet)].into());
 }
@@ -516,13 +693,28 @@ mod over_quota;
 mod shortcuts;
 mod stalled_log;
 
-/// Otherwise an honest operator that was cut off would take late bids, and vouch for those that cheaters took.
+/// Otherwise an honest operator that was cut off would take late bids, and vouch for those that
+/// cheaters took.
 #[test]
 fn an_operator_that_waits_for_a_move_neither_seals_nor_gives_receipts() {
     let mut ledger = fixtures::ledger(1);
-    let close = Time { unix_micros: 1 << 40 };
-    let schedule = Schedule { round: 0, close, period: Duration::from_secs(20) };
-    ledger.apply(&fixtures::motion(&ledger, Change::Reschedule { deployment: 0, schedule })).unwrap();
+    let close = Time {
+        unix_micros: 1 << 40,
+    };
+    let schedule = Schedule {
+        round: 0,
+        close,
+        period: Duration::from_secs(20),
+    };
+    ledger
+        .apply(&fixtures::motion(
+            &ledger,
+            Change::Reschedule {
+                deployment: 0,
+                schedule,
+            },
+        ))
+        .unwrap();
     let mut bench = Bench::on(ledger, 0);
     let alone = &mut bench.nodes[0].intake;
     alone.set_time(Instant::default(), close, &bench.ledger);

@@ -1,14 +1,15 @@
-//! Two cheaters flood each kind of message in turn, while the honest nodes' work takes virtual time.
+//! Two cheaters flood each kind of message in turn, while the honest nodes' work takes virtual
+//! time.
 //!
-//! `cargo run -p bulkhead-lab --example overload` tries every kind, prints the waits, and fails if one reaches 2 s.
-//! The waits are virtual, and so the same on every machine. The run takes minutes, since seven nodes really do the
-//! work, so `cargo test` tries only the first kind.
+//! `cargo run -p bulkhead-lab --example overload` tries every kind, prints the waits, and fails if
+//! one reaches 2 s. The waits are virtual, and so the same on every machine. The run takes minutes,
+//! since seven nodes really do the work, so `cargo test` tries only the first kind.
 
 #![expect(clippy::unwrap_used, reason = "a check fails by panicking")]
 
 use bulkhead_lab::{
     cheaters::{Cheat, OVERLOAD_KINDS},
-    intercept::{Insider, Line, Meddler, Message},
+    intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Scenario, stage},
 };
 use bulkhead_primitives::{OperatorId, Window};
@@ -34,16 +35,31 @@ struct Stopwatch {
 }
 
 impl Meddler for Stopwatch {
-    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         if let Message::Feed(_, feed) = &message
             && !CHEATERS.contains(&insider.me)
             && self.window.round < self.rounds
-            && let Some(deployment) = insider.ledger.as_ref().and_then(|ledger| ledger.deployment(0))
+            && let Some(deployment) = insider
+                .ledger
+                .as_ref()
+                .and_then(|ledger| ledger.deployment(0))
         {
             // By the schedule, since a flood must not move a close either.
-            let close = deployment.schedule.close_of(self.window, deployment.program.form.stages);
+            let close = deployment
+                .schedule
+                .close_of(self.window, deployment.program.form.stages);
             let wait = insider.host.wall_clock().since(close);
-            assert!(wait < self.wait_max, "{} has waited {wait:?} for {}", insider.me, self.window);
+            assert!(
+                wait < self.wait_max,
+                "{} has waited {wait:?} for {}",
+                insider.me,
+                self.window
+            );
             if matches!(feed, Feed::Published(it) if it.head.statement.window == self.window) {
                 let mut waits = self.waits.lock();
                 let longest = waits.entry(self.window).or_default();
@@ -56,9 +72,18 @@ impl Meddler for Stopwatch {
 }
 
 fn assert_floods_cost_little(rounds: u64, hop: Duration, wait_max: Duration) {
-    let workload = Arbitrary { rounds, auctions: 3, members: 3, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(BUDGET, |interface| workload.generate(interface)).unwrap();
-    scenario.cheats = CHEATERS.map(|operator| (operator, vec![Cheat::Overload])).into();
+    let workload = Arbitrary {
+        rounds,
+        auctions: 3,
+        members: 3,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(BUDGET, |interface| workload.generate(interface))
+        .unwrap();
+    scenario.cheats = CHEATERS
+        .map(|operator| (operator, vec![Cheat::Overload]))
+        .into();
     scenario.charges_for_work = true;
     // Bids that race the close leave late sheets behind.
     scenario.punctual = false;
@@ -66,11 +91,19 @@ fn assert_floods_cost_little(rounds: u64, hop: Duration, wait_max: Duration) {
     let waits = Waits::default();
     let shared = waits.clone();
     scenario.meddlers.push(Box::new(move || {
-        Box::new(Stopwatch { waits: shared.clone(), rounds, wait_max, window: Window::first(0) })
+        Box::new(Stopwatch {
+            waits: shared.clone(),
+            rounds,
+            wait_max,
+            window: Window::first(0),
+        })
     }));
 
     let staged = stage(0, scenario, async |_| {}).unwrap();
-    assert_eq!(staged.took("cheated: overloaded its peers"), 2 * CHEATERS.len() as u64);
+    assert_eq!(
+        staged.took("cheated: overloaded its peers"),
+        2 * CHEATERS.len() as u64
+    );
     let waits: Vec<Duration> = waits.lock().values().copied().collect();
     println!("at {hop:?} a hop, the waits under each kind of flood were {waits:.2?}");
     assert_eq!(waits.len() as u64, rounds);

@@ -1,4 +1,5 @@
-//! Admitted parties that cost a running cluster as much memory as they can. `checks/memory.py` drives them.
+//! Admitted parties that cost a running cluster as much memory as they can.
+//! `verify/history/memory.py` drives them.
 
 use anyhow::{Context, Result, bail};
 use bulkhead_client::Config;
@@ -12,7 +13,11 @@ use bulkhead_protocol::{
 use futures::future::try_join_all;
 use std::{ops::Range, path::PathBuf, time::Duration};
 
-const LIMITS: Limits = Limits { kind: LinkKind::Bidder, frame_bytes: 64 << 20, queue_bytes: 64 << 20 };
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Bidder,
+    frame_bytes: 64 << 20,
+    queue_bytes: 64 << 20,
+};
 /// As many as a gateway lets one party have.
 const LINKS_A_PARTY: usize = 8;
 /// The bids that go to an operator before we wait for its receipts.
@@ -55,7 +60,10 @@ struct Fill {
 }
 
 pub fn run(Arguments { folders, abuse }: Arguments) -> Result<()> {
-    let runtime = Runtime::new(Threads { light: 1, heavy: Threads::default().heavy.min(8) })?;
+    let runtime = Runtime::new(Threads {
+        light: 1,
+        heavy: Threads::default().heavy.min(8),
+    })?;
     let host = runtime.host_without_disk();
     let mut parties = Vec::new();
     for folder in folders {
@@ -72,8 +80,12 @@ pub fn run(Arguments { folders, abuse }: Arguments) -> Result<()> {
 }
 
 async fn dial(host: &Host, config: &Config, operator: &Contact) -> Result<(Link, Welcome)> {
-    let mut link = host.connect(&operator.gateways[0], &config.key, &operator.key, LIMITS).await?;
-    link.sender.send(codec::encode(&Request::Hello { deployment: config.deployment.clone() }));
+    let mut link = host
+        .connect(&operator.gateways[0], &config.key, &operator.key, LIMITS)
+        .await?;
+    link.sender.send(codec::encode(&Request::Hello {
+        deployment: config.deployment.clone(),
+    }));
     match codec::decode(&link.receiver.recv().await.context("the gateway hung up")?)? {
         Reply::Welcome(welcome) => Ok((link, *welcome)),
         _ => bail!("the party is not admitted"),
@@ -81,8 +93,14 @@ async fn dial(host: &Host, config: &Config, operator: &Contact) -> Result<(Link,
 }
 
 async fn never_read(host: &Host, config: &Config, operator: usize) -> Result<()> {
-    let operator = config.cluster.operators.get(operator).context("there is no such operator")?;
-    let hello = codec::encode(&Request::Hello { deployment: config.deployment.clone() });
+    let operator = config
+        .cluster
+        .operators
+        .get(operator)
+        .context("there is no such operator")?;
+    let hello = codec::encode(&Request::Hello {
+        deployment: config.deployment.clone(),
+    });
     loop {
         let mut links = Vec::new();
         for _ in 0..LINKS_A_PARTY {
@@ -102,26 +120,43 @@ impl Fill {
     async fn run(self, host: &Host, config: &Config) -> Result<()> {
         let to_operator = async |(index, operator): (u64, &Contact)| {
             let first = if self.split { index * self.bids } else { 0 };
-            self.send(host, config, operator, first..first + self.bids).await
+            self.send(host, config, operator, first..first + self.bids)
+                .await
         };
-        try_join_all((0..).zip(&config.cluster.operators).map(to_operator)).await.map(drop)
+        try_join_all((0..).zip(&config.cluster.operators).map(to_operator))
+            .await
+            .map(drop)
     }
 
     /// Sends the bids with these numbers. An operator that is down is left out.
-    async fn send(self, host: &Host, config: &Config, operator: &Contact, numbers: Range<u64>) -> Result<()> {
-        let Ok((mut link, welcome)) = dial(host, config, operator).await else { return Ok(()) };
+    async fn send(
+        self,
+        host: &Host,
+        config: &Config,
+        operator: &Contact,
+        numbers: Range<u64>,
+    ) -> Result<()> {
+        let Ok((mut link, welcome)) = dial(host, config, operator).await else {
+            return Ok(());
+        };
         let bids_a_sheet = self.bids.div_ceil(self.sheets);
         let starts: Vec<_> = numbers.clone().step_by(bids_a_sheet as usize).collect();
         for starts in starts.chunks(BIDS_AT_ONCE.div_ceil(bids_a_sheet) as usize) {
             let mut sheets = Vec::new();
             for &start in starts {
-                sheets.push(self.sheet(config, &welcome, start..numbers.end.min(start + bids_a_sheet))?);
+                sheets.push(self.sheet(
+                    config,
+                    &welcome,
+                    start..numbers.end.min(start + bids_a_sheet),
+                )?);
             }
             link.sender.send(codec::encode(&Request::Submit(sheets)));
             let mut unanswered = starts.len();
             while unanswered > 0 {
                 match codec::decode(&link.receiver.recv().await.context("the gateway hung up")?)? {
-                    Reply::Receipt(receipt) => unanswered = unanswered.saturating_sub(receipt.sheets.len()),
+                    Reply::Receipt(receipt) => {
+                        unanswered = unanswered.saturating_sub(receipt.sheets.len())
+                    }
                     Reply::Refused { reason, .. } => bail!("refused within its quota: {reason}"),
                     _ => {}
                 }
@@ -133,27 +168,43 @@ impl Fill {
     fn sheet(self, config: &Config, welcome: &Welcome, numbers: Range<u64>) -> Result<Sheet> {
         let party = welcome.party;
         let mut inputs = (0..).zip(&welcome.program.form.inputs);
-        let (input, form) =
-            inputs.find(|(_, form)| form.may_come_from(party, &[])).context("the party gives no input")?;
+        let (input, form) = inputs
+            .find(|(_, form)| form.may_come_from(party, &[]))
+            .context("the party gives no input")?;
         let slots = self.slots.min(form.slots.into());
         let mut bids = Vec::new();
         for number in numbers {
             let auction = (number / slots % self.auctions) as u32;
             let version = 1 + number / slots / self.auctions;
-            bids.push(Bid { auction, input, slot: (number % slots) as u8, version, withdrawn: false });
+            bids.push(Bid {
+                auction,
+                input,
+                slot: (number % slots) as u8,
+                version,
+                withdrawn: false,
+            });
         }
         bids.sort_unstable();
         // Under its pad, any ciphertext is a random bid.
-        let sealed = vec![0; bids.len() * form.sealed_bytes].into();
+        let sealed = vec![0; bids.len() * form.ciphertext_bytes].into();
         let header = Header {
             program: welcome.program.hash,
             epoch: 0,
-            shard: Window { round: self.round, ..Window::first(welcome.deployment) }.shard(0),
+            shard: Window {
+                round: self.round,
+                ..Window::first(welcome.deployment)
+            }
+            .shard(0),
             party,
             salt: [0; 16],
-            clear: vec![0; bids.len() * form.clear_bytes].into(),
+            clear: vec![0; bids.len() * form.plaintext_bytes].into(),
             bids,
         };
-        Ok(Sheet::sign(header, sealed, &welcome.genesis.id(), &config.key))
+        Ok(Sheet::sign(
+            header,
+            sealed,
+            &welcome.genesis.id(),
+            &config.key,
+        ))
     }
 }

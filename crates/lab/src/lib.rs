@@ -1,10 +1,11 @@
 //! Where Bulkhead is made to suffer. Nothing here is part of the product.
 //!
-//! - [`simulate`] runs the real nodes and clients on one thread, under faults that a seed draws, and checks
-//!   every promise.
+//! - [`simulate`] runs the real nodes and clients on one thread, under faults that a seed draws,
+//!   and checks every promise.
 //! - [`run`] plays a workload on real processes, under faults that the command line names.
 //! - [`relay`] carries the packets of real sockets between network namespaces, and loses some.
-//! - The first two make an operator cheat by putting one of the [`cheaters`] between its honest code and its links.
+//! - The first two make an operator cheat by putting one of the [`cheaters`] between its honest
+//!   code and its links.
 
 pub mod cheaters;
 pub mod hostile;

@@ -44,12 +44,18 @@ fn main() -> ExitCode {
         Command::Simulate(arguments) => simulate::command::run(arguments),
         Command::Hostile(arguments) => hostile::run(arguments),
         Command::Relay(arguments) => relay::run(arguments),
-        Command::Control { product, misconduct } => {
-            misconduct.adopt(false).and_then(|wrap| control::run_on(product, wrap))
-        }
-        Command::Worker { product, misconduct } => {
-            misconduct.adopt(true).and_then(|wrap| worker::run_on(product, wrap))
-        }
+        Command::Control {
+            product,
+            misconduct,
+        } => misconduct
+            .adopt(false)
+            .and_then(|wrap| control::run_on(product, wrap)),
+        Command::Worker {
+            product,
+            misconduct,
+        } => misconduct
+            .adopt(true)
+            .and_then(|wrap| worker::run_on(product, wrap)),
         Command::Keygen(arguments) => keygen::run(arguments),
         Command::Folder(arguments) => folder::run(arguments),
     })

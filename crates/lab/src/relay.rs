@@ -1,7 +1,8 @@
 //! `bulkhead-lab relay`: a wide-area network between TUN devices, for `benchmarks/namespaces.py`.
 //!
-//! The lab's own links delay whole frames and lose nothing, so they never show what congestion control makes of a
-//! lost packet. This carries the IP packets of real sockets. It needs no `netem` in the kernel.
+//! The lab's own links delay whole frames and lose nothing, so they never show what congestion
+//! control makes of a lost packet. This carries the IP packets of real sockets. It needs no `netem`
+//! in the kernel.
 
 use anyhow::{Context, Result, ensure};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -22,7 +23,8 @@ use std::{
 
 const MTU: usize = 1_500;
 const UDP: u8 = 17;
-/// A packet that is delivered this much after its time shows that the machine was too busy to keep up.
+/// A packet that is delivered this much after its time shows that the machine was too busy to keep
+/// up.
 const LATE: Duration = Duration::from_millis(5);
 
 /// Carries IPv4 packets between TUN devices, with delay, loss and a cap on what each sends
@@ -30,7 +32,8 @@ const LATE: Duration = Duration::from_millis(5);
 /// It runs until its standard input ends, and then prints a line of JSON for each device.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// An inherited descriptor of a TUN device, the address behind it, and the megabits a second that it may send
+    /// An inherited descriptor of a TUN device, the address behind it, and the megabits a second
+    /// that it may send
     #[arg(required = true, value_name = "FD,ADDRESS,MBIT", value_parser = device)]
     devices: Vec<Device>,
     #[command(flatten)]
@@ -64,9 +67,15 @@ fn device(text: &str) -> Result<Device> {
     let [descriptor, address, megabits] = text.split(',').collect::<Vec<_>>()[..] else {
         anyhow::bail!("expected FD,ADDRESS,MBIT");
     };
-    let device =
-        Device { descriptor: descriptor.parse()?, address: address.parse()?, megabits: megabits.parse()? };
-    ensure!(device.descriptor > 2 && device.megabits > 0, "FD must be above 2, and MBIT above 0");
+    let device = Device {
+        descriptor: descriptor.parse()?,
+        address: address.parse()?,
+        megabits: megabits.parse()?,
+    };
+    ensure!(
+        device.descriptor > 2 && device.megabits > 0,
+        "FD must be above 2, and MBIT above 0"
+    );
     Ok(device)
 }
 
@@ -96,7 +105,8 @@ impl Uplink {
         if start - now > Duration::from_millis(self.path.queue_ms) {
             return Fate::Overflowed;
         }
-        self.free_at = start + Duration::from_nanos(bytes as u64 * 8_000 / u64::from(self.megabits));
+        self.free_at =
+            start + Duration::from_nanos(bytes as u64 * 8_000 / u64::from(self.megabits));
         // A packet that is lost on the way has used the link all the same.
         if self.rng.random::<f64>() * 100.0 < self.path.loss_percent {
             return Fate::Lost;
@@ -126,9 +136,13 @@ struct InFlight {
 pub fn run(Arguments { devices, path }: Arguments) -> Result<()> {
     let mut files = BTreeMap::new();
     for (index, device) in devices.iter().enumerate() {
-        let is_repeated =
-            |other: &Device| other.descriptor == device.descriptor || other.address == device.address;
-        ensure!(!devices[..index].iter().any(is_repeated), "{device:?} repeats another");
+        let is_repeated = |other: &Device| {
+            other.descriptor == device.descriptor || other.address == device.address
+        };
+        ensure!(
+            !devices[..index].iter().any(is_repeated),
+            "{device:?} repeats another"
+        );
         files.insert(device.address, Arc::new(inherit(device.descriptor)?));
     }
     let mut all_counts = Vec::new();
@@ -136,7 +150,12 @@ pub fn run(Arguments { devices, path }: Arguments) -> Result<()> {
         let counts = Arc::new(Counts::default());
         all_counts.push(counts.clone());
         let rng = StdRng::seed_from_u64(rand::random());
-        let uplink = Uplink { path, megabits: device.megabits, free_at: Instant::now(), rng };
+        let uplink = Uplink {
+            path,
+            megabits: device.megabits,
+            free_at: Instant::now(),
+            rng,
+        };
         let files = files.clone();
         thread::spawn(move || {
             if let Err(error) = carry(device.address, uplink, &files, &counts) {
@@ -152,12 +171,19 @@ pub fn run(Arguments { devices, path }: Arguments) -> Result<()> {
     Ok(())
 }
 
-#[expect(unsafe_code, reason = "there is no safe way to take over an inherited descriptor")]
+#[expect(
+    unsafe_code,
+    reason = "there is no safe way to take over an inherited descriptor"
+)]
 fn inherit(descriptor: RawFd) -> Result<File> {
     let target = std::fs::read_link(format!("/proc/self/fd/{descriptor}"));
     let target = target.with_context(|| format!("descriptor {descriptor} is not open"))?;
-    ensure!(target.ends_with("net/tun"), "descriptor {descriptor} is no TUN device");
-    // SAFETY: it is open, this program opens no TUN device by itself, and the caller takes each descriptor once.
+    ensure!(
+        target.ends_with("net/tun"),
+        "descriptor {descriptor} is no TUN device"
+    );
+    // SAFETY: it is open, this program opens no TUN device by itself, and the caller takes each
+    // descriptor once.
     Ok(unsafe { File::from_raw_fd(descriptor) })
 }
 
@@ -177,8 +203,12 @@ fn carry(
     loop {
         let length = device.read(&mut buffer)?;
         let packet = &buffer[..length];
-        let Some((destination, protocol)) = read_header(packet) else { continue };
-        let Some(to) = files.get(&destination) else { continue };
+        let Some((destination, protocol)) = read_header(packet) else {
+            continue;
+        };
+        let Some(to) = files.get(&destination) else {
+            continue;
+        };
         counts.packets.fetch_add(1, Relaxed);
         counts.bytes.fetch_add(length as u64, Relaxed);
         if protocol == UDP {
@@ -186,7 +216,12 @@ fn carry(
         }
         let dropped = match uplink.send(Instant::now(), length, protocol) {
             Fate::Arrives(arrives) => {
-                wire.send(InFlight { arrives, to: to.clone(), packet: packet.to_vec() }).ok();
+                wire.send(InFlight {
+                    arrives,
+                    to: to.clone(),
+                    packet: packet.to_vec(),
+                })
+                .ok();
                 continue;
             }
             Fate::Blocked => &counts.blocked,
@@ -198,7 +233,12 @@ fn carry(
 }
 
 fn deliver(wire: mpsc::Receiver<InFlight>, counts: &Counts) {
-    for InFlight { arrives, to, packet } in wire {
+    for InFlight {
+        arrives,
+        to,
+        packet,
+    } in wire
+    {
         thread::sleep(arrives.saturating_duration_since(Instant::now()));
         if arrives.elapsed() > LATE {
             counts.late.fetch_add(1, Relaxed);
@@ -222,10 +262,20 @@ mod tests {
     use super::*;
 
     const TCP: u8 = 6;
-    const PATH: Path = Path { rtt_ms: 60, loss_percent: 0.0, queue_ms: 50, block_udp: false };
+    const PATH: Path = Path {
+        rtt_ms: 60,
+        loss_percent: 0.0,
+        queue_ms: 50,
+        block_udp: false,
+    };
 
     fn uplink(path: Path, now: Instant) -> Uplink {
-        Uplink { path, megabits: 12, free_at: now, rng: StdRng::seed_from_u64(0) }
+        Uplink {
+            path,
+            megabits: 12,
+            free_at: now,
+            rng: StdRng::seed_from_u64(0),
+        }
     }
 
     #[test]
@@ -234,7 +284,10 @@ mod tests {
         let mut uplink = uplink(PATH, now);
         // At 12 Mbit/s a packet takes 1 ms.
         for millis in 31..=81 {
-            assert_eq!(uplink.send(now, MTU, TCP), Fate::Arrives(now + Duration::from_millis(millis)));
+            assert_eq!(
+                uplink.send(now, MTU, TCP),
+                Fate::Arrives(now + Duration::from_millis(millis))
+            );
         }
         assert_eq!(uplink.send(now, MTU, TCP), Fate::Overflowed);
     }
@@ -242,9 +295,17 @@ mod tests {
     #[test]
     fn one_packet_in_a_hundred_is_lost_and_a_firewall_takes_only_udp() {
         let start = Instant::now();
-        let mut uplink = uplink(Path { loss_percent: 1.0, block_udp: true, ..PATH }, start);
+        let mut uplink = uplink(
+            Path {
+                loss_percent: 1.0,
+                block_udp: true,
+                ..PATH
+            },
+            start,
+        );
         assert_eq!(uplink.send(start, MTU, UDP), Fate::Blocked);
-        let fates = (0..100_000).map(|millis| uplink.send(start + Duration::from_millis(millis), MTU, TCP));
+        let fates =
+            (0..100_000).map(|millis| uplink.send(start + Duration::from_millis(millis), MTU, TCP));
         let lost = fates.filter(|fate| *fate == Fate::Lost).count();
         assert!((900..1_100).contains(&lost), "{lost}");
     }

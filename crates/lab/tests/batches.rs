@@ -10,11 +10,21 @@ use std::sync::Arc;
 
 const LANE: &str = include_str!("../../../examples/lane.bh");
 
-/// Of a round whose results are right. Its batches run one after another, so each adds its own exchanges.
+/// Of a round whose results are right. Its batches run one after another, so each adds its own
+/// exchanges.
 fn exchanges(batch_bytes: u64) -> u64 {
-    let workload = Arbitrary { rounds: 1, auctions: 6, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program.batch_bytes = batch_bytes;
+    let workload = Arbitrary {
+        rounds: 1,
+        auctions: 6,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0])
+        .unwrap()
+        .program
+        .batch_bytes = batch_bytes;
     let exchanges = Mutex::new(0);
     let watch_costs = async |cluster: &Cluster| {
         let cost = |status: &Status| Some(status.workers.first()?.computing.costs.first()?.2);

@@ -1,11 +1,12 @@
 //! Each way of cheating, by two operators at once, in a cluster where nothing else goes wrong.
 //!
-//! A staged simulation checks that every result arrives and is right, that no honest party is named, and that the
-//! public record passes the audit. Each test adds that the cheaters really acted, and who is named for it.
+//! A staged simulation checks that every result arrives and is right, that no honest party is
+//! named, and that the public record passes the audit. Each test adds that the cheaters really
+//! acted, and who is named for it.
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
-use bulkhead_harness::local::Node;
+use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::{Cheat, bidders::Trick},
     simulate::{Cluster, Member, Scenario, Staged, stage},
@@ -21,8 +22,15 @@ const CHEATERS: [OperatorId; 2] = [OperatorId(0), OperatorId(1)];
 const ROGUE: Party = Party { role: 0, number: 1 };
 
 fn scenario(source: &str, cheats: &[Cheat]) -> Scenario {
-    let workload = Arbitrary { rounds: 4, auctions: 3, members: 3, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(source, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds: 4,
+        auctions: 3,
+        members: 3,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(source, |interface| workload.generate(interface))
+        .unwrap();
     scenario.cheats = CHEATERS.map(|operator| (operator, cheats.to_vec())).into();
     scenario
 }
@@ -41,18 +49,27 @@ fn withstands_in(scenario: Scenario, paths: &[&str]) -> Staged {
 
 fn assert_took(staged: &Staged, paths: &[&str]) {
     for path in paths {
-        assert!(staged.took(path) > 0, "{path:?} is not among {:#?}", staged.passed.paths);
+        assert!(
+            staged.took(path) > 0,
+            "{path:?} is not among {:#?}",
+            staged.passed.paths
+        );
     }
 }
 
 fn assert_both_are_named(staged: &Staged) {
-    assert_eq!(staged.audits[0].1.named, CHEATERS.map(|operator| operator.to_string()));
+    assert_eq!(
+        staged.audits[0].1.blamed,
+        CHEATERS.map(|operator| operator.to_string())
+    );
 }
 
-/// The entries that became final in the log and had no effect, each with the reason. Bytes that are no entry are `None`.
+/// The entries that became final in the log and had no effect, each with the reason. Bytes that are
+/// no entry are `None`.
 fn rejections(staged: &Staged) -> Vec<Option<(Entry, Rejection)>> {
     let record = &staged.audits[0].0;
-    let mut ledger = bulkhead_protocol::ledger::Ledger::new(record.genesis.statement.clone()).unwrap();
+    let mut ledger =
+        bulkhead_protocol::ledger::Ledger::new(record.genesis.statement.clone()).unwrap();
     let mut rejections = Vec::new();
     for bytes in record.log.iter().flat_map(|next| next.entries()) {
         match codec::decode::<Entry>(bytes) {
@@ -67,12 +84,21 @@ fn rejections(staged: &Staged) -> Vec<Option<(Entry, Rejection)>> {
     rejections
 }
 
-/// Honest seals are rejected too, as `Repeated`: both the leader and the author put them in the log.
-fn rejected_seals(staged: &Staged, reason: Rejection, is_signer: impl Fn(&OperatorId) -> bool) -> usize {
+/// Honest seals are rejected too, as `Repeated`: both the leader and the author put them in the
+/// log.
+fn rejected_seals(
+    staged: &Staged,
+    reason: Rejection,
+    is_signer: impl Fn(&OperatorId) -> bool,
+) -> usize {
     let is_such = |(entry, why): &(Entry, Rejection)| {
         *why == reason && matches!(entry, Entry::Seal(held) if is_signer(&held.seal.signer))
     };
-    rejections(staged).into_iter().flatten().filter(is_such).count()
+    rejections(staged)
+        .into_iter()
+        .flatten()
+        .filter(is_such)
+        .count()
 }
 
 fn is_cheater(operator: &OperatorId) -> bool {
@@ -80,7 +106,11 @@ fn is_cheater(operator: &OperatorId) -> bool {
 }
 
 fn seals_of_cheaters(staged: &Staged) -> usize {
-    let seals = staged.audits[0].0.shards.iter().flat_map(|shard| &shard.seals);
+    let seals = staged.audits[0]
+        .0
+        .shards
+        .iter()
+        .flat_map(|shard| &shard.seals);
     seals.filter(|seal| CHEATERS.contains(&seal.signer)).count()
 }
 
@@ -90,7 +120,10 @@ async fn restart(cluster: &Cluster, workers: &[Option<u16>], wipe: bool) {
         cluster.world.sleep(Duration::from_millis(100)).await;
     }
     for &worker in workers {
-        let member = Member::Node(Node { operator: OperatorId(6), worker });
+        let member = Member::Node(Node {
+            operator: OperatorId(6),
+            worker,
+        });
         if wipe {
             cluster.machine(&member).wipe();
         }
@@ -100,12 +133,18 @@ async fn restart(cluster: &Cluster, workers: &[Option<u16>], wipe: bool) {
 
 #[test]
 fn wrong_shares_triples_proofs_and_pad_keys_are_ignored_and_their_signers_named() {
-    assert_both_are_named(&withstands(Cheat::Lie, &["cheated: gave a wrong pad key", "joint-proofs"]));
+    assert_both_are_named(&withstands(
+        Cheat::Lie,
+        &["cheated: gave a wrong pad key", "joint-proofs"],
+    ));
 }
 
 #[test]
 fn lies_to_half_of_the_peers_are_named_too() {
-    assert_both_are_named(&withstands(Cheat::TwoFaced, &["cheated: voted for two results"]));
+    assert_both_are_named(&withstands(
+        Cheat::TwoFaced,
+        &["cheated: voted for two results"],
+    ));
 }
 
 #[test]
@@ -134,7 +173,10 @@ fn a_book_with_a_forged_copied_or_replayed_sheet_is_never_held() {
     ];
     let staged = withstands(Cheat::Forge, &forgeries);
     assert_eq!(
-        (staged.took("cheated: had a book of its own making held"), seals_of_cheaters(&staged)),
+        (
+            staged.took("cheated: had a book of its own making held"),
+            seals_of_cheaters(&staged)
+        ),
         (0, 0)
     );
     assert!(rejected_seals(&staged, Rejection::Unsigned, is_cheater) > 0);
@@ -143,19 +185,31 @@ fn a_book_with_a_forged_copied_or_replayed_sheet_is_never_held() {
 #[test]
 fn early_seals_close_no_window_and_leave_no_bid_out() {
     let staged = withstands(Cheat::EarlySeal, &["cheated: sealed early"]);
-    assert!(rejected_seals(&staged, Rejection::Unsigned, is_cheater) > 0 && seals_of_cheaters(&staged) > 0);
+    assert!(
+        rejected_seals(&staged, Rejection::Unsigned, is_cheater) > 0
+            && seals_of_cheaters(&staged) > 0
+    );
 }
 
 #[test]
 fn of_two_sealed_books_everyone_finds_the_one_in_the_log() {
-    let staged = withstands(Cheat::DoubleSeal, &["cheated: sealed two books", "search-book"]);
+    let staged = withstands(
+        Cheat::DoubleSeal,
+        &["cheated: sealed two books", "search-book"],
+    );
     assert!(seals_of_cheaters(&staged) > 0);
 }
 
 #[test]
 fn a_seal_that_is_kept_back_changes_nothing_later() {
-    let staged = withstands(Cheat::LateSeal, &["cheated: submitted a seal after the agreement"]);
-    assert!(rejected_seals(&staged, Rejection::Repeated, is_cheater) > 0 && seals_of_cheaters(&staged) == 0);
+    let staged = withstands(
+        Cheat::LateSeal,
+        &["cheated: submitted a seal after the agreement"],
+    );
+    assert!(
+        rejected_seals(&staged, Rejection::Repeated, is_cheater) > 0
+            && seals_of_cheaters(&staged) == 0
+    );
 }
 
 #[test]
@@ -163,7 +217,8 @@ fn holds_that_are_voided_cost_only_time() {
     let paths = ["cheated: voided its own hold"];
     withstands(Cheat::Fickle, &paths);
 
-    // The announcement is a hop ahead of the seals. It surely wins only where a hop takes longer than a flush.
+    // The announcement is a hop ahead of the seals. It surely wins only where a hop takes longer
+    // than a flush.
     let mut apart = scenario(LANE, &[Cheat::Fickle]);
     apart.weather.delay = Duration::from_millis(30)..Duration::from_millis(31);
     let staged = withstands_in(apart, &paths);
@@ -180,12 +235,18 @@ fn a_leaders_rubbish_has_no_effect_and_what_it_leaves_out_gets_in() {
 #[test]
 fn two_leaders_in_a_row_that_look_alive_and_say_nothing_are_timed_out() {
     let path = "cheated: kept its block to itself";
-    assert_eq!(withstands(Cheat::MuteLeader, &[path]).took(path), CHEATERS.len() as u64);
+    assert_eq!(
+        withstands(Cheat::MuteLeader, &[path]).took(path),
+        CHEATERS.len() as u64
+    );
 }
 
 #[test]
 fn products_that_only_a_few_see_bring_out_proofs() {
-    withstands(Cheat::Favour, &["cheated: showed its products to a few", "joint-proofs"]);
+    withstands(
+        Cheat::Favour,
+        &["cheated: showed its products to a few", "joint-proofs"],
+    );
 }
 
 #[test]
@@ -205,23 +266,42 @@ fn nothing_counts_in_a_place_that_it_was_not_signed_for() {
 #[test]
 fn false_evidence_gets_into_the_log_and_names_nobody() {
     let staged = withstands(Cheat::Slander, &["cheated: submitted false evidence"]);
-    assert!(rejections(&staged).iter().any(|rejection| matches!(rejection, Some((Entry::Evidence(_), _)))));
-    assert!(staged.audits[0].1.named.is_empty());
+    assert!(
+        rejections(&staged)
+            .iter()
+            .any(|rejection| matches!(rejection, Some((Entry::Evidence(_), _))))
+    );
+    assert!(staged.audits[0].1.blamed.is_empty());
 }
 
 /// The cheaters help with nothing, so the cluster stands still until the operator is back.
 #[test]
 fn an_operator_that_restarts_comes_back_although_two_call_its_disk_old() {
     let scenario = scenario(LANE, &[Cheat::Slander, Cheat::LateSeal, Cheat::MuteLeader]);
-    let staged = stage(0, scenario, async |cluster| restart(cluster, &[None, Some(0)], false).await).unwrap();
-    assert_took(&staged, &["cheated: called a current disk old", "control-grace", "intake-after-grace"]);
+    let staged = stage(0, scenario, async |cluster| {
+        restart(cluster, &[None, Some(0)], false).await
+    })
+    .unwrap();
+    assert_took(
+        &staged,
+        &[
+            "cheated: called a current disk old",
+            "control-grace",
+            "intake-after-grace",
+        ],
+    );
 }
 
 #[test]
 fn floods_stop_nobody_and_false_certificates_are_checked_once_a_window() {
-    let paths = ["cheated: flooded a worker", "cheated: flooded the log", "certificate-forged"];
+    let paths = [
+        "cheated: flooded a worker",
+        "cheated: flooded the log",
+        "certificate-forged",
+    ];
     let staged = withstands(Cheat::Flood, &paths);
-    // Each of six peers may check one from each cheater before every publication, and after the last.
+    // Each of six peers may check one from each cheater before every publication, and after the
+    // last.
     assert!(staged.took("certificate-forged") <= 6 * 2 * (staged.audits[0].1.windows + 2));
 }
 
@@ -231,8 +311,18 @@ fn a_spoilt_ceremony_leaves_the_old_epoch_and_wrong_seeds_are_not_taken() {
     scenario.policy.epoch_s = 2;
     // The lost disk is the second fault.
     scenario.cheats.pop_last();
-    let staged = stage(0, scenario, async |cluster| restart(cluster, &[None], true).await).unwrap();
-    assert_took(&staged, &["cheated: spoilt a ceremony", "cheated: lent wrong seeds", "seeds-recovered"]);
+    let staged = stage(0, scenario, async |cluster| {
+        restart(cluster, &[None], true).await
+    })
+    .unwrap();
+    assert_took(
+        &staged,
+        &[
+            "cheated: spoilt a ceremony",
+            "cheated: lent wrong seeds",
+            "seeds-recovered",
+        ],
+    );
     assert_eq!(staged.took("new-epoch"), 0);
 }
 
@@ -248,7 +338,10 @@ fn bidders_named_for(trick: Trick, source: &str, path: &str) -> Vec<String> {
 
 #[test]
 fn a_bidder_that_tells_two_halves_two_things_is_named() {
-    assert_eq!(bidders_named_for(Trick::Equivocate, LANE, "cheated: equivocated"), ["carrier-1"]);
+    assert_eq!(
+        bidders_named_for(Trick::Equivocate, LANE, "cheated: equivocated"),
+        ["carrier-1"]
+    );
 }
 
 #[test]
@@ -262,7 +355,12 @@ fn a_bidder_that_commits_falsely_is_dropped_and_named() {
 #[test]
 fn a_bidder_that_stops_at_four_receipts_splits_nobody() {
     assert!(
-        bidders_named_for(Trick::FourReceipts, LANE, "cheated: stopped short of five receipts").is_empty()
+        bidders_named_for(
+            Trick::FourReceipts,
+            LANE,
+            "cheated: stopped short of five receipts"
+        )
+        .is_empty()
     );
 }
 

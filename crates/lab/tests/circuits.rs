@@ -1,17 +1,18 @@
 //! Operators on different releases, and deployments that move to other circuits.
 //!
-//! Every staged run also checks each result against the central program, that no mask covers two values, that no
-//! operator signs two heads for a window, and that no honest operator is named.
+//! Every staged run also checks each result against the central program, that no mask covers two
+//! values, that no operator signs two heads for a window, and that no honest operator is named.
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 use bulkhead_deployment::CIRCUITS_HASH;
-use bulkhead_harness::local::Node;
-use bulkhead_joint::wire::Message as Joint;
+use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
-    intercept::{Insider, Line, Meddler, Message, Peer},
+    intercept::{Insider, Meddler, Message, Peer, TappedLink},
     simulate::{Cluster, Fault, Member, Scenario, Staged, stage},
 };
+use bulkhead_mpc_core::TripleLayout;
+use bulkhead_mpc_net::wire::Message as Mpc;
 use bulkhead_primitives::{Digest, OperatorId, Window};
 use bulkhead_protocol::{
     admin::Status,
@@ -19,7 +20,6 @@ use bulkhead_protocol::{
     feed::Report,
     motion::Change,
 };
-use bulkhead_sharing::Shape;
 use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use std::{
@@ -31,8 +31,8 @@ use std::{
     time::Duration,
 };
 
-/// It has all that a second computation could get wrong: lasting secrets, private outputs, draws, and a recipient
-/// that never bids and so is sent envelopes.
+/// It has all that a second computation could get wrong: lasting secrets, private outputs, draws,
+/// and a recipient that never bids and so is sent wrapped keys.
 const RAFFLE: &str = "
 committee 7 tolerating 2;
 party Bank;
@@ -53,18 +53,38 @@ const BUDGET: &str = include_str!("../../../examples/budget.bh");
 
 const OTHER_RELEASE: Digest = Digest([7; 32]);
 /// It calls for wide gates and folded vectors, which the default network does not.
-const APART: Network = Network { round_trip_micros: 60_000, megabits_per_second: 1_000 };
-const SECOND_WINDOW: Window = Window { deployment: 0, round: 1, stage: 0 };
+const APART: Network = Network {
+    round_trip_micros: 60_000,
+    megabits_per_second: 1_000,
+};
+const SECOND_WINDOW: Window = Window {
+    deployment: 0,
+    round: 1,
+    stage: 0,
+};
 
 fn scenario(source: &str) -> Scenario {
-    let plan = Arbitrary { rounds: 3, auctions: 6, members: 4, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(source, |interface| plan.generate(interface)).unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program.shape = Shape::new(2, 3).unwrap();
+    let plan = Arbitrary {
+        rounds: 3,
+        auctions: 6,
+        members: 4,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(source, |interface| plan.generate(interface))
+        .unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0])
+        .unwrap()
+        .program
+        .shape = TripleLayout::new(2, 3).unwrap();
     scenario
 }
 
 fn worker(operator: u8) -> Member {
-    Member::Node(Node { operator: OperatorId(operator), worker: Some(0) })
+    Member::Node(Node {
+        operator: OperatorId(operator),
+        worker: Some(0),
+    })
 }
 
 fn change_release(cluster: &Cluster, operator: u8, hash: Digest) {
@@ -73,12 +93,22 @@ fn change_release(cluster: &Cluster, operator: u8, hash: Digest) {
 }
 
 async fn circuits(cluster: &Cluster) -> Circuits {
-    cluster.admin.agreed(|status| Some(status.deployments.first()?.circuits)).await
+    cluster
+        .admin
+        .agreed(|status| Some(status.deployments.first()?.circuits))
+        .await
 }
 
 async fn move_to(cluster: &Cluster, hash: Digest, network: Network) {
     let circuits = circuits(cluster).await.next(hash, network);
-    cluster.admin.change(Change::MoveCircuits { deployment: 0, circuits }).await.unwrap();
+    cluster
+        .admin
+        .change(Change::MoveCircuits {
+            deployment: 0,
+            circuits,
+        })
+        .await
+        .unwrap();
 }
 
 async fn until(cluster: &Cluster, holds: impl Fn() -> bool) {
@@ -104,19 +134,26 @@ struct Seen {
     finished: BTreeSet<u8>,
 }
 
-/// Watches the second window. Under serial 0, it lets no vectors reach the operators that are `starved`.
+/// Watches the second window. Under serial 0, it lets no vectors reach the operators that are
+/// `starved`.
 struct Watch {
     seen: Arc<Mutex<Seen>>,
     starved: &'static [u8],
 }
 
 impl Meddler for Watch {
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         let mut seen = self.seen.lock();
         match &message {
-            Message::Joint(address, Joint::Vector { .. }) if address.shard.window == SECOND_WINDOW => {
+            Message::Mpc(address, Mpc::Vector { .. }) if address.shard.window == SECOND_WINDOW => {
                 seen.senders.insert((insider.me.0, address.serial));
-                let is_starved = matches!(line.peer, Peer::Operator(peer) if self.starved.contains(&peer.0));
+                let is_starved =
+                    matches!(line.peer, Peer::Operator(peer) if self.starved.contains(&peer.0));
                 if is_starved && address.serial == CircuitsSerial(0) {
                     return Vec::new();
                 }
@@ -133,7 +170,12 @@ impl Meddler for Watch {
 fn watch(scenario: &mut Scenario, starved: &'static [u8]) -> Arc<Mutex<Seen>> {
     let seen = Arc::<Mutex<Seen>>::default();
     let shared = seen.clone();
-    scenario.meddlers.push(Box::new(move || Box::new(Watch { seen: shared.clone(), starved })));
+    scenario.meddlers.push(Box::new(move || {
+        Box::new(Watch {
+            seen: shared.clone(),
+            starved,
+        })
+    }));
     seen
 }
 
@@ -157,7 +199,12 @@ fn an_operator_on_another_release_takes_bids_and_adopts_results_but_sends_no_sha
         change_release(cluster, 6, OTHER_RELEASE);
         until_stalled(cluster, 1, SECOND_WINDOW).await;
     });
-    let senders: Vec<_> = seen.lock().senders.iter().map(|(operator, _)| *operator).collect();
+    let senders: Vec<_> = seen
+        .lock()
+        .senders
+        .iter()
+        .map(|(operator, _)| *operator)
+        .collect();
     assert_eq!(senders, [0, 1, 2, 3, 4, 5]);
     assert!(staged.took("other-circuits") >= 3);
 }
@@ -173,7 +220,10 @@ fn a_deployment_moves_to_a_new_release_and_back_in_mid_computation_with_its_stat
         }
         until_stalled(cluster, 5, SECOND_WINDOW).await;
         move_to(cluster, OTHER_RELEASE, APART).await;
-        until(cluster, || seen.lock().senders.contains(&(0, CircuitsSerial(1)))).await;
+        until(cluster, || {
+            seen.lock().senders.contains(&(0, CircuitsSerial(1)))
+        })
+        .await;
         for operator in 0..5 {
             change_release(cluster, operator, CIRCUITS_HASH);
         }
@@ -184,29 +234,40 @@ fn a_deployment_moves_to_a_new_release_and_back_in_mid_computation_with_its_stat
     assert!(!seen.lock().senders.contains(&(6, CircuitsSerial(1))));
 }
 
-/// What the workers say that `lane`'s first window took, if its circuits are moved to this network beforehand.
+/// What the workers say that `lane`'s first window took, if its circuits are moved to this network
+/// beforehand.
 fn exchanges_after_moving_to(network: Network) -> u64 {
     let exchanges = Mutex::new(0);
-    run(0, scenario(include_str!("../../../examples/lane.bh")), async |cluster| {
-        move_to(cluster, CIRCUITS_HASH, network).await;
-        let read = |status: &Status| {
-            let computing = &status.workers.first()?.computing;
-            // This is what `status` holds against each link.
-            computing.demands.iter().find(|(.., bytes)| *bytes > 0)?;
-            Some(computing.costs.first()?.2.exchanges)
-        };
-        let agreed = cluster.admin.agreed(read).await;
-        *exchanges.lock() = agreed;
-    });
+    run(
+        0,
+        scenario(include_str!("../../../examples/lane.bh")),
+        async |cluster| {
+            move_to(cluster, CIRCUITS_HASH, network).await;
+            let read = |status: &Status| {
+                let computing = &status.workers.first()?.computing;
+                // This is what `status` holds against each link.
+                computing.demands.iter().find(|(.., bytes)| *bytes > 0)?;
+                Some(computing.costs.first()?.2.exchanges)
+            };
+            let agreed = cluster.admin.agreed(read).await;
+            *exchanges.lock() = agreed;
+        },
+    );
     exchanges.into_inner()
 }
 
 /// The bidders go on signing the program's first hash, which has the compiler's network in it.
 #[test]
 fn a_motion_retunes_the_circuits_of_a_program_that_was_compiled_for_a_local_network() {
-    let local = exchanges_after_moving_to(Network { round_trip_micros: 1_000, megabits_per_second: 10_000 });
+    let local = exchanges_after_moving_to(Network {
+        round_trip_micros: 1_000,
+        megabits_per_second: 10_000,
+    });
     let apart = exchanges_after_moving_to(APART);
-    assert!(apart < local, "{apart} exchanges when tuned for 60 ms, and {local} for 1 ms");
+    assert!(
+        apart < local,
+        "{apart} exchanges when tuned for 60 ms, and {local} for 1 ms"
+    );
 }
 
 /// Keeps operators 3 and 4 from getting the second window's last vectors under serial 0.
@@ -216,8 +277,13 @@ struct WithholdEnding {
 }
 
 impl Meddler for WithholdEnding {
-    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        if let Message::Joint(address, Joint::Vector { name, .. }) = &message
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        if let Message::Mpc(address, Mpc::Vector { name, .. }) = &message
             && address.shard.window == SECOND_WINDOW
             && address.serial == CircuitsSerial(0)
             && name.index == self.last[usize::from(name.stream)]
@@ -233,8 +299,8 @@ impl Meddler for WithholdEnding {
 struct NoteEnding(Arc<Mutex<[u32; 2]>>);
 
 impl Meddler for NoteEnding {
-    fn outgoing(&mut self, _: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        if let Message::Joint(address, Joint::Vector { name, .. }) = &message
+    fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+        if let Message::Mpc(address, Mpc::Vector { name, .. }) = &message
             && address.shard.window == SECOND_WINDOW
         {
             let last = &mut self.0.lock()[usize::from(name.stream)];
@@ -244,20 +310,24 @@ impl Meddler for NoteEnding {
     }
 }
 
-/// Three operators have signed the head, which is too few to publish it. With two down, the other two need those
-/// three to compute it all again, and must arrive at the same head.
+/// Three operators have signed the head, which is too few to publish it. With two down, the other
+/// two need those three to compute it all again, and must arrive at the same head.
 #[test]
 fn a_window_that_some_have_finished_is_computed_again_to_the_same_head() {
     let last = Arc::<Mutex<[u32; 2]>>::default();
     let mut rehearsal = scenario(RAFFLE);
     let noted = last.clone();
-    rehearsal.meddlers.push(Box::new(move || Box::new(NoteEnding(noted.clone()))));
+    rehearsal
+        .meddlers
+        .push(Box::new(move || Box::new(NoteEnding(noted.clone()))));
     run(2, rehearsal, async |_| {});
     let last = *last.lock();
 
     let mut scenario = scenario(RAFFLE);
     let seen = watch(&mut scenario, &[]);
-    scenario.meddlers.push(Box::new(move || Box::new(WithholdEnding { last })));
+    scenario
+        .meddlers
+        .push(Box::new(move || Box::new(WithholdEnding { last })));
     let staged = run(2, scenario, async |cluster| {
         until(cluster, || seen.lock().finished.len() == 3).await;
         for operator in [5, 6] {
@@ -273,20 +343,35 @@ fn a_window_that_some_have_finished_is_computed_again_to_the_same_head() {
     assert!(staged.took("mask: OutputPad again") > 0 && staged.took("mask: CarryPad again") > 0);
     // Both streams have results for the bank, but which stream has which must not show.
     for record in &staged.audits[0].0.shards[..3] {
-        assert_eq!(record.results.iter().map(|result| result.envelopes.len()).sum::<usize>(), 1);
+        assert_eq!(
+            record
+                .results
+                .iter()
+                .map(|result| result.wrapped_keys.len())
+                .sum::<usize>(),
+            1
+        );
     }
 }
 
-/// As a slow link might, it delivers each peer's old vectors just ahead of the first under the new serial.
+/// As a slow link might, it delivers each peer's old vectors just ahead of the first under the new
+/// serial.
 struct LateVectors {
     new_serial: CircuitsSerial,
     old: Vec<(Peer, Message)>,
 }
 
 impl Meddler for LateVectors {
-    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
-        let Message::Joint(address, joint) = &message else { return vec![message] };
-        if address.shard.window != SECOND_WINDOW || !matches!(joint, Joint::Vector { .. }) {
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        let Message::Mpc(address, mpc) = &message else {
+            return vec![message];
+        };
+        if address.shard.window != SECOND_WINDOW || !matches!(mpc, Mpc::Vector { .. }) {
             return vec![message];
         }
         if address.serial != self.new_serial {
@@ -306,7 +391,12 @@ impl Meddler for LateVectors {
 }
 
 fn delay_vectors_until(scenario: &mut Scenario, new_serial: CircuitsSerial) {
-    scenario.meddlers.push(Box::new(move || Box::new(LateVectors { new_serial, old: Vec::new() })));
+    scenario.meddlers.push(Box::new(move || {
+        Box::new(LateVectors {
+            new_serial,
+            old: Vec::new(),
+        })
+    }));
 }
 
 #[test]
@@ -321,8 +411,9 @@ fn an_honest_vector_of_the_old_circuits_takes_no_slot_and_is_no_evidence() {
     assert!(staged.took("cheated: delivered an old vector late") >= 5);
 }
 
-/// The first move also costs the window its inherited stock, so a frame's founder is enough to tell that it is old.
-/// After a second move the founder is the same as before, and only the serial differs.
+/// The first move also costs the window its inherited stock, so a frame's founder is enough to tell
+/// that it is old. After a second move the founder is the same as before, and only the serial
+/// differs.
 #[test]
 fn nor_does_an_old_vector_whose_stock_has_the_same_founder() {
     let mut scenario = scenario(BUDGET);
@@ -345,7 +436,9 @@ fn circuits_move_again_and_again_while_operators_crash() {
         let mut scenario = scenario(RAFFLE);
         scenario.faults = vec![Fault::Retuning, Fault::Retuning, Fault::Crash];
         scenario.fault_gap = Duration::from_millis(500);
-        moves += stage(seed, scenario, async |_| {}).unwrap().took("fault: Retuning");
+        moves += stage(seed, scenario, async |_| {})
+            .unwrap()
+            .took("fault: Retuning");
     }
     assert!(moves >= 4, "{moves} moves");
 }

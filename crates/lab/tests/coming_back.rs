@@ -2,9 +2,9 @@
 #![allow(clippy::unwrap_used)]
 
 use bulkhead_client::{Client, Config, Ending, Error, Focus, Published};
-use bulkhead_harness::local::Node;
+use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
-    intercept::{Insider, Line, Meddler, Message},
+    intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Cluster, Member, Scenario, stage},
 };
 use bulkhead_primitives::{OperatorId, Window};
@@ -16,7 +16,10 @@ const LANE: &str = include_str!("../../../examples/lane.bh");
 const CAPACITY: &str = include_str!("../../../examples/capacity.bh");
 
 fn worker(operator: u8, index: u16) -> Member {
-    Member::Node(Node { operator: OperatorId(operator), worker: Some(index) })
+    Member::Node(Node {
+        operator: OperatorId(operator),
+        worker: Some(index),
+    })
 }
 
 async fn until(cluster: &Cluster, holds: impl Fn() -> bool) {
@@ -26,30 +29,44 @@ async fn until(cluster: &Cluster, holds: impl Fn() -> bool) {
 }
 
 fn control(operator: u8) -> Member {
-    Member::Node(Node { operator: OperatorId(operator), worker: None })
+    Member::Node(Node {
+        operator: OperatorId(operator),
+        worker: None,
+    })
 }
 
 #[test]
 fn a_shard_that_cannot_rebuild_after_a_move_takes_over_the_old_disk() {
     let crash = |cluster: &Cluster, old: &Member| cluster.machine(old).crash();
-    assert_eq!(move_as_two_fall(true, crash, async |cluster, old| cluster.boot(old)).unwrap(), 1);
+    assert_eq!(
+        move_as_two_fall(true, crash, async |cluster, old| cluster.boot(old)).unwrap(),
+        1
+    );
 }
 
 #[test]
 fn a_worker_that_was_only_paused_hands_its_disk_over_without_a_grace_period() {
     let pause = |cluster: &Cluster, old: &Member| cluster.machine(old).pause();
     assert_eq!(
-        move_as_two_fall(false, pause, async |cluster, old| cluster.machine(old).resume()).unwrap(),
+        move_as_two_fall(false, pause, async |cluster, old| cluster
+            .machine(old)
+            .resume())
+        .unwrap(),
         1
     );
 }
 
-/// Delays the news that a shard is no longer a worker's. Else chance decides whether that comes in one batch
-/// with the ledger that is sent just before it.
+/// Delays the news that a shard is no longer a worker's. Else chance decides whether that comes in
+/// one batch with the ledger that is sent just before it.
 struct LateRelease;
 
 impl Meddler for LateRelease {
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         if !matches!(message, Message::Feed(_, Feed::Release { .. })) {
             return vec![message];
         }
@@ -64,27 +81,45 @@ impl Meddler for LateRelease {
     }
 }
 
-/// It learns of its heir's life first, and only later that the shard is no longer its own.
+/// It learns of its new owner's incarnation first, and only later that the shard is no longer its
+/// own.
 #[test]
 fn so_does_a_worker_that_was_only_cut_off() {
     let cut = |cluster: &Cluster, old: &Member| {
-        cluster.world.cut(&cluster.machine(&control(0)), &cluster.machine(old));
-        cluster.world.cut(&cluster.machine(old), &cluster.machine(&control(0)));
+        cluster
+            .world
+            .cut(&cluster.machine(&control(0)), &cluster.machine(old));
+        cluster
+            .world
+            .cut(&cluster.machine(old), &cluster.machine(&control(0)));
     };
     let mend = async |cluster: &Cluster, old: &Member| {
-        until(cluster, || cluster.world.paths().contains_key("shard-rebuilding")).await;
-        cluster.world.mend(&cluster.machine(&control(0)), &cluster.machine(old));
-        cluster.world.mend(&cluster.machine(old), &cluster.machine(&control(0)));
+        until(cluster, || {
+            cluster.world.paths().contains_key("shard-rebuilding")
+        })
+        .await;
+        cluster
+            .world
+            .mend(&cluster.machine(&control(0)), &cluster.machine(old));
+        cluster
+            .world
+            .mend(&cluster.machine(old), &cluster.machine(&control(0)));
     };
     // With no delay, the two pieces of news may come together.
     assert_eq!(move_as_two_fall(false, cut, mend).unwrap(), 1);
 
     let mend = async |cluster: &Cluster, old: &Member| {
         mend(cluster, old).await;
-        until(cluster, || cluster.world.paths().contains_key("release-shard")).await;
+        until(cluster, || {
+            cluster.world.paths().contains_key("release-shard")
+        })
+        .await;
         assert!(cluster.world.paths().contains_key("displaced"));
     };
-    let scenario = Scenario { meddlers: vec![Box::new(|| Box::new(LateRelease))], ..Scenario::calm() };
+    let scenario = Scenario {
+        meddlers: vec![Box::new(|| Box::new(LateRelease))],
+        ..Scenario::calm()
+    };
     assert_eq!(move_as_two_fall_in(scenario, false, cut, mend).unwrap(), 1);
 }
 
@@ -95,7 +130,10 @@ fn an_heir_that_restarts_before_it_has_recovered_is_offered_the_old_disk_again()
         let fourth_peer = cluster.machine(&worker(4, 0));
         fourth_peer.pause();
         cluster.boot(old);
-        until(cluster, || cluster.world.paths().contains_key("shard-inherited")).await;
+        until(cluster, || {
+            cluster.world.paths().contains_key("shard-inherited")
+        })
+        .await;
         cluster.world.sleep(Duration::from_secs(5)).await;
         cluster.boot(&worker(0, 1));
         fourth_peer.resume();
@@ -119,7 +157,12 @@ fn move_as_two_fall_in(
     stop: fn(&Cluster, &Member),
     start: impl AsyncFnOnce(&Cluster, &Member),
 ) -> anyhow::Result<u64> {
-    let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
+    let workload = Arbitrary {
+        rounds: 8,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
     let mut scenario = scenario.deploying(LANE, |interface| workload.generate(interface))?;
     scenario.policy.grace = grace;
     let script = async |cluster: &Cluster| {
@@ -127,7 +170,9 @@ fn move_as_two_fall_in(
         let fallen = [worker(5, 0), worker(5, 1), worker(6, 0), worker(6, 1)];
         until(cluster, || !cluster.history.facts().fates.is_empty()).await;
         stop(cluster, &old);
-        fallen.iter().for_each(|peer| world.cut(&cluster.machine(peer), &cluster.machine(&new)));
+        fallen
+            .iter()
+            .for_each(|peer| world.cut(&cluster.machine(peer), &cluster.machine(&new)));
         until(cluster, || world.paths().contains_key("shard-moved")).await;
         fallen.iter().for_each(|peer| cluster.machine(peer).crash());
         start(cluster, &old).await;
@@ -137,27 +182,47 @@ fn move_as_two_fall_in(
             cluster.boot(peer);
         }
     };
-    let staged = stage(0, Scenario { workers: 2, ..scenario }, script)?;
+    let staged = stage(
+        0,
+        Scenario {
+            workers: 2,
+            ..scenario
+        },
+        script,
+    )?;
     Ok(staged.took("shard-inherited"))
 }
 
-/// Operators 5 and 6 say that they serve the shard, and send operator 0's workers nothing. Two of those are lost in
-/// turn, so that no disk has seen every life. Then 5 and 6 fall silent towards everybody, and operator 0 is needed.
+/// Operators 5 and 6 say that they serve the shard, and send operator 0's workers nothing. Two of
+/// those are lost in turn, so that no disk has seen every incarnation. Then 5 and 6 fall silent
+/// towards everybody, and operator 0 is needed.
 fn lose_two_workers_in_turn(
     workers: u16,
     stop: fn(&Cluster, &Member),
     start: fn(&Cluster, &Member),
     grace: bool,
 ) {
-    let workload = Arbitrary { rounds: 3, auctions: 2, members: 2, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds: 3,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
     scenario.policy.grace = grace;
-    // Round 1 stays open throughout. Once its seals were in the log, a worker could rebuild from those.
-    std::sync::Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(30);
+    // Round 1 stays open throughout. Once its seals were in the log, a worker could rebuild from
+    // those.
+    std::sync::Arc::get_mut(&mut scenario.exchanges[0])
+        .unwrap()
+        .period = Duration::from_secs(30);
     let script = async |cluster: &Cluster| {
         let world = &cluster.world;
-        let silent: Vec<_> = (0..workers).flat_map(|index| [worker(5, index), worker(6, index)]).collect();
-        let lives = || world.paths().get("shard-rebuilding").copied().unwrap_or(0);
+        let silent: Vec<_> = (0..workers)
+            .flat_map(|index| [worker(5, index), worker(6, index)])
+            .collect();
+        let incarnations = || world.paths().get("shard-rebuilding").copied().unwrap_or(0);
         until(cluster, || !cluster.history.facts().fates.is_empty()).await;
         for peer in &silent {
             for index in 0..workers {
@@ -165,14 +230,15 @@ fn lose_two_workers_in_turn(
             }
         }
         stop(cluster, &worker(0, 0));
-        until(cluster, || lives() == 1).await;
-        // Round 2 opens in the heir's life, so it may give receipts for that, and its disk is needed too.
+        until(cluster, || incarnations() == 1).await;
+        // Round 2 opens in the new owner's incarnation, so it may give receipts for that, and its
+        // disk is needed too.
         until(cluster, || !cluster.history.facts().results.is_empty()).await;
         stop(cluster, &worker(0, 1));
         if workers == 2 {
             start(cluster, &worker(0, 0));
         }
-        until(cluster, || lives() == 2).await;
+        until(cluster, || incarnations() == 2).await;
         for peer in &silent {
             cluster.machine(peer).pause();
         }
@@ -187,18 +253,32 @@ fn lose_two_workers_in_turn(
             cluster.machine(peer).resume();
         }
     };
-    let staged = stage(0, Scenario { workers, ..scenario }, script).unwrap();
+    let staged = stage(
+        0,
+        Scenario {
+            workers,
+            ..scenario
+        },
+        script,
+    )
+    .unwrap();
     assert_eq!(staged.took("script-ended"), 1);
     assert!(staged.took("shard-inherited") > 0);
 }
 
 #[test]
 fn a_shard_whose_workers_crash_in_turn_rebuilds_from_their_disks_although_two_peers_keep_silent() {
-    lose_two_workers_in_turn(3, |cluster, worker| cluster.machine(worker).crash(), Cluster::boot, true);
+    lose_two_workers_in_turn(
+        3,
+        |cluster, worker| cluster.machine(worker).crash(),
+        Cluster::boot,
+        true,
+    );
 }
 
 #[test]
-fn so_does_one_that_comes_back_to_its_first_worker_and_after_mere_pauses_it_needs_no_grace_period() {
+fn so_does_one_that_comes_back_to_its_first_worker_and_after_mere_pauses_it_needs_no_grace_period()
+{
     let pause = |cluster: &Cluster, worker: &Member| cluster.machine(worker).pause();
     let resume = |cluster: &Cluster, worker: &Member| cluster.machine(worker).resume();
     lose_two_workers_in_turn(2, pause, resume, false);
@@ -207,8 +287,15 @@ fn so_does_one_that_comes_back_to_its_first_worker_and_after_mere_pauses_it_need
 /// Two operators have no worker, so a shard that had to rebuild would never find five peers.
 #[test]
 fn a_restart_between_a_deployment_and_a_workers_first_write_is_no_lost_disk() {
-    let workload = Arbitrary { rounds: 3, auctions: 2, members: 2, ..Arbitrary::default() };
-    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds: 3,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
     let script = async |cluster: &Cluster| {
         for operator in [0, 5, 6] {
             cluster.machine(&worker(operator, 0)).crash();
@@ -222,22 +309,43 @@ fn a_restart_between_a_deployment_and_a_workers_first_write_is_no_lost_disk() {
         }
     };
     let staged = stage(0, scenario, script).unwrap();
-    assert_eq!(["shard-restarted", "shard-rebuilding"].map(|path| staged.took(path)), [1, 0]);
+    assert_eq!(
+        ["shard-restarted", "shard-rebuilding"].map(|path| staged.took(path)),
+        [1, 0]
+    );
 }
 
 /// The first worker gives receipts, but its control node never hears that it has begun.
 #[test]
 fn a_shard_that_moves_is_rebuilt_even_if_nobody_said_that_they_served_it() {
-    let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
-    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds: 8,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
     let script = async |cluster: &Cluster| {
         let (old, control) = (cluster.machine(&worker(0, 0)), cluster.machine(&control(0)));
         while !cluster.has_rejoined(OperatorId(0)).await {}
         cluster.world.cut(&old, &control);
-        until(cluster, || cluster.world.paths().contains_key("shard-moved")).await;
+        until(cluster, || {
+            cluster.world.paths().contains_key("shard-moved")
+        })
+        .await;
         cluster.world.mend(&old, &control);
     };
-    let staged = stage(0, Scenario { workers: 2, ..scenario }, script).unwrap();
+    let staged = stage(
+        0,
+        Scenario {
+            workers: 2,
+            ..scenario
+        },
+        script,
+    )
+    .unwrap();
     assert_eq!(
         ["release-shard", "shard-rebuilding", "shard-restarted"].map(|path| staged.took(path)),
         [1, 1, 0]
@@ -247,9 +355,18 @@ fn a_shard_that_moves_is_rebuilt_even_if_nobody_said_that_they_served_it() {
 /// No disk that took the first round's bids is left when it closes.
 #[test]
 fn saved_bids_outlive_every_disk_that_they_were_saved_on() {
-    let workload = Arbitrary { rounds: 3, auctions: 3, members: 3, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
-    std::sync::Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(30);
+    let workload = Arbitrary {
+        rounds: 3,
+        auctions: 3,
+        members: 3,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
+    std::sync::Arc::get_mut(&mut scenario.exchanges[0])
+        .unwrap()
+        .period = Duration::from_secs(30);
     let script = async |cluster: &Cluster| {
         until(cluster, || !cluster.history.facts().fates.is_empty()).await;
         for operator in 0..7 {
@@ -259,25 +376,51 @@ fn saved_bids_outlive_every_disk_that_they_were_saved_on() {
         }
     };
     let staged = stage(0, scenario, script).unwrap();
-    assert_eq!((staged.took("shard-rebuilding"), staged.took("intake-from-seals")), (7, 0));
+    assert_eq!(
+        (
+            staged.took("shard-rebuilding"),
+            staged.took("intake-from-seals")
+        ),
+        (7, 0)
+    );
 }
 
-/// All machines lose power with bids saved, and stay dark past the close. Says how long after so many operators
-/// have started again a bidder reads the result of the following round.
+/// All machines lose power with bids saved, and stay dark past the close. Says how long after so
+/// many operators have started again a bidder reads the result of the following round.
 fn wait_after_a_power_cut(operators: u8) -> anyhow::Result<Duration> {
-    let workload = Arbitrary { rounds: 3, auctions: 2, members: 2, ..Arbitrary::default() };
+    let workload = Arbitrary {
+        rounds: 3,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
     let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface))?;
     let mut wait = Duration::MAX;
     let script = async |cluster: &Cluster| {
-        let (first, rest): (Vec<_>, Vec<_>) = cluster.nodes().partition(|node| node.operator.0 < operators);
+        let (first, rest): (Vec<_>, Vec<_>) = cluster
+            .nodes()
+            .partition(|node| node.operator.0 < operators);
         until(cluster, || !cluster.history.facts().fates.is_empty()).await;
-        cluster.nodes().for_each(|node| cluster.machine(&Member::Node(node)).crash());
+        cluster
+            .nodes()
+            .for_each(|node| cluster.machine(&Member::Node(node)).crash());
         cluster.world.sleep(Duration::from_secs(20)).await;
         let start = cluster.world.now();
-        first.into_iter().for_each(|node| cluster.boot(&Member::Node(node)));
-        until(cluster, || cluster.history.facts().results.keys().any(|(window, _)| window.round == 1)).await;
+        first
+            .into_iter()
+            .for_each(|node| cluster.boot(&Member::Node(node)));
+        until(cluster, || {
+            cluster
+                .history
+                .facts()
+                .results
+                .keys()
+                .any(|(window, _)| window.round == 1)
+        })
+        .await;
         wait = cluster.world.now().since(start);
-        rest.into_iter().for_each(|node| cluster.boot(&Member::Node(node)));
+        rest.into_iter()
+            .for_each(|node| cluster.boot(&Member::Node(node)));
     };
     stage(0, scenario, script)?;
     Ok(wait)
@@ -285,48 +428,88 @@ fn wait_after_a_power_cut(operators: u8) -> anyhow::Result<Duration> {
 
 #[test]
 fn after_a_power_cut_five_operators_go_on_after_two_grace_periods_and_seven_after_one() {
-    let (grace, moment) = (Policy::default().grace().unwrap(), Duration::from_millis(500));
-    // The close of round 0 moves by a second and its least time of 1.5 s, and round 1 then gets its own.
+    let (grace, moment) = (
+        Policy::default().grace().unwrap(),
+        Duration::from_millis(500),
+    );
+    // The close of round 0 moves by a second and its least time of 1.5 s, and round 1 then gets its
+    // own.
     let bidding = Duration::from_secs(4);
     for (operators, due) in [(5, 2 * grace + bidding), (7, grace + bidding)] {
         let wait = wait_after_a_power_cut(operators).unwrap();
-        assert!((due..due + moment).contains(&wait), "{operators} operators took {wait:?}");
+        assert!(
+            (due..due + moment).contains(&wait),
+            "{operators} operators took {wait:?}"
+        );
     }
 }
 
 #[test]
 fn a_bidder_that_comes_after_the_erasure_is_told_that_its_private_results_are_gone() {
-    let workload = Arbitrary { rounds: 16, auctions: 2, members: 2, ..Arbitrary::default() };
-    let mut scenario =
-        Scenario::calm().deploying(CAPACITY, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds: 16,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(CAPACITY, |interface| workload.generate(interface))
+        .unwrap();
     (scenario.policy.epoch_s, scenario.policy.old_seeds_s) = (8, 1);
     let mut outcome = None;
     let script = async |cluster: &Cluster| {
         let exchange = &cluster.scenario.exchanges[0];
         let first = Window::first(exchange.id);
-        until(cluster, || cluster.world.paths().get("seeds-erased") >= Some(&7)).await;
+        until(cluster, || {
+            cluster.world.paths().get("seeds-erased") >= Some(&7)
+        })
+        .await;
         let has_private = |published: &Published| {
-            published.results.iter().any(|it| matches!(it.ending, Ending::Result { private: Some(_), .. }))
+            published.results.iter().any(|it| {
+                matches!(
+                    it.ending,
+                    Ending::Result {
+                        private: Some(_),
+                        ..
+                    }
+                )
+            })
         };
         let results = cluster.history.facts().results.clone();
-        let ((_, party), _) = results.iter().find(|((of, _), it)| *of == first && has_private(it)).unwrap();
+        let ((_, party), _) = results
+            .iter()
+            .find(|((of, _), it)| *of == first && has_private(it))
+            .unwrap();
         let config = Config::new(
             cluster.contacts.clone(),
             exchange.program.name.clone(),
             exchange.keys[party].clone(),
         );
-        let config = Config { engine: Some(exchange.engine.clone()), ..config };
+        let config = Config {
+            engine: Some(exchange.engine.clone()),
+            ..config
+        };
         let client = Client::start(cluster.world.host(), config).await.unwrap();
         outcome = Some(client.results(first, &Focus::OWN).await.map(drop));
     };
     stage(0, scenario, script).unwrap();
-    assert!(matches!(outcome, Some(Err(Error::Expired(_)))), "{outcome:?}");
+    assert!(
+        matches!(outcome, Some(Err(Error::Expired(_)))),
+        "{outcome:?}"
+    );
 }
 
 #[test]
 fn after_a_power_cut_the_status_names_workers_that_went_on_by_the_grace_period() {
-    let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
-    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds: 8,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
     let mut used = Vec::new();
     let script = async |cluster: &Cluster| {
         until(cluster, || !cluster.history.facts().fates.is_empty()).await;
@@ -338,9 +521,17 @@ fn after_a_power_cut_the_status_names_workers_that_went_on_by_the_grace_period()
             cluster.boot(&control(operator));
             cluster.boot(&worker(operator, 0));
         }
-        until(cluster, || cluster.world.paths().contains_key("intake-after-grace")).await;
+        until(cluster, || {
+            cluster.world.paths().contains_key("intake-after-grace")
+        })
+        .await;
         cluster.world.sleep(Duration::from_secs(2)).await;
-        for status in cluster.admin.statuses(Duration::from_millis(300)).await.into_values() {
+        for status in cluster
+            .admin
+            .statuses(Duration::from_millis(300))
+            .await
+            .into_values()
+        {
             used.extend(status.grace_used.into_iter().map(|(address, _)| address));
         }
         for operator in 5..7 {
@@ -349,6 +540,12 @@ fn after_a_power_cut_the_status_names_workers_that_went_on_by_the_grace_period()
         }
     };
     stage(0, scenario, script).unwrap();
-    assert!(used.iter().any(|address| address.contains("worker")), "{used:?}");
-    assert!(used.iter().any(|address| address.contains("control")), "{used:?}");
+    assert!(
+        used.iter().any(|address| address.contains("worker")),
+        "{used:?}"
+    );
+    assert!(
+        used.iter().any(|address| address.contains("control")),
+        "{used:?}"
+    );
 }

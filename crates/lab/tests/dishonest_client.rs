@@ -1,5 +1,6 @@
-//! A bidder that sends words of its own choice to a whole cluster, against rules that work on a bid before they
-//! endorse it. Each of these attacks once won. A staged simulation holds every result to the central program's.
+//! A bidder that sends words of its own choice to a whole cluster, against rules that work on a bid
+//! before they endorse it. Each of these attacks once won. A staged simulation holds every result
+//! to the central program's.
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
@@ -16,7 +17,12 @@ const CHEATER: Party = Party { role: 0, number: 1 };
 /// `bids` are those of the honest carrier and of the cheater, in every round. Carrier 2 never bids.
 fn withstands(program: &str, bids: [&[u64]; 2], forged: &'static [u64]) {
     let source = format!("committee 7 tolerating 2; family Carrier; {program}");
-    let plan = Arbitrary { rounds: 3, auctions: 1, members: 3, ..Arbitrary::default() };
+    let plan = Arbitrary {
+        rounds: 3,
+        auctions: 1,
+        members: 3,
+        ..Arbitrary::default()
+    };
     let scenario = Scenario::calm().deploying(&source, |interface| {
         let mut workload = plan.generate(interface);
         workload.rows.clear();
@@ -38,12 +44,21 @@ fn withstands(program: &str, bids: [&[u64]; 2], forged: &'static [u64]) {
         workload
     });
     let mut scenario = scenario.unwrap();
-    scenario.rogues.insert((0, CHEATER), Trick::OwnWords(forged));
+    scenario
+        .rogues
+        .insert((0, CHEATER), Trick::OwnWords(forged));
 
     let staged = stage(0, scenario, async |_| {}).unwrap();
     assert!(staged.took("cheated: sent words of its own") > 0);
-    let mut sheets = staged.audits[0].0.shards.iter().flat_map(|shard| &shard.sheets);
-    assert!(sheets.any(|sheet| sheet.header.party == CHEATER), "no forged bid was agreed on");
+    let mut sheets = staged.audits[0]
+        .0
+        .shards
+        .iter()
+        .flat_map(|shard| &shard.sheets);
+    assert!(
+        sheets.any(|sheet| sheet.header.party == CHEATER),
+        "no forged bid was agreed on"
+    );
 }
 
 #[test]

@@ -1,17 +1,18 @@
-//! Counts the hops from a close to the agreed set, and from computed to verified results, with the operators far apart and bidders racing the close.
+//! Counts the hops from a close to the agreed set, and from computed to verified results, with the
+//! operators far apart and bidders racing the close.
 //!
-//! The simulator's time passes only on wires, on disks and in timers. So these are counts, and the same on every
-//! machine. Run with `--nocapture` to see them.
+//! The simulator's time passes only on wires, on disks and in timers. So these are counts, and the
+//! same on every machine. Run with `--nocapture` to see them.
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+use bulkhead_consensus::{Message as Log, View, leader};
 use bulkhead_intake::Message as Intake;
 use bulkhead_lab::{
     cheaters::Cheat,
-    intercept::{Insider, Line, Meddler, Message},
+    intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Cluster, Member, Scenario, Staged, stage},
 };
-use bulkhead_log::{Message as Log, View, leader};
 use bulkhead_primitives::{Committee, OperatorId, Time, Window};
 use bulkhead_protocol::feed::{Feed, Report};
 use bulkhead_simulator::Machine;
@@ -35,11 +36,13 @@ enum Trouble {
     /// The next two leaders' frames take 500 ms more.
     Slow,
     Cheating(Cheat),
-    /// From the close on, so many of the next leaders answer pulses and say nothing else to the log.
+    /// From the close on, so many of the next leaders answer heartbeats and say nothing else to the
+    /// log.
     Stalling(u64),
     /// The next two leaders behave until they have a block to send, and stall from then on.
     StallingInTurn,
-    /// Nobody is faulty, but the sheets reach three operators before the close, and the other four after it.
+    /// Nobody is faulty, but the sheets reach three operators before the close, and the other four
+    /// after it.
     StraddlingSheets,
 }
 
@@ -61,13 +64,22 @@ struct Observations {
 struct Observer(Arc<Mutex<Observations>>);
 
 impl Meddler for Observer {
-    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         let mut seen = self.0.lock();
-        if matches!(message, Message::Log(Log::Block(_))) && seen.about_to_stall.contains(&insider.me) {
+        if matches!(message, Message::Log(Log::Block(_)))
+            && seen.about_to_stall.contains(&insider.me)
+        {
             seen.stalling.push(insider.me);
         }
         match &message {
-            Message::Log(Log::Pulse(pulse)) => seen.view = seen.view.max(pulse.view.unwrap_or(0)),
+            Message::Log(Log::Heartbeat(heartbeat)) => {
+                seen.view = seen.view.max(heartbeat.view.unwrap_or(0))
+            }
             Message::Log(Log::Echo(_)) => {}
             Message::Log(_) if seen.stalling.contains(&insider.me) => return vec![],
             Message::Log(Log::Block(block)) => seen.view = seen.view.max(block.view),
@@ -77,21 +89,33 @@ impl Meddler for Observer {
                 seen.fetches.push(insider.host.wall_clock());
             }
             Message::Report(Report::Computed(cleared)) if cleared.shard.window.round == ROUND => {
-                seen.computed.entry((insider.me, cleared.shard.index)).or_insert(insider.host.wall_clock());
+                seen.computed
+                    .entry((insider.me, cleared.shard.index))
+                    .or_insert(insider.host.wall_clock());
             }
             _ => {}
         }
         vec![message]
     }
 
-    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         if let Message::Feed(_, Feed::Entry(_)) = message
-            && let Some(deployment) = insider.ledger.as_ref().and_then(|ledger| ledger.deployment(0))
+            && let Some(deployment) = insider
+                .ledger
+                .as_ref()
+                .and_then(|ledger| ledger.deployment(0))
             && deployment.first_open().round > ROUND
         {
             let mut seen = self.0.lock();
             let view = seen.view;
-            seen.agreed.entry(insider.me).or_insert((insider.host.wall_clock(), view));
+            seen.agreed
+                .entry(insider.me)
+                .or_insert((insider.host.wall_clock(), view));
         }
         vec![message]
     }
@@ -109,26 +133,40 @@ struct Count {
 
 /// Where each machine is. An operator's processes share a site.
 fn set_distances(cluster: &Cluster, hop: Duration, slow: Vec<OperatorId>) {
-    let sites: BTreeMap<String, OperatorId> =
-        cluster.nodes().map(|node| (node.to_string(), node.operator)).collect();
-    cluster.world.set_distances(move |from, to| match (sites.get(from), sites.get(to)) {
-        (Some(from), Some(to)) if from == to => Duration::ZERO,
-        // The simulation's own probes expect a quick answer.
-        _ if from == "outside" || to == "outside" => Duration::ZERO,
-        (Some(from), _) if slow.contains(from) => hop + Duration::from_millis(500),
-        // Bidders are nearer to some operators, so that the close falls between the arrivals of one sheet.
-        (None, Some(to)) if to.0 % 3 == 0 => hop / 6,
-        _ => hop,
-    });
+    let sites: BTreeMap<String, OperatorId> = cluster
+        .nodes()
+        .map(|node| (node.to_string(), node.operator))
+        .collect();
+    cluster
+        .world
+        .set_distances(move |from, to| match (sites.get(from), sites.get(to)) {
+            (Some(from), Some(to)) if from == to => Duration::ZERO,
+            // The simulation's own probes expect a quick answer.
+            _ if from == "outside" || to == "outside" => Duration::ZERO,
+            (Some(from), _) if slow.contains(from) => hop + Duration::from_millis(500),
+            // Bidders are nearer to some operators, so that the close falls between the arrivals of
+            // one sheet.
+            (None, Some(to)) if to.0 % 3 == 0 => hop / 6,
+            _ => hop,
+        });
 }
 
 fn machines(cluster: &Cluster, operators: &[OperatorId]) -> Vec<Machine> {
-    let nodes = operators.iter().flat_map(|operator| cluster.nodes_of(*operator));
-    nodes.map(|node| cluster.machine(&Member::Node(node))).collect()
+    let nodes = operators
+        .iter()
+        .flat_map(|operator| cluster.nodes_of(*operator));
+    nodes
+        .map(|node| cluster.machine(&Member::Node(node)))
+        .collect()
 }
 
 /// Strikes the leaders who would have ordered the seals.
-async fn make_trouble(cluster: &Cluster, trouble: Trouble, close: Time, seen: &Mutex<Observations>) {
+async fn make_trouble(
+    cluster: &Cluster,
+    trouble: Trouble,
+    close: Time,
+    seen: &Mutex<Observations>,
+) {
     let (lead_time, leaders) = match trouble {
         Trouble::None | Trouble::Cheating(_) | Trouble::StraddlingSheets => return,
         Trouble::Killed(lead_time) => (lead_time, 2),
@@ -136,13 +174,23 @@ async fn make_trouble(cluster: &Cluster, trouble: Trouble, close: Time, seen: &M
         Trouble::Slow => (Duration::from_secs(1), 2),
         Trouble::Stalling(leaders) => (Duration::ZERO, leaders),
     };
-    cluster.world.host().sleep_until_wall_clock(close - lead_time).await;
+    cluster
+        .world
+        .host()
+        .sleep_until_wall_clock(close - lead_time)
+        .await;
     let view = seen.lock().view;
-    let faulty: Vec<_> = (view..view + leaders).map(|view| leader(Committee::Seven, view)).collect();
+    let faulty: Vec<_> = (view..view + leaders)
+        .map(|view| leader(Committee::Seven, view))
+        .collect();
     seen.lock().faulty = faulty.clone();
     match trouble {
-        Trouble::Killed(_) => machines(cluster, &faulty).iter().for_each(|machine| _ = machine.kill()),
-        Trouble::PowerCut => machines(cluster, &faulty).iter().for_each(Machine::crash_silently),
+        Trouble::Killed(_) => machines(cluster, &faulty)
+            .iter()
+            .for_each(|machine| _ = machine.kill()),
+        Trouble::PowerCut => machines(cluster, &faulty)
+            .iter()
+            .for_each(Machine::crash_silently),
         Trouble::Slow => set_distances(cluster, HOP, faulty),
         Trouble::Stalling(_) => seen.lock().stalling = faulty,
         Trouble::StallingInTurn => seen.lock().about_to_stall = faulty,
@@ -150,21 +198,35 @@ async fn make_trouble(cluster: &Cluster, trouble: Trouble, close: Time, seen: &M
     }
 }
 
-/// Punctual bidders send half a period before the close. Their clocks are set back, so that they send in its last hop.
+/// Punctual bidders send half a period before the close. Their clocks are set back, so that they
+/// send in its last hop.
 async fn delay_sheets(cluster: &Cluster, close: Time, period: Duration) {
-    cluster.world.host().sleep_until_wall_clock(close - period).await;
+    cluster
+        .world
+        .host()
+        .sleep_until_wall_clock(close - period)
+        .await;
     // A bidder first asks the near operators for the listing.
     let listing_time = HOP / 6 + HOP;
     let lead = listing_time + HOP * 2 / 3;
     let delay_millis = i64::try_from((period / 2 - lead).as_millis()).unwrap();
     for bidder in cluster.bidders.lock().iter() {
-        cluster.machine(&Member::Bidder(bidder.clone())).set_skew_millis(-delay_millis);
+        cluster
+            .machine(&Member::Bidder(bidder.clone()))
+            .set_skew_millis(-delay_millis);
     }
 }
 
 fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
-    let workload = Arbitrary { rounds: ROUND + 1, auctions: 4, members: 8, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds: ROUND + 1,
+        auctions: 4,
+        members: 8,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
     let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
     exchange.program.shards = shards;
     exchange.period = Duration::from_secs(4) + 60 * hop;
@@ -174,7 +236,9 @@ fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
 
     let seen = Arc::new(Mutex::new(Observations::default()));
     let shared = seen.clone();
-    scenario.meddlers.push(Box::new(move || Box::new(Observer(shared.clone()))));
+    scenario
+        .meddlers
+        .push(Box::new(move || Box::new(Observer(shared.clone()))));
     if let Trouble::Cheating(cheat) = trouble {
         let cheaters = [OperatorId(1), OperatorId(2)];
         scenario.cheats = cheaters.map(|cheater| (cheater, vec![cheat])).into();
@@ -186,16 +250,27 @@ fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
         set_distances(cluster, hop, Vec::new());
         let first_close = cluster.admin.agreed(|status| {
             let deployment = status.deployments.first()?;
-            deployment.closes.filter(|_| deployment.open == Window::first(0))
+            deployment
+                .closes
+                .filter(|_| deployment.open == Window::first(0))
         });
-        close = Time { unix_micros: first_close.await } + period;
+        close = Time {
+            unix_micros: first_close.await,
+        } + period;
         if has_straddling_sheets {
             delay_sheets(cluster, close, period).await;
         }
         make_trouble(cluster, trouble, close, &seen).await;
-        cluster.world.host().sleep_until_wall_clock(close + Duration::from_secs(1)).await;
+        cluster
+            .world
+            .host()
+            .sleep_until_wall_clock(close + Duration::from_secs(1))
+            .await;
         let faulty = seen.lock().faulty.clone();
-        for node in faulty.iter().flat_map(|operator| cluster.nodes_of(*operator)) {
+        for node in faulty
+            .iter()
+            .flat_map(|operator| cluster.nodes_of(*operator))
+        {
             if !cluster.machine(&Member::Node(node)).is_up() {
                 cluster.boot(&Member::Node(node));
             }
@@ -204,12 +279,23 @@ fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
     let staged = stage(0, scenario, script).unwrap();
 
     let seen = seen.lock();
-    let sound = Committee::Seven.operators().filter(|operator| !seen.faulty.contains(operator));
+    let sound = Committee::Seven
+        .operators()
+        .filter(|operator| !seen.faulty.contains(operator));
     let (last, views) = sound.map(|operator| seen.agreed[&operator]).max().unwrap();
     let hops = last.since(close).div_duration_f64(hop);
-    let fetches = seen.fetches.iter().filter(|moment| **moment >= close).count();
+    let fetches = seen
+        .fetches
+        .iter()
+        .filter(|moment| **moment >= close)
+        .count();
     println!("{name}: {hops:.2} hops, {fetches} fetches, {views} views");
-    Count { hops, fetches, views, staged }
+    Count {
+        hops,
+        fetches,
+        views,
+        staged,
+    }
 }
 
 /// Flushes, jitter and the wires within a site add up to a fraction of a hop.
@@ -227,7 +313,10 @@ fn five_hops_and_no_fetch_although_sheets_straddle_the_close() {
     let count = count("straddling sheets", HOP, 1, Trouble::StraddlingSheets);
     assert!(count.hops < FIVE_HOPS);
     assert_eq!(count.fetches, 0);
-    assert!(count.staged.took("late-sheet-wanted") >= 4, "each of the four far operators got a sheet late");
+    assert!(
+        count.staged.took("late-sheet-wanted") >= 4,
+        "each of the four far operators got a sheet late"
+    );
     assert_eq!(count.staged.took("sheet-refused"), 0);
 }
 
@@ -269,7 +358,12 @@ fn a_leader_that_stalls_adds_less_than_five_hops() {
 fn a_second_leader_that_is_silent_too_adds_two_more() {
     let stalling = count("two stall", HOP, 1, Trouble::Stalling(2));
     let without_power = count("power cut", HOP, 1, Trouble::PowerCut);
-    let killed = count("killed at the close", HOP, 1, Trouble::Killed(Duration::ZERO));
+    let killed = count(
+        "killed at the close",
+        HOP,
+        1,
+        Trouble::Killed(Duration::ZERO),
+    );
     for count in [stalling, without_power, killed] {
         assert!((FIVE_HOPS..11.5).contains(&count.hops));
     }
@@ -290,23 +384,43 @@ fn timeouts_follow_a_slow_network() {
 }
 
 /// From when the last sound worker has computed until the last bidder has verified and decrypted.
-fn hops_to_verify(shards: u16, prepare: impl FnOnce(&mut Scenario), strike: impl FnOnce(&Cluster)) -> f64 {
-    let workload = Arbitrary { rounds: ROUND + 1, auctions: 4, members: 8, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+fn hops_to_verify(
+    shards: u16,
+    prepare: impl FnOnce(&mut Scenario),
+    strike: impl FnOnce(&Cluster),
+) -> f64 {
+    let workload = Arbitrary {
+        rounds: ROUND + 1,
+        auctions: 4,
+        members: 8,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
     let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
     exchange.program.shards = shards;
     exchange.period = Duration::from_secs(10);
     let bidders = exchange.keys.len();
     let seen = Arc::new(Mutex::new(Observations::default()));
     let shared = seen.clone();
-    scenario.meddlers.push(Box::new(move || Box::new(Observer(shared.clone()))));
+    scenario
+        .meddlers
+        .push(Box::new(move || Box::new(Observer(shared.clone()))));
     prepare(&mut scenario);
 
     let mut verified = Time::NEVER;
     let script = async |cluster: &Cluster| {
         let all_have_read = async |round| {
-            let readers =
-                || cluster.history.facts().results.keys().filter(|(it, _)| it.round == round).count();
+            let readers = || {
+                cluster
+                    .history
+                    .facts()
+                    .results
+                    .keys()
+                    .filter(|(it, _)| it.round == round)
+                    .count()
+            };
             while readers() < bidders {
                 cluster.world.sleep(Duration::from_millis(1)).await;
             }
@@ -325,7 +439,10 @@ fn hops_to_verify(shards: u16, prepare: impl FnOnce(&mut Scenario), strike: impl
     stage(0, scenario, script).unwrap();
 
     let seen = seen.lock();
-    let sound = seen.computed.iter().filter(|((operator, _), _)| !TWO_FAULTY.contains(operator));
+    let sound = seen
+        .computed
+        .iter()
+        .filter(|((operator, _), _)| !TWO_FAULTY.contains(operator));
     let computed = sound.map(|(_, moment)| *moment).max().unwrap();
     let hops = verified.since(computed).div_duration_f64(HOP);
     println!("{hops:.2} hops to verify");
@@ -343,13 +460,18 @@ fn a_bidder_has_verified_one_hop_after_the_workers_have_computed() {
 
 #[test]
 fn two_faulty_operators_add_no_hop_on_the_way_to_the_bidder() {
-    let kill = |cluster: &Cluster| machines(cluster, &TWO_FAULTY).iter().for_each(Machine::crash);
+    let kill = |cluster: &Cluster| {
+        machines(cluster, &TWO_FAULTY)
+            .iter()
+            .for_each(Machine::crash)
+    };
     assert!(hops_to_verify(3, |_| (), kill) < ONE_HOP);
     let slow = |cluster: &Cluster| set_distances(cluster, HOP, TWO_FAULTY.to_vec());
     assert!(hops_to_verify(1, |_| (), slow) < ONE_HOP);
     for cheat in [Cheat::TwoFaced, Cheat::Omit] {
-        let corrupt =
-            |scenario: &mut Scenario| scenario.cheats = TWO_FAULTY.map(|it| (it, vec![cheat])).into();
+        let corrupt = |scenario: &mut Scenario| {
+            scenario.cheats = TWO_FAULTY.map(|it| (it, vec![cheat])).into()
+        };
         assert!(hops_to_verify(1, corrupt, |_| ()) < ONE_HOP);
     }
 }

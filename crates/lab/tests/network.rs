@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use bulkhead_client::Admin;
-use bulkhead_harness::local::{Launcher, Layout, LocalCluster, Size, make_key};
+use bulkhead_devnet::local::{Launcher, Layout, LocalCluster, Size, make_key};
 use bulkhead_host::{LinkKind, Runtime, Threads};
 use bulkhead_lab::run::{ORDERS_VARIABLE, Orders};
 use bulkhead_primitives::{Committee, link::LinkStatus};
@@ -24,22 +24,43 @@ fn start_far_apart(folder: &Path) -> LocalCluster {
         command
     });
     let admin = make_key(&launcher, &folder.join("admin.key")).unwrap();
-    let size = Size { committee: Committee::of_size(7).unwrap(), workers: 1 };
-    LocalCluster::found(Layout(folder.into()), size, Policy::default(), &admin, launcher).unwrap()
+    let size = Size {
+        committee: Committee::of_size(7).unwrap(),
+        workers: 1,
+    };
+    LocalCluster::found(
+        Layout(folder.into()),
+        size,
+        Policy::default(),
+        &admin,
+        launcher,
+    )
+    .unwrap()
 }
 
 fn bulkhead(folder: &Path, words: &str) -> anyhow::Result<()> {
-    let line = format!("bulkhead {words} --cluster {}/cluster.toml", folder.display());
-    bulkhead::Arguments::parse_from(line.split(' ')).command.run()
+    let line = format!(
+        "bulkhead {words} --cluster {}/cluster.toml",
+        folder.display()
+    );
+    bulkhead::Arguments::parse_from(line.split(' '))
+        .command
+        .run()
 }
 
 /// What three operators agree on.
-fn agreed<T: PartialEq>(folder: &Path, cluster: &LocalCluster, read: impl Fn(&Status) -> Option<T>) -> T {
+fn agreed<T: PartialEq>(
+    folder: &Path,
+    cluster: &LocalCluster,
+    read: impl Fn(&Status) -> Option<T>,
+) -> T {
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 }).unwrap();
     let host = runtime.host_without_disk();
     let key = bulkhead::files::read_key(&folder.join("admin.key")).unwrap();
     let admin = Admin::of_all(&host, cluster.cluster(), &key).unwrap();
-    runtime.block_on(host.timeout(Duration::from_secs(120), admin.agreed(read))).unwrap()
+    runtime
+        .block_on(host.timeout(Duration::from_secs(120), admin.agreed(read)))
+        .unwrap()
 }
 
 fn reaches_all_peers(links: &[LinkStatus], kind: LinkKind) -> bool {
@@ -55,7 +76,9 @@ fn no_command_compiles_for_a_local_network_when_the_operators_are_far_apart() {
     let refusal = |words: &str| bulkhead(folder, words).unwrap_err().to_string();
 
     assert!(refusal(&format!("admin deploy {LANE}")).contains("Pass --for-rtt-ms "));
-    assert!(refusal(&format!("admin deploy {LANE} --for-rtt-ms 59")).contains("Pass --for-mbit 1000"));
+    assert!(
+        refusal(&format!("admin deploy {LANE} --for-rtt-ms 59")).contains("Pass --for-mbit 1000")
+    );
     let slice = format!("load {LANE} --name sliced --slice 0/2 --window 5 --out {here}/slice.json");
     assert!(refusal(&slice).contains("Pass --for-rtt-ms "));
 
@@ -68,24 +91,51 @@ fn no_command_compiles_for_a_local_network_when_the_operators_are_far_apart() {
         }
     });
     assert!(refusal("admin circuits lane --for-rtt-ms 1").contains("Pass --for-rtt-ms "));
-    bulkhead(folder, &format!("admin deploy {LANE} --name local --any-network")).unwrap();
+    bulkhead(
+        folder,
+        &format!("admin deploy {LANE} --name local --any-network"),
+    )
+    .unwrap();
 
     let program = bulkhead_language::lower(&fs::read_to_string(LANE).unwrap()).unwrap();
-    let traffic = Tidewater { auctions: 2, bids: 3, carriers: 2, shippers: 2, ..Tidewater::default() };
-    traffic.generate(&program.interface).unwrap().write(&folder.join("bids")).unwrap();
+    let traffic = Tidewater {
+        auctions: 2,
+        bids: 3,
+        carriers: 2,
+        shippers: 2,
+        ..Tidewater::default()
+    };
+    traffic
+        .generate(&program.interface)
+        .unwrap()
+        .write(&folder.join("bids"))
+        .unwrap();
     bulkhead(folder, &format!("run {LANE} {here}/bids --out {here}/out")).unwrap();
 
     let networks = agreed(folder, &cluster, |status| {
-        Some(Vec::from_iter(status.deployments.iter().map(|it| it.circuits.network)))
+        Some(Vec::from_iter(
+            status.deployments.iter().map(|it| it.circuits.network),
+        ))
     });
-    assert_eq!(networks[0], Network { round_trip_micros: 70_000, megabits_per_second: 500 });
+    assert_eq!(
+        networks[0],
+        Network {
+            round_trip_micros: 70_000,
+            megabits_per_second: 500
+        }
+    );
     assert_eq!(networks[1].round_trip_micros, 1_000);
-    assert!(networks[2].round_trip_micros >= 60_000, "`run` compiled for {:?}", networks[2]);
+    assert!(
+        networks[2].round_trip_micros >= 60_000,
+        "`run` compiled for {:?}",
+        networks[2]
+    );
     assert_eq!(networks[2].megabits_per_second, 1_000);
 
-    // Each process says what its links got. Two deployments are still running, and their links are summed up.
+    // Each process says what its links got. Two deployments are still running, and their links are
+    // summed up.
     agreed(folder, &cluster, |status| {
-        let has_joint_links = reaches_all_peers(&status.workers.first()?.links, LinkKind::Joint);
-        (has_joint_links && reaches_all_peers(&status.links, LinkKind::Log)).then_some(())
+        let has_mpc_links = reaches_all_peers(&status.workers.first()?.links, LinkKind::Mpc);
+        (has_mpc_links && reaches_all_peers(&status.links, LinkKind::Log)).then_some(())
     });
 }

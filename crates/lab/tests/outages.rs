@@ -1,15 +1,16 @@
 //! An outage does not decide an auction, and cheaters cannot make one up.
 //!
-//! A round lasts 20 s here, so its least time is 10 s, and all its bids are sent 10 s before its close.
-//! The simulator checks by itself that every window gets its least time and that no seal is taken back.
+//! A round lasts 20 s here, so its least time is 10 s, and all its bids are sent 10 s before its
+//! close. The simulator checks by itself that every window gets its least time and that no seal is
+//! taken back.
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
-use bulkhead_harness::local::Node;
-use bulkhead_intake::{Message as Intake, Testimony};
+use bulkhead_devnet::local::Node;
+use bulkhead_intake::{Message as Intake, OutageStatus};
 use bulkhead_lab::{
     cheaters::Cheat,
-    intercept::{Insider, Line, Meddler, Message, Peer},
+    intercept::{Insider, Meddler, Message, Peer, TappedLink},
     simulate::{Cluster, Fault, Member, Scenario, Staged, stage},
 };
 use bulkhead_primitives::{OperatorId, Time, codec};
@@ -28,14 +29,23 @@ const LANE: &str = include_str!("../../../examples/lane.bh");
 const PERIOD: Duration = Duration::from_secs(20);
 
 fn scenario(rounds: u64) -> Scenario {
-    let workload = Arbitrary { rounds, auctions: 2, members: 2, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
     Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = PERIOD;
     scenario
 }
 
 fn with_two_cheaters(mut scenario: Scenario) -> Scenario {
-    scenario.cheats = [5, 6].map(|operator| (OperatorId(operator), vec![Cheat::FalseOutage])).into();
+    scenario.cheats = [5, 6]
+        .map(|operator| (OperatorId(operator), vec![Cheat::FalseOutage]))
+        .into();
     scenario
 }
 
@@ -47,28 +57,50 @@ struct Clock<'a> {
 
 impl<'a> Clock<'a> {
     async fn of(cluster: &'a Cluster) -> Self {
-        let close = cluster.admin.agreed(|status| status.deployments.first()?.closes).await;
-        Self { cluster, close: Time { unix_micros: close } }
+        let close = cluster
+            .admin
+            .agreed(|status| status.deployments.first()?.closes)
+            .await;
+        Self {
+            cluster,
+            close: Time { unix_micros: close },
+        }
     }
 
     async fn at(&self, seconds: f64) {
         let distance = Duration::from_secs_f64(seconds.abs());
-        let moment = if seconds < 0.0 { self.close - distance } else { self.close + distance };
-        self.cluster.world.host().sleep_until_wall_clock(moment).await;
+        let moment = if seconds < 0.0 {
+            self.close - distance
+        } else {
+            self.close + distance
+        };
+        self.cluster
+            .world
+            .host()
+            .sleep_until_wall_clock(moment)
+            .await;
     }
 }
 
 fn members(cluster: &Cluster, operators: Range<u8>) -> Vec<Member> {
-    operators.flat_map(|operator| cluster.nodes_of(OperatorId(operator))).map(Member::Node).collect()
+    operators
+        .flat_map(|operator| cluster.nodes_of(OperatorId(operator)))
+        .map(Member::Node)
+        .collect()
 }
 
 fn machines(cluster: &Cluster, operators: Range<u8>) -> Vec<Machine> {
-    members(cluster, operators).iter().map(|member| cluster.machine(member)).collect()
+    members(cluster, operators)
+        .iter()
+        .map(|member| cluster.machine(member))
+        .collect()
 }
 
 async fn power_off(clock: &Clock<'_>, operators: Range<u8>, seconds: Range<f64>) {
     clock.at(seconds.start).await;
-    machines(clock.cluster, operators.clone()).iter().for_each(Machine::crash);
+    machines(clock.cluster, operators.clone())
+        .iter()
+        .for_each(Machine::crash);
     clock.at(seconds.end).await;
     for member in members(clock.cluster, operators) {
         clock.cluster.boot(&member);
@@ -99,13 +131,19 @@ fn moves(staged: &Staged) -> Vec<MoveClose> {
 
 #[track_caller]
 fn assert_every_bid_got_in(staged: &Staged) {
-    assert_eq!(staged.took("sheet-refused"), 0, "{} were saved", staged.took("sheet-saved"));
+    assert_eq!(
+        staged.took("sheet-refused"),
+        0,
+        "{} were saved",
+        staged.took("sheet-saved")
+    );
     assert!(staged.took("sheet-saved") > 0);
 }
 
 #[test]
 fn bids_that_waited_through_a_power_cut_get_in_and_their_bidders_are_told() {
-    let script = async |cluster: &Cluster| power_off(&Clock::of(cluster).await, 0..7, -12.0..-2.0).await;
+    let script =
+        async |cluster: &Cluster| power_off(&Clock::of(cluster).await, 0..7, -12.0..-2.0).await;
     let staged = stage(0, scenario(1), script).unwrap();
     assert_every_bid_got_in(&staged);
     assert_eq!(moves(&staged).len(), 1);
@@ -114,11 +152,13 @@ fn bids_that_waited_through_a_power_cut_get_in_and_their_bidders_are_told() {
 
 #[test]
 fn rounds_that_were_due_during_a_long_stall_each_take_their_bids() {
-    let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, 0..3, -12.0..70.0).await;
+    let script =
+        async |cluster: &Cluster| pause(&Clock::of(cluster).await, 0..3, -12.0..70.0).await;
     assert_every_bid_got_in(&stage(0, scenario(6), script).unwrap());
 }
 
-/// Bids are saved all along, and no rush is broken. But round 2 cannot open until long after its close.
+/// Bids are saved all along, and no rush is broken. But round 2 cannot open until long after its
+/// close.
 #[test]
 fn a_window_that_opens_late_gets_its_least_time() {
     let script = async |cluster: &Cluster| {
@@ -131,10 +171,15 @@ fn a_window_that_opens_late_gets_its_least_time() {
     };
     let staged = stage(0, scenario(4), script).unwrap();
     assert_every_bid_got_in(&staged);
-    assert!(moves(&staged).iter().all(|moved| moved.shard.window.round >= 2));
+    assert!(
+        moves(&staged)
+            .iter()
+            .all(|moved| moved.shard.window.round >= 2)
+    );
 }
 
-/// The other four seal before they can have noticed anything, so each sheet that was sent in time is in their books.
+/// The other four seal before they can have noticed anything, so each sheet that was sent in time
+/// is in their books.
 #[test]
 fn an_outage_that_begins_at_the_close_moves_nothing_and_loses_no_bid() {
     let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, 0..3, -0.1..5.0).await;
@@ -159,7 +204,10 @@ fn a_power_cut_after_the_seals_does_not_open_the_window_again() {
     let script = async |cluster: &Cluster| {
         let clock = Clock::of(cluster).await;
         clock.at(-1.0).await;
-        machines(cluster, 0..3).iter().step_by(2).for_each(Machine::crash);
+        machines(cluster, 0..3)
+            .iter()
+            .step_by(2)
+            .for_each(Machine::crash);
         power_off(&clock, 0..7, 2.0..3.0).await;
     };
     assert_eq!(moves(&stage(0, scenario(1), script).unwrap()), []);
@@ -198,14 +246,18 @@ fn a_normal_close_waits_for_nothing_even_with_two_dead_and_an_outage_before_the_
 fn two_cheaters_cannot_move_a_close() {
     let staged = stage(0, with_two_cheaters(scenario(2)), async |_| {}).unwrap();
     assert!(staged.took("cheated: reported an outage that it had not seen") > 0);
-    assert_eq!((moves(&staged).len(), staged.took("close-suspended")), (0, 0));
+    assert_eq!(
+        (moves(&staged).len(), staged.took("close-suspended")),
+        (0, 0)
+    );
 }
 
 /// With them, that makes three or four who say that there was an outage.
 #[test]
 fn nor_can_they_with_honest_operators_that_really_were_down() {
     for honest in [0..1, 0..2] {
-        let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, honest, -8.0..-3.0).await;
+        let script =
+            async |cluster: &Cluster| pause(&Clock::of(cluster).await, honest, -8.0..-3.0).await;
         let staged = stage(0, with_two_cheaters(scenario(1)), script).unwrap();
         assert!(staged.took("cheated: submitted a move of its own making") > 0);
         assert_eq!(moves(&staged), []);
@@ -214,7 +266,8 @@ fn nor_can_they_with_honest_operators_that_really_were_down() {
 
 #[test]
 fn after_a_real_outage_two_cheaters_do_not_choose_the_new_close() {
-    let script = async |cluster: &Cluster| power_off(&Clock::of(cluster).await, 0..7, -12.0..-2.0).await;
+    let script =
+        async |cluster: &Cluster| power_off(&Clock::of(cluster).await, 0..7, -12.0..-2.0).await;
     let staged = stage(0, with_two_cheaters(scenario(1)), script).unwrap();
     assert_every_bid_got_in(&staged);
     let moved = &moves(&staged)[0];
@@ -225,10 +278,21 @@ fn after_a_real_outage_two_cheaters_do_not_choose_the_new_close() {
 struct DeafFrom(u8);
 
 impl Meddler for DeafFrom {
-    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        let deployment = insider.ledger.as_ref().and_then(|ledger| ledger.deployment(0));
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        let deployment = insider
+            .ledger
+            .as_ref()
+            .and_then(|ledger| ledger.deployment(0));
         let is_open = deployment.is_some_and(|deployment| deployment.first_open().round == 0);
-        if is_open && insider.me.0 >= self.0 && matches!(message, Message::Request(Request::Submit(_))) {
+        if is_open
+            && insider.me.0 >= self.0
+            && matches!(message, Message::Request(Request::Submit(_)))
+        {
             return vec![];
         }
         vec![message]
@@ -240,9 +304,12 @@ impl Meddler for DeafFrom {
 fn the_audit_lists_the_sheets_that_count_on_fewer_than_three_books() {
     let audit = |books: u8| {
         let mut scenario = scenario(1);
-        scenario.meddlers.push(Box::new(move || Box::new(DeafFrom(books))));
+        scenario
+            .meddlers
+            .push(Box::new(move || Box::new(DeafFrom(books))));
         // The seals of operators 0 to 4 are the ones that count.
-        let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, 5..7, -1.0..1.0).await;
+        let script =
+            async |cluster: &Cluster| pause(&Clock::of(cluster).await, 5..7, -1.0..1.0).await;
         stage(0, scenario, script).unwrap().audits.remove(0).1
     };
     let findings = audit(2);
@@ -251,11 +318,17 @@ fn the_audit_lists_the_sheets_that_count_on_fewer_than_three_books() {
     assert_eq!(audit(3).thinly_held, []);
 }
 
-/// Operators 5 and 6 deny every outage, and keep operators 3 and 4 in recovery until their grace period ends.
+/// Operators 5 and 6 deny every outage, and keep operators 3 and 4 in recovery until their grace
+/// period ends.
 struct DenyAndHoldBack;
 
 impl Meddler for DenyAndHoldBack {
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, mut message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        mut message: Message,
+    ) -> Vec<Message> {
         if insider.me.0 < 5 {
             return vec![message];
         }
@@ -263,7 +336,7 @@ impl Meddler for DenyAndHoldBack {
         match &mut message {
             Message::Note(Note::Intake(_, Intake::Report(_))) if is_to_victim => return vec![],
             Message::Note(Note::Intake(_, Intake::Heartbeat(heartbeat))) => {
-                heartbeat.testimony = Testimony::NoOutage;
+                heartbeat.outage_status = OutageStatus::NoOutage;
             }
             _ => {}
         }
@@ -275,9 +348,14 @@ impl Meddler for DenyAndHoldBack {
 #[test]
 fn two_cheaters_cannot_stop_a_move_by_slowing_the_recovery_of_two_witnesses() {
     let mut scenario = scenario(1);
-    scenario.cheats = [5, 6].map(|operator| (OperatorId(operator), Vec::new())).into();
-    scenario.meddlers.push(Box::new(|| Box::new(DenyAndHoldBack)));
-    let script = async |cluster: &Cluster| power_off(&Clock::of(cluster).await, 0..7, -12.0..-2.0).await;
+    scenario.cheats = [5, 6]
+        .map(|operator| (OperatorId(operator), Vec::new()))
+        .into();
+    scenario
+        .meddlers
+        .push(Box::new(|| Box::new(DenyAndHoldBack)));
+    let script =
+        async |cluster: &Cluster| power_off(&Clock::of(cluster).await, 0..7, -12.0..-2.0).await;
     let staged = stage(0, scenario, script).unwrap();
     assert!(staged.took("intake-after-grace") > 0);
     assert_every_bid_got_in(&staged);
@@ -286,8 +364,15 @@ fn two_cheaters_cannot_stop_a_move_by_slowing_the_recovery_of_two_witnesses() {
 /// Each shard asks for a move when it is back. The first three must not leave the last without one.
 #[test]
 fn one_power_cut_does_not_use_up_the_moves_of_a_shard_that_comes_back_last() {
-    let workload = Arbitrary { rounds: 1, auctions: 8, members: 2, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds: 1,
+        auctions: 8,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
     scenario.workers = 4;
     scenario.policy.worker_lost_ms = 60_000;
     let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
@@ -297,9 +382,13 @@ fn one_power_cut_does_not_use_up_the_moves_of_a_shard_that_comes_back_last() {
         let clock = Clock::of(cluster).await;
         clock.at(-12.0).await;
         machines(cluster, 0..7).iter().for_each(Machine::crash);
-        for (worker, second) in
-            [(None, -2.0), (Some(0), 4.0), (Some(1), 6.0), (Some(2), 8.0), (Some(3), 22.0)]
-        {
+        for (worker, second) in [
+            (None, -2.0),
+            (Some(0), 4.0),
+            (Some(1), 6.0),
+            (Some(2), 8.0),
+            (Some(3), 22.0),
+        ] {
             clock.at(second).await;
             for node in cluster.nodes().filter(|node| node.worker == worker) {
                 cluster.boot(&Member::Node(node));
@@ -312,8 +401,15 @@ fn one_power_cut_does_not_use_up_the_moves_of_a_shard_that_comes_back_last() {
 /// Shard 0 has no outage, and closes on time. The simulator checks that nobody is told otherwise.
 #[test]
 fn an_outage_of_one_shard_moves_the_close_of_that_shard_alone() {
-    let workload = Arbitrary { rounds: 2, auctions: 4, members: 2, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds: 2,
+        auctions: 4,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
     scenario.workers = 2;
     scenario.policy.worker_lost_ms = 60_000;
     let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
@@ -321,7 +417,12 @@ fn an_outage_of_one_shard_moves_the_close_of_that_shard_alone() {
     exchange.program.shards = 2;
     let script = async |cluster: &Cluster| {
         let clock = Clock::of(cluster).await;
-        let worker = |operator| Member::Node(Node { operator: OperatorId(operator), worker: Some(1) });
+        let worker = |operator| {
+            Member::Node(Node {
+                operator: OperatorId(operator),
+                worker: Some(1),
+            })
+        };
         let workers = [0, 1, 2].map(|operator| cluster.machine(&worker(operator)));
         clock.at(-4.0).await;
         workers.iter().for_each(Machine::pause);
@@ -343,11 +444,16 @@ fn an_outage_of_one_shard_moves_the_close_of_that_shard_alone() {
 struct Deny(Option<Time>);
 
 impl Meddler for Deny {
-    fn outgoing(&mut self, insider: &mut Insider, _: &Line, mut message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        mut message: Message,
+    ) -> Vec<Message> {
         if let Message::Note(Note::Intake(_, Intake::Heartbeat(heartbeat))) = &mut message
             && insider.me.0 >= 5
         {
-            heartbeat.testimony = Testimony::NoOutage;
+            heartbeat.outage_status = OutageStatus::NoOutage;
             heartbeat.clock = self.0.unwrap_or(heartbeat.clock);
         }
         vec![message]
@@ -356,10 +462,19 @@ impl Meddler for Deny {
 
 #[test]
 fn two_cheaters_cannot_deny_a_power_cut_after_which_two_honest_operators_boot_late() {
-    for (lag_s, false_clock) in [(10.0, None), (20.0, None), (60.0, None), (20.0, Some(Time::default()))] {
+    for (lag_s, false_clock) in [
+        (10.0, None),
+        (20.0, None),
+        (60.0, None),
+        (20.0, Some(Time::default())),
+    ] {
         let mut scenario = scenario(1);
-        scenario.cheats = [5, 6].map(|operator| (OperatorId(operator), Vec::new())).into();
-        scenario.meddlers.push(Box::new(move || Box::new(Deny(false_clock))));
+        scenario.cheats = [5, 6]
+            .map(|operator| (OperatorId(operator), Vec::new()))
+            .into();
+        scenario
+            .meddlers
+            .push(Box::new(move || Box::new(Deny(false_clock))));
         let script = async |cluster: &Cluster| {
             let clock = Clock::of(cluster).await;
             futures::join!(
@@ -372,14 +487,24 @@ fn two_cheaters_cannot_deny_a_power_cut_after_which_two_honest_operators_boot_la
     }
 }
 
-/// The operators are back for just long enough to move the close, and bidders reach them only after the last outage.
+/// The operators are back for just long enough to move the close, and bidders reach them only after
+/// the last outage.
 #[test]
 fn a_fifth_outage_moves_the_close_like_the_first() {
     let script = async |cluster: &Cluster| {
         let clock = Clock::of(cluster).await;
         clock.at(-12.0).await;
-        let bidders: Vec<_> = cluster.bidders.lock().iter().cloned().map(Member::Bidder).collect();
-        let bidders: Vec<_> = bidders.iter().map(|bidder| cluster.machine(bidder)).collect();
+        let bidders: Vec<_> = cluster
+            .bidders
+            .lock()
+            .iter()
+            .cloned()
+            .map(Member::Bidder)
+            .collect();
+        let bidders: Vec<_> = bidders
+            .iter()
+            .map(|bidder| cluster.machine(bidder))
+            .collect();
         bidders.iter().for_each(Machine::pause);
         for outage in 0..5 {
             let start = f64::from(outage) * 16.0 - 12.0;
@@ -391,7 +516,8 @@ fn a_fifth_outage_moves_the_close_like_the_first() {
     assert_every_bid_got_in(&stage(0, scenario(1), script).unwrap());
 }
 
-/// After a power cut, operator 2's clock is a day fast for 18 s. Operators 5 and 6 are up at once, or much later.
+/// After a power cut, operator 2's clock is a day fast for 18 s. Operators 5 and 6 are up at once,
+/// or much later.
 #[test]
 fn one_wrong_clock_and_two_cheaters_do_not_choose_the_new_close() {
     for lag_s in [0.0, 20.0] {
@@ -400,9 +526,13 @@ fn one_wrong_clock_and_two_cheaters_do_not_choose_the_new_close() {
             let set_wrong = async {
                 let machines = machines(cluster, 2..3);
                 clock.at(-3.0).await;
-                machines.iter().for_each(|machine| machine.set_skew_millis(24 * 3_600_000));
+                machines
+                    .iter()
+                    .for_each(|machine| machine.set_skew_millis(24 * 3_600_000));
                 clock.at(15.0).await;
-                machines.iter().for_each(|machine| machine.set_skew_millis(0));
+                machines
+                    .iter()
+                    .for_each(|machine| machine.set_skew_millis(0));
             };
             futures::join!(
                 power_off(&clock, 2..5, -7.0..-2.0),
@@ -410,20 +540,34 @@ fn one_wrong_clock_and_two_cheaters_do_not_choose_the_new_close() {
                 set_wrong
             );
             let status = &cluster.admin.statuses(Duration::from_secs(1)).await[&OperatorId(3)];
-            assert!(status.deployments[0].close_moved_ms < 60_000, "{:?}", status.deployments[0]);
+            assert!(
+                status.deployments[0].close_moved_ms < 60_000,
+                "{:?}",
+                status.deployments[0]
+            );
         };
         let mut scenario = scenario(1);
-        scenario.cheats = [0, 1].map(|operator| (OperatorId(operator), vec![Cheat::FalseOutage])).into();
+        scenario.cheats = [0, 1]
+            .map(|operator| (OperatorId(operator), vec![Cheat::FalseOutage]))
+            .into();
         scenario.faults.push(Fault::ClockJump);
         assert_ne!(moves(&stage(0, scenario, script).unwrap()), []);
     }
 }
 
-/// One round of two stages. The second closes 100 s after the first, and its bids are sent half way there.
+/// One round of two stages. The second closes 100 s after the first, and its bids are sent half way
+/// there.
 fn two_stages() -> Scenario {
     let source = include_str!("../../../examples/best_and_final.bh");
-    let workload = Arbitrary { rounds: 1, auctions: 2, members: 2, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(source, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds: 1,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(source, |interface| workload.generate(interface))
+        .unwrap();
     Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(100);
     scenario
 }
@@ -434,8 +578,17 @@ fn a_restart_does_not_keep_a_later_stage_open_past_its_close() {
     let script = async |cluster: &Cluster| {
         let clock = Clock::of(cluster).await;
         clock.at(45.0).await;
-        let bidders: Vec<_> = cluster.bidders.lock().iter().cloned().map(Member::Bidder).collect();
-        let bidders: Vec<_> = bidders.iter().map(|bidder| cluster.machine(bidder)).collect();
+        let bidders: Vec<_> = cluster
+            .bidders
+            .lock()
+            .iter()
+            .cloned()
+            .map(Member::Bidder)
+            .collect();
+        let bidders: Vec<_> = bidders
+            .iter()
+            .map(|bidder| cluster.machine(bidder))
+            .collect();
         bidders.iter().for_each(Machine::pause);
         power_off(&clock, 0..7, 70.0..72.0).await;
         clock.at(110.0).await;
@@ -443,7 +596,10 @@ fn a_restart_does_not_keep_a_later_stage_open_past_its_close() {
     };
     let staged = stage(0, two_stages(), script).unwrap();
     assert_eq!(moves(&staged), []);
-    assert!(staged.took("sheet-refused") > 0, "bids that were sent after the close have counted");
+    assert!(
+        staged.took("sheet-refused") > 0,
+        "bids that were sent after the close have counted"
+    );
 }
 
 /// The log stands still from before the first stage's close until after the second's.
@@ -460,16 +616,25 @@ fn a_later_stage_whose_bidders_had_to_wait_for_results_still_takes_their_bids() 
     assert_every_bid_got_in(&stage(0, two_stages(), script).unwrap());
 }
 
-/// Operators 5 and 6 report an outage and propose a close that is a day away, whatever the others propose.
+/// Operators 5 and 6 report an outage and propose a close that is a day away, whatever the others
+/// propose.
 struct ProposeTomorrow;
 
 impl Meddler for ProposeTomorrow {
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, mut message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        mut message: Message,
+    ) -> Vec<Message> {
         if insider.me.0 < 5 {
             return vec![message];
         }
         // The node behind the cheater is honest, and would submit a move with its own true report.
-        if matches!(message, Message::Report(Report::Submit(Entry::MoveClose(_)))) {
+        if matches!(
+            message,
+            Message::Report(Report::Submit(Entry::MoveClose(_)))
+        ) {
             return Vec::new();
         }
         if let Message::Note(Note::Intake(window, Intake::Heartbeat(heartbeat))) = &mut message
@@ -480,26 +645,41 @@ impl Meddler for ProposeTomorrow {
             let shard = window.shard(index);
             let moves = deployment.moves().count(shard);
             let proposed = heartbeat.close + Duration::from_secs(24 * 60 * 60);
-            let report = OutageReport { shard, close: heartbeat.close, moves, proposed };
-            heartbeat.testimony = Testimony::Outage(Box::new(insider.sign(report).unwrap()));
+            let report = OutageReport {
+                shard,
+                close: heartbeat.close,
+                moves,
+                proposed,
+            };
+            heartbeat.outage_status = OutageStatus::Outage(Box::new(insider.sign(report).unwrap()));
             insider.confess("proposed a close a day away");
         }
         vec![message]
     }
 }
 
-/// [`Cheat::FalseOutage`] sides with the first honest proposal that it hears, which helps a real move along.
-/// These two never do, so the three honest reports must be picked out from among theirs.
+/// [`Cheat::FalseOutage`] sides with the first honest proposal that it hears, which helps a real
+/// move along. These two never do, so the three honest reports must be picked out from among
+/// theirs.
 #[test]
 fn proposals_of_a_far_close_neither_block_a_move_nor_get_into_it() {
     let mut scenario = scenario(1);
-    scenario.cheats = [5, 6].map(|operator| (OperatorId(operator), Vec::new())).into();
-    scenario.meddlers.push(Box::new(|| Box::new(ProposeTomorrow)));
+    scenario.cheats = [5, 6]
+        .map(|operator| (OperatorId(operator), Vec::new()))
+        .into();
+    scenario
+        .meddlers
+        .push(Box::new(|| Box::new(ProposeTomorrow)));
     let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, 0..3, -12.0..5.0).await;
     let staged = stage(0, scenario, script).unwrap();
     assert!(staged.took("cheated: proposed a close a day away") >= 2);
     assert_every_bid_got_in(&staged);
     let moves = moves(&staged);
     assert_ne!(moves, []);
-    assert!(moves.iter().flat_map(|moved| &moved.reports).all(|report| report.signer.0 < 5));
+    assert!(
+        moves
+            .iter()
+            .flat_map(|moved| &moved.reports)
+            .all(|report| report.signer.0 < 5)
+    );
 }

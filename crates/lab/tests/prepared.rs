@@ -1,24 +1,34 @@
 //! How many products an operator has ready decides its speed, and never its circuits.
 //!
-//! Every staged run also checks each result against the central program, and that no operator ever sends two
-//! different vectors under one name.
+//! Every staged run also checks each result against the central program, and that no operator ever
+//! sends two different vectors under one name.
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 use bulkhead_compiler::Network;
-use bulkhead_joint::wire::Message as Joint;
 use bulkhead_lab::{
-    intercept::{Insider, Line, Meddler, Message},
+    intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Scenario, stage},
 };
+use bulkhead_mpc_net::wire::Message as Mpc;
 use bulkhead_workload::Arbitrary;
 
 const LANE: &str = include_str!("../../../examples/lane.bh");
-const APART: Network = Network { round_trip_micros: 60_000, megabits_per_second: 1_000 };
+const APART: Network = Network {
+    round_trip_micros: 60_000,
+    megabits_per_second: 1_000,
+};
 
 fn scenario() -> Scenario {
-    let plan = Arbitrary { rounds: 1, auctions: 6, members: 4, ..Arbitrary::default() };
-    Scenario::calm().deploying_on(APART, LANE, |interface| plan.generate(interface)).unwrap()
+    let plan = Arbitrary {
+        rounds: 1,
+        auctions: 6,
+        members: 4,
+        ..Arbitrary::default()
+    };
+    Scenario::calm()
+        .deploying_on(APART, LANE, |interface| plan.generate(interface))
+        .unwrap()
 }
 
 #[test]
@@ -42,14 +52,23 @@ struct EmptyPools {
 }
 
 impl Meddler for EmptyPools {
-    fn outgoing(&mut self, _: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        self.has_begun |= matches!(message, Message::Joint(_, Joint::Vector { .. }));
+    fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+        self.has_begun |= matches!(message, Message::Mpc(_, Mpc::Vector { .. }));
         vec![message]
     }
 
-    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        let is_block = matches!(message, Message::Joint(_, Joint::Block { .. }));
-        if is_block && insider.me.0 < 2 && !self.has_begun { Vec::new() } else { vec![message] }
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        let is_block = matches!(message, Message::Mpc(_, Mpc::Block { .. }));
+        if is_block && insider.me.0 < 2 && !self.has_begun {
+            Vec::new()
+        } else {
+            vec![message]
+        }
     }
 }
 
@@ -57,7 +76,9 @@ impl Meddler for EmptyPools {
 #[test]
 fn operators_with_empty_pools_take_the_same_circuits_as_the_rest() {
     let mut scenario = scenario();
-    scenario.meddlers.push(Box::new(|| Box::new(EmptyPools::default())));
+    scenario
+        .meddlers
+        .push(Box::new(|| Box::new(EmptyPools::default())));
     let staged = stage(2, scenario, async |_| {}).unwrap();
     assert!(staged.took("joint-pool-dry") > 0);
 }

@@ -1,20 +1,34 @@
-//! A replaced node stays replaced, whichever machine restarts and however long either is away. Every promise is checked.
+//! A replaced node stays replaced, whichever machine restarts and however long either is away.
+//! Every promise is checked.
 #![allow(clippy::unwrap_used)]
 
-use bulkhead_harness::local::Node;
+use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{Cluster, Member, Replaced, Scenario, Staged, stage};
 use bulkhead_primitives::OperatorId;
 use bulkhead_workload::Arbitrary;
 use std::{sync::Arc, time::Duration};
 
 const LANE: &str = include_str!("../../../examples/lane.bh");
-const CONTROL: Node = Node { operator: OperatorId(0), worker: None };
-const WORKER: Node = Node { operator: OperatorId(0), worker: Some(0) };
+const CONTROL: Node = Node {
+    operator: OperatorId(0),
+    worker: None,
+};
+const WORKER: Node = Node {
+    operator: OperatorId(0),
+    worker: Some(0),
+};
 
 /// Runs the script, to its end, on a cluster that takes bids for about so many seconds.
 fn run(seconds: u64, script: impl AsyncFnOnce(&Cluster)) -> Staged {
-    let workload = Arbitrary { rounds: seconds / 10, auctions: 2, members: 2, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds: seconds / 10,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
     Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(10);
     let whole_script = async |cluster: &Cluster| {
         while cluster.bidders.lock().is_empty() {
@@ -71,7 +85,11 @@ fn nor_does_it_get_its_seat_back_while_its_successor_is_away_for_over_a_minute()
         replaced.machine.crash();
         cluster.boot(&Member::Node(WORKER));
     });
-    assert_eq!(staged.took("shard-rebuilding"), 1, "the successor's disk has missed a life");
+    assert_eq!(
+        staged.took("shard-rebuilding"),
+        1,
+        "the successor's disk has missed an incarnation"
+    );
 }
 
 #[test]
@@ -88,10 +106,15 @@ fn nor_from_a_control_node_that_has_lost_its_disk_and_hears_only_the_old_machine
         replaced.machine.crash();
         cluster.boot(&Member::Node(WORKER));
     });
-    assert_eq!(staged.took("shard-rebuilding"), 1, "the successor's disk has missed a life");
+    assert_eq!(
+        staged.took("shard-rebuilding"),
+        1,
+        "the successor's disk has missed an incarnation"
+    );
 }
 
-/// The bidders' links happen to go to the old process. Two other operators then die, so that this one is needed.
+/// The bidders' links happen to go to the old process. Two other operators then die, so that this
+/// one is needed.
 #[test]
 fn bidders_leave_a_replaced_worker() {
     run(60, async |cluster| {
@@ -100,7 +123,10 @@ fn bidders_leave_a_replaced_worker() {
         let successor = cluster.machine(&Member::Node(WORKER));
         let mut bidders = cluster.members();
         bidders.retain(|member| matches!(member, Member::Bidder(_)));
-        let bidders: Vec<_> = bidders.iter().map(|bidder| cluster.machine(bidder)).collect();
+        let bidders: Vec<_> = bidders
+            .iter()
+            .map(|bidder| cluster.machine(bidder))
+            .collect();
         for bidder in &bidders {
             world.cut(bidder, &successor);
             world.mend(bidder, &replaced.machine);
@@ -111,14 +137,22 @@ fn bidders_leave_a_replaced_worker() {
             world.mend(bidder, &successor);
         }
         cluster.reconnect(&replaced);
-        let dead = [5, 6].map(|operator| Member::Node(Node { operator: OperatorId(operator), ..WORKER }));
+        let dead = [5, 6].map(|operator| {
+            Member::Node(Node {
+                operator: OperatorId(operator),
+                ..WORKER
+            })
+        });
         for member in &dead {
             cluster.machine(member).crash();
         }
         let saved_before = cluster.history.facts().fates.len();
         pass(cluster, 20).await;
         assert!(!replaced.machine.is_up(), "the old process runs on");
-        assert!(cluster.history.facts().fates.len() > saved_before, "five sound operators save no sheet");
+        assert!(
+            cluster.history.facts().fates.len() > saved_before,
+            "five sound operators save no sheet"
+        );
         for member in &dead {
             cluster.boot(member);
         }
@@ -142,12 +176,16 @@ fn a_replaced_control_node_stops_and_does_not_start_again() {
         rejoined(cluster).await;
         cluster.reboot(&replaced);
         pass(cluster, 1).await;
-        assert!(!replaced.machine.is_up(), "the old process has started again");
+        assert!(
+            !replaced.machine.is_up(),
+            "the old process has started again"
+        );
     });
     assert_eq!(staged.took("control-grace"), 0);
 }
 
-/// The first try at a successor is cut off from its birth, so the operator makes another. Both name the same folder.
+/// The first try at a successor is cut off from its birth, so the operator makes another. Both name
+/// the same folder.
 #[test]
 fn a_new_folder_that_calls_late_does_not_retire_the_one_that_took_its_place() {
     for node in [CONTROL, WORKER] {
@@ -190,12 +228,16 @@ fn a_retired_folder_can_be_admitted_again_as_an_old_disk() {
             cluster.admit(node, Some(3)).await;
             cluster.boot(&member);
             rejoined(cluster).await;
-            assert!(cluster.world.paths().get(old_disk).copied() > before, "its disk passed for current");
+            assert!(
+                cluster.world.paths().get(old_disk).copied() > before,
+                "its disk passed for current"
+            );
         });
     }
 }
 
-/// Each empty folder calls, and is wiped again at some step of its claim. The last must not lose to the dead.
+/// Each empty folder calls, and is wiped again at some step of its claim. The last must not lose to
+/// the dead.
 #[test]
 fn the_claim_of_a_dead_folder_retires_no_successor() {
     for node in [CONTROL, WORKER] {
@@ -212,8 +254,15 @@ fn the_claim_of_a_dead_folder_retires_no_successor() {
 
 #[test]
 fn moving_a_shard_retires_nobody() {
-    let workload = Arbitrary { rounds: 12, auctions: 2, members: 2, ..Arbitrary::default() };
-    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let workload = Arbitrary {
+        rounds: 12,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
     let script = async |cluster: &Cluster| {
         for (moves, worker) in [(1, Some(0)), (2, Some(1))] {
             let node = Node { worker, ..WORKER };
@@ -227,7 +276,15 @@ fn moving_a_shard_retires_nobody() {
             cluster.drain(node, false).await;
         }
     };
-    let staged = stage(0, Scenario { workers: 2, ..scenario }, script).unwrap();
+    let staged = stage(
+        0,
+        Scenario {
+            workers: 2,
+            ..scenario
+        },
+        script,
+    )
+    .unwrap();
     assert_eq!(staged.took("shard-moved"), 2);
     assert_eq!(staged.took("folder-retired"), 0);
 }

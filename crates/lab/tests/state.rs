@@ -1,13 +1,13 @@
-//! Lasting state follows its key from shard to shard, through faults and past cheaters.
+//! Persistent state follows its key from shard to shard, through faults and past cheaters.
 //!
-//! A staged simulation compares every result with the central program's, and audits that each key is in exactly
-//! one shard of each window.
+//! A staged simulation compares every result with the central program's, and audits that each key
+//! is in exactly one shard of each window.
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
-use bulkhead_harness::local::Node;
+use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
-    intercept::{Insider, Line, Meddler, Message, Peer},
+    intercept::{Insider, Meddler, Message, Peer, TappedLink},
     simulate::{Cluster, Fault, Member, Scenario, stage},
 };
 use bulkhead_language::interface::Interface;
@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-/// `visits` is kept in the clear, and `balance` under a pad.
+/// `visits` is kept in plaintext, and `balance` under a pad.
 const ACCOUNTS: &str = "
 committee 7 tolerating 2;
 party Payer;
@@ -39,7 +39,13 @@ program accounts(account: u8) {
 }";
 
 /// The accounts that each round lists. Every one changes its shard, and most stay away for a while.
-const CHURN: &[&[u64]] = &[&[1, 2, 3, 4, 5], &[5, 1, 6], &[], &[2, 7, 6, 1], &[3, 4, 7, 5, 6, 2, 1]];
+const CHURN: &[&[u64]] = &[
+    &[1, 2, 3, 4, 5],
+    &[5, 1, 6],
+    &[],
+    &[2, 7, 6, 1],
+    &[3, 4, 7, 5, 6, 2, 1],
+];
 
 /// Three shards. Each auction gets the deposit that `deposit` gives for its account.
 fn scenario(rounds: &[&[u64]], deposit: fn(u64) -> u64) -> Scenario {
@@ -52,10 +58,23 @@ fn scenario_of(source: &str, rounds: &[&[u64]], deposit: fn(u64) -> u64) -> Scen
         let mut rows = Vec::new();
         for (round, accounts) in (0..).zip(rounds) {
             for (auction, &account) in (0..).zip(*accounts) {
-                auctions.push(Listing { round, auction, parameters: vec![account] });
+                auctions.push(Listing {
+                    round,
+                    auction,
+                    parameters: vec![account],
+                });
                 let party = Party { role: 0, number: 0 };
                 let words = Some([deposit(account)].into());
-                rows.push(Row { round, auction, input: 0, party, slot: 0, version: 1, at_ms: 0, words });
+                rows.push(Row {
+                    round,
+                    auction,
+                    input: 0,
+                    party,
+                    slot: 0,
+                    version: 1,
+                    at_ms: 0,
+                    words,
+                });
             }
         }
         let rounds = rounds.len() as u64;
@@ -69,7 +88,10 @@ fn scenario_of(source: &str, rounds: &[&[u64]], deposit: fn(u64) -> u64) -> Scen
         }
     };
     let mut scenario = Scenario::calm().deploying(source, workload).unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program.shards = 3;
+    Arc::get_mut(&mut scenario.exchanges[0])
+        .unwrap()
+        .program
+        .shards = 3;
     scenario
 }
 
@@ -106,21 +128,33 @@ fn a_key_that_stays_away_outlives_its_seeds_and_every_disk() {
     scenario.policy.old_seeds_s = 1;
     let is_saved = |cluster: &Cluster, round| {
         let facts = cluster.history.facts();
-        facts.fates.keys().any(|id| facts.sheets[id].sheet.header.shard.window.round == round)
+        facts
+            .fates
+            .keys()
+            .any(|id| facts.sheets[id].sheet.header.shard.window.round == round)
     };
     let mut is_done = false;
     let staged = stage(0, scenario, async |cluster| {
         for operator in 0..7 {
             until(cluster, || is_saved(cluster, u64::from(operator) + 2)).await;
-            let worker = Member::Node(Node { operator: OperatorId(operator), worker: Some(0) });
+            let worker = Member::Node(Node {
+                operator: OperatorId(operator),
+                worker: Some(0),
+            });
             cluster.machine(&worker).wipe();
             cluster.boot(&worker);
         }
-        until(cluster, || cluster.world.paths().get("seeds-erased") >= Some(&7)).await;
+        until(cluster, || {
+            cluster.world.paths().get("seeds-erased") >= Some(&7)
+        })
+        .await;
         is_done = !is_saved(cluster, 11);
     })
     .unwrap();
-    assert!(is_done, "the disks were wiped and the seeds erased before the key came back");
+    assert!(
+        is_done,
+        "the disks were wiped and the seeds erased before the key came back"
+    );
     assert!(staged.took("state-moved") > 0);
 }
 
@@ -128,15 +162,22 @@ fn a_key_that_stays_away_outlives_its_seeds_and_every_disk() {
 fn equal_states_never_look_alike_across_keys_rounds_and_shards() {
     // Every balance stays zero, so each carry ends in its bare pad.
     let staged = stage(0, scenario(CHURN, |_| 0), async |_| {}).unwrap();
-    let carries = staged.audits[0].0.shards.iter().flat_map(|record| &record.carry.0);
-    let pads: Vec<_> = carries.map(|carry| *carry.last_chunk::<8>().unwrap()).collect();
+    let carries = staged.audits[0]
+        .0
+        .shards
+        .iter()
+        .flat_map(|record| &record.carry.0);
+    let pads: Vec<_> = carries
+        .map(|carry| *carry.last_chunk::<8>().unwrap())
+        .collect();
     assert!(pads.len() >= 5 + 6 + 6 + 7 + 7);
     assert_eq!(pads.iter().collect::<BTreeSet<_>>().len(), pads.len());
 }
 
-/// No worker can read a carry from its own operator. Of the others, operator 0 answers with the first carry that it
-/// ever sent for that shard, operator 1 leaves the entries out of each page, operator 2 claims to have no pages,
-/// and operator 3 also alters the shard's result to fit that claim.
+/// No worker can read a carry from its own operator. Of the others, operator 0 answers with the
+/// first carry that it ever sent for that shard, operator 1 leaves the entries out of each page,
+/// operator 2 claims to have no pages, and operator 3 also alters the shard's result to fit that
+/// claim.
 #[derive(Default)]
 struct CarryForger {
     /// By shard: the first publication that was sent, with the digests of its pages.
@@ -150,24 +191,39 @@ impl CarryForger {
     fn old_opening(&mut self, publication: Publication, digests: Vec<Digest>) -> Bytes {
         let entry = self.first_openings.entry(publication.cleared.shard.index);
         let first = entry.or_insert((publication, digests.clone()));
-        self.substitutes.extend(digests.into_iter().zip(first.1.iter().copied()));
+        self.substitutes
+            .extend(digests.into_iter().zip(first.1.iter().copied()));
         codec::encode(first)
     }
 
     fn old_page(&mut self, page: Vec<Bytes>) -> Bytes {
         let digest = Carry::page_digest(&page);
         self.pages.insert(digest, page.clone());
-        let old = self.substitutes.get(&digest).and_then(|old| self.pages.get(old));
+        let old = self
+            .substitutes
+            .get(&digest)
+            .and_then(|old| self.pages.get(old));
         codec::encode(old.unwrap_or(&page))
     }
 }
 
 impl Meddler for CarryForger {
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
-        let Message::Other(frame) = &message else { return vec![message] };
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        let Message::Other(frame) = &message else {
+            return vec![message];
+        };
         if line.peer == Peer::Own {
             let is_request = matches!(codec::decode(frame), Ok(Greeting::Carry(_)));
-            return if is_request { Vec::new() } else { vec![message] };
+            return if is_request {
+                Vec::new()
+            } else {
+                vec![message]
+            };
         }
         let opening = codec::decode::<(Publication, Vec<Digest>)>(frame);
         let page = codec::decode::<Vec<Bytes>>(frame);
@@ -190,7 +246,9 @@ impl Meddler for CarryForger {
 #[test]
 fn a_carry_that_is_old_or_incomplete_is_refused() {
     let mut scenario = scenario(CHURN, distinct_deposit);
-    scenario.meddlers.push(Box::new(|| Box::new(CarryForger::default())));
+    scenario
+        .meddlers
+        .push(Box::new(|| Box::new(CarryForger::default())));
     let staged = stage(0, scenario, async |_| {}).unwrap();
     assert!(staged.took("carry-refused") > 0 && staged.took("carry-from-peer") > 0);
     assert_eq!(staged.took("results-differ"), 0);
@@ -199,10 +257,14 @@ fn a_carry_that_is_old_or_incomplete_is_refused() {
 #[test]
 fn operators_refuse_a_repeated_key_whatever_the_administrator_sends() {
     let mut answer = None;
-    stage(0, scenario(&[&[1], &[1]], distinct_deposit), async |cluster| {
-        until(cluster, || !cluster.history.facts().fates.is_empty()).await;
-        answer = Some(cluster.admin.list(0, 50, 0, [vec![4], vec![4]]).await);
-    })
+    stage(
+        0,
+        scenario(&[&[1], &[1]], distinct_deposit),
+        async |cluster| {
+            until(cluster, || !cluster.history.facts().fates.is_empty()).await;
+            answer = Some(cluster.admin.list(0, 50, 0, [vec![4], vec![4]]).await);
+        },
+    )
     .unwrap();
     let refusal = answer.unwrap().unwrap_err().to_string();
     assert!(refusal.contains("the same key"), "{refusal}");
@@ -221,30 +283,62 @@ fn state_of_several_pages_moves_whole_past_forgers_and_a_renewal() {
     }
     let source = ACCOUNTS
         .replace("input deposit", &format!("{declarations} input deposit"))
-        .replace("output visits", &format!("{shifts} copy_511 = balance; output visits"))
-        .replace("declassify balance", "declassify (balance ^ copy_0 ^ copy_510)");
+        .replace(
+            "output visits",
+            &format!("{shifts} copy_511 = balance; output visits"),
+        )
+        .replace(
+            "declassify balance",
+            "declassify (balance ^ copy_0 ^ copy_510)",
+        );
     let accounts: Vec<u64> = (0..210).collect();
-    let mut scenario =
-        scenario_of(&source, &[&accounts, &accounts[1..], &accounts[2..]], |account| account + 1);
+    let mut scenario = scenario_of(
+        &source,
+        &[&accounts, &accounts[1..], &accounts[2..]],
+        |account| account + 1,
+    );
     scenario.policy.epoch_s = 4;
-    scenario.meddlers.push(Box::new(|| Box::new(CarryForger::default())));
+    scenario
+        .meddlers
+        .push(Box::new(|| Box::new(CarryForger::default())));
 
     let staged = stage(0, scenario, async |_| {}).unwrap();
-    assert!(staged.audits[0].0.shards.iter().all(|record| record.carry.pages().len() > 1));
+    assert!(
+        staged.audits[0]
+            .0
+            .shards
+            .iter()
+            .all(|record| record.carry.pages().len() > 1)
+    );
     assert!(staged.took("state-moved") > 0 && staged.took("carry-refused") > 0);
 }
 
-/// Kills shard 0's worker at every operator as soon as the bidder has read `round`, which is before the record is on
-/// any disk, and starts them again after `outage`. Shard 1 stores its record meanwhile. Nobody cheats.
+/// Kills shard 0's worker at every operator as soon as the bidder has read `round`, which is before
+/// the record is on any disk, and starts them again after `outage`. Shard 1 stores its record
+/// meanwhile. Nobody cheats.
 fn restart_one_shard_just_after_a_result(mut scenario: Scenario, round: u64, outage: Duration) {
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program.shards = 2;
+    Arc::get_mut(&mut scenario.exchanges[0])
+        .unwrap()
+        .program
+        .shards = 2;
     scenario.workers = 2;
     let workers: Vec<_> = (0..7)
-        .map(|operator| Member::Node(Node { operator: OperatorId(operator), worker: Some(0) }))
+        .map(|operator| {
+            Member::Node(Node {
+                operator: OperatorId(operator),
+                worker: Some(0),
+            })
+        })
         .collect();
     let mut has_restarted = false;
     stage(0, scenario, async |cluster| {
-        while !cluster.history.facts().results.keys().any(|(window, _)| window.round == round) {
+        while !cluster
+            .history
+            .facts()
+            .results
+            .keys()
+            .any(|(window, _)| window.round == round)
+        {
             cluster.world.sleep(Duration::from_millis(2)).await;
         }
         // Long enough for the control nodes to publish the window.
@@ -278,16 +372,31 @@ fn seeds_are_kept_until_the_windows_that_need_them_are_stored() {
     restart_one_shard_just_after_a_result(scenario, 3, Duration::from_secs(20));
 }
 
-/// Workers that have stored a record compute it no more. So with two dead, the three that lost it are too few to
-/// compute it again, and must take it from two peers, who are too few to confirm its length.
+/// Workers that have stored a record compute it no more. So with two dead, the three that lost it
+/// are too few to compute it again, and must take it from two peers, who are too few to confirm its
+/// length.
 #[test]
 fn a_record_that_only_two_have_stored_reaches_the_rest() {
     let mut scenario = scenario(&[[1, 2].as_slice(); 3], distinct_deposit);
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program.shards = 1;
-    let worker = |operator| Member::Node(Node { operator: OperatorId(operator), worker: Some(0) });
+    Arc::get_mut(&mut scenario.exchanges[0])
+        .unwrap()
+        .program
+        .shards = 1;
+    let worker = |operator| {
+        Member::Node(Node {
+            operator: OperatorId(operator),
+            worker: Some(0),
+        })
+    };
     let staged = stage(0, scenario, async |cluster| {
         let until_read = async |round| {
-            while !cluster.history.facts().results.keys().any(|(window, _)| window.round == round) {
+            while !cluster
+                .history
+                .facts()
+                .results
+                .keys()
+                .any(|(window, _)| window.round == round)
+            {
                 cluster.world.sleep(Duration::from_millis(2)).await;
             }
         };

@@ -1,16 +1,17 @@
 //! With wide gates, a round takes only as many streams as its bids fill.
 //!
-//! Every staged run also checks each result against the central program, and that no mask covers two values.
+//! Every staged run also checks each result against the central program, and that no mask covers
+//! two values.
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 use bulkhead_compiler::Network;
-use bulkhead_joint::wire::Message as Joint;
 use bulkhead_lab::{
-    intercept::{Insider, Line, Meddler, Message},
+    intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Scenario, Staged, stage},
 };
-use bulkhead_sharing::Shape;
+use bulkhead_mpc_core::TripleLayout;
+use bulkhead_mpc_net::wire::Message as Mpc;
 use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use std::{
@@ -19,7 +20,10 @@ use std::{
 };
 
 const LANE: &str = include_str!("../../../examples/lane.bh");
-const APART: Network = Network { round_trip_micros: 60_000, megabits_per_second: 1_000 };
+const APART: Network = Network {
+    round_trip_micros: 60_000,
+    megabits_per_second: 1_000,
+};
 const STREAMS: u8 = 3;
 const STREAM_BIDS_MIN: u32 = 10;
 
@@ -29,21 +33,33 @@ type StreamsByRound = BTreeMap<u64, BTreeSet<u8>>;
 struct Watch(Arc<Mutex<StreamsByRound>>);
 
 impl Meddler for Watch {
-    fn outgoing(&mut self, _: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        if let Message::Joint(_, Joint::Vector { name, .. }) = &message {
-            self.0.lock().entry(name.shard.window.round).or_default().insert(name.stream);
+    fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+        if let Message::Mpc(_, Mpc::Vector { name, .. }) = &message {
+            self.0
+                .lock()
+                .entry(name.shard.window.round)
+                .or_default()
+                .insert(name.stream);
         }
         vec![message]
     }
 }
 
-/// Plays a round for each number, with at most so many bids. Gives how many streams each round took.
+/// Plays a round for each number, with at most so many bids. Gives how many streams each round
+/// took.
 fn play(network: Network, bids: &[usize]) -> (Vec<usize>, Staged) {
-    let plan = Arbitrary { rounds: bids.len() as u64, auctions: 12, members: 6, ..Arbitrary::default() };
+    let plan = Arbitrary {
+        rounds: bids.len() as u64,
+        auctions: 12,
+        members: 6,
+        ..Arbitrary::default()
+    };
     let thinned = |interface: &_| {
         let mut workload = plan.generate(interface);
         // The bids that are kept are spread over the auctions.
-        workload.rows.sort_by_key(|row| (row.input, row.slot, row.party, row.auction));
+        workload
+            .rows
+            .sort_by_key(|row| (row.input, row.slot, row.party, row.auction));
         let mut left = bids.to_vec();
         workload.rows.retain(|row| {
             let left = &mut left[row.round as usize];
@@ -53,16 +69,23 @@ fn play(network: Network, bids: &[usize]) -> (Vec<usize>, Staged) {
         });
         workload
     };
-    let mut scenario = Scenario::calm().deploying_on(network, LANE, thinned).unwrap();
+    let mut scenario = Scenario::calm()
+        .deploying_on(network, LANE, thinned)
+        .unwrap();
     let program = &mut Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program;
-    program.shape = Shape::new(STREAMS, 3).unwrap();
+    program.shape = TripleLayout::new(STREAMS, 3).unwrap();
     program.stream_bids_min = STREAM_BIDS_MIN;
     let seen = Arc::<Mutex<StreamsByRound>>::default();
     let shared = seen.clone();
-    scenario.meddlers.push(Box::new(move || Box::new(Watch(shared.clone()))));
+    scenario
+        .meddlers
+        .push(Box::new(move || Box::new(Watch(shared.clone()))));
     let staged = stage(0, scenario, async |_| {}).unwrap();
     let seen = seen.lock();
-    ((0..plan.rounds).map(|round| seen[&round].len()).collect(), staged)
+    (
+        (0..plan.rounds).map(|round| seen[&round].len()).collect(),
+        staged,
+    )
 }
 
 #[test]

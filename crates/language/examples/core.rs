@@ -8,7 +8,17 @@ fn main() -> std::io::Result<()> {
         match lower(&text) {
             Ok(program) => print!("{program}"),
             Err(errors) => {
-                eprintln!("{}", Diagnostic::render_all(&errors, Source { path: &path, text: &text }, false))
+                eprintln!(
+                    "{}",
+                    Diagnostic::render_all(
+                        &errors,
+                        Source {
+                            path: &path,
+                            text: &text
+                        },
+                        false
+                    )
+                )
             }
         }
     }

@@ -4,7 +4,9 @@ use crate::syntax::characters;
 use annotate_snippets::{AnnotationKind, Level, Renderer, Snippet};
 use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub enum File {
     #[default]
     Program,
@@ -12,7 +14,9 @@ pub enum File {
 }
 
 /// A range of bytes in a file.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Span {
     pub file: File,
     pub start: u32,
@@ -27,7 +31,10 @@ impl Span {
 
     /// From the start of this span to the end of a later one.
     pub fn to(self, later: Self) -> Self {
-        Self { end: later.end.max(self.end), ..self }
+        Self {
+            end: later.end.max(self.end),
+            ..self
+        }
     }
 
     pub fn range(self) -> std::ops::Range<usize> {
@@ -46,7 +53,10 @@ impl<'a> Source<'a> {
     fn file(self, file: File) -> Self {
         match file {
             File::Program => self,
-            File::Std => Self { path: "std.bh", text: crate::STD },
+            File::Std => Self {
+                path: "std.bh",
+                text: crate::STD,
+            },
         }
     }
 
@@ -81,7 +91,10 @@ impl Diagnostic {
         Self {
             code: code.into(),
             message: message.into(),
-            primary: Mark { span, text: String::new() },
+            primary: Mark {
+                span,
+                text: String::new(),
+            },
             related: Vec::new(),
             notes: Vec::new(),
             help: None,
@@ -95,7 +108,10 @@ impl Diagnostic {
     }
 
     pub fn related(mut self, span: Span, text: impl Into<String>) -> Self {
-        self.related.push(Mark { span, text: text.into() });
+        self.related.push(Mark {
+            span,
+            text: text.into(),
+        });
         self
     }
 
@@ -113,28 +129,45 @@ impl Diagnostic {
     fn render(&self, source: Source, colour: bool) -> String {
         let path = characters::masked(source.path);
         let text = characters::masked(source.text);
-        let source = Source { path: &path, text: &text };
+        let source = Source {
+            path: &path,
+            text: &text,
+        };
         let marks = || {
-            let related = self.related.iter().map(|mark| (AnnotationKind::Context, mark));
-            [(AnnotationKind::Primary, &self.primary)].into_iter().chain(related)
+            let related = self
+                .related
+                .iter()
+                .map(|mark| (AnnotationKind::Context, mark));
+            [(AnnotationKind::Primary, &self.primary)]
+                .into_iter()
+                .chain(related)
         };
         let snippets = [File::Program, File::Std].into_iter().filter_map(|file| {
             let Source { path, text } = source.file(file);
-            let within =
-                marks().filter(|(_, mark)| mark.span.file == file && text.get(mark.span.range()).is_some());
+            let within = marks().filter(|(_, mark)| {
+                mark.span.file == file && text.get(mark.span.range()).is_some()
+            });
             let annotations: Vec<_> = within
                 .map(|(kind, mark)| {
-                    kind.span(mark.span.range()).label(Some(&mark.text).filter(|text| !text.is_empty()))
+                    kind.span(mark.span.range())
+                        .label(Some(&mark.text).filter(|text| !text.is_empty()))
                 })
                 .collect();
-            (!annotations.is_empty()).then(|| Snippet::source(text).path(path).annotations(annotations))
+            (!annotations.is_empty())
+                .then(|| Snippet::source(text).path(path).annotations(annotations))
         });
-        let group =
-            annotate_snippets::Group::with_title(Level::ERROR.primary_title(&self.message).id(&self.code))
-                .elements(snippets)
-                .elements(self.notes.iter().map(|note| Level::NOTE.message(note)))
-                .elements(self.help.iter().map(|help| Level::HELP.message(help)));
-        if colour { Renderer::styled() } else { Renderer::plain() }.render(&[group])
+        let group = annotate_snippets::Group::with_title(
+            Level::ERROR.primary_title(&self.message).id(&self.code),
+        )
+        .elements(snippets)
+        .elements(self.notes.iter().map(|note| Level::NOTE.message(note)))
+        .elements(self.help.iter().map(|help| Level::HELP.message(help)));
+        if colour {
+            Renderer::styled()
+        } else {
+            Renderer::plain()
+        }
+        .render(&[group])
     }
 
     /// Several errors, with a blank line between each two.

@@ -12,18 +12,21 @@ pub struct Interface {
     pub committee: Committee,
     /// [`Party::role`] is a place in this list.
     pub roles: Vec<Role>,
-    /// Public, and given for each auction. They travel as words: each one's [`Shape::columns`] in turn.
+    /// Public, and given for each auction. They travel as words: each one's [`Shape::columns`] in
+    /// turn.
     pub parameters: Vec<Field>,
-    /// The places of the parameters' words that make up the key of lasting state, rising. State passes to the
-    /// next auction with the same key, and no round has two such. A program that has state has a key.
+    /// The places of the parameters' words that make up the key of persistent state, rising. State
+    /// passes to the next auction with the same key, and no round has two such. A program that has
+    /// state has a key.
     pub state_key: Option<Vec<usize>>,
     /// The name of each stage. There is at least one.
     pub stages: Vec<String>,
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
-    /// The policy for equivocators. If one of them is among these, the stage aborts before it starts, naming
-    /// the first in bidder order. Any other loses all its bids in that stage of that auction.
-    pub equivocation_aborts: Vec<Giver>,
+    /// The policy for equivocators. If one of them is among these, the stage aborts before it
+    /// starts, naming the first in bidder order. Any other loses all its bids in that stage of that
+    /// auction.
+    pub equivocation_aborts: Vec<SenderRole>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,21 +44,21 @@ pub struct Field {
 }
 
 /// What a list has if its declaration does not say.
-pub const MAX_SLOTS: u16 = 256;
+pub const SLOTS_MAX: u16 = 256;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Input {
     pub name: String,
     pub stage: u8,
-    pub givers: Vec<Giver>,
-    /// A party may hold a bid in each slot below this: from 1 to [`MAX_SLOTS`].
+    pub senders: Vec<SenderRole>,
+    /// A party may hold a bid in each slot below this: from 1 to [`SLOTS_MAX`].
     pub slots: u16,
     /// One bid. It holds no list.
     pub shape: Shape,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Giver {
+pub enum SenderRole {
     /// Any member of this role.
     Role(u8),
     /// The party in this word of the parameters.
@@ -72,7 +75,8 @@ pub struct Output {
     pub shape: Shape,
 }
 
-/// The type of a value that enters or leaves a program. It fixes both its JSON and its core variables.
+/// The type of a value that enters or leaves a program. It fixes both its JSON and its core
+/// variables.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Shape {
     /// One column.
@@ -101,19 +105,40 @@ impl Shape {
 
     fn list_columns(&self, depth: u8, columns: &mut Vec<Type>) {
         match self {
-            Self::Scalar(scalar) => columns.push(Type { scalar: *scalar, depth }),
-            Self::Member(_) => columns.push(Type { scalar: Scalar::Party, depth }),
+            Self::Scalar(scalar) => columns.push(Type {
+                scalar: *scalar,
+                depth,
+            }),
+            Self::Member(_) => columns.push(Type {
+                scalar: Scalar::Party,
+                depth,
+            }),
             Self::Optional(value) => {
-                columns.push(Type { scalar: Scalar::Bool, depth });
+                columns.push(Type {
+                    scalar: Scalar::Bool,
+                    depth,
+                });
                 value.list_columns(depth, columns);
             }
-            Self::Tuple(parts) => parts.iter().for_each(|part| part.list_columns(depth, columns)),
-            Self::Record(fields) => fields.iter().for_each(|field| field.shape.list_columns(depth, columns)),
-            Self::Array(item, length) => (0..*length).for_each(|_| item.list_columns(depth, columns)),
+            Self::Tuple(parts) => parts
+                .iter()
+                .for_each(|part| part.list_columns(depth, columns)),
+            Self::Record(fields) => fields
+                .iter()
+                .for_each(|field| field.shape.list_columns(depth, columns)),
+            Self::Array(item, length) => {
+                (0..*length).for_each(|_| item.list_columns(depth, columns))
+            }
             Self::List(row) | Self::Table(row) => {
-                columns.push(Type { scalar: Scalar::Bool, depth: depth + 1 });
+                columns.push(Type {
+                    scalar: Scalar::Bool,
+                    depth: depth + 1,
+                });
                 if matches!(self, Self::Table(_)) {
-                    columns.push(Type { scalar: Scalar::Party, depth: depth + 1 });
+                    columns.push(Type {
+                        scalar: Scalar::Party,
+                        depth: depth + 1,
+                    });
                 }
                 row.list_columns(depth + 1, columns);
             }
@@ -121,12 +146,16 @@ impl Shape {
     }
 }
 
-/// What one set of lasting state belongs to: the words of some of an auction's parameters.
+/// What one set of persistent state belongs to: the words of some of an auction's parameters.
 pub type StateKey = Vec<u64>;
 
 /// The line of source that makes a key of these parameters.
 pub fn state_key_line(names: &[&str]) -> String {
-    if names.is_empty() { "state per ();".into() } else { format!("state per {};", names.join(", ")) }
+    if names.is_empty() {
+        "state per ();".into()
+    } else {
+        format!("state per {};", names.join(", "))
+    }
 }
 
 impl Interface {
@@ -140,84 +169,127 @@ impl Interface {
         })
     }
 
-    /// Whether this word of the parameters is part of the key of lasting state.
+    /// Whether this word of the parameters is part of the key of persistent state.
     pub fn is_in_state_key(&self, word: usize) -> bool {
-        self.state_key.as_ref().is_some_and(|words| words.contains(&word))
+        self.state_key
+            .as_ref()
+            .is_some_and(|words| words.contains(&word))
     }
 
-    /// The parameters that make up the key of lasting state, with the places of their words.
+    /// The parameters that make up the key of persistent state, with the places of their words.
     pub fn state_key_parameters(&self) -> impl Iterator<Item = (&Field, Range<usize>)> {
-        self.parameter_words().filter(|(_, words)| self.is_in_state_key(words.start))
+        self.parameter_words()
+            .filter(|(_, words)| self.is_in_state_key(words.start))
     }
 
     /// The key of an auction with these parameters. It is empty if the program declares none.
     pub fn state_key_of(&self, parameters: &[u64]) -> StateKey {
-        self.state_key.iter().flatten().filter_map(|&word| parameters.get(word).copied()).collect()
+        self.state_key
+            .iter()
+            .flatten()
+            .filter_map(|&word| parameters.get(word).copied())
+            .collect()
     }
 
-    /// Whether `party` is this giver, in an auction with these parameters.
-    pub fn is_giver(&self, giver: Giver, party: Party, parameters: &[u64]) -> bool {
-        match giver {
-            Giver::Role(role) => {
+    /// Whether `party` is this sender, in an auction with these parameters.
+    pub fn is_sender(&self, sender: SenderRole, party: Party, parameters: &[u64]) -> bool {
+        match sender {
+            SenderRole::Role(role) => {
                 let admits = |declared: &Role| declared.family || party.number == 0;
                 party.role == role && self.roles.get(usize::from(role)).is_some_and(admits)
             }
-            Giver::Parameter(word) => parameters.get(word) == Some(&party.to_word()),
+            SenderRole::Parameter(word) => parameters.get(word) == Some(&party.to_word()),
         }
     }
 
     pub fn may_give(&self, input: &Input, party: Party, slot: u8, parameters: &[u64]) -> bool {
         u16::from(slot) < input.slots
-            && input.givers.iter().any(|&giver| self.is_giver(giver, party, parameters))
+            && input
+                .senders
+                .iter()
+                .any(|&sender| self.is_sender(sender, party, parameters))
     }
 
     /// Whether an auction has at most one bid for this input: it comes once, from one party.
     pub fn is_single(&self, input: &Input) -> bool {
-        let one_party = match input.givers[..] {
-            [Giver::Parameter(_)] => true,
-            [Giver::Role(role)] => self.roles.get(usize::from(role)).is_some_and(|role| !role.family),
+        let one_party = match input.senders[..] {
+            [SenderRole::Parameter(_)] => true,
+            [SenderRole::Role(role)] => self
+                .roles
+                .get(usize::from(role))
+                .is_some_and(|role| !role.family),
             _ => false,
         };
         one_party && input.slots == 1
     }
 
     /// The one party that may give an input that [`Self::is_single`].
-    pub fn sole_giver(&self, input: &Input, parameters: &[u64]) -> Option<Party> {
-        input.givers.first().filter(|_| self.is_single(input)).map(|giver| match *giver {
-            Giver::Role(role) => Party { role, number: 0 },
-            Giver::Parameter(word) => Party::from_word(parameters.get(word).copied().unwrap_or(0)),
-        })
+    pub fn sole_sender(&self, input: &Input, parameters: &[u64]) -> Option<Party> {
+        input
+            .senders
+            .first()
+            .filter(|_| self.is_single(input))
+            .map(|sender| match *sender {
+                SenderRole::Role(role) => Party { role, number: 0 },
+                SenderRole::Parameter(word) => {
+                    Party::from_word(parameters.get(word).copied().unwrap_or(0))
+                }
+            })
     }
 
     /// The equivocator, if any, whom the policy names in an abort.
-    pub fn blame(&self, equivocators: impl IntoIterator<Item = Party>, parameters: &[u64]) -> Option<Party> {
+    pub fn blame(
+        &self,
+        equivocators: impl IntoIterator<Item = Party>,
+        parameters: &[u64],
+    ) -> Option<Party> {
         let aborts = |party: &Party| {
-            self.equivocation_aborts.iter().any(|&giver| self.is_giver(giver, *party, parameters))
+            self.equivocation_aborts
+                .iter()
+                .any(|&sender| self.is_sender(sender, *party, parameters))
         };
         equivocators.into_iter().filter(aborts).min()
     }
 
     /// `carrier-3`. A word of no role is `nobody-3`.
     pub fn party_name(&self, party: Party) -> String {
-        let role = self.roles.get(usize::from(party.role)).map_or("nobody", |role| &role.name);
+        let role = self
+            .roles
+            .get(usize::from(party.role))
+            .map_or("nobody", |role| &role.name);
         format!("{}-{}", role.to_ascii_lowercase(), party.number)
     }
 
     pub fn party_named(&self, name: &str) -> Option<Party> {
         let (role, number) = name.rsplit_once('-')?;
-        let party = Party { role: self.role_named(role)?, number: number.parse().ok()? };
-        (party.number <= Party::MAX_NUMBER && self.is_giver(Giver::Role(party.role), party, &[]))
-            .then_some(party)
+        let party = Party {
+            role: self.role_named(role)?,
+            number: number.parse().ok()?,
+        };
+        (party.number <= Party::NUMBER_MAX
+            && self.is_sender(SenderRole::Role(party.role), party, &[]))
+        .then_some(party)
     }
 
     /// An input's place, or what to tell whoever asked for it.
     pub fn input_named(&self, name: &str) -> Result<u8, String> {
-        let names: Vec<_> = self.inputs.iter().map(|input| input.name.as_str()).collect();
-        let place = names.iter().position(|known| *known == name).map(|place| place as u8);
+        let names: Vec<_> = self
+            .inputs
+            .iter()
+            .map(|input| input.name.as_str())
+            .collect();
+        let place = names
+            .iter()
+            .position(|known| *known == name)
+            .map(|place| place as u8);
         place.ok_or_else(|| format!("there is no input `{name}`, only {}", names.join(", ")))
     }
 
     pub fn role_named(&self, name: &str) -> Option<u8> {
-        self.roles.iter().position(|role| role.name.eq_ignore_ascii_case(name))?.try_into().ok()
+        self.roles
+            .iter()
+            .position(|role| role.name.eq_ignore_ascii_case(name))?
+            .try_into()
+            .ok()
     }
 }

@@ -54,17 +54,30 @@ impl<'a> Auction<'a> {
         parameters: &'a [u64],
         state: Option<Vec<u64>>,
     ) -> Self {
-        let state = state.unwrap_or_else(|| program.state.iter().map(|state| state.initial).collect());
+        let state =
+            state.unwrap_or_else(|| program.state.iter().map(|state| state.initial).collect());
         let values = vec![Value::Word(0); program.variables.len()];
-        Self { program, number, parameters, state, values, next_stage: 0, guilty: None, watcher: None }
+        Self {
+            program,
+            number,
+            parameters,
+            state,
+            values,
+            next_stage: 0,
+            guilty: None,
+            watcher: None,
+        }
     }
 
     pub fn watched_by(self, watcher: Watcher<'a>) -> Self {
-        Self { watcher: Some(watcher), ..self }
+        Self {
+            watcher: Some(watcher),
+            ..self
+        }
     }
 
-    /// Runs the next stage on the standing bids, in any order, applying the policy for equivocators.
-    /// `random` supplies uniform words.
+    /// Runs the next stage on the standing bids, in any order, applying the policy for
+    /// equivocators. `random` supplies uniform words.
     pub fn stage(
         &mut self,
         bids: &[Bid],
@@ -72,26 +85,56 @@ impl<'a> Auction<'a> {
         random: &mut dyn FnMut() -> u64,
     ) -> Verdict {
         let program = self.program;
-        let statements = program.stages.get(self.next_stage).map_or(&[][..], Vec::as_slice);
+        let statements = program
+            .stages
+            .get(self.next_stage)
+            .map_or(&[][..], Vec::as_slice);
         self.next_stage += 1;
-        self.guilty = self.guilty.or(program.interface.blame(equivocators.iter().copied(), self.parameters));
+        self.guilty = self.guilty.or(program
+            .interface
+            .blame(equivocators.iter().copied(), self.parameters));
 
-        let mut bids: Vec<_> = bids.iter().filter(|bid| !equivocators.contains(&bid.party)).collect();
+        let mut bids: Vec<_> = bids
+            .iter()
+            .filter(|bid| !equivocators.contains(&bid.party))
+            .collect();
         bids.sort_by_key(|bid| (bid.party, bid.slot));
-        let mut run = Run { auction: self, bids, random, public: Map::new(), private: BTreeMap::new() };
+        let mut run = Run {
+            auction: self,
+            bids,
+            random,
+            public: Map::new(),
+            private: BTreeMap::new(),
+        };
         for statement in statements {
             if run.auction.guilty.is_none() {
                 run.execute(statement);
             }
         }
-        let Run { public, private, .. } = run;
-        self.guilty.map_or(Verdict::Result { public, private }, |guilty| Verdict::Abort { guilty })
+        let Run {
+            public, private, ..
+        } = run;
+        self.guilty
+            .map_or(Verdict::Result { public, private }, |guilty| {
+                Verdict::Abort { guilty }
+            })
     }
 
-    /// The yields of a block that has no effect and uses no variable from around it, such as a bidder's own part.
-    pub fn call(&mut self, block: &Block, arguments: impl IntoIterator<Item = Value>) -> Vec<Value> {
+    /// The yields of a block that has no effect and uses no variable from around it, such as a
+    /// bidder's own part.
+    pub fn call(
+        &mut self,
+        block: &Block,
+        arguments: impl IntoIterator<Item = Value>,
+    ) -> Vec<Value> {
         let (bids, public, private) = Default::default();
-        let mut run = Run { auction: self, bids, random: &mut || 0, public, private };
+        let mut run = Run {
+            auction: self,
+            bids,
+            random: &mut || 0,
+            public,
+            private,
+        };
         run.run(block, arguments);
         run.values(&block.yields)
     }
@@ -132,10 +175,16 @@ impl Run<'_, '_> {
             }
             Op::Scan { lists, body } => {
                 let mut columns = vec![Vec::new(); lists.len()];
-                self.accumulate(lists, body, |row| push_row(&mut columns, row.iter().cloned()));
+                self.accumulate(lists, body, |row| {
+                    push_row(&mut columns, row.iter().cloned())
+                });
                 columns.into_iter().map(Value::from_iter).collect()
             }
-            Op::Loop { lists, initial, body } => {
+            Op::Loop {
+                lists,
+                initial,
+                body,
+            } => {
                 let lists = self.values(lists);
                 (0..length(&lists)).fold(self.values(initial), |carried, row| {
                     self.run(body, carried.into_iter().chain(cells(&lists, row)));
@@ -144,21 +193,39 @@ impl Run<'_, '_> {
             }
             Op::Sort { keys, lists } => {
                 let order = self.order(keys);
-                lists.iter().map(|&list| self.gather(list, &order)).collect()
+                lists
+                    .iter()
+                    .map(|&list| self.gather(list, &order))
+                    .collect()
             }
             Op::Group { keys, lists } => {
                 let order = self.order(keys);
-                let groups: Vec<_> = order.chunk_by(|&a, &b| self.compare_rows(keys, a, b).is_eq()).collect();
+                let groups: Vec<_> = order
+                    .chunk_by(|&a, &b| self.compare_rows(keys, a, b).is_eq())
+                    .collect();
                 lists
                     .iter()
-                    .map(|&list| groups.iter().map(|group| self.gather(list, group)).collect())
+                    .map(|&list| {
+                        groups
+                            .iter()
+                            .map(|group| self.gather(list, group))
+                            .collect()
+                    })
                     .collect()
             }
             Op::Input { input, .. } => self.input(*input, results.len() - 2),
             Op::Keep { state, value } => return self.auction.state[*state] = self.word(*value),
-            Op::Output { output, to, when, values, .. } => return self.output(*output, *to, *when, values),
+            Op::Output {
+                output,
+                to,
+                when,
+                values,
+                ..
+            } => return self.output(*output, *to, *when, values),
             Op::Abort { guilty, when } => {
-                return self.auction.guilty = self.holds(*when).then(|| Party::from_word(self.word(*guilty)));
+                return self.auction.guilty = self
+                    .holds(*when)
+                    .then(|| Party::from_word(self.word(*guilty)));
             }
             _ => return self.auction.values[results[0].index()] = self.single(op, results[0]),
         };
@@ -179,30 +246,60 @@ impl Run<'_, '_> {
             Op::Equal(left, right) => (self.word(*left) == self.word(*right)).into(),
             Op::Less(pairs) => {
                 let rank = |var: Var| scalar(var).rank(self.word(var));
-                pairs.iter().map(|pair| rank(pair.0)).lt(pairs.iter().map(|pair| rank(pair.1))).into()
+                pairs
+                    .iter()
+                    .map(|pair| rank(pair.0))
+                    .lt(pairs.iter().map(|pair| rank(pair.1)))
+                    .into()
             }
-            Op::Select { condition, then, otherwise } => {
-                self.word(if self.word(*condition) != 0 { *then } else { *otherwise })
-            }
-            Op::Reach { keys, amounts, wanted } => self.reach(*keys, *amounts, *wanted),
+            Op::Select {
+                condition,
+                then,
+                otherwise,
+            } => self.word(if self.word(*condition) != 0 {
+                *then
+            } else {
+                *otherwise
+            }),
+            Op::Reach {
+                keys,
+                amounts,
+                wanted,
+            } => self.reach(*keys, *amounts, *wanted),
             Op::Length(list) => self.rows(*list).len() as u64,
-            Op::Annotate { value, .. } | Op::Endorse { value, .. } | Op::Claim(value) => self.word(*value),
+            Op::Annotate { value, .. } | Op::Endorse { value, .. } | Op::Claim(value) => {
+                self.word(*value)
+            }
             Op::Declassify { value, when, .. } => self.word(*value) * u64::from(self.holds(*when)),
             Op::Random => (self.random)() & scalar(result).mask(),
-            Op::Parameter(word) => {
-                self.auction.parameters.get(*word).map_or(0, |word| word & scalar(result).mask())
-            }
+            Op::Parameter(word) => self
+                .auction
+                .parameters
+                .get(*word)
+                .map_or(0, |word| word & scalar(result).mask()),
             Op::Auction => self.auction.number.into(),
             Op::Recall(state) => self.auction.state[*state],
             Op::List(items) => return self.values(items).into_iter().collect(),
             Op::Range(count) => return (0..self.word(*count)).map(Value::Word).collect(),
-            Op::Flatten(list) => return self.rows(*list).iter().flat_map(Value::rows).cloned().collect(),
-            Op::Index { list, index } => {
-                let row =
-                    usize::try_from(self.word(*index)).ok().and_then(|index| self.rows(*list).get(index));
-                return row.cloned().unwrap_or_else(|| Value::zero(program[result].ty.depth));
+            Op::Flatten(list) => {
+                return self
+                    .rows(*list)
+                    .iter()
+                    .flat_map(Value::rows)
+                    .cloned()
+                    .collect();
             }
-            _ => unreachable!("`execute` handles the operations that do not have exactly one result"),
+            Op::Index { list, index } => {
+                let row = usize::try_from(self.word(*index))
+                    .ok()
+                    .and_then(|index| self.rows(*list).get(index));
+                return row
+                    .cloned()
+                    .unwrap_or_else(|| Value::zero(program[result].ty.depth));
+            }
+            _ => {
+                unreachable!("`execute` handles the operations that do not have exactly one result")
+            }
         })
     }
 
@@ -230,7 +327,12 @@ impl Run<'_, '_> {
         let mut columns = vec![Vec::new(); body.yields.len()];
         for row in 0..length(&lists) {
             self.run(body, cells(&lists, row));
-            push_row(&mut columns, body.yields.iter().map(|&var| self.auction.value(var).clone()));
+            push_row(
+                &mut columns,
+                body.yields
+                    .iter()
+                    .map(|&var| self.auction.value(var).clone()),
+            );
         }
         columns.into_iter().map(Value::from_iter).collect()
     }
@@ -247,7 +349,11 @@ impl Run<'_, '_> {
         show(&so_far);
         for row in 1..length(&lists) {
             self.run(body, so_far.drain(..).chain(cells(&lists, row)));
-            so_far.extend(body.yields.iter().map(|&var| self.auction.value(var).clone()));
+            so_far.extend(
+                body.yields
+                    .iter()
+                    .map(|&var| self.auction.value(var).clone()),
+            );
             show(&so_far);
         }
         Some(so_far)
@@ -255,7 +361,9 @@ impl Run<'_, '_> {
 
     fn run(&mut self, body: &Block, arguments: impl IntoIterator<Item = Value>) {
         self.assign(&body.parameters, arguments);
-        body.statements.iter().for_each(|statement| self.execute(statement));
+        body.statements
+            .iter()
+            .for_each(|statement| self.execute(statement));
     }
 
     /// The rows' positions, stably sorted by key.
@@ -266,31 +374,51 @@ impl Run<'_, '_> {
     }
 
     fn compare_rows(&self, keys: &[Var], a: usize, b: usize) -> Ordering {
-        let rank =
-            |key: Var, row: usize| self.auction.program[key].ty.scalar.rank(self.rows(key)[row].word());
-        keys.iter().map(|&key| rank(key, a)).cmp(keys.iter().map(|&key| rank(key, b)))
+        let rank = |key: Var, row: usize| {
+            self.auction.program[key]
+                .ty
+                .scalar
+                .rank(self.rows(key)[row].word())
+        };
+        keys.iter()
+            .map(|&key| rank(key, a))
+            .cmp(keys.iter().map(|&key| rank(key, b)))
     }
 
     fn gather(&self, list: Var, positions: &[usize]) -> Value {
-        positions.iter().map(|&position| self.rows(list)[position].clone()).collect()
+        positions
+            .iter()
+            .map(|&position| self.rows(list)[position].clone())
+            .collect()
     }
 
     fn input(&self, input: usize, columns: usize) -> Vec<Value> {
         let interface = &self.auction.program.interface;
         let bids: Vec<_> = self.bids.iter().filter(|bid| bid.input == input).collect();
         let cell = |bid: &Bid, column: usize| bid.words.get(column).copied().unwrap_or(0);
-        if let Some(giver) = interface.sole_giver(&interface.inputs[input], self.auction.parameters) {
+        if let Some(sender) =
+            interface.sole_sender(&interface.inputs[input], self.auction.parameters)
+        {
             let fields = (0..columns).map(|column| bids.first().map_or(0, |bid| cell(bid, column)));
-            return [giver.to_word(), (!bids.is_empty()).into()]
+            return [sender.to_word(), (!bids.is_empty()).into()]
                 .into_iter()
                 .chain(fields)
                 .map(Value::Word)
                 .collect();
         }
-        let list =
-            |word: &dyn Fn(&Bid) -> u64| bids.iter().map(|bid| Value::Word(word(bid))).collect::<Value>();
+        let list = |word: &dyn Fn(&Bid) -> u64| {
+            bids.iter()
+                .map(|bid| Value::Word(word(bid)))
+                .collect::<Value>()
+        };
         let fields = (0..columns).map(|column| list(&|bid| cell(bid, column)));
-        [list(&|bid| bid.party.to_word()), list(&|bid| bid.slot.into())].into_iter().chain(fields).collect()
+        [
+            list(&|bid| bid.party.to_word()),
+            list(&|bid| bid.slot.into()),
+        ]
+        .into_iter()
+        .chain(fields)
+        .collect()
     }
 
     fn output(&mut self, output: usize, to: Option<Var>, when: Option<Var>, values: &[Var]) {
@@ -299,26 +427,33 @@ impl Run<'_, '_> {
         let mut deliveries = Vec::new();
         match to.map(|to| self.auction.value(to)) {
             Some(Value::List(parties)) => {
-                let wanted = |&row: &usize| when.is_none_or(|when| self.rows(when)[row].word() != 0);
-                let delivery = |row: usize| (Some(parties[row].word()), cells(&values, row).collect());
+                let wanted =
+                    |&row: &usize| when.is_none_or(|when| self.rows(when)[row].word() != 0);
+                let delivery =
+                    |row: usize| (Some(parties[row].word()), cells(&values, row).collect());
                 deliveries.extend((0..parties.len()).filter(wanted).map(delivery));
             }
             party => deliveries.extend(self.holds(when).then(|| (party.map(Value::word), values))),
         }
         for (party, columns) in deliveries {
             let entry = party.map(|party| self.private.entry(Party::from_word(party)).or_default());
-            entry
-                .unwrap_or(&mut self.public)
-                .insert(output.name.clone(), interface.to_json(&output.shape, &columns));
+            entry.unwrap_or(&mut self.public).insert(
+                output.name.clone(),
+                interface.to_json(&output.shape, &columns),
+            );
         }
     }
 
     fn assign(&mut self, vars: &[Var], values: impl IntoIterator<Item = Value>) {
-        vars.iter().zip(values).for_each(|(var, value)| self.auction.values[var.index()] = value);
+        vars.iter()
+            .zip(values)
+            .for_each(|(var, value)| self.auction.values[var.index()] = value);
     }
 
     fn values(&self, vars: &[Var]) -> Vec<Value> {
-        vars.iter().map(|&var| self.auction.value(var).clone()).collect()
+        vars.iter()
+            .map(|&var| self.auction.value(var).clone())
+            .collect()
     }
 
     fn word(&self, var: Var) -> u64 {
@@ -343,5 +478,8 @@ fn cells(lists: &[Value], row: usize) -> impl Iterator<Item = Value> {
 }
 
 fn push_row(columns: &mut [Vec<Value>], row: impl Iterator<Item = Value>) {
-    columns.iter_mut().zip(row).for_each(|(column, cell)| column.push(cell));
+    columns
+        .iter_mut()
+        .zip(row)
+        .for_each(|(column, cell)| column.push(cell));
 }

@@ -1,9 +1,10 @@
 //! The language in which clearing rules are written, and what a rule means.
 //!
-//! [`lower()`] takes source text to the core form, [`ir::Program`], and the [`interpreter`] runs that.
-//! `docs/language.md` is the reference.
+//! [`lower()`] takes source text to the core form, [`ir::Program`], and the [`interpreter`] runs
+//! that. `docs/language.md` is the reference.
 //!
-//! Nothing here knows how a program is split or kept secret. Labels are parsed and passed on, unchecked.
+//! Nothing here knows how a program is split or kept secret. Labels are parsed and passed on,
+//! unchecked.
 
 mod diagnostic;
 pub mod interface;
@@ -25,4 +26,4 @@ pub use value::Value;
 pub const STD: &str = include_str!("std.bh");
 
 /// How many errors one run reports.
-const MAX_ERRORS: usize = 20;
+const ERRORS_MAX: usize = 20;

@@ -1,7 +1,8 @@
-//! Scalars and their arithmetic: the one definition that folding, the interpreter and circuits all follow.
+//! Scalars and their arithmetic: the one definition that folding, the interpreter and circuits all
+//! follow.
 //!
-//! A scalar is a word that holds its bits at the low end and zeros above, negative numbers too. Every
-//! operation is total, because a failure that depended on a secret would reveal it.
+//! A scalar is a word that holds its bits at the low end and zeros above, negative numbers too.
+//! Every operation is total, because a failure that depended on a secret would reveal it.
 
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -44,7 +45,11 @@ impl Scalar {
     }
 
     pub const fn lowest(self) -> i128 {
-        if self.is_signed() { -self.highest() - 1 } else { 0 }
+        if self.is_signed() {
+            -self.highest() - 1
+        } else {
+            0
+        }
     }
 
     pub const fn highest(self) -> i128 {
@@ -59,7 +64,11 @@ impl Scalar {
     #[inline]
     pub const fn number(self, word: u64) -> i128 {
         let spare = 64 - self.bits();
-        if self.is_signed() { ((word << spare) as i64 >> spare) as i128 } else { word as i128 }
+        if self.is_signed() {
+            ((word << spare) as i64 >> spare) as i128
+        } else {
+            word as i128
+        }
     }
 
     /// The word for a number, wrapping around.
@@ -92,8 +101,8 @@ impl fmt::Display for Scalar {
     }
 }
 
-/// An operation whose operands and result have one type, except that a shift's amount has any unsigned one.
-/// `And`, `Or` and `Xor` take booleans or integers; the others take integers.
+/// An operation whose operands and result have one type, except that a shift's amount has any
+/// unsigned one. `And`, `Or` and `Xor` take booleans or integers; the others take integers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Binary {
     Add,

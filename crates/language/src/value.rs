@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// What a core variable holds, in the clear.
+/// What a core variable holds, in plaintext.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Value {
     /// A scalar, as [`crate::scalar`] represents it.
@@ -12,7 +12,11 @@ pub enum Value {
 impl Value {
     /// Zero at depth 0, and the empty list at any other.
     pub fn zero(depth: u8) -> Self {
-        if depth == 0 { Self::Word(0) } else { Self::List(Arc::default()) }
+        if depth == 0 {
+            Self::Word(0)
+        } else {
+            Self::List(Arc::default())
+        }
     }
 
     /// Zero for a list.

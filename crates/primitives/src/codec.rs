@@ -1,7 +1,7 @@
 //! The one encoding of the wire and the disk: postcard.
 //!
-//! Hashes and signatures are always taken over a value's own re-encoding, never over the bytes that it
-//! arrived in, so two spellings of one value cannot pass for two values.
+//! Hashes and signatures are always taken over a value's own re-encoding, never over the bytes that
+//! it arrived in, so two spellings of one value cannot pass for two values.
 
 mod metered;
 
@@ -23,8 +23,8 @@ pub(crate) fn append<T: Serialize + ?Sized>(to: Vec<u8>, value: &T) -> Vec<u8> {
     postcard::to_extend(value, to).expect("every sequence that we encode knows its length")
 }
 
-/// Decodes exactly one value. It may take 32 times the input's length in memory, so whatever is large and comes from
-/// another party goes through [`decode_within`] instead.
+/// Decodes exactly one value. It may take 32 times the input's length in memory, so whatever is
+/// large and comes from another party goes through [`decode_within`] instead.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     work::charge(Work::Byte, bytes.len());
     match postcard::take_from_bytes(bytes) {
@@ -38,8 +38,12 @@ pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Mal
     postcard::take_from_bytes(bytes).map_err(|_| Malformed)
 }
 
-/// Decodes exactly one value, unless the elements of its lists and maps would take more than `list_bytes_max` of memory.
-pub fn decode_within<T: DeserializeOwned>(bytes: &[u8], list_bytes_max: usize) -> Result<T, Malformed> {
+/// Decodes exactly one value, unless the elements of its lists and maps would take more than
+/// `list_bytes_max` of memory.
+pub fn decode_within<T: DeserializeOwned>(
+    bytes: &[u8],
+    list_bytes_max: usize,
+) -> Result<T, Malformed> {
     match decode_start_within(bytes, list_bytes_max)? {
         (value, []) => Ok(value),
         _ => Err(Malformed),
@@ -54,7 +58,10 @@ pub fn decode_start_within<T: DeserializeOwned>(
     let mut from = postcard::Deserializer::from_bytes(bytes);
     let left_bytes = Cell::new(list_bytes_max);
     let value = T::deserialize(Metered::new(&mut from, &left_bytes));
-    work::charge(Work::Byte, bytes.len() + (list_bytes_max - left_bytes.get()));
+    work::charge(
+        Work::Byte,
+        bytes.len() + (list_bytes_max - left_bytes.get()),
+    );
     let value = value.map_err(|_| Malformed)?;
     let rest = from.finalize().map_err(|_| Malformed)?;
     Ok((value, rest))
@@ -65,11 +72,20 @@ pub mod array {
     use serde::{Deserialize, Deserializer, Serializer, de};
     use std::fmt;
 
-    pub fn serialize<S: Serializer, const N: usize>(bytes: &[u8; N], to: S) -> Result<S::Ok, S::Error> {
-        if to.is_human_readable() { to.serialize_str(&hex::encode(bytes)) } else { to.serialize_bytes(bytes) }
+    pub fn serialize<S: Serializer, const N: usize>(
+        bytes: &[u8; N],
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            to.serialize_str(&hex::encode(bytes))
+        } else {
+            to.serialize_bytes(bytes)
+        }
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(from: D) -> Result<[u8; N], D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(
+        from: D,
+    ) -> Result<[u8; N], D::Error> {
         if !from.is_human_readable() {
             return from.deserialize_bytes(Exactly);
         }
@@ -89,7 +105,9 @@ pub mod array {
         }
 
         fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<[u8; N], E> {
-            bytes.try_into().map_err(|_| E::invalid_length(bytes.len(), &self))
+            bytes
+                .try_into()
+                .map_err(|_| E::invalid_length(bytes.len(), &self))
         }
     }
 }
@@ -109,7 +127,11 @@ mod tests {
         Unit,
         Newtype(Box<Option<Vec<u64>>>),
         Tuple(u8, Vec<u64>),
-        Struct { map: std::collections::BTreeMap<u32, Vec<u64>>, array: [u64; 4], text: String },
+        Struct {
+            map: std::collections::BTreeMap<u32, Vec<u64>>,
+            array: [u64; 4],
+            text: String,
+        },
     }
 
     #[test]
@@ -119,22 +141,38 @@ mod tests {
             (Nest::Unit, 0),
             (Nest::Newtype(Box::new(Some(vec![0; 10]))), 80),
             (Nest::Tuple(1, vec![0; 10]), 80),
-            (Nest::Struct { map, array: [1; 4], text: "free".into() }, 4 + size_of::<Vec<u64>>() + 80),
+            (
+                Nest::Struct {
+                    map,
+                    array: [1; 4],
+                    text: "free".into(),
+                },
+                4 + size_of::<Vec<u64>>() + 80,
+            ),
         ] {
             let list = vec![value];
             let needed = size_of::<Nest>() + bytes;
-            assert_eq!(decode_within::<Vec<Nest>>(&encode(&list), needed - 1), Err(Malformed));
+            assert_eq!(
+                decode_within::<Vec<Nest>>(&encode(&list), needed - 1),
+                Err(Malformed)
+            );
             assert_eq!(decode_within(&encode(&list), needed), Ok(list));
         }
     }
 
     #[test]
     fn elements_that_take_no_room_are_not_counted_out_for_ever() {
-        assert_eq!(decode_within::<Vec<()>>(&encode(&(u64::MAX >> 8)), 1 << 10), Err(Malformed));
+        assert_eq!(
+            decode_within::<Vec<()>>(&encode(&(u64::MAX >> 8)), 1 << 10),
+            Err(Malformed)
+        );
     }
 
     #[test]
     fn a_claimed_length_is_not_believed() {
-        assert_eq!(decode::<Vec<u64>>(&encode(&(u64::MAX >> 8))), Err(Malformed));
+        assert_eq!(
+            decode::<Vec<u64>>(&encode(&(u64::MAX >> 8))),
+            Err(Malformed)
+        );
     }
 }

@@ -23,7 +23,8 @@ const SMALLEST_WIDE_BATCH: usize = 6;
 #[error("not an Ed25519 public key, or one of small order, for which anybody can sign")]
 pub struct BadKey;
 
-/// An identity. It cannot be printed or serialised by accident, and is zeroed when its last clone drops.
+/// An identity. It cannot be printed or serialised by accident, and is zeroed when its last clone
+/// drops.
 #[derive(Clone)]
 pub struct SecretKey(Arc<KeyPair>);
 
@@ -43,7 +44,11 @@ impl SecretKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let signer = SigningKey::decode(Copying(seed)).expect("any 32 bytes are a key");
         let public = PublicKey(Arc::new(signer.verifying_key()));
-        Self(Arc::new(KeyPair { seed: Zeroizing::new(*seed), signer, public }))
+        Self(Arc::new(KeyPair {
+            seed: Zeroizing::new(*seed),
+            signer,
+            public,
+        }))
     }
 
     /// The key itself, for a key file or for another library that must sign as us.
@@ -70,7 +75,8 @@ impl PublicKey {
     /// Every key comes in through here: from a file, a motion or a handshake.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, BadKey> {
         let key = Self::of_any_order(bytes)?;
-        // ZIP-215 accepts a signature of zeros on any message under such a key, so anybody could bid as its party.
+        // ZIP-215 accepts a signature of zeros on any message under such a key, so anybody could
+        // bid as its party.
         if has_small_order(key.to_bytes()) {
             return Err(BadKey);
         }
@@ -78,7 +84,9 @@ impl PublicKey {
     }
 
     fn of_any_order(bytes: &[u8]) -> Result<Self, BadKey> {
-        VerifyingKey::decode(Copying(bytes)).map(|key| Self(Arc::new(key))).map_err(|_| BadKey)
+        VerifyingKey::decode(Copying(bytes))
+            .map(|key| Self(Arc::new(key)))
+            .map_err(|_| BadKey)
     }
 
     pub fn to_bytes(&self) -> [u8; 32] {
@@ -94,7 +102,8 @@ impl PublicKey {
     }
 }
 
-/// Compares bytes, since decompressing each key of a large motion would be work that a cheater could order.
+/// Compares bytes, since decompressing each key of a large motion would be work that a cheater
+/// could order.
 fn has_small_order(mut point: [u8; 32]) -> bool {
     // The y of the points of order 4, 1, 2, 8 and 8, and the first two again with p added.
     const SMALL_ORDER_YS: [&str; 7] = [
@@ -148,7 +157,8 @@ pub struct Signature(#[serde(with = "codec::array")] pub [u8; 64]);
 
 impl Signature {
     fn parse(&self) -> signing::Signature {
-        signing::Signature::decode(Copying(&self.0)).expect("any 64 bytes have the shape of a signature")
+        signing::Signature::decode(Copying(&self.0))
+            .expect("any 64 bytes have the shape of a signature")
     }
 }
 
@@ -158,17 +168,19 @@ impl fmt::Debug for Signature {
     }
 }
 
-type Claim<'a> = (&'a PublicKey, Digest, Signature);
+type SignatureToCheck<'a> = (&'a PublicKey, Digest, Signature);
 
 /// Says of each signature whether it holds. Far cheaper than checking them singly when all do.
-pub fn verify_together(claims: &[Claim], random: &mut impl CryptoRng) -> Vec<bool> {
+pub fn verify_together(claims: &[SignatureToCheck], random: &mut impl CryptoRng) -> Vec<bool> {
     let all_hold = match has_wide_multiplier() {
         true => claims.len() >= SMALLEST_WIDE_BATCH && wide_batch_holds(claims, random),
         false => claims.len() > 1 && narrow_batch_holds(claims, random),
     };
-    let holds = |(key, digest, signature): &Claim| all_hold || key.verify(digest, signature);
+    let holds =
+        |(key, digest, signature): &SignatureToCheck| all_hold || key.verify(digest, signature);
     let verdicts: Vec<bool> = work::uncharged(|| claims.iter().map(holds).collect());
-    // The price follows from the verdicts alone, so that a simulation is the same on every processor.
+    // The price follows from the verdicts alone, so that a simulation is the same on every
+    // processor.
     work::charge(Work::VerifyInBatch, claims.len());
     if verdicts.contains(&false) {
         work::charge(Work::Verify, claims.len());
@@ -176,7 +188,8 @@ pub fn verify_together(claims: &[Claim], random: &mut impl CryptoRng) -> Vec<boo
     verdicts
 }
 
-/// Without one, the library that we use for all else checks a batch at half the speed of the older one.
+/// Without one, the library that we use for all else checks a batch at half the speed of the older
+/// one.
 fn has_wide_multiplier() -> bool {
     cfg_select! {
         target_arch = "x86_64" => is_x86_feature_detected!("avx512ifma"),
@@ -184,17 +197,29 @@ fn has_wide_multiplier() -> bool {
     }
 }
 
-fn wide_batch_holds(claims: &[Claim], random: &mut impl CryptoRng) -> bool {
-    let parse = |(key, digest, signature): &Claim| ((*key).clone(), *digest, signature.parse());
-    batch_holds(&claims.iter().map(parse).collect::<Vec<_>>(), |key| &*key.0, random)
+fn wide_batch_holds(claims: &[SignatureToCheck], random: &mut impl CryptoRng) -> bool {
+    let parse =
+        |(key, digest, signature): &SignatureToCheck| ((*key).clone(), *digest, signature.parse());
+    batch_holds(
+        &claims.iter().map(parse).collect::<Vec<_>>(),
+        |key| &*key.0,
+        random,
+    )
 }
 
-fn narrow_batch_holds(claims: &[Claim], random: &mut impl CryptoRng) -> bool {
+fn narrow_batch_holds(claims: &[SignatureToCheck], random: &mut impl CryptoRng) -> bool {
     let mut points = BTreeMap::new();
-    let parse = |(key, digest, signature): &Claim| {
+    let parse = |(key, digest, signature): &SignatureToCheck| {
         let decompress = || ed25519::PublicKey::decode(Copying(&key.to_bytes())).ok();
-        let key = points.entry(key.to_bytes()).or_insert_with(decompress).clone()?;
-        Some((key, *digest, ed25519::Signature::decode(Copying(&signature.0)).ok()?))
+        let key = points
+            .entry(key.to_bytes())
+            .or_insert_with(decompress)
+            .clone()?;
+        Some((
+            key,
+            *digest,
+            ed25519::Signature::decode(Copying(&signature.0)).ok()?,
+        ))
     };
     let parsed: Option<Vec<_>> = claims.iter().map(parse).collect();
     parsed.is_some_and(|parsed| batch_holds(&parsed, |key| key, random))
@@ -227,24 +252,35 @@ mod tests {
     fn another_implementation_makes_the_same_keys_and_signatures() {
         for count in 0..200u32 {
             let (seed, digest) = (Digest::of("seed", &count).0, Digest::of("message", &count));
-            let (ours, theirs) =
-                (SecretKey::from_seed(&seed), ed25519::PrivateKey::decode(Copying(&seed)).unwrap());
+            let (ours, theirs) = (
+                SecretKey::from_seed(&seed),
+                ed25519::PrivateKey::decode(Copying(&seed)).unwrap(),
+            );
             assert_eq!(ours.public().to_bytes()[..], theirs.public_key()[..]);
-            assert_eq!(ours.sign(&digest).0[..], theirs.sign(NAMESPACE, &digest.0)[..]);
+            assert_eq!(
+                ours.sign(&digest).0[..],
+                theirs.sign(NAMESPACE, &digest.0)[..]
+            );
         }
     }
 
-    /// A key of order 2 and a commitment of order 4. Without the cofactor this never verifies alone, and verifies in
-    /// some batches, so operators would disagree on whether a sheet is signed.
+    /// A key of order 2 and a commitment of order 4. Without the cofactor this never verifies
+    /// alone, and verifies in some batches, so operators would disagree on whether a sheet is
+    /// signed.
     #[test]
     fn a_signature_of_small_order_gets_one_verdict_alone_and_in_every_batch() {
-        let key = PublicKey::of_any_order(&hex::decode(format!("ec{}7f", "ff".repeat(30))).unwrap()).unwrap();
+        let key =
+            PublicKey::of_any_order(&hex::decode(format!("ec{}7f", "ff".repeat(30))).unwrap())
+                .unwrap();
         let (honest, signature) = (SecretKey::from_seed(&[1; 32]), Signature([0; 64]));
         let alone = key.verify(&Digest::ZERO, &signature);
         let mut claims =
             vec![(honest.public(), Digest::ZERO, honest.sign(&Digest::ZERO)); SMALLEST_WIDE_BATCH];
         claims.push((&key, Digest::ZERO, signature));
-        assert!((0..64).all(|_| verify_together(&claims, &mut rand::rng())[SMALLEST_WIDE_BATCH] == alone));
+        assert!(
+            (0..64)
+                .all(|_| verify_together(&claims, &mut rand::rng())[SMALLEST_WIDE_BATCH] == alone)
+        );
     }
 
     /// Operators with different processors must agree on which sheets are signed.
@@ -253,22 +289,29 @@ mod tests {
         let number = |low: &str, fill: &str, high: &str| {
             hex::decode(format!("{low}{}{high}", fill.repeat(30))).unwrap()
         };
-        // The y of each point of small order, those again with p added where that fits, and one that is no point.
+        // The y of each point of small order, those again with p added where that fits, and one
+        // that is no point.
         let ys = [
             number("00", "00", "00"),
             number("01", "00", "00"),
             number("ec", "ff", "7f"),
-            hex::decode("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05").unwrap(),
-            hex::decode("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a").unwrap(),
+            hex::decode("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05")
+                .unwrap(),
+            hex::decode("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a")
+                .unwrap(),
             number("ed", "ff", "7f"),
             number("ee", "ff", "7f"),
             number("02", "00", "00"),
         ];
         let signed = |y: &Vec<u8>| [0, 0x80].map(|sign| [&y[..31], &[y[31] | sign]].concat());
         let points: Vec<_> = ys.iter().flat_map(signed).collect();
-        let order = hex::decode("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010").unwrap();
+        let order = hex::decode("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010")
+            .unwrap();
         let (honest, mut held) = (SecretKey::from_seed(&[1; 32]), 0);
-        for (key, commitment) in points.iter().flat_map(|key| points.iter().map(move |other| (key, other))) {
+        for (key, commitment) in points
+            .iter()
+            .flat_map(|key| points.iter().map(move |other| (key, other)))
+        {
             for scalar in [&ys[0], &ys[1], &order] {
                 let key = PublicKey::of_any_order(key).unwrap();
                 let signature = Signature([&commitment[..], scalar].concat().try_into().unwrap());
@@ -278,7 +321,10 @@ mod tests {
                 ];
                 let (alone, random) = (key.verify(&Digest::ZERO, &signature), &mut rand::rng());
                 assert_eq!(
-                    [wide_batch_holds(&claims, random), narrow_batch_holds(&claims, random)],
+                    [
+                        wide_batch_holds(&claims, random),
+                        narrow_batch_holds(&claims, random)
+                    ],
                     [alone; 2]
                 );
                 held += usize::from(alone);
@@ -297,19 +343,30 @@ mod tests {
     fn a_key_of_small_order_is_refused_as_text_and_on_the_wire() {
         let key = PublicKey::of_any_order(&[0; 32]).unwrap();
         assert_eq!(key.to_string().parse::<PublicKey>(), Err(BadKey));
-        assert_eq!(codec::decode::<PublicKey>(&codec::encode(&key)), Err(codec::Malformed));
+        assert_eq!(
+            codec::decode::<PublicKey>(&codec::encode(&key)),
+            Err(codec::Malformed)
+        );
     }
 
     #[test]
     fn a_batch_picks_out_the_one_bad_signature() {
         let key = SecretKey::from_seed(&[1; 32]);
         for (size, bad) in [(1, 0), (5, 4), (20, 7), (20, usize::MAX)] {
-            let claim = |place| {
-                let digest = Digest::of("message", &place);
-                (key.public(), if place == bad { Digest::ZERO } else { digest }, key.sign(&digest))
+            let claim = |index| {
+                let digest = Digest::of("message", &index);
+                (
+                    key.public(),
+                    if index == bad { Digest::ZERO } else { digest },
+                    key.sign(&digest),
+                )
             };
-            let verdicts = verify_together(&(0..size).map(claim).collect::<Vec<_>>(), &mut rand::rng());
-            assert_eq!(verdicts, (0..size).map(|place| place != bad).collect::<Vec<_>>());
+            let verdicts =
+                verify_together(&(0..size).map(claim).collect::<Vec<_>>(), &mut rand::rng());
+            assert_eq!(
+                verdicts,
+                (0..size).map(|index| index != bad).collect::<Vec<_>>()
+            );
         }
     }
 }

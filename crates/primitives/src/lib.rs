@@ -1,4 +1,5 @@
-//! The vocabulary that every other crate shares: who is who, hashes, signatures and the one encoding.
+//! The vocabulary that every other crate shares: who is who, hashes, signatures and the one
+//! encoding.
 //!
 //! Nothing here does I/O, and nothing here knows what a bid is.
 
@@ -16,7 +17,7 @@ pub mod work;
 
 pub use digest::Digest;
 pub use keys::{BadKey, PublicKey, SecretKey, Signature, verify_together};
-pub use names::{AuctionId, Committee, DeploymentId, Epoch, OperatorId, Party, Shard, Window};
+pub use names::{AuctionId, Committee, DeploymentId, OperatorId, Party, SeedEpoch, Shard, Window};
 pub use outcome::Outcome;
 pub use signed::{Certificate, Roster, Signed, Statement};
 pub use time::{Instant, Time};

@@ -1,4 +1,5 @@
-//! What a process says of its links to other operators. Nobody signs it, and nothing is decided by it.
+//! What a process says of its links to other operators. Nobody signs it, and nothing is decided by
+//! it.
 
 use crate::OperatorId;
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,11 @@ pub enum Transport {
     /// Within one machine, or where UDP does not get through.
     Tcp { congestion_control: String },
     /// The counts are since the link began. It sends at most its window in a round trip.
-    Quic { sent_packets: u64, lost_packets: u64, window_bytes: u64 },
+    Quic {
+        sent_packets: u64,
+        lost_packets: u64,
+        window_bytes: u64,
+    },
 }
 
 impl LinkStatus {
@@ -32,8 +37,16 @@ impl LinkStatus {
         }
         match (&mut self.transport, &other.transport) {
             (
-                Transport::Quic { sent_packets, lost_packets, window_bytes },
-                Transport::Quic { sent_packets: sent, lost_packets: lost, window_bytes: window },
+                Transport::Quic {
+                    sent_packets,
+                    lost_packets,
+                    window_bytes,
+                },
+                Transport::Quic {
+                    sent_packets: sent,
+                    lost_packets: lost,
+                    window_bytes: window,
+                },
             ) => {
                 *sent_packets += sent;
                 *lost_packets += lost;

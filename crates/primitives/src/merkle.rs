@@ -1,7 +1,7 @@
 //! Merkle trees over digests, with one proof for any number of leaves.
 //!
-//! Neighbours are joined level by level, and an odd one out moves up unchanged. The root covers the number
-//! of leaves, which fixes the shape, so an inner node cannot pass for a leaf.
+//! Neighbours are joined level by level, and an odd one out moves up unchanged. The root covers the
+//! number of leaves, which fixes the shape, so an inner node cannot pass for a leaf.
 
 use crate::Digest;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,8 @@ impl Tree {
     pub fn new(leaves: Vec<Digest>) -> Self {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let parent = |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| join(&pair[0], right));
+            let parent =
+                |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| join(&pair[0], right));
             levels.push(level.chunks(2).map(parent).collect());
         }
         Self { levels }
@@ -39,9 +40,9 @@ impl Tree {
         crown(self.leaves().len() as u32, top.unwrap_or(&Digest::ZERO))
     }
 
-    /// `places` must rise.
-    pub fn prove(&self, places: impl IntoIterator<Item = u32>) -> Proof {
-        let mut known: Vec<u32> = places.into_iter().collect();
+    /// `positions` must rise.
+    pub fn prove(&self, positions: impl IntoIterator<Item = u32>) -> Proof {
+        let mut known: Vec<u32> = positions.into_iter().collect();
         let mut siblings = Vec::new();
         for level in &self.levels {
             for family in known.chunk_by(|left, right| left / 2 == right / 2) {
@@ -49,16 +50,19 @@ impl Tree {
                     siblings.extend(level.get(*only as usize ^ 1));
                 }
             }
-            known.iter_mut().for_each(|place| *place /= 2);
+            known.iter_mut().for_each(|position| *position /= 2);
             known.dedup();
         }
-        Proof { leaves: self.leaves().len() as u32, siblings }
+        Proof {
+            leaves: self.leaves().len() as u32,
+            siblings,
+        }
     }
 }
 
 impl Proof {
-    /// The root of the tree that has these leaves at these rising places; `None` if the proof has the wrong
-    /// shape. The caller compares it with a root that it trusts.
+    /// The root of the tree that has these leaves at these rising places; `None` if the proof has
+    /// the wrong shape. The caller compares it with a root that it trusts.
     pub fn root(&self, shown: impl IntoIterator<Item = (u32, Digest)>) -> Option<Digest> {
         let mut known: Vec<(u32, Digest)> = shown.into_iter().collect();
         if !known.is_sorted_by(|left, right| left.0 < right.0) || known.last()?.0 >= self.leaves {
@@ -67,25 +71,36 @@ impl Proof {
         let (mut siblings, mut width) = (self.siblings.iter(), self.leaves);
         while width > 1 {
             let parent = |family: &[(u32, Digest)]| {
-                let (place, node) = &family[0];
+                let (position, node) = &family[0];
                 let parent = match family.get(1) {
                     Some((_, right)) => join(node, right),
-                    None if place ^ 1 >= width => *node,
-                    None if place % 2 == 0 => join(node, siblings.next()?),
+                    None if position ^ 1 >= width => *node,
+                    None if position % 2 == 0 => join(node, siblings.next()?),
                     None => join(siblings.next()?, node),
                 };
-                Some((place / 2, parent))
+                Some((position / 2, parent))
             };
-            known =
-                known.chunk_by(|left, right| left.0 / 2 == right.0 / 2).map(parent).collect::<Option<_>>()?;
+            known = known
+                .chunk_by(|left, right| left.0 / 2 == right.0 / 2)
+                .map(parent)
+                .collect::<Option<_>>()?;
             width = width.div_ceil(2);
         }
-        siblings.next().is_none().then(|| crown(self.leaves, &known[0].1))
+        siblings
+            .next()
+            .is_none()
+            .then(|| crown(self.leaves, &known[0].1))
     }
 }
 
 fn join(left: &Digest, right: &Digest) -> Digest {
-    Digest(blake3::keyed_hash(b"bulkhead: a Merkle tree's branch", [left.0, right.0].as_flattened()).into())
+    Digest(
+        blake3::keyed_hash(
+            b"bulkhead: a Merkle tree's branch",
+            [left.0, right.0].as_flattened(),
+        )
+        .into(),
+    )
 }
 
 fn crown(leaves: u32, top: &Digest) -> Digest {
@@ -99,14 +114,20 @@ mod tests {
     #[test]
     fn every_subset_of_every_small_tree_is_proved_and_nothing_else() {
         for size in 1..=9u32 {
-            let leaf = |place: u32| (place, Digest::of("leaf", &place));
-            let tree = Tree::new((0..size).map(|place| leaf(place).1).collect());
+            let leaf = |position: u32| (position, Digest::of("leaf", &position));
+            let tree = Tree::new((0..size).map(|position| leaf(position).1).collect());
             for subset in 1..1u32 << size {
-                let places = || (0..size).filter(move |place| subset >> place & 1 == 1);
-                let proof = tree.prove(places());
-                assert_eq!(proof.root(places().map(leaf)), Some(tree.root()));
-                assert_ne!(proof.root(places().map(|place| (place, leaf(place + 1).1))), Some(tree.root()));
-                assert_ne!(proof.root(places().map(|place| (place + 1, leaf(place).1))), Some(tree.root()));
+                let positions = || (0..size).filter(move |position| subset >> position & 1 == 1);
+                let proof = tree.prove(positions());
+                assert_eq!(proof.root(positions().map(leaf)), Some(tree.root()));
+                assert_ne!(
+                    proof.root(positions().map(|position| (position, leaf(position + 1).1))),
+                    Some(tree.root())
+                );
+                assert_ne!(
+                    proof.root(positions().map(|position| (position + 1, leaf(position).1))),
+                    Some(tree.root())
+                );
             }
         }
     }

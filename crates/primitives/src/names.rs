@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// An operator's place in the committee, from 0.
+/// An operator's index in the committee, from 0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct OperatorId(pub u8);
 
@@ -28,7 +28,9 @@ pub enum Committee {
 
 impl Committee {
     pub fn of_size(size: usize) -> Option<Self> {
-        [Self::Four, Self::Seven].into_iter().find(|committee| committee.size() == size)
+        [Self::Four, Self::Seven]
+            .into_iter()
+            .find(|committee| committee.size() == size)
     }
 
     /// How many may be faulty: 2 of 7.
@@ -49,7 +51,7 @@ impl Committee {
     }
 
     /// So many that one of them is honest: 3 of 7.
-    pub const fn witnesses(self) -> usize {
+    pub const fn one_honest(self) -> usize {
         self.faults() + 1
     }
 
@@ -69,14 +71,14 @@ impl Committee {
 /// A bidder in one deployment. Parties sort in bidder order, which is by number first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Party {
-    /// At most [`Party::MAX_NUMBER`].
+    /// At most [`Party::NUMBER_MAX`].
     pub number: u32,
-    /// The role's place among those that the program declares.
+    /// The role's index among those that the program declares.
     pub role: u8,
 }
 
 impl Party {
-    pub const MAX_NUMBER: u32 = (1 << 24) - 1;
+    pub const NUMBER_MAX: u32 = (1 << 24) - 1;
 
     /// The party as a 32-bit value of a program. Words sort as parties do.
     pub fn to_word(self) -> u64 {
@@ -84,14 +86,17 @@ impl Party {
     }
 
     pub fn from_word(word: u64) -> Self {
-        Self { number: word as u32 >> 8, role: word as u8 }
+        Self {
+            number: word as u32 >> 8,
+            role: word as u8,
+        }
     }
 }
 
 /// Deployments count from 0, in the order of the log.
 pub type DeploymentId = u32;
 /// The life of one set of seeds. Epochs count from 0.
-pub type Epoch = u32;
+pub type SeedEpoch = u32;
 /// Auctions count from 0 in each round.
 pub type AuctionId = u32;
 
@@ -105,26 +110,41 @@ pub struct Window {
 
 impl Window {
     pub fn first(deployment: DeploymentId) -> Self {
-        Self { deployment, round: 0, stage: 0 }
+        Self {
+            deployment,
+            round: 0,
+            stage: 0,
+        }
     }
 
     /// The window after this one, for a program of so many stages.
     pub fn next(self, stages: u8) -> Self {
         match self.stage.checked_add(1) {
             Some(stage) if stage < stages => Self { stage, ..self },
-            _ => Self { round: self.round.saturating_add(1), stage: 0, ..self },
+            _ => Self {
+                round: self.round.saturating_add(1),
+                stage: 0,
+                ..self
+            },
         }
     }
 
     pub fn previous(self, stages: u8) -> Option<Self> {
         match self.stage.checked_sub(1) {
             Some(stage) => Some(Self { stage, ..self }),
-            None => Some(Self { round: self.round.checked_sub(1)?, stage: stages.checked_sub(1)?, ..self }),
+            None => Some(Self {
+                round: self.round.checked_sub(1)?,
+                stage: stages.checked_sub(1)?,
+                ..self
+            }),
         }
     }
 
     pub fn shard(self, index: u16) -> Shard {
-        Shard { window: self, index }
+        Shard {
+            window: self,
+            index,
+        }
     }
 }
 

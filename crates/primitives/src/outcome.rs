@@ -7,7 +7,8 @@ pub enum Outcome {
     Result {
         #[serde(with = "serde_bytes")]
         public: Vec<u8>,
-        /// In bidder order: all that each recipient alone learns, XORed with its pad for this auction.
+        /// In bidder order: all that each recipient alone learns, XORed with its pad for this
+        /// auction.
         private: Vec<(Party, Vec<u8>)>,
     },
     Abort {

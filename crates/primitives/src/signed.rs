@@ -3,7 +3,8 @@
 use crate::{Committee, Digest, OperatorId, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
-/// Something that can be signed. Its domain keeps it from being taken for any other kind of statement.
+/// Something that can be signed. Its domain keeps it from being taken for any other kind of
+/// statement.
 pub trait Statement: Serialize {
     const DOMAIN: &'static str;
 
@@ -25,8 +26,15 @@ impl Roster {
     /// `None` unless there are 4 or 7 keys, all different.
     pub fn new(genesis: Digest, keys: Vec<PublicKey>) -> Option<Self> {
         let committee = Committee::of_size(keys.len())?;
-        let distinct = keys.iter().enumerate().all(|(index, key)| !keys[..index].contains(key));
-        distinct.then_some(Self { genesis, committee, keys })
+        let distinct = keys
+            .iter()
+            .enumerate()
+            .all(|(index, key)| !keys[..index].contains(key));
+        distinct.then_some(Self {
+            genesis,
+            committee,
+            keys,
+        })
     }
 
     pub fn genesis(&self) -> &Digest {
@@ -46,12 +54,15 @@ impl Roster {
     }
 
     pub fn operator(&self, key: &PublicKey) -> Option<OperatorId> {
-        self.committee.operators().find(|&operator| self.key(operator) == Some(key))
+        self.committee
+            .operators()
+            .find(|&operator| self.key(operator) == Some(key))
     }
 
     #[must_use]
     pub fn verify(&self, signer: OperatorId, digest: &Digest, signature: &Signature) -> bool {
-        self.key(signer).is_some_and(|key| key.verify(digest, signature))
+        self.key(signer)
+            .is_some_and(|key| key.verify(digest, signature))
     }
 }
 
@@ -66,12 +77,20 @@ pub struct Signed<T> {
 impl<T: Statement> Signed<T> {
     pub fn new(statement: T, roster: &Roster, signer: OperatorId, key: &SecretKey) -> Self {
         let signature = key.sign(&statement.digest(roster.genesis()));
-        Self { statement, signer, signature }
+        Self {
+            statement,
+            signer,
+            signature,
+        }
     }
 
     #[must_use]
     pub fn verify(&self, roster: &Roster) -> bool {
-        roster.verify(self.signer, &self.statement.digest(roster.genesis()), &self.signature)
+        roster.verify(
+            self.signer,
+            &self.statement.digest(roster.genesis()),
+            &self.signature,
+        )
     }
 }
 
@@ -93,20 +112,32 @@ impl<T: Statement> Certificate<T> {
     where
         T: Clone + PartialEq + 'a,
     {
-        let in_favour = votes.into_iter().filter(|vote| vote.statement == *statement);
-        let mut signatures: Vec<_> = in_favour.map(|vote| (vote.signer, vote.signature)).collect();
+        let in_favour = votes
+            .into_iter()
+            .filter(|vote| vote.statement == *statement);
+        let mut signatures: Vec<_> = in_favour
+            .map(|vote| (vote.signer, vote.signature))
+            .collect();
         signatures.sort_unstable();
         signatures.dedup_by_key(|(signer, _)| *signer);
         signatures.truncate(committee.quorum());
-        (signatures.len() == committee.quorum()).then(|| Self { statement: statement.clone(), signatures })
+        (signatures.len() == committee.quorum()).then(|| Self {
+            statement: statement.clone(),
+            signatures,
+        })
     }
 
     #[must_use]
     pub fn verify(&self, roster: &Roster) -> bool {
         let digest = self.statement.digest(roster.genesis());
         self.signatures.len() == roster.committee().quorum()
-            && self.signatures.is_sorted_by(|(earlier, _), (later, _)| earlier < later)
-            && self.signatures.iter().all(|(signer, signature)| roster.verify(*signer, &digest, signature))
+            && self
+                .signatures
+                .is_sorted_by(|(earlier, _), (later, _)| earlier < later)
+            && self
+                .signatures
+                .iter()
+                .all(|(signer, signature)| roster.verify(*signer, &digest, signature))
     }
 }
 
@@ -122,9 +153,16 @@ mod tests {
     }
 
     fn cluster(genesis: Digest) -> (Roster, Vec<Signed<Claim>>) {
-        let keys: Vec<_> = (0..7).map(|seed| SecretKey::from_seed(&[seed; 32])).collect();
-        let roster = Roster::new(genesis, keys.iter().map(|key| key.public().clone()).collect()).unwrap();
-        let vote = |signer: OperatorId| Signed::new(Claim(1), &roster, signer, &keys[signer.index()]);
+        let keys: Vec<_> = (0..7)
+            .map(|seed| SecretKey::from_seed(&[seed; 32]))
+            .collect();
+        let roster = Roster::new(
+            genesis,
+            keys.iter().map(|key| key.public().clone()).collect(),
+        )
+        .unwrap();
+        let vote =
+            |signer: OperatorId| Signed::new(Claim(1), &roster, signer, &keys[signer.index()]);
         let votes = roster.committee().operators().map(vote).collect();
         (roster, votes)
     }
@@ -133,7 +171,10 @@ mod tests {
     fn a_certificate_takes_five_different_operators() {
         let (roster, votes) = cluster(Digest::ZERO);
         let repeated = votes[..4].iter().chain(&votes[..1]);
-        assert_eq!(Certificate::gather(&Claim(1), repeated, Committee::Seven), None);
+        assert_eq!(
+            Certificate::gather(&Claim(1), repeated, Committee::Seven),
+            None
+        );
 
         let mut certificate = Certificate::gather(&Claim(1), &votes, Committee::Seven).unwrap();
         assert!(certificate.verify(&roster));

@@ -1,4 +1,5 @@
-//! The two clocks. Their readings are different types, so an interval cannot end on a clock that may be set.
+//! The two clocks. Their readings are different types, so an interval cannot end on a clock that
+//! may be set.
 //!
 //! ```compile_fail
 //! use bulkhead_primitives::{Instant, Time};
@@ -11,17 +12,22 @@ use std::{
     time::Duration,
 };
 
-/// A moment by somebody's wall clock, which may be wrong and may jump either way. It is for closes, and for what
-/// people read. Time decides when things are tried, never what is true.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// A moment by somebody's wall clock, which may be wrong and may jump either way. It is for closes,
+/// and for what people read. Time decides when things are tried, never what is true.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(transparent)]
 pub struct Time {
     pub unix_micros: u64,
 }
 
-/// A moment by one process's monotonic clock, which never jumps. It is for intervals and deadlines, and means
-/// nothing to another process, which can only echo it. The default is long before any reading.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// A moment by one process's monotonic clock, which never jumps. It is for intervals and deadlines,
+/// and means nothing to another process, which can only echo it. The default is long before any
+/// reading.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(transparent)]
 pub struct Instant {
     micros: u64,
@@ -42,7 +48,9 @@ macro_rules! arithmetic {
             type Output = Self;
 
             fn add(self, span: Duration) -> Self {
-                Self { $micros: self.$micros.saturating_add(micros(span)) }
+                Self {
+                    $micros: self.$micros.saturating_add(micros(span)),
+                }
             }
         }
 
@@ -50,7 +58,9 @@ macro_rules! arithmetic {
             type Output = Self;
 
             fn sub(self, span: Duration) -> Self {
-                Self { $micros: self.$micros.saturating_sub(micros(span)) }
+                Self {
+                    $micros: self.$micros.saturating_sub(micros(span)),
+                }
             }
         }
     };

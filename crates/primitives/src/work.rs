@@ -1,7 +1,8 @@
 //! A meter of the work that this thread has done, from which the simulator charges virtual time.
 //!
-//! Whatever a peer can make us do in bulk adds its price here: signatures, hashes, decoding, and lookups in state
-//! that grows. The prices are round figures for one core of a server. Nothing in a node reads the meter.
+//! Whatever a peer can make us do in bulk adds its price here: signatures, hashes, decoding, and
+//! lookups in state that grows. The prices are round figures for one core of a server. Nothing in a
+//! node reads the meter.
 
 use std::{cell::Cell, time::Duration};
 
@@ -34,7 +35,11 @@ thread_local! {
 }
 
 pub fn charge(work: Work, times: usize) {
-    SPENT_NANOS.set(SPENT_NANOS.get().saturating_add(work.nanos().saturating_mul(times as u64)));
+    SPENT_NANOS.set(
+        SPENT_NANOS
+            .get()
+            .saturating_add(work.nanos().saturating_mul(times as u64)),
+    );
 }
 
 /// All that this thread has been charged so far.

@@ -1,7 +1,8 @@
 //! The link between an operator's administrator and its control node.
 //!
-//! An administrator speaks for one operator. A change happens when five of them approve the same motion.
-//! Each frame is one message. Any request may be repeated, and a node that is behind answers only `Status`.
+//! An administrator speaks for one operator. A change happens when five of them approve the same
+//! motion. Each frame is one message. Any request may be repeated, and a node that is behind
+//! answers only `Status`.
 
 use crate::{
     circuits::{Circuits, Computing},
@@ -10,7 +11,7 @@ use crate::{
     genesis::{Genesis, Unanimous},
     motion::Motion,
 };
-use bulkhead_primitives::{DeploymentId, Digest, Epoch, OperatorId, Window, link::LinkStatus};
+use bulkhead_primitives::{DeploymentId, Digest, OperatorId, SeedEpoch, Window, link::LinkStatus};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +21,8 @@ pub const FRAME_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered once the log has enacted the motion, or as soon as this operator will not approve it.
+    /// Answered once the log has enacted the motion, or as soon as this operator will not approve
+    /// it.
     Approve(Motion),
     /// Closes a window now, at this operator, whatever the schedule says.
     Close(Window),
@@ -32,10 +34,10 @@ pub enum Request {
     },
     /// Calls for new seeds now. The others join in once t + 1 have called. Answered with `Status`.
     Renew {
-        epoch: Epoch,
+        epoch: SeedEpoch,
     },
-    /// Moves every shard off one of this operator's workers, or lets it have shards again. Answered with
-    /// `Status`.
+    /// Moves every shard off one of this operator's workers, or lets it have shards again. Answered
+    /// with `Status`.
     Drain {
         worker: String,
         drain: bool,
@@ -54,7 +56,7 @@ pub enum Reply {
     Closing(Window),
     Status(Box<Status>),
     Genesis(Unanimous<Genesis>),
-    /// Each is an encoded `bulkhead_log::Final`. There are none at the end of the log.
+    /// Each is an encoded `bulkhead_consensus::Final`. There are none at the end of the log.
     Log {
         after: u64,
         finals: Vec<Bytes>,
@@ -69,9 +71,9 @@ pub struct Status {
     pub genesis: Option<Digest>,
     /// The number of the folder that holds the control node's seat.
     pub folder: Option<Generation>,
-    pub epoch: Epoch,
+    pub epoch: SeedEpoch,
     /// The epochs whose seeds this operator has.
-    pub seeds: Vec<Epoch>,
+    pub seeds: Vec<SeedEpoch>,
     /// While a ceremony goes on: whose part is missing, or does not match ours.
     pub ceremony_awaits: Option<Vec<OperatorId>>,
     /// Who is to make the log's next block.
@@ -82,20 +84,22 @@ pub struct Status {
     /// How many entries wait for a block.
     pub log_pending: u64,
     pub peers: Vec<PeerStatus>,
-    /// To the slowest of the nearest quorum, with passing delays left out. `None` until so many peers have answered.
+    /// To the slowest of the nearest quorum, with passing delays left out. `None` until so many
+    /// peers have answered.
     pub round_trip_us: Option<u64>,
     /// The control node's own.
     pub links: Vec<LinkStatus>,
     pub workers: Vec<WorkerStatus>,
     pub deployments: Vec<DeploymentStatus>,
-    /// The serial numbers of motions that this operator approves and the log has not enacted, each with the
-    /// operators known to approve.
+    /// The serial numbers of motions that this operator approves and the log has not enacted, each
+    /// with the operators known to approve.
     pub motions: Vec<(u64, Vec<OperatorId>)>,
-    pub named: Vec<OperatorId>,
+    #[serde(rename = "named")]
+    pub blamed: Vec<OperatorId>,
     /// The grace period; `None` if it is turned off.
     pub grace_ms: Option<u64>,
-    /// The address of each process that has ever gone on by the grace period, and when it last did, in
-    /// microseconds of Unix time.
+    /// The address of each process that has ever gone on by the grace period, and when it last did,
+    /// in microseconds of Unix time.
     pub grace_used: Vec<(String, u64)>,
     pub sent_bytes: u64,
     /// What each of its workers has.
@@ -157,7 +161,8 @@ pub struct DeploymentStatus {
     pub period_ms: u64,
     /// How much later than by the schedule it closes, because of an outage.
     pub close_moved_ms: u64,
-    /// Set once the deployment is retired. After this round, `open` is a window that will never open.
+    /// Set once the deployment is retired. After this round, `open` is a window that will never
+    /// open.
     pub last_round: Option<u64>,
     pub auctions: u64,
     pub published: Option<Window>,

@@ -1,9 +1,9 @@
 //! The link between a bidder and one operator's gateway.
 //!
-//! Every request may be repeated, and every reply says what it answers. A bidder believes a fact when
-//! enough operators agree that one is honest, and receipts and results by their signatures.
-//! A link is also a subscription: the gateway sends its calendar with the welcome, and again whenever it changes.
-//! Whatever can be large comes in [pages](crate::page).
+//! Every request may be repeated, and every reply says what it answers. A bidder believes a fact
+//! when enough operators agree that one is honest, and receipts and results by their signatures. A
+//! link is also a subscription: the gateway sends its calendar with the welcome, and again whenever
+//! it changes. Whatever can be large comes in [pages](crate::page).
 
 use crate::{
     close::Moves,
@@ -13,16 +13,16 @@ use crate::{
     page::PieceName,
     receipt::Receipt,
     record::Piece,
-    results::{Attestation, Excerpt, SignedHead},
+    results::{Attestation, ProvedResults, SignedHead},
     sheet::{Refusal, Sheet, SheetId},
 };
-use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Epoch, Party, Shard, Time, Window};
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, SeedEpoch, Shard, Time, Window};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, time::Duration};
 
 /// The largest request that a gateway takes.
-pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+pub const REQUEST_BYTES_MAX: usize = 4 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -33,22 +33,25 @@ pub enum Request {
     /// Which windows are open, and when they close.
     Calendar,
     PadKeys {
-        epoch: Epoch,
+        epoch: SeedEpoch,
     },
-    /// A round's epoch, how many auctions it has so far, and the parameters of these few, which are rising.
+    /// A round's epoch, how many auctions it has so far, and the parameters of these few, which are
+    /// rising.
     Auctions {
         round: u64,
         wanted: Vec<AuctionId>,
     },
-    /// The party's own sheets. Those that come too late for a receipt are answered once the log has agreed.
+    /// The party's own sheets. Those that come too late for a receipt are answered once the log has
+    /// agreed.
     Submit(Vec<Sheet>),
-    /// A page of the party's own sheets that the operator holds, for a bidder that has lost its disk.
+    /// A page of the party's own sheets that the operator holds, for a bidder that has lost its
+    /// disk.
     MySheets {
         shard: Shard,
         after: Option<SheetId>,
     },
-    /// Answered once the operator has signed the window's head, with every auction in which the party has a bid in
-    /// the agreed set, is a parameter or gets an output, and with these besides.
+    /// Answered once the operator has signed the window's head, with every auction in which the
+    /// party has a bid in the agreed set, is a parameter or gets an output, and with these besides.
     Watch {
         shard: Shard,
         also: Interest,
@@ -80,10 +83,11 @@ pub enum Interest {
 /// An auction's number, and its parameters.
 pub type Listed = (AuctionId, Vec<u64>);
 
-/// The first [page](crate::page::listing_page_length) of the auctions of interest in a range of a round's listing.
+/// The first [page](crate::page::listing_page_length) of the auctions of interest in a range of a
+/// round's listing.
 ///
-/// A listing only grows, and an operator answers only once it has the whole range. So all honest operators give the
-/// same page, however far each has got in the log.
+/// A listing only grows, and an operator answers only once it has the whole range. So all honest
+/// operators give the same page, however far each has got in the log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
     pub round: u64,
@@ -103,7 +107,8 @@ pub fn selection_digest(auctions: &[Listed]) -> Digest {
     Digest::of("selected auctions", auctions)
 }
 
-/// The most memory that the lists in one reply may take: enough for a million results, or two million auctions.
+/// The most memory that the lists in one reply may take: enough for a million results, or two
+/// million auctions.
 pub const REPLY_LIST_BYTES_MAX: usize = 128 << 20;
 
 /// Holds pad keys, so it cannot be printed.
@@ -114,16 +119,18 @@ pub enum Reply {
     Unknown,
     /// Comes unasked too.
     Calendar(Calendar),
-    /// The operator's part of the party's pad keys, encoded. Empty for a past epoch whose seeds it lacks.
+    /// The operator's part of the party's pad keys, encoded. Empty for a past epoch whose seeds it
+    /// lacks.
     PadKeys {
-        epoch: Epoch,
+        epoch: SeedEpoch,
         keys: Bytes,
     },
-    /// A round that closed several rounds ago has only its epoch left. Its auctions are in its results.
+    /// A round that closed several rounds ago has only its epoch left. Its auctions are in its
+    /// results.
     Auctions {
         round: u64,
         wanted: Vec<AuctionId>,
-        epoch: Epoch,
+        epoch: SeedEpoch,
         listed: u32,
         auctions: Vec<Listed>,
     },
@@ -138,7 +145,7 @@ pub enum Reply {
         sheets: Vec<Sheet>,
         is_last: bool,
     },
-    Results(Box<Excerpt>),
+    Results(Box<ProvedResults>),
     Record(Piece),
     /// In place of results that others are sending, or that are too large to be
     /// [sent unasked](crate::page::Delivery): which of the shard's auctions they are for, rising,
@@ -147,7 +154,8 @@ pub enum Reply {
         attestation: Box<Attestation>,
         auctions: Vec<(AuctionId, u64)>,
     },
-    /// Follows an answer to `Watch` that had only the operator's own signature: the head under a quorum's.
+    /// Follows an answer to `Watch` that had only the operator's own signature: the head under a
+    /// quorum's.
     Certified(Box<SignedHead>),
     Page {
         name: PieceName,
@@ -164,7 +172,7 @@ pub enum Reply {
     },
 }
 
-/// What never changes about a party's place in a deployment.
+/// What never changes about a party's index in a deployment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
     pub genesis: Genesis,
@@ -179,7 +187,8 @@ pub struct Calendar {
     pub open: Window,
     pub schedule: Schedule,
     pub moves: Moves,
-    /// Set once the deployment is retired. After this round, `open` is a window that will never open.
+    /// Set once the deployment is retired. After this round, `open` is a window that will never
+    /// open.
     pub last_round: Option<u64>,
 }
 
@@ -189,20 +198,25 @@ impl Calendar {
         self.last_round.filter(|last| *last < round)
     }
 
-    /// When a shard of a window that is not agreed closes: by the schedule, or later after an outage.
+    /// When a shard of a window that is not agreed closes: by the schedule, or later after an
+    /// outage.
     pub fn close_of_shard(&self, shard: Shard, program: &Program) -> Time {
-        self.moves.close_of(&self.schedule, shard, program.form.stages)
+        self.moves
+            .close_of(&self.schedule, shard, program.form.stages)
     }
 
-    /// Until when every auction of a window takes bids. Those whose shard had an outage may take them for longer.
+    /// Until when every auction of a window takes bids. Those whose shard had an outage may take
+    /// them for longer.
     pub fn close_of(&self, window: Window, program: &Program) -> Time {
-        let closes = (0..program.shards).map(|index| self.close_of_shard(window.shard(index), program));
+        let closes =
+            (0..program.shards).map(|index| self.close_of_shard(window.shard(index), program));
         closes.min().unwrap_or(Time::NEVER)
     }
 
     /// How much later than by the schedule that is.
     pub fn delay_of(&self, window: Window, program: &Program) -> Duration {
-        self.close_of(window, program).since(self.schedule.close_of(window, program.form.stages))
+        self.close_of(window, program)
+            .since(self.schedule.close_of(window, program.form.stages))
     }
 
     /// The open shards that close later than the schedule says, and when.

@@ -1,16 +1,17 @@
 //! Which circuits compute a deployment's results, and how workers get on with them.
 //!
-//! A program fixes its results. The *circuits* fix how they are reached, and so which gate takes which mask. If two
-//! honest operators put one mask on different values, t listeners could read the difference. So the ledger names one
-//! set of circuits for each deployment, a worker computes only if it has those very ones, and the masks of one
-//! [serial](CircuitsSerial) are never those of another.
+//! A program fixes its results. The *circuits* fix how they are reached, and so which gate takes
+//! which mask. If two honest operators put one mask on different values, t listeners could read the
+//! difference. So the ledger names one set of circuits for each deployment, a worker computes only
+//! if it has those very ones, and the masks of one [serial](CircuitsSerial) are never those of
+//! another.
 //!
-//! A motion to change the circuits names no window, since the ledger cannot see which are published. Every window
-//! that a worker has not stored is computed under the latest serial, perhaps for the second time. Nothing under a
-//! head may therefore depend on the circuits.
+//! A motion to change the circuits names no window, since the ledger cannot see which are
+//! published. Every window that a worker has not stored is computed under the latest serial,
+//! perhaps for the second time. Nothing under a head may therefore depend on the circuits.
 
+pub use bulkhead_mpc_core::CircuitsSerial;
 use bulkhead_primitives::{DeploymentId, Digest, Shard};
-pub use bulkhead_sharing::CircuitsSerial;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -20,14 +21,19 @@ pub struct Circuits {
     pub serial: CircuitsSerial,
     /// Of all that a worker is built from: see `bulkhead_deployment::CIRCUITS_HASH`.
     pub hash: Digest,
-    /// What the circuits are tuned for. Unlike the compiler's network, it is not in the program's hash.
+    /// What the circuits are tuned for. Unlike the compiler's network, it is not in the program's
+    /// hash.
     pub network: Network,
 }
 
 impl Circuits {
     /// The circuits that may follow these.
     pub fn next(&self, hash: Digest, network: Network) -> Self {
-        Self { serial: CircuitsSerial(self.serial.0.saturating_add(1)), hash, network }
+        Self {
+            serial: CircuitsSerial(self.serial.0.saturating_add(1)),
+            hash,
+            network,
+        }
     }
 }
 
@@ -62,7 +68,8 @@ pub struct Computing {
     pub stalls: Vec<Stall>,
     /// For each shard that this process has computed.
     pub costs: Vec<(DeploymentId, u16, Cost)>,
-    /// For each shard that has had bids here, the bytes that a window like its latest ones sends to each peer.
+    /// For each shard that has had bids here, the bytes that a window like its latest ones sends to
+    /// each peer.
     pub demands: Vec<(DeploymentId, u16, u64)>,
 }
 

@@ -1,17 +1,22 @@
 //! When a shard closes, and how the log moves that after an outage.
 //!
-//! A shard that closes by the clock is owed its *least time*: an unbroken stretch before its close in which a quorum
-//! of operators takes bids. That stretch is its *rush*. An operator that saw it broken, and whose peers do not refute
-//! that, signs an [`OutageReport`]. Reports from t + 1 operators are a [`MoveClose`], an entry of the log.
+//! A shard that closes by the clock is owed its *least time*: an unbroken stretch before its close
+//! in which a quorum of operators takes bids. That stretch is its *rush*. An operator that saw it
+//! broken, and whose peers do not refute that, signs an [`OutageReport`]. Reports from t + 1
+//! operators are a [`MoveClose`], an entry of the log.
 //!
-//! Each shard has its own close, since it has its own workers and so its own outages. Each later shard with the same
-//! index then closes at least its least time after the one before, until the schedule has caught up.
+//! Each shard has its own close, since it has its own workers and so its own outages. Each later
+//! shard with the same index then closes at least its least time after the one before, until the
+//! schedule has caught up.
 //!
 //! The log orders moves and seals, so a close that it shows is true:
 //!
-//! - it takes no move once the shard has a seal, nor a seal before the previous window's shard has one;
-//! - a seal names how many moves its signer had seen, and the log refuses one that a move has overtaken;
-//! - a new schedule counts as a move of every shard that has no seal, and cannot put off the close of one that has.
+//! - it takes no move once the shard has a seal, nor a seal before the previous window's shard has
+//!   one;
+//! - a seal names how many moves its signer had seen, and the log refuses one that a move has
+//!   overtaken;
+//! - a new schedule counts as a move of every shard that has no seal, and cannot put off the close
+//!   of one that has.
 
 use crate::{motion::Schedule, timing};
 use bulkhead_primitives::{Committee, Shard, Signed, Statement, Time, Window};
@@ -31,8 +36,8 @@ pub struct OutageReport {
     pub shard: Shard,
     /// The close that is to move.
     pub close: Time,
-    /// The [count](Moves::count) of moves in the signer's ledger. So a report serves for one move only, even if the
-    /// administrators then put the close back.
+    /// The [count](Moves::count) of moves in the signer's ledger. So a report serves for one move
+    /// only, even if the administrators then put the close back.
     pub moves: u64,
     /// The close that would give the shard its least time.
     pub proposed: Time,
@@ -61,14 +66,21 @@ impl MoveClose {
                 && report.moves == moves
                 && new_close.since(report.proposed) <= timing::CLOCK_SKEW_MAX
         };
-        self.reports.len() == committee.witnesses()
-            && self.reports.is_sorted_by(|earlier, later| earlier.signer < later.signer)
+        self.reports.len() == committee.one_honest()
+            && self
+                .reports
+                .is_sorted_by(|earlier, later| earlier.signer < later.signer)
             && self.reports.iter().all(is_in_agreement)
     }
 
-    /// The latest proposal. One of them is honest, so cheaters cannot shorten the time, and add little to it.
+    /// The latest proposal. One of them is honest, so cheaters cannot shorten the time, and add
+    /// little to it.
     pub fn new_close(&self) -> Time {
-        self.reports.iter().map(|report| report.statement.proposed).max().unwrap_or_default()
+        self.reports
+            .iter()
+            .map(|report| report.statement.proposed)
+            .max()
+            .unwrap_or_default()
     }
 }
 
@@ -94,35 +106,57 @@ impl Moves {
     /// When a shard of a window that is not agreed closes.
     pub fn close_of(&self, schedule: &Schedule, shard: Shard, stages: u8) -> Time {
         let mut close = schedule.close_of(shard.window, stages);
-        let Some(moves) = self.0.get(&shard.index) else { return close };
+        let Some(moves) = self.0.get(&shard.index) else {
+            return close;
+        };
         for (earlier, moved) in moves.recent.range(..=shard.window) {
-            close = close.max(moved.close + least_time_between(schedule, *earlier, shard.window, stages));
+            close = close
+                .max(moved.close + least_time_between(schedule, *earlier, shard.window, stages));
         }
         close
     }
 
-    /// How many moves there have been of this shard, and of those with its index in earlier windows. Until the
-    /// shard has a seal in the log this only grows. From then until its window is agreed, it stays as it is.
+    /// How many moves there have been of this shard, and of those with its index in earlier
+    /// windows. Until the shard has a seal in the log this only grows. From then until its window
+    /// is agreed, it stays as it is.
     pub fn count(&self, shard: Shard) -> u64 {
-        let Some(moves) = self.0.get(&shard.index) else { return 0 };
-        let recent: u64 = moves.recent.range(..=shard.window).map(|(_, moved)| moved.times).sum();
+        let Some(moves) = self.0.get(&shard.index) else {
+            return 0;
+        };
+        let recent: u64 = moves
+            .recent
+            .range(..=shard.window)
+            .map(|(_, moved)| moved.times)
+            .sum();
         moves.spent + recent
     }
 
     pub(crate) fn add(&mut self, shard: Shard, close: Time) {
-        let moved = self.0.entry(shard.index).or_default().recent.entry(shard.window).or_default();
+        let moved = self
+            .0
+            .entry(shard.index)
+            .or_default()
+            .recent
+            .entry(shard.window)
+            .or_default();
         moved.close = close;
         moved.times += 1;
     }
 
-    /// Puts every close back on the schedule. The counts stay, or a seal that was void would be good again.
+    /// Puts every close back on the schedule. The counts stay, or a seal that was void would be
+    /// good again.
     pub(crate) fn cancel(&mut self) {
-        for moved in self.0.values_mut().flat_map(|moves| moves.recent.values_mut()) {
+        for moved in self
+            .0
+            .values_mut()
+            .flat_map(|moves| moves.recent.values_mut())
+        {
             moved.close = Time::default();
         }
     }
 
-    /// Counts a move that puts off no close, and so voids the seals of this shard and of later ones with its index.
+    /// Counts a move that puts off no close, and so voids the seals of this shard and of later ones
+    /// with its index.
     pub(crate) fn void_seals(&mut self, shard: Shard) {
         self.add(shard, Time::default());
     }
@@ -133,7 +167,8 @@ impl Moves {
         for ShardMoves { recent, spent } in self.0.values_mut() {
             recent.retain(|window, moved| {
                 let is_in_force = *window >= first_open
-                    || moved.close + least_time_between(schedule, *window, first_open, stages) > scheduled;
+                    || moved.close + least_time_between(schedule, *window, first_open, stages)
+                        > scheduled;
                 if !is_in_force {
                     *spent += moved.times;
                 }
@@ -145,7 +180,10 @@ impl Moves {
 
 /// The least time from one window's close to that of a later window.
 fn least_time_between(schedule: &Schedule, earlier: Window, later: Window, stages: u8) -> Duration {
-    let index = |window: Window| u128::from(window.round) * u128::from(stages) + u128::from(window.stage);
+    let index =
+        |window: Window| u128::from(window.round) * u128::from(stages) + u128::from(window.stage);
     let windows = index(later).saturating_sub(index(earlier));
-    schedule.least_time().saturating_mul(windows.try_into().unwrap_or(u32::MAX))
+    schedule
+        .least_time()
+        .saturating_mul(windows.try_into().unwrap_or(u32::MAX))
 }

@@ -1,19 +1,21 @@
 //! The link between a control node and one of its own workers, who trust each other.
 //!
-//! The feed is ordered: each frame is `(sequence: u64, Feed)`, counting from 0 on each link. A worker that
-//! sees a gap, or hears nothing for some seconds, hangs up. The next link starts again with [`Feed::Start`].
+//! The feed is ordered: each frame is `(sequence: u64, Feed)`, counting from 0 on each link. A
+//! worker that sees a gap, or hears nothing for some seconds, hangs up. The next link starts again
+//! with [`Feed::Start`].
 //!
-//! Only a worker on the folder that holds its seat is fed. Any other is told who does, and nothing else.
+//! Only a worker on the folder that holds its seat is fed. Any other is told who does, and nothing
+//! else.
 
 use crate::{
     circuits::Computing,
     folder::{Folder, FolderId},
     ledger::{Entry, Snapshot},
-    results::{Attestation, Cleared, Publication},
-    seal::HeldSeal,
+    results::{Attestation, Publication, ShardResult},
+    seal::CertifiedSeal,
 };
 use bulkhead_primitives::{
-    Certificate, DeploymentId, Digest, Epoch, OperatorId, Shard, Window, link::LinkStatus,
+    Certificate, DeploymentId, Digest, OperatorId, SeedEpoch, Shard, Window, link::LinkStatus,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,7 +23,8 @@ use serde::{Deserialize, Serialize};
 /// From the control node. Holds seeds, so it cannot be printed.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Feed {
-    /// The folder that holds this worker's seat. It comes before `Start`, and again if the worker is replaced.
+    /// The folder that holds this worker's seat. It comes before `Start`, and again if the worker
+    /// is replaced.
     Seat(Option<Folder>),
     Start {
         me: OperatorId,
@@ -31,14 +34,15 @@ pub enum Feed {
     Entry(Entry),
     /// This operator's seeds of an epoch, encoded.
     Seeds {
-        epoch: Epoch,
+        epoch: SeedEpoch,
         seeds: Bytes,
     },
     /// The seeds of all earlier epochs are gone for good.
     Erase {
-        before: Epoch,
+        before: SeedEpoch,
     },
-    /// Where an operator, this one included, serves the shards of a deployment: an address for each.
+    /// Where an operator, this one included, serves the shards of a deployment: an address for
+    /// each.
     Routes {
         operator: OperatorId,
         deployment: DeploymentId,
@@ -55,21 +59,24 @@ pub enum Feed {
         index: u16,
     },
     Close(Window),
-    /// For a shard that this worker serves: this operator has signed the head of the first unpublished window.
+    /// For a shard that this worker serves: this operator has signed the head of the first
+    /// unpublished window.
     Attested(Box<Attestation>),
     /// For a shard that this worker serves. Windows are published in order.
     Published(Box<Publication>),
-    /// About twice a second, so that a lost frame is soon missed. A control node that is cut off sends none.
+    /// About twice a second, so that a lost frame is soon missed. A control node that is cut off
+    /// sends none.
     Tick,
 }
 
-/// Whether any process of this operator has served a shard before, as far as the control node knows.
+/// Whether any process of this operator has served a shard before, as far as the control node
+/// knows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Served {
     /// None can have.
     Never,
-    /// None has said so, by a disk that seems whole. A worker with nothing of the shard has then lost
-    /// nothing, unless that disk is old.
+    /// None has said so, by a disk that seems whole. A worker with nothing of the shard has then
+    /// lost nothing, unless that disk is old.
     NotThatWeKnow,
     Perhaps,
 }
@@ -78,18 +85,24 @@ pub enum Served {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Report {
     /// The first message on a link. `process` is new each time that the worker starts.
-    Hello { address: String, folder: FolderId, process: Digest },
+    Hello {
+        address: String,
+        folder: FolderId,
+        process: Digest,
+    },
     /// The answer to a [`Feed::Seat`] that names the folder which this one replaces.
     Claim(Folder),
     /// For the log. Sent again until it shows in the feed.
     Submit(Entry),
     /// What this worker has computed itself. Sent again until the window is published.
-    Computed(Cleared),
-    /// What a quorum of the shard's workers have computed. Sent again until the window is published.
-    Cleared(Certificate<Cleared>),
+    Computed(ShardResult),
+    /// What a quorum of the shard's workers have computed. Sent again until the window is
+    /// published.
+    Cleared(Certificate<ShardResult>),
     /// Asks for [`Feed::Published`] from this window on, for a worker that is catching up.
     WantPublished { from: Window, index: u16 },
-    /// The shards that the worker has rejoined and takes bids for. Sent on each change, and once a second.
+    /// The shards that the worker has rejoined and takes bids for. Sent on each change, and once a
+    /// second.
     Serving(Vec<(DeploymentId, u16)>),
     /// For each shard that the worker has, the first window whose record it lacks. Once a second.
     Unstored(Vec<Shard>),
@@ -99,8 +112,9 @@ pub enum Report {
     Computing(Computing),
     /// Once a second.
     Links(Vec<LinkStatus>),
-    /// All the seals that one shard still lacks, for the next block if this operator leads it. Sent once.
-    Seals(Vec<HeldSeal>),
+    /// All the seals that one shard still lacks, for the next block if this operator leads it. Sent
+    /// once.
+    Seals(Vec<CertifiedSeal>),
 }
 
 /// What a worker process has done since it started.

@@ -2,13 +2,13 @@
 
 use crate::{
     circuits::{Circuits, CircuitsSerial, Network},
-    form::{Form, Giver, InputForm},
     genesis::{FORMAT, Genesis},
-    incarnation::{Incarnation, Scope},
+    incarnation::{NewIncarnation, Scope},
+    input_schema::{InputSchema, InputSpec, SenderRole},
     ledger::{Entry, Ledger},
     limits::{Capacity, Quota},
     motion::{Bidder, Change, Motion, Program, Schedule},
-    seal::{Extent, HeldSeal, Hold, Seal},
+    seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
     sheet::{Bid, Header, Sheet},
 };
 use bulkhead_primitives::{
@@ -18,10 +18,18 @@ use bytes::Bytes;
 
 pub const BIDDERS: u32 = 4;
 pub const AUCTIONS: u32 = 4;
-pub const QUOTA: Quota = Quota { bids: 40, sheets: 20, slots: 256 };
+pub const QUOTA: Quota = Quota {
+    bids: 40,
+    sheets: 20,
+    slots: 256,
+};
 /// Room for two parties more than are admitted.
-pub const CAPACITY: Capacity =
-    Capacity { bids: 6 * QUOTA.bids, sheets: 6 * QUOTA.sheets, auctions: 10_000, memory_bytes: 0 };
+pub const CAPACITY: Capacity = Capacity {
+    bids: 6 * QUOTA.bids,
+    sheets: 6 * QUOTA.sheets,
+    auctions: 10_000,
+    memory_bytes: 0,
+};
 
 pub fn operator_key(operator: OperatorId) -> SecretKey {
     SecretKey::from_seed(&[operator.0; 32])
@@ -41,18 +49,35 @@ pub fn ledger(shards: u16) -> Ledger {
 }
 
 pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
-    let keys = committee.operators().map(|operator| operator_key(operator).public().clone()).collect();
-    let mut ledger = Ledger::new(Genesis { format: FORMAT, keys, nonces: Vec::new(), seeds: Vec::new() })
-        .expect("a committee's keys");
-    let offers =
-        InputForm { stage: 0, givers: vec![Giver::Role(0)], slots: 256, clear_bytes: 0, sealed_bytes: 4 };
-    let terms = InputForm { givers: vec![Giver::Parameter(0)], slots: 1, ..offers.clone() };
+    let keys = committee
+        .operators()
+        .map(|operator| operator_key(operator).public().clone())
+        .collect();
+    let mut ledger = Ledger::new(Genesis {
+        format: FORMAT,
+        keys,
+        nonces: Vec::new(),
+        seeds: Vec::new(),
+    })
+    .expect("a committee's keys");
+    let offers = InputSpec {
+        stage: 0,
+        senders: vec![SenderRole::Role(0)],
+        slots: 256,
+        plaintext_bytes: 0,
+        ciphertext_bytes: 4,
+    };
+    let terms = InputSpec {
+        senders: vec![SenderRole::Parameter(0)],
+        slots: 1,
+        ..offers.clone()
+    };
     let program = Box::new(Program {
         name: "fixture".into(),
         source: String::new(),
         options: Bytes::new(),
         hash: Digest::ZERO,
-        form: Form {
+        form: InputSchema {
             stages: 1,
             parameters: 1,
             party_words: vec![0],
@@ -62,23 +87,43 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         first_circuits: Circuits {
             serial: CircuitsSerial(0),
             hash: Digest::ZERO,
-            network: Network { round_trip_micros: 1_000, megabits_per_second: 10_000 },
+            network: Network {
+                round_trip_micros: 1_000,
+                megabits_per_second: 10_000,
+            },
         },
         shards,
-        shape: bulkhead_sharing::Shape::SMALL,
+        shape: bulkhead_mpc_core::TripleLayout::SMALL,
         capacity: CAPACITY,
         max_auction_bids: Some(5 * 256),
         batch_bytes: 256 << 20,
         stream_bids_min: 0,
     });
-    let bidder = |party| Bidder { party, key: bidder_key(party).public().clone(), quota: QUOTA };
+    let bidder = |party| Bidder {
+        party,
+        key: bidder_key(party).public().clone(),
+        quota: QUOTA,
+    };
     let parameters = vec![vec![party(0).to_word()]; AUCTIONS as usize];
     for change in [
-        Change::Deploy { program, schedule: Schedule::BY_HAND },
-        Change::Admit { deployment: 0, bidders: (0..BIDDERS).map(party).map(bidder).collect() },
-        Change::List { deployment: 0, round: 0, first: 0, parameters },
+        Change::Deploy {
+            program,
+            schedule: Schedule::BY_HAND,
+        },
+        Change::Admit {
+            deployment: 0,
+            bidders: (0..BIDDERS).map(party).map(bidder).collect(),
+        },
+        Change::List {
+            deployment: 0,
+            round: 0,
+            first: 0,
+            parameters,
+        },
     ] {
-        ledger.apply(&motion(&ledger, change)).expect("a valid motion");
+        ledger
+            .apply(&motion(&ledger, change))
+            .expect("a valid motion");
     }
     ledger
 }
@@ -89,39 +134,99 @@ pub fn sign<T: Statement>(ledger: &Ledger, signer: OperatorId, statement: T) -> 
 
 pub fn motion(ledger: &Ledger, change: Change) -> Entry {
     let (motion, committee) = (Motion { serial: 0, change }, ledger.roster().committee());
-    let votes: Vec<_> = committee.operators().map(|signer| sign(ledger, signer, motion.clone())).collect();
+    let votes: Vec<_> = committee
+        .operators()
+        .map(|signer| sign(ledger, signer, motion.clone()))
+        .collect();
     Entry::Motion(Certificate::gather(&motion, &votes, committee).expect("everybody voted"))
 }
 
-/// The announcement of an operator's next life in a shard.
+/// The announcement of an operator's next incarnation in a shard.
 pub fn restart(ledger: &Ledger, shard: Shard, operator: OperatorId) -> Entry {
     let scope = Scope::of(shard);
-    let life = ledger.life(scope, operator) + 1;
-    Entry::Incarnation(sign(ledger, operator, Incarnation { scope, life, nonce: [0; 16], folder: None }))
+    let incarnation = ledger.incarnation(scope, operator) + 1;
+    Entry::Incarnation(sign(
+        ledger,
+        operator,
+        NewIncarnation {
+            scope,
+            incarnation,
+            nonce: [0; 16],
+            folder: None,
+        },
+    ))
 }
 
 /// A seal on an empty book, held by the first others that make a quorum.
-pub fn held_seal(ledger: &Ledger, shard: Shard, signer: OperatorId) -> HeldSeal {
-    held_book(ledger, shard, signer, Extent::of(&[]))
+pub fn held_seal(ledger: &Ledger, shard: Shard, signer: OperatorId) -> CertifiedSeal {
+    held_book(ledger, shard, signer, BookPrefix::of(&[]))
 }
 
-pub fn held_book(ledger: &Ledger, shard: Shard, signer: OperatorId, book: Extent) -> HeldSeal {
-    let life = |operator| ledger.life(Scope::of(shard), operator);
-    let moves = ledger.deployment(shard.window.deployment).map_or(0, |it| it.moves().count(shard));
-    let seal = Seal { shard, life: life(signer), moves, book };
-    let hold = |holder| sign(ledger, holder, Hold { author: signer, seal, life: life(holder) });
+pub fn held_book(
+    ledger: &Ledger,
+    shard: Shard,
+    signer: OperatorId,
+    book: BookPrefix,
+) -> CertifiedSeal {
+    let incarnation = |operator| ledger.incarnation(Scope::of(shard), operator);
+    let moves = ledger
+        .deployment(shard.window.deployment)
+        .map_or(0, |it| it.moves().count(shard));
+    let seal = Seal {
+        shard,
+        incarnation: incarnation(signer),
+        moves,
+        book,
+    };
+    let ack = |holder| {
+        sign(
+            ledger,
+            holder,
+            AvailabilityAck {
+                author: signer,
+                seal,
+                incarnation: incarnation(holder),
+            },
+        )
+    };
     let committee = ledger.roster().committee();
-    let holds = committee.peers(signer).take(committee.quorum() - 1).map(hold).collect();
-    HeldSeal { seal: sign(ledger, signer, seal), holds }
+    let acks = committee
+        .peers(signer)
+        .take(committee.quorum() - 1)
+        .map(ack)
+        .collect();
+    CertifiedSeal {
+        seal: sign(ledger, signer, seal),
+        acks,
+    }
 }
 
 /// One offer, in the shard's first auction.
 pub fn header(shard: Shard, party: Party, version: u64) -> Header {
-    let bids = vec![Bid { auction: shard.index.into(), input: 0, slot: 0, version, withdrawn: false }];
-    Header { program: Digest::ZERO, epoch: 0, shard, party, salt: [0; 16], bids, clear: Bytes::new() }
+    let bids = vec![Bid {
+        auction: shard.index.into(),
+        input: 0,
+        slot: 0,
+        version,
+        withdrawn: false,
+    }];
+    Header {
+        program: Digest::ZERO,
+        epoch: 0,
+        shard,
+        party,
+        salt: [0; 16],
+        bids,
+        clear: Bytes::new(),
+    }
 }
 
 pub fn sheet(ledger: &Ledger, header: Header) -> Sheet {
     let key = bidder_key(header.party);
-    Sheet::sign(header, Bytes::from_static(b"bits"), ledger.roster().genesis(), &key)
+    Sheet::sign(
+        header,
+        Bytes::from_static(b"bits"),
+        ledger.roster().genesis(),
+        &key,
+    )
 }

@@ -1,11 +1,13 @@
-//! Which data folder holds a node's *seat*: the place of an operator's control node, or of its worker at one address.
+//! Which data folder holds a node's *seat*: the place of an operator's control node, or of its
+//! worker at one address.
 //!
-//! A machine that has been replaced may run on, or boot again, with the operator's key and a disk that looks whole. So
-//! the ledger counts the folders that have held each seat, as a fencing token. A new folder draws an id and claims the
-//! next generation. From then on the ledger refuses every earlier one. No clock has a say in this.
+//! A machine that has been replaced may run on, or boot again, with the operator's key and a disk
+//! that looks whole. So the ledger counts the folders that have held each seat, as a fencing token.
+//! A new folder draws an id and claims the next generation. From then on the ledger refuses every
+//! earlier one. No clock has a say in this.
 //!
-//! A copy of a folder has its id, and a node that is cut off never learns of its successor. So safety still rests on
-//! [lives](crate::incarnation), and on consensus epochs.
+//! A copy of a folder has its id, and a node that is cut off never learns of its successor. So
+//! safety still rests on [incarnations](crate::incarnation), and on consensus epochs.
 
 use bulkhead_primitives::{Digest, Statement};
 use serde::{Deserialize, Serialize};
@@ -22,7 +24,10 @@ pub struct Folder {
 
 impl Folder {
     /// The folder in which a control node took part in the first ceremony. It needs no claim.
-    pub const FOUNDER: Self = Self { generation: 1, id: [0; 16] };
+    pub const FOUNDER: Self = Self {
+        generation: 1,
+        id: [0; 16],
+    };
 
     /// Whether the ledger lets this folder take the seat from `holder`.
     #[must_use]
@@ -41,14 +46,14 @@ pub fn worker_seat(address: &str) -> Digest {
 }
 
 /// A new folder takes a worker's seat. A control node's does so in its first
-/// [`Incarnation`](crate::incarnation::Incarnation).
+/// [`NewIncarnation`](crate::incarnation::NewIncarnation).
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SeatClaim {
+pub struct NewGeneration {
     pub seat: Digest,
     pub folder: Folder,
 }
 
-impl Statement for SeatClaim {
+impl Statement for NewGeneration {
     const DOMAIN: &'static str = "seat claim";
 }
 
@@ -56,8 +61,8 @@ impl Statement for SeatClaim {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Identity {
     pub id: FolderId,
-    /// The only generation that it may ever have. It is set by the operator's command, or else when the folder first
-    /// sees that it holds the seat. Until then the folder replaces whichever does.
+    /// The only generation that it may ever have. It is set by the operator's command, or else when
+    /// the folder first sees that it holds the seat. Until then the folder replaces whichever does.
     pub generation: Option<Generation>,
 }
 
@@ -78,15 +83,25 @@ pub enum Role {
 impl Identity {
     pub fn role(&self, holder: Option<Folder>) -> Role {
         let Some(holder) = holder else {
-            return Role::Claimant(Folder { generation: self.generation.unwrap_or(1), id: self.id });
+            return Role::Claimant(Folder {
+                generation: self.generation.unwrap_or(1),
+                id: self.id,
+            });
         };
         if holder.id == self.id {
             return Role::Holder(holder);
         }
-        let generation = self.generation.unwrap_or(holder.generation.saturating_add(1));
-        let folder = Folder { generation, id: self.id };
+        let generation = self
+            .generation
+            .unwrap_or(holder.generation.saturating_add(1));
+        let folder = Folder {
+            generation,
+            id: self.id,
+        };
         if generation <= holder.generation {
-            Role::Retired { by: holder.generation }
+            Role::Retired {
+                by: holder.generation,
+            }
         } else if folder.succeeds(Some(holder)) {
             Role::Claimant(folder)
         } else {
@@ -100,22 +115,41 @@ mod tests {
     use super::*;
 
     const OURS: FolderId = [1; 16];
-    const THIRD: Folder = Folder { generation: 3, id: [2; 16] };
+    const THIRD: Folder = Folder {
+        generation: 3,
+        id: [2; 16],
+    };
 
     fn role(generation: Option<Generation>) -> Role {
-        Identity { id: OURS, generation }.role(Some(THIRD))
+        Identity {
+            id: OURS,
+            generation,
+        }
+        .role(Some(THIRD))
     }
 
     #[test]
     fn a_folder_replaces_only_the_one_that_it_names() {
         assert_eq!(role(Some(2)), Role::Retired { by: 3 });
         assert_eq!(role(Some(3)), Role::Retired { by: 3 });
-        assert_eq!(role(Some(4)), Role::Claimant(Folder { generation: 4, id: OURS }));
+        assert_eq!(
+            role(Some(4)),
+            Role::Claimant(Folder {
+                generation: 4,
+                id: OURS
+            })
+        );
         assert_eq!(role(Some(5)), Role::Early);
     }
 
     #[test]
     fn one_that_names_none_replaces_the_holder() {
-        assert_eq!(role(None), Role::Claimant(Folder { generation: 4, id: OURS }));
+        assert_eq!(
+            role(None),
+            Role::Claimant(Folder {
+                generation: 4,
+                id: OURS
+            })
+        );
     }
 }

@@ -1,13 +1,14 @@
 //! How a cluster is founded, and how its seeds are renewed.
 
-use crate::incarnation::Life;
-use bulkhead_primitives::{Digest, Epoch, OperatorId, PublicKey, Roster, Signature, Statement};
+use crate::incarnation::Incarnation;
+use bulkhead_primitives::{Digest, OperatorId, PublicKey, Roster, SeedEpoch, Signature, Statement};
 use serde::{Deserialize, Serialize};
 
-/// Names the encodings of all that is stored, signed or sent. It is raised by any release that changes one.
+/// Names the encodings of all that is stored, signed or sent. It is raised by any release that
+/// changes one.
 ///
-/// A node that replayed a log of another format would skip the entries that it cannot decode, and so could open a
-/// closed window again. So a node takes part only in a cluster of its own format.
+/// A node that replayed a log of another format would skip the entries that it cannot decode, and
+/// so could open a closed window again. So a node takes part only in a cluster of its own format.
 pub const FORMAT: u32 = 6;
 
 /// The file that every operator and bidder starts from. Its keys are the root of all trust.
@@ -29,11 +30,15 @@ pub struct Contact {
 
 impl Cluster {
     pub fn keys(&self) -> Vec<PublicKey> {
-        self.operators.iter().map(|contact| contact.key.clone()).collect()
+        self.operators
+            .iter()
+            .map(|contact| contact.key.clone())
+            .collect()
     }
 }
 
-/// What the first ceremony agreed on. Its hash names the cluster in everything that is signed later.
+/// What the first ceremony agreed on. Its hash names the cluster in everything that is signed
+/// later.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
     /// The founders' [`FORMAT`]. It comes first, so that every release can read it.
@@ -50,7 +55,8 @@ impl Genesis {
         Digest::of("genesis", self)
     }
 
-    /// `None` if the keys are no committee's, or if the cluster was founded in another format than this release's.
+    /// `None` if the keys are no committee's, or if the cluster was founded in another format than
+    /// this release's.
     pub fn roster(&self) -> Option<Roster> {
         if self.format != FORMAT {
             return None;
@@ -66,9 +72,10 @@ impl Statement for Genesis {
 /// The commitments to one epoch's seeds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewEpoch {
-    pub epoch: Epoch,
-    /// Each control node's life. A restart voids a ceremony, so an operator need keep the seeds of only one.
-    pub lives: Vec<Life>,
+    pub epoch: SeedEpoch,
+    /// Each control node's incarnation. A restart voids a ceremony, so an operator need keep the
+    /// seeds of only one.
+    pub incarnations: Vec<Incarnation>,
     pub seeds: Vec<Digest>,
 }
 
@@ -87,9 +94,14 @@ impl<T: Statement> Unanimous<T> {
     #[must_use]
     pub fn verify(&self, roster: &Roster) -> bool {
         let digest = self.statement.digest(roster.genesis());
-        let holds = |(signer, signature): (OperatorId, _)| roster.verify(signer, &digest, signature);
+        let holds =
+            |(signer, signature): (OperatorId, _)| roster.verify(signer, &digest, signature);
         self.signatures.len() == roster.committee().size()
-            && roster.committee().operators().zip(&self.signatures).all(holds)
+            && roster
+                .committee()
+                .operators()
+                .zip(&self.signatures)
+                .all(holds)
     }
 }
 
@@ -100,9 +112,22 @@ mod tests {
 
     #[test]
     fn a_cluster_of_another_format_has_no_ledger() {
-        let keys = (0..4).map(|operator| operator_key(OperatorId(operator)).public().clone()).collect();
-        let ours = Genesis { format: FORMAT, keys, nonces: Vec::new(), seeds: Vec::new() };
+        let keys = (0..4)
+            .map(|operator| operator_key(OperatorId(operator)).public().clone())
+            .collect();
+        let ours = Genesis {
+            format: FORMAT,
+            keys,
+            nonces: Vec::new(),
+            seeds: Vec::new(),
+        };
         assert!(Ledger::new(ours.clone()).is_some());
-        assert!(Ledger::new(Genesis { format: FORMAT + 1, ..ours }).is_none());
+        assert!(
+            Ledger::new(Genesis {
+                format: FORMAT + 1,
+                ..ours
+            })
+            .is_none()
+        );
     }
 }

@@ -2,14 +2,17 @@
 //!
 //! In the order of a bid's life:
 //!
-//! - [`genesis`] founds a cluster, and a [`motion`] deploys a program, admits bidders and lists auctions.
+//! - [`genesis`] founds a cluster, and a [`motion`] deploys a program, admits bidders and lists
+//!   auctions.
 //! - A bidder sends a [`sheet`] to every operator, and gathers a [`receipt`] from five.
-//! - At the [`close`] each operator's [`seal`] goes into the log. The first five fix the agreed set.
+//! - At the [`close`] each operator's [`seal`] goes into the log. The first five fix the agreed
+//!   set.
 //! - The operators compute the [`results`] from the [`standing`] bids, and five sign them.
 //! - Anyone may fetch the [`record`] of it all.
 //!
-//! The [`ledger`] is what the log's entries add up to. [`bidder`], [`admin`] and [`feed`] are the messages
-//! on a worker's link to a bidder, a control node's to its administrator, and a control node's to a worker.
+//! The [`ledger`] is what the log's entries add up to. [`bidder`], [`admin`] and [`feed`] are the
+//! messages on a worker's link to a bidder, a control node's to its administrator, and a control
+//! node's to a worker.
 
 pub mod admin;
 pub mod bidder;
@@ -19,9 +22,9 @@ pub mod feed;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
 pub mod folder;
-pub mod form;
 pub mod genesis;
 pub mod incarnation;
+pub mod input_schema;
 pub mod ledger;
 pub mod limits;
 pub mod motion;

@@ -1,7 +1,8 @@
 //! What each party may send, and what all of that may add up to.
 //!
-//! There is no shared pool. Every party has a [`Quota`] of its own, and the ledger lets the quotas of a round add up
-//! to the deployment's [`Capacity`] at most. So nothing that one party sends can use up the room of another.
+//! There is no shared pool. Every party has a [`Quota`] of its own, and the ledger lets the quotas
+//! of a round add up to the deployment's [`Capacity`] at most. So nothing that one party sends can
+//! use up the room of another.
 
 use serde::{Deserialize, Serialize};
 
@@ -17,22 +18,32 @@ pub struct Quota {
 
 impl Quota {
     /// For a deployment that states no capacity.
-    pub const UNLIMITED: Self = Self { bids: u64::MAX, sheets: u64::MAX, slots: 256 };
+    pub const UNLIMITED: Self = Self {
+        bids: u64::MAX,
+        sheets: u64::MAX,
+        slots: 256,
+    };
 }
 
-/// What one shard of one window has room for. All parties' quotas may add up to its bids and its sheets.
+/// What one shard of one window has room for. All parties' quotas may add up to its bids and its
+/// sheets.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capacity {
     pub bids: u64,
     pub sheets: u64,
     /// An auction has a listing and a result even if nobody bids in it.
     pub auctions: u64,
-    /// What a worker needs for one shard at that load. An operator whose workers have less does not approve it.
+    /// What a worker needs for one shard at that load. An operator whose workers have less does not
+    /// approve it.
     pub memory_bytes: u64,
 }
 
 impl Capacity {
     /// For rehearsals and benchmarks, in which one player speaks for every bidder.
-    pub const UNLIMITED: Self =
-        Self { bids: u64::MAX, sheets: u64::MAX, auctions: u64::MAX, memory_bytes: 0 };
+    pub const UNLIMITED: Self = Self {
+        bids: u64::MAX,
+        sheets: u64::MAX,
+        auctions: u64::MAX,
+        memory_bytes: 0,
+    };
 }

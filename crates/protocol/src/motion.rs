@@ -2,11 +2,13 @@
 
 use crate::{
     circuits::Circuits,
-    form::Form,
+    input_schema::InputSchema,
     limits::{Capacity, Quota},
 };
-use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, PublicKey, Statement, Time, Window};
-use bulkhead_sharing::Shape;
+use bulkhead_mpc_core::TripleLayout;
+use bulkhead_primitives::{
+    AuctionId, DeploymentId, Digest, Party, PublicKey, Statement, Time, Window,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -41,7 +43,8 @@ pub enum Change {
         capacity: Option<Capacity>,
         quotas: Vec<(Party, Quota)>,
     },
-    /// Its sheets get no more receipts, and count for nothing from the first round that is not yet open.
+    /// Its sheets get no more receipts, and count for nothing from the first round that is not yet
+    /// open.
     Revoke {
         deployment: DeploymentId,
         party: Party,
@@ -58,10 +61,9 @@ pub enum Change {
         schedule: Schedule,
     },
     /// The rounds that are open are the last.
-    Retire {
-        deployment: DeploymentId,
-    },
-    /// Every window that is not stored is computed under these circuits, which must have the next serial.
+    Retire { deployment: DeploymentId },
+    /// Every window that is not stored is computed under these circuits, which must have the next
+    /// serial.
     MoveCircuits {
         deployment: DeploymentId,
         circuits: Circuits,
@@ -77,21 +79,23 @@ pub struct Program {
     pub options: Bytes,
     /// The hash of the compiled program. A node whose compiler makes another refuses to run it.
     pub hash: Digest,
-    pub form: Form,
+    pub form: InputSchema,
     /// Those that it is deployed with. The ledger has the latest.
     pub first_circuits: Circuits,
     /// Auction `k` is in shard `k % shards`.
     pub shards: u16,
-    pub shape: Shape,
+    pub shape: TripleLayout,
     /// The capacity that the deployment starts with. A [`Change::Limit`] may state another.
     pub capacity: Capacity,
-    /// The most bids that one input may have in one auction: as many as the operators' budget for an auction
-    /// pays for. The ledger admits no party whose slots could add up to more. `None` is no budget.
+    /// The most bids that one input may have in one auction: as many as the operators' budget for
+    /// an auction pays for. The ledger admits no party whose slots could add up to more. `None` is
+    /// no budget.
     pub max_auction_bids: Option<u64>,
-    /// The memory that one batch of auctions is meant to take. How a round is cut picks the masks, so this is never
-    /// one operator's own setting.
+    /// The memory that one batch of auctions is meant to take. How a round is cut picks the masks,
+    /// so this is never one operator's own setting.
     pub batch_bytes: u64,
-    /// With wide gates, a round takes only as many streams as get so many bids each. Zero spreads any round over all.
+    /// With wide gates, a round takes only as many streams as get so many bids each. Zero spreads
+    /// any round over all.
     pub stream_bids_min: u32,
 }
 
@@ -119,13 +123,25 @@ pub struct Schedule {
 
 impl Schedule {
     /// Each operator closes a window when its administrator says so.
-    pub const BY_HAND: Self = Self { round: 0, close: Time::NEVER, period: Duration::ZERO };
+    pub const BY_HAND: Self = Self {
+        round: 0,
+        close: Time::NEVER,
+        period: Duration::ZERO,
+    };
 
     pub fn close_of(&self, window: Window, stages: u8) -> Time {
-        let place = |round: u64, stage: u8| u128::from(round) * u128::from(stages) + u128::from(stage);
-        let (this, anchor) = (place(window.round, window.stage), place(self.round, 0));
+        let position =
+            |round: u64, stage: u8| u128::from(round) * u128::from(stages) + u128::from(stage);
+        let (this, anchor) = (
+            position(window.round, window.stage),
+            position(self.round, 0),
+        );
         let periods = this.abs_diff(anchor).try_into().unwrap_or(u32::MAX);
         let distance = self.period.saturating_mul(periods);
-        if this >= anchor { self.close + distance } else { self.close - distance }
+        if this >= anchor {
+            self.close + distance
+        } else {
+            self.close - distance
+        }
     }
 }

@@ -54,7 +54,8 @@ pub struct Policy {
     pub worker_lost_ms: u64,
     /// How old seeds may get before this operator calls for new ones.
     pub epoch_s: u64,
-    /// How long old seeds outlive their last use, so that recipients can still fetch their pad keys.
+    /// How long old seeds outlive their last use, so that recipients can still fetch their pad
+    /// keys.
     pub old_seeds_s: u64,
     /// The memory that a worker has. The operator approves no capacity that needs more.
     pub memory_mib: u64,
@@ -95,7 +96,11 @@ impl Process {
 impl Operator {
     /// Resolves every path, given that of the file that this was read from.
     pub fn read_from(mut self, file: &Path) -> Self {
-        let folders = self.workers.iter_mut().chain([&mut self.control]).map(|process| &mut process.folder);
+        let folders = self
+            .workers
+            .iter_mut()
+            .chain([&mut self.control])
+            .map(|process| &mut process.folder);
         for path in folders.chain([&mut self.key, &mut self.cluster]) {
             *path = file.parent().unwrap_or(file).join(&path);
         }

@@ -1,17 +1,20 @@
 //! Receipts, and when five of them mean that a sheet is saved.
 //!
-//! An operator signs once for a whole group of sheets, and a receipt is that signature with one sheet's path
-//! in the group's Merkle tree.
+//! An operator signs once for a whole group of sheets, and a receipt is that signature with one
+//! sheet's path in the group's Merkle tree.
 //!
-//! Five receipts are not always enough. Three operators could in turn sign, lose their disks, and catch up
-//! before anyone else had seen the sheet. So a receipt shows the lives that its signer knew of, and a
-//! [`Tally`] drops any receipt that another shows to come from an earlier life.
+//! Five receipts are not always enough. Three operators could in turn sign, lose their disks, and
+//! catch up before anyone else had seen the sheet. So a receipt shows the incarnations that its
+//! signer knew of, and a [`ReceiptTally`] drops any receipt that another shows to come from an
+//! earlier incarnation.
 
 use crate::{
-    incarnation::{Incarnation, Life, Scope},
+    incarnation::{Incarnation, NewIncarnation, Scope},
     sheet::SheetId,
 };
-use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey, Shard, Signed, Statement, merkle};
+use bulkhead_primitives::{
+    Digest, OperatorId, Roster, SecretKey, Shard, Signed, Statement, merkle,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -31,9 +34,10 @@ impl Statement for Promise {
 pub enum Basis {
     /// Before the close: the sheets are in my book, which I will seal.
     Book {
-        life: Life,
-        /// The latest life of each operator that has ever restarted, under its own signature.
-        seen: Vec<Signed<Incarnation>>,
+        incarnation: Incarnation,
+        /// The latest incarnation of each operator that has ever restarted, under its own
+        /// signature.
+        seen: Vec<Signed<NewIncarnation>>,
     },
     /// After it: the sheets are in the agreed set.
     AgreedSet,
@@ -43,7 +47,7 @@ pub enum Basis {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub promise: Signed<Promise>,
-    /// Each with its place in the group, rising.
+    /// Each with its index in the group, rising.
     pub sheets: Vec<(u32, SheetId)>,
     pub proof: merkle::Proof,
 }
@@ -62,18 +66,41 @@ impl Receipt {
         sheets.sort_unstable();
         sheets.dedup();
         let tree = merkle::Tree::new(sheets.iter().map(|(_, id)| *id).collect());
-        let promise = Signed::new(Promise { shard, sheets: tree.root(), basis }, roster, signer, key);
-        let mut places = 0..;
+        let promise = Signed::new(
+            Promise {
+                shard,
+                sheets: tree.root(),
+                basis,
+            },
+            roster,
+            signer,
+            key,
+        );
+        let mut indexes = 0..;
         let receipt = |group: &[(To, SheetId)]| {
-            let placed = group.iter().zip(&mut places).map(|((_, id), place)| (place, *id));
+            let placed = group
+                .iter()
+                .zip(&mut indexes)
+                .map(|((_, id), index)| (index, *id));
             let sheets: Vec<_> = placed.collect();
-            let proof = tree.prove(sheets.iter().map(|(place, _)| *place));
-            (group[0].0, Self { promise: promise.clone(), sheets, proof })
+            let proof = tree.prove(sheets.iter().map(|(index, _)| *index));
+            (
+                group[0].0,
+                Self {
+                    promise: promise.clone(),
+                    sheets,
+                    proof,
+                },
+            )
         };
-        sheets.chunk_by(|one, other| one.0 == other.0).map(receipt).collect()
+        sheets
+            .chunk_by(|one, other| one.0 == other.0)
+            .map(receipt)
+            .collect()
     }
 
-    /// Whether the promise covers the sheets. Its signature is left to the caller, who may batch it.
+    /// Whether the promise covers the sheets. Its signature is left to the caller, who may batch
+    /// it.
     #[must_use]
     pub fn is_covered(&self) -> bool {
         self.proof.root(self.sheets.iter().copied()) == Some(self.promise.statement.sheets)
@@ -87,47 +114,54 @@ impl Receipt {
 
 /// The receipts that stand for one sheet.
 #[derive(Debug, Clone, Default)]
-pub struct Tally {
-    /// The life in which each signer promised; `None` for a promise that rests on the agreed set.
-    promised: BTreeMap<OperatorId, Option<Life>>,
-    latest: BTreeMap<OperatorId, Life>,
+pub struct ReceiptTally {
+    /// The incarnation in which each signer promised; `None` for a promise that rests on the agreed
+    /// set.
+    promised: BTreeMap<OperatorId, Option<Incarnation>>,
+    latest: BTreeMap<OperatorId, Incarnation>,
 }
 
-impl Tally {
+impl ReceiptTally {
     /// Counts a verified promise that covers the sheet, and names its shard.
     pub fn add(&mut self, promise: &Signed<Promise>, roster: &Roster) {
         let Promise { shard, basis, .. } = &promise.statement;
-        let Basis::Book { life, seen } = basis else {
+        let Basis::Book { incarnation, seen } = basis else {
             self.promised.insert(promise.signer, None);
             return;
         };
         if !self.counts(promise.signer) {
-            self.promised.insert(promise.signer, Some(*life));
+            self.promised.insert(promise.signer, Some(*incarnation));
         }
         let scope = Scope::of(*shard);
         for news in seen.iter().take(roster.committee().size()) {
-            let is_news = news.statement.life > self.latest_life(news.signer);
+            let is_news = news.statement.incarnation > self.latest_incarnation(news.signer);
             if is_news && news.statement.scope == scope && news.verify(roster) {
-                self.latest.insert(news.signer, news.statement.life);
+                self.latest.insert(news.signer, news.statement.incarnation);
             }
         }
     }
 
     /// Whether this operator's receipt stands. If it does not, ask again.
     pub fn counts(&self, operator: OperatorId) -> bool {
-        let is_current = |life: Life| life >= self.latest_life(operator);
-        self.promised.get(&operator).is_some_and(|life| life.is_none_or(is_current))
+        let is_current =
+            |incarnation: Incarnation| incarnation >= self.latest_incarnation(operator);
+        self.promised
+            .get(&operator)
+            .is_some_and(|incarnation| incarnation.is_none_or(is_current))
     }
 
     pub fn count(&self) -> usize {
-        self.promised.keys().filter(|operator| self.counts(**operator)).count()
+        self.promised
+            .keys()
+            .filter(|operator| self.counts(**operator))
+            .count()
     }
 
     pub fn is_saved(&self, roster: &Roster) -> bool {
         self.count() >= roster.committee().quorum()
     }
 
-    fn latest_life(&self, operator: OperatorId) -> Life {
+    fn latest_incarnation(&self, operator: OperatorId) -> Incarnation {
         self.latest.get(&operator).copied().unwrap_or(0)
     }
 }

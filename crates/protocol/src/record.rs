@@ -1,13 +1,14 @@
-//! The public record of one shard of one window: what went in, what came out, and who vouches for it.
+//! The public record of one shard of one window: what went in, what came out, and who vouches for
+//! it.
 //!
-//! All of it hangs from the certified head, so it may be taken from anybody. An auditor reads it, and an
-//! operator that has fallen behind adopts it in place of computing.
+//! All of it hangs from the certified head, so it may be taken from anybody. An auditor reads it,
+//! and an operator that has fallen behind adopts it in place of computing.
 
 use crate::{
     bidder::REPLY_LIST_BYTES_MAX,
     ledger::Ledger,
     results::{AuctionResult, Publication, results_tree},
-    seal::{Extent, Seal, agreed_set_digest},
+    seal::{BookPrefix, Seal, agreed_set_digest},
     sheet::{Sheet, SheetId},
 };
 use bulkhead_primitives::{Digest, Party, Shard, Signature, Signed, codec, verify_together};
@@ -16,8 +17,8 @@ use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// An encoded record travels in pieces of this size, all from one operator: two copies may differ in whose
-/// signatures certify them.
+/// An encoded record travels in pieces of this size, all from one operator: two copies may differ
+/// in whose signatures certify them.
 pub const PIECE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +35,9 @@ pub struct Record {
     pub carry: Carry,
 }
 
-/// What each of a shard's auctions hands on to the next window, in order, and after them the state of the keys
-/// that were last listed in this shard and are not in this round. Its secrets are under a pad.
+/// What each of a shard's auctions hands on to the next window, in order, and after them the state
+/// of the keys that were last listed in this shard and are not in this round. Its secrets are under
+/// a pad.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Carry(pub Vec<Bytes>);
 
@@ -86,7 +88,11 @@ pub struct SignedId {
 
 impl SignedId {
     pub fn of(sheet: &Sheet, genesis: &Digest) -> Self {
-        Self { id: sheet.id(genesis), party: sheet.header.party, signature: sheet.signature }
+        Self {
+            id: sheet.id(genesis),
+            party: sheet.header.party,
+            signature: sheet.signature,
+        }
     }
 }
 
@@ -116,21 +122,36 @@ pub enum Flaw {
 }
 
 impl Record {
-    /// Decodes a copy that may come from a cheater. Sheets take at most four times their length, and the rest of the
-    /// budget is for the results.
+    /// Decodes a copy that may come from a cheater. Sheets take at most four times their length,
+    /// and the rest of the budget is for the results.
     pub fn decode(bytes: &[u8]) -> Result<Self, codec::Malformed> {
-        codec::decode_within(bytes, bytes.len().saturating_mul(4).saturating_add(REPLY_LIST_BYTES_MAX))
+        codec::decode_within(
+            bytes,
+            bytes
+                .len()
+                .saturating_mul(4)
+                .saturating_add(REPLY_LIST_BYTES_MAX),
+        )
     }
 
     pub fn shard(&self) -> Shard {
         self.publication.cleared.shard
     }
 
-    /// Checks every byte against the certified head, and gives the names of the sheets in their order.
-    /// Any ledger will do that has admitted the bidders, even one that has forgotten the window.
-    pub fn verify(&self, ledger: &Ledger, random: &mut impl CryptoRng) -> Result<Vec<SheetId>, Flaw> {
+    /// Checks every byte against the certified head, and gives the names of the sheets in their
+    /// order. Any ledger will do that has admitted the bidders, even one that has forgotten the
+    /// window.
+    pub fn verify(
+        &self,
+        ledger: &Ledger,
+        random: &mut impl CryptoRng,
+    ) -> Result<Vec<SheetId>, Flaw> {
         let genesis = ledger.roster().genesis();
-        let sheets: Vec<_> = self.sheets.iter().map(|sheet| SignedId::of(sheet, genesis)).collect();
+        let sheets: Vec<_> = self
+            .sheets
+            .iter()
+            .map(|sheet| SignedId::of(sheet, genesis))
+            .collect();
         self.verify_with(&sheets, ledger, random)
     }
 
@@ -144,19 +165,31 @@ impl Record {
         let (roster, cleared) = (ledger.roster(), &self.publication.cleared);
         let require = |holds: bool, flaw| if holds { Ok(()) } else { Err(flaw) };
         require(self.publication.verify(roster), Flaw::Uncertified)?;
-        require(agreed_set_digest(&self.seals) == cleared.agreed_set, Flaw::Seals)?;
-        require(results_tree(&self.results).root() == cleared.results, Flaw::Results)?;
+        require(
+            agreed_set_digest(&self.seals) == cleared.agreed_set,
+            Flaw::Seals,
+        )?;
+        require(
+            results_tree(&self.results).root() == cleared.results,
+            Flaw::Results,
+        )?;
         require(self.carry.digest() == cleared.carry, Flaw::Carry)?;
         let ids: Vec<_> = sheets.iter().map(|sheet| sheet.id).collect();
         require(self.is_union_of_books(&ids), Flaw::Sheets)?;
-        require(self.is_signed_by_bidders(sheets, ledger, random), Flaw::Unsigned)?;
+        require(
+            self.is_signed_by_bidders(sheets, ledger, random),
+            Flaw::Unsigned,
+        )?;
         Ok(ids)
     }
 
     fn is_union_of_books(&self, ids: &[SheetId]) -> bool {
         let is_sealed = |(book, seal): (&Vec<u32>, &Signed<Seal>)| {
-            let named: Option<Vec<_>> = book.iter().map(|&place| ids.get(place as usize).copied()).collect();
-            named.is_some_and(|named| Extent::of(&named) == seal.statement.book)
+            let blamed: Option<Vec<_>> = book
+                .iter()
+                .map(|&index| ids.get(index as usize).copied())
+                .collect();
+            blamed.is_some_and(|blamed| BookPrefix::of(&blamed) == seal.statement.book)
         };
         self.books.len() == self.seals.len()
             && self.books.iter().zip(&self.seals).all(is_sealed)
@@ -171,8 +204,13 @@ impl Record {
         random: &mut impl CryptoRng,
     ) -> bool {
         let deployment = ledger.deployment(self.shard().window.deployment);
-        let claim =
-            |sheet: &SignedId| Some((&deployment?.admission(sheet.party)?.key, sheet.id, sheet.signature));
+        let claim = |sheet: &SignedId| {
+            Some((
+                &deployment?.admission(sheet.party)?.key,
+                sheet.id,
+                sheet.signature,
+            ))
+        };
         sheets.chunks(1024).all(|some| {
             let claims: Option<Vec<_>> = some.iter().map(claim).collect();
             claims.is_some_and(|claims| !verify_together(&claims, random).contains(&false))
@@ -188,7 +226,10 @@ mod tests {
     fn the_pages_of_a_carry_are_bounded_and_hold_all_of_it() {
         let carry = Carry((0..=255).map(|byte| vec![byte; 3_000].into()).collect());
         let pages = carry.pages();
-        assert_eq!(pages.iter().map(|page| page.len()).collect::<Vec<_>>(), [88, 88, 80]);
+        assert_eq!(
+            pages.iter().map(|page| page.len()).collect::<Vec<_>>(),
+            [88, 88, 80]
+        );
         assert_eq!(pages.concat(), carry.0);
         assert!(Carry::default().pages().is_empty());
     }

@@ -1,11 +1,12 @@
 //! One auction's result, as one bidder is shown it.
 //!
-//! Most of a result's bytes can be of no use to a bidder: the openings of commitments, which an auditor reads in the
-//! record, and other parties' private outputs. A result is hashed so that both can be left out. The openings are
-//! hashed apart. Private outputs, once there are more than a few, are the leaves of a Merkle tree in bidder order.
+//! Most of a result's bytes can be of no use to a bidder: the openings of commitments, which an
+//! auditor reads in the record, and other parties' private outputs. A result is hashed so that both
+//! can be left out. The openings are hashed apart. Private outputs, once there are more than a few,
+//! are the leaves of a Merkle tree in bidder order.
 //!
-//! A cheater must not pass off a bidder's output as none. So a bidder is shown either its own leaf, or the neighbours
-//! between which its leaf would be.
+//! A cheater must not pass off a bidder's output as none. So a bidder is shown either its own leaf,
+//! or the neighbours between which its leaf would be.
 
 use crate::{page::PAGE_BYTES, results::AuctionResult};
 use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, merkle};
@@ -13,7 +14,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::OnceLock};
 
-/// So many private outputs are hashed and sent together, since a proof would cost more than it saves.
+/// So many private outputs are hashed and sent together, since a proof would cost more than it
+/// saves.
 const FEW_RECIPIENTS: usize = 4;
 /// A number, a length or a party takes at most so much on the wire.
 const NUMBER_BYTES: usize = 10;
@@ -28,8 +30,8 @@ pub struct ResultView {
     pub parameters: Vec<u64>,
     /// Without the openings, and with only some of the private outputs if there is a `stretch`.
     pub outcome: Outcome,
-    pub named: Vec<Party>,
-    pub envelopes: Vec<(Party, Bytes)>,
+    pub blamed: Vec<Party>,
+    pub wrapped_keys: Vec<(Party, Bytes)>,
     pub openings: Option<Digest>,
     pub stretch: Option<Box<Stretch>>,
 }
@@ -50,8 +52,8 @@ struct Preimage<'a> {
     #[serde(with = "serde_bytes")]
     public: &'a [u8],
     private: Private<'a>,
-    named: &'a [Party],
-    envelopes: &'a [(Party, Bytes)],
+    blamed: &'a [Party],
+    wrapped_keys: &'a [(Party, Bytes)],
     openings: Option<Digest>,
 }
 
@@ -77,42 +79,54 @@ fn private_tree(private: &[PrivateOutput]) -> merkle::Tree {
     merkle::Tree::new(private.iter().map(leaf).collect())
 }
 
-/// At least what a view takes on the wire. `recipients` is the size of the tree, if it has a stretch.
+/// At least what a view takes on the wire. `recipients` is the size of the tree, if it has a
+/// stretch.
 fn size_bytes(
     parameters: &[u64],
-    named: &[Party],
-    envelopes: &[(Party, Bytes)],
+    blamed: &[Party],
+    wrapped_keys: &[(Party, Bytes)],
     public: &[u8],
     shown: &[PrivateOutput],
     recipients: Option<usize>,
 ) -> u64 {
-    let numbers = 7 + parameters.len() + named.len() + 2 * envelopes.len() + 2 * shown.len();
-    let envelope_bytes: usize = envelopes.iter().map(|(_, envelope)| envelope.len()).sum();
+    let numbers = 7 + parameters.len() + blamed.len() + 2 * wrapped_keys.len() + 2 * shown.len();
+    let wrapped_keys_bytes: usize = wrapped_keys.iter().map(|(_, wrapped)| wrapped.len()).sum();
     let private_bytes: usize = shown.iter().map(|(_, bytes)| bytes.len()).sum();
     // A stretch has two ends, and so needs at most two digests from each level of the tree.
     let levels = recipients.map_or(0, |recipients| 1 + recipients.max(1).ilog2() as usize);
     let digests = 1 + 2 * levels;
-    (NUMBER_BYTES * numbers + DIGEST_BYTES * digests + public.len() + private_bytes + envelope_bytes) as u64
+    (NUMBER_BYTES * numbers
+        + DIGEST_BYTES * digests
+        + public.len()
+        + private_bytes
+        + wrapped_keys_bytes) as u64
 }
 
 impl ResultView {
-    /// The [digest](AuctionResult::digest) of the result that this is a view of. `None` if its proof has the wrong
-    /// shape, or if it leaves open whether `party` has a private output.
+    /// The [digest](AuctionResult::digest) of the result that this is a view of. `None` if its
+    /// proof has the wrong shape, or if it leaves open whether `party` has a private output.
     pub fn digest(&self, party: Party) -> Option<Digest> {
         let (guilty, public, shown) = parts(&self.outcome);
         let private = match &self.stretch {
             None => Private::Few(shown),
             Some(stretch) => Private::Root(stretch.root(shown, party)?),
         };
-        let Self { auction, parameters, named, envelopes, openings, .. } = self;
+        let Self {
+            auction,
+            parameters,
+            blamed,
+            wrapped_keys,
+            openings,
+            ..
+        } = self;
         let preimage = Preimage {
             auction: *auction,
             parameters,
             guilty,
             public,
             private,
-            named,
-            envelopes,
+            blamed,
+            wrapped_keys,
             openings: *openings,
         };
         Some(Digest::of("auction result", &preimage))
@@ -121,8 +135,18 @@ impl ResultView {
     /// At least what it takes on the wire.
     pub fn size_bytes(&self) -> u64 {
         let (_, public, shown) = parts(&self.outcome);
-        let recipients = self.stretch.as_ref().map(|stretch| stretch.proof.leaves as usize);
-        size_bytes(&self.parameters, &self.named, &self.envelopes, public, shown, recipients)
+        let recipients = self
+            .stretch
+            .as_ref()
+            .map(|stretch| stretch.proof.leaves as usize);
+        size_bytes(
+            &self.parameters,
+            &self.blamed,
+            &self.wrapped_keys,
+            public,
+            shown,
+            recipients,
+        )
     }
 }
 
@@ -135,7 +159,8 @@ impl Stretch {
             // The party's own output could be among those that are left out.
             return None;
         }
-        self.proof.root((self.first..end).zip(shown.iter().map(leaf)))
+        self.proof
+            .root((self.first..end).zip(shown.iter().map(leaf)))
     }
 }
 
@@ -160,14 +185,15 @@ impl AuctionResult {
             guilty,
             public: self.openings_and_outputs().1,
             private,
-            named: &self.named,
-            envelopes: &self.envelopes,
+            blamed: &self.blamed,
+            wrapped_keys: &self.wrapped_keys,
             openings: self.openings_digest(),
         };
         Digest::of("auction result", &preimage)
     }
 
-    /// A view that is larger than a page is the same for every party, so it has to be encoded only once.
+    /// A view that is larger than a page is the same for every party, so it has to be encoded only
+    /// once.
     pub fn view(&self, party: Party, cache: &ViewCache) -> ResultView {
         let (guilty, _, private) = parts(&self.outcome);
         let shown = self.shown_to(party);
@@ -175,7 +201,10 @@ impl AuctionResult {
         if private.len() > FEW_RECIPIENTS {
             let tree = cache.private.get_or_init(|| private_tree(private));
             let proof = tree.prove(shown.start as u32..shown.end as u32);
-            stretch = Some(Box::new(Stretch { first: shown.start as u32, proof }));
+            stretch = Some(Box::new(Stretch {
+                first: shown.start as u32,
+                proof,
+            }));
         }
         let outcome = match guilty {
             Some(guilty) => Outcome::Abort { guilty },
@@ -188,8 +217,8 @@ impl AuctionResult {
             auction: self.auction,
             parameters: self.parameters.clone(),
             outcome,
-            named: self.named.clone(),
-            envelopes: self.envelopes.clone(),
+            blamed: self.blamed.clone(),
+            wrapped_keys: self.wrapped_keys.clone(),
             openings: *cache.openings.get_or_init(|| self.openings_digest()),
             stretch,
         }
@@ -204,7 +233,14 @@ impl AuctionResult {
         let (_, _, private) = parts(&self.outcome);
         let (_, public) = self.openings_and_outputs();
         let recipients = (private.len() > FEW_RECIPIENTS).then_some(private.len());
-        size_bytes(&self.parameters, &self.named, &self.envelopes, public, &private[shown], recipients)
+        size_bytes(
+            &self.parameters,
+            &self.blamed,
+            &self.wrapped_keys,
+            public,
+            &private[shown],
+            recipients,
+        )
     }
 
     fn shown_to(&self, party: Party) -> Range<usize> {
@@ -217,7 +253,11 @@ impl AuctionResult {
             Ok(own) => own..own + 1,
             Err(after) => after.saturating_sub(1)..all.end.min(after + 1),
         };
-        if self.size_showing(shown.clone()) > PAGE_BYTES { all } else { shown }
+        if self.size_showing(shown.clone()) > PAGE_BYTES {
+            all
+        } else {
+            shown
+        }
     }
 
     fn openings_and_outputs(&self) -> (&[u8], &[u8]) {
@@ -231,7 +271,10 @@ impl AuctionResult {
             return None;
         }
         let (openings, _) = self.openings_and_outputs();
-        Some(Digest::of("openings", &(self.openings_bytes, serde_bytes::Bytes::new(openings))))
+        Some(Digest::of(
+            "openings",
+            &(self.openings_bytes, serde_bytes::Bytes::new(openings)),
+        ))
     }
 }
 
@@ -246,19 +289,27 @@ mod tests {
 
     /// Its recipients are the parties 1, 3, 5 and so on.
     fn result(recipients: u32) -> AuctionResult {
-        let private = (0..recipients).map(|place| (party(2 * place + 1), vec![place as u8; 20])).collect();
+        let private = (0..recipients)
+            .map(|index| (party(2 * index + 1), vec![index as u8; 20]))
+            .collect();
         AuctionResult {
             auction: 7,
             parameters: vec![1, 2],
-            outcome: Outcome::Result { public: [vec![9; 5_000], vec![1, 2, 3]].concat(), private },
+            outcome: Outcome::Result {
+                public: [vec![9; 5_000], vec![1, 2, 3]].concat(),
+                private,
+            },
             openings_bytes: 5_000,
-            named: vec![party(4)],
-            envelopes: Vec::new(),
+            blamed: vec![party(4)],
+            wrapped_keys: Vec::new(),
         }
     }
 
     fn own_output(outcome: &Outcome, party: Party) -> Option<&PrivateOutput> {
-        parts(outcome).2.iter().find(|(recipient, _)| *recipient == party)
+        parts(outcome)
+            .2
+            .iter()
+            .find(|(recipient, _)| *recipient == party)
     }
 
     #[test]
@@ -269,10 +320,16 @@ mod tests {
             for reader in (0..=2 * recipients + 1).map(party) {
                 let view = whole.view(reader, &cache);
                 assert_eq!(view.digest(reader), Some(whole.digest()));
-                assert_eq!(own_output(&view.outcome, reader), own_output(&whole.outcome, reader));
+                assert_eq!(
+                    own_output(&view.outcome, reader),
+                    own_output(&whole.outcome, reader)
+                );
                 assert_eq!(parts(&view.outcome).1, [1, 2, 3]);
                 assert_eq!(view.size_bytes(), whole.view_size_bytes(reader));
-                assert!(codec::encode(&view).len() as u64 <= view.size_bytes() && view.size_bytes() < 700);
+                assert!(
+                    codec::encode(&view).len() as u64 <= view.size_bytes()
+                        && view.size_bytes() < 700
+                );
             }
         }
     }
@@ -281,7 +338,7 @@ mod tests {
     fn no_view_that_hides_a_partys_output_passes_for_that_party() {
         let whole = result(9);
         let cache = ViewCache::default();
-        for victim in (0..9).map(|place| party(2 * place + 1)) {
+        for victim in (0..9).map(|index| party(2 * index + 1)) {
             for other in (0..20).map(party) {
                 let view = whole.view(other, &cache);
                 if own_output(&view.outcome, victim).is_none() {
@@ -289,7 +346,10 @@ mod tests {
                 }
             }
             let mut emptied = whole.view(victim, &cache);
-            emptied.outcome = Outcome::Result { public: vec![1, 2, 3], private: Vec::new() };
+            emptied.outcome = Outcome::Result {
+                public: vec![1, 2, 3],
+                private: Vec::new(),
+            };
             assert_eq!(emptied.digest(victim), None);
             emptied.stretch = None;
             assert_ne!(emptied.digest(victim), Some(whole.digest()));
@@ -301,7 +361,9 @@ mod tests {
         let mut digests = std::collections::BTreeSet::new();
         for change in 0..5 {
             let mut changed = result(9);
-            let Outcome::Result { public, private } = &mut changed.outcome else { unreachable!() };
+            let Outcome::Result { public, private } = &mut changed.outcome else {
+                unreachable!()
+            };
             match change {
                 0 => {}
                 1 => public[0] ^= 1,

@@ -1,13 +1,14 @@
 //! Results, and the chain that puts them in one order.
 //!
-//! A worker says what its shard has [`Cleared`]. Each control node signs the window's [`Head`], which covers every
-//! shard and the head before it, and five signatures certify it. A bidder gathers those itself, or is shown them
-//! together. It checks one head and a Merkle path to its own auctions, and never needs anybody else's.
+//! A worker says what its shard has [`ShardResult`]. Each control node signs the window's [`Head`],
+//! which covers every shard and the head before it, and five signatures certify it. A bidder
+//! gathers those itself, or is shown them together. It checks one head and a Merkle path to its own
+//! auctions, and never needs anybody else's.
 
 use crate::result_view::ResultView;
 use bulkhead_primitives::{
-    AuctionId, Certificate, Digest, OperatorId, Outcome, Party, Roster, Shard, Signature, Signed, Statement,
-    Window, merkle,
+    AuctionId, Certificate, Digest, OperatorId, Outcome, Party, Roster, Shard, Signature, Signed,
+    Statement, Window, merkle,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,13 +18,14 @@ pub struct AuctionResult {
     pub auction: AuctionId,
     pub parameters: Vec<u64>,
     pub outcome: Outcome,
-    /// So many of the outcome's first public bytes are the openings of commitments, which bidders are not sent.
+    /// So many of the outcome's first public bytes are the openings of commitments, which bidders
+    /// are not sent.
     pub openings_bytes: u64,
     /// The bidders who provably cheated in this auction, in bidder order.
-    pub named: Vec<Party>,
-    /// This epoch's pad keys for recipients that may never have fetched them, each encrypted to its owner. Such a
-    /// recipient has one in at least one of its results in the shard.
-    pub envelopes: Vec<(Party, Bytes)>,
+    pub blamed: Vec<Party>,
+    /// This epoch's pad keys for recipients that may never have fetched them, each encrypted to its
+    /// owner. Such a recipient has one in at least one of its results in the shard.
+    pub wrapped_keys: Vec<(Party, Bytes)>,
 }
 
 /// The tree over one shard's results, which are in order of auction.
@@ -31,10 +33,10 @@ pub fn results_tree(results: &[AuctionResult]) -> merkle::Tree {
     merkle::Tree::new(results.iter().map(AuctionResult::digest).collect())
 }
 
-/// Nothing here may depend on the [circuits](crate::circuits). A window can be computed under two sets of them, and
-/// must have one head all the same.
+/// Nothing here may depend on the [circuits](crate::circuits). A window can be computed under two
+/// sets of them, and must have one head all the same.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cleared {
+pub struct ShardResult {
     pub shard: Shard,
     /// See [`crate::seal::agreed_set_digest`].
     pub agreed_set: Digest,
@@ -44,11 +46,11 @@ pub struct Cleared {
     pub carry: Digest,
 }
 
-impl Statement for Cleared {
+impl Statement for ShardResult {
     const DOMAIN: &'static str = "cleared";
 }
 
-impl Cleared {
+impl ShardResult {
     pub fn leaf(&self) -> Digest {
         Digest::of("shard result", self)
     }
@@ -60,7 +62,7 @@ pub struct Head {
     /// The [`Head::link`] of the window before, or zero.
     pub previous: Digest,
     pub auctions: u32,
-    /// The Merkle root of every shard's [`Cleared::leaf`].
+    /// The Merkle root of every shard's [`ShardResult::leaf`].
     pub shards: Digest,
 }
 
@@ -73,13 +75,14 @@ impl Head {
         Digest::of("head link", self)
     }
 
-    fn covers(&self, cleared: &Cleared, proof: &merkle::Proof) -> bool {
+    fn covers(&self, cleared: &ShardResult, proof: &merkle::Proof) -> bool {
         let Shard { window, index } = cleared.shard;
         window == self.window && proof.root([(index.into(), cleared.leaf())]) == Some(self.shards)
     }
 }
 
-/// A head under as many signatures as an operator can show: at first only its own, and later a quorum's.
+/// A head under as many signatures as an operator can show: at first only its own, and later a
+/// quorum's.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedHead {
     pub statement: Head,
@@ -87,28 +90,56 @@ pub struct SignedHead {
 }
 
 impl From<Signed<Head>> for SignedHead {
-    fn from(Signed { statement, signer, signature }: Signed<Head>) -> Self {
-        Self { statement, signatures: vec![(signer, signature)] }
+    fn from(
+        Signed {
+            statement,
+            signer,
+            signature,
+        }: Signed<Head>,
+    ) -> Self {
+        Self {
+            statement,
+            signatures: vec![(signer, signature)],
+        }
     }
 }
 
 impl From<Certificate<Head>> for SignedHead {
-    fn from(Certificate { statement, signatures }: Certificate<Head>) -> Self {
-        Self { statement, signatures }
+    fn from(
+        Certificate {
+            statement,
+            signatures,
+        }: Certificate<Head>,
+    ) -> Self {
+        Self {
+            statement,
+            signatures,
+        }
     }
 }
 
-/// One operator's word on a shard's place in its window. Unlike a [`Publication`], it may prove nothing by itself.
+/// One operator's word on a shard's place in its window. Unlike a [`Publication`], it may prove
+/// nothing by itself.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attestation {
     pub head: SignedHead,
-    pub cleared: Cleared,
+    pub cleared: ShardResult,
     pub proof: merkle::Proof,
 }
 
 impl From<Publication> for Attestation {
-    fn from(Publication { head, cleared, proof }: Publication) -> Self {
-        Self { head: head.into(), cleared, proof }
+    fn from(
+        Publication {
+            head,
+            cleared,
+            proof,
+        }: Publication,
+    ) -> Self {
+        Self {
+            head: head.into(),
+            cleared,
+            proof,
+        }
     }
 }
 
@@ -116,13 +147,13 @@ impl From<Publication> for Attestation {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Publication {
     pub head: Certificate<Head>,
-    pub cleared: Cleared,
+    pub cleared: ShardResult,
     pub proof: merkle::Proof,
 }
 
 impl Publication {
-    /// Whether the head covers the shard. The head's own signatures are left to the caller, who checks them
-    /// once for all shards.
+    /// Whether the head covers the shard. The head's own signatures are left to the caller, who
+    /// checks them once for all shards.
     #[must_use]
     pub fn is_covered(&self) -> bool {
         self.head.statement.covers(&self.cleared, &self.proof)
@@ -136,23 +167,30 @@ impl Publication {
 
 /// Some of one shard's results, as one party is shown them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Excerpt {
+pub struct ProvedResults {
     pub attestation: Attestation,
     /// In order of auction.
     pub results: Vec<ResultView>,
     pub proof: merkle::Proof,
 }
 
-impl Excerpt {
-    /// Whether the head covers these results, with all that they hold for the party, in a deployment of so many shards.
+impl ProvedResults {
+    /// Whether the head covers these results, with all that they hold for the party, in a
+    /// deployment of so many shards.
     #[must_use]
     pub fn is_covered(&self, shards: u16, party: Party) -> bool {
         let mut leaves = Vec::with_capacity(self.results.len());
         for result in &self.results {
-            let Some(digest) = result.digest(party) else { return false };
+            let Some(digest) = result.digest(party) else {
+                return false;
+            };
             leaves.push((result.auction / u32::from(shards), digest));
         }
-        let Attestation { head, cleared, proof } = &self.attestation;
+        let Attestation {
+            head,
+            cleared,
+            proof,
+        } = &self.attestation;
         head.statement.covers(cleared, proof)
             && (self.results.is_empty() || self.proof.root(leaves) == Some(cleared.results))
     }

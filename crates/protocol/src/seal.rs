@@ -1,25 +1,29 @@
 //! Seals, and the agreed set.
 //!
-//! Each operator keeps a *book* for each shard: the sheets that it answers for, in the order that it took
-//! them. At the close it signs the book's length and hash. That seal enters the log once five operators hold
-//! every sheet under it, and a shard's agreed set is the union of its first five seals. Five receipts and
-//! five seals share an honest operator, so every saved sheet is in the set.
+//! Each operator keeps a *book* for each shard: the sheets that it answers for, in the order that
+//! it took them. At the close it signs the book's length and hash. That seal enters the log once
+//! five operators hold every sheet under it, and a shard's agreed set is the union of its first
+//! five seals. Five receipts and five seals share an honest operator, so every saved sheet is in
+//! the set.
 
-use crate::{incarnation::Life, sheet::SheetId};
+use crate::{incarnation::Incarnation, sheet::SheetId};
 use bulkhead_primitives::{Digest, OperatorId, Shard, Signed, Statement};
 use serde::{Deserialize, Serialize};
 
 /// The start of a book, named by its content.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Extent {
+pub struct BookPrefix {
     pub sheets: u32,
     pub hash: Digest,
 }
 
-impl Extent {
+impl BookPrefix {
     pub fn of(book: &[SheetId]) -> Self {
         let bytes: Vec<[u8; 32]> = book.iter().map(|id| id.0).collect();
-        Self { sheets: book.len() as u32, hash: Digest::of_bytes(bytes.as_flattened()) }
+        Self {
+            sheets: book.len() as u32,
+            hash: Digest::of_bytes(bytes.as_flattened()),
+        }
     }
 }
 
@@ -27,11 +31,11 @@ impl Extent {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
     pub shard: Shard,
-    pub life: Life,
-    /// The [count](crate::close::Moves::count) of moves in the signer's ledger. One more makes this seal void, and
-    /// only then may its signer give receipts again.
+    pub incarnation: Incarnation,
+    /// The [count](crate::close::Moves::count) of moves in the signer's ledger. One more makes this
+    /// seal void, and only then may its signer give receipts again.
     pub moves: u64,
-    pub book: Extent,
+    pub book: BookPrefix,
 }
 
 impl Statement for Seal {
@@ -40,23 +44,23 @@ impl Statement for Seal {
 
 /// "I have checked every sheet of this book, and have it and them on my disk."
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hold {
+pub struct AvailabilityAck {
     pub author: OperatorId,
     pub seal: Seal,
-    /// The holder's own. The log refuses a hold from a life that has ended.
-    pub life: Life,
+    /// The holder's own. The log refuses an ack from an incarnation that has ended.
+    pub incarnation: Incarnation,
 }
 
-impl Statement for Hold {
+impl Statement for AvailabilityAck {
     const DOMAIN: &'static str = "hold";
 }
 
 /// A seal that is ready for the log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeldSeal {
+pub struct CertifiedSeal {
     pub seal: Signed<Seal>,
     /// From enough other operators to make a quorum with the seal's signer, in rising order.
-    pub holds: Vec<Signed<Hold>>,
+    pub acks: Vec<Signed<AvailabilityAck>>,
 }
 
 /// Names the agreed set that these seals make, in the order of the log.

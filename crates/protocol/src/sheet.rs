@@ -1,11 +1,12 @@
 //! A bid sheet: some of one party's bids for one shard, encrypted and signed.
 //!
-//! The same bytes go to every operator, and each turns them into its own shares. So a bidder cannot deal
-//! inconsistent shares, any one copy is the whole bid, and there is nothing left to withhold after the close.
+//! The same bytes go to every operator, and each turns them into its own shares. So a bidder cannot
+//! deal inconsistent shares, any one copy is the whole bid, and there is nothing left to withhold
+//! after the close.
 
-use crate::ledger::{Admission, Ledger, Stand};
+use crate::ledger::{Admission, Ledger, WindowState};
 use bulkhead_primitives::{
-    AuctionId, Digest, Epoch, Party, PublicKey, SecretKey, Shard, Signature, verify_together,
+    AuctionId, Digest, Party, PublicKey, SecretKey, SeedEpoch, Shard, Signature, verify_together,
 };
 use bytes::Bytes;
 use rand_core::CryptoRng;
@@ -13,19 +14,19 @@ use serde::{Deserialize, Serialize};
 use std::{ops::Deref, sync::Arc};
 
 /// The most that one sheet may weigh.
-pub const MAX_SHEET_BYTES: u64 = 1 << 20;
+pub const SHEET_BYTES_MAX: u64 = 1 << 20;
 
-/// Everything in a sheet that is public. The pad on the sealed bytes is keyed by its digest.
+/// Everything in a sheet that is public. The pad on the ciphertext is keyed by its digest.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     pub program: Digest,
-    pub epoch: Epoch,
+    pub epoch: SeedEpoch,
     pub shard: Shard,
     pub party: Party,
     pub salt: [u8; 16],
     /// Strictly rising in auction, input and slot, then version.
     pub bids: Vec<Bid>,
-    /// The clear part of each bid that is not a withdrawal, one after another.
+    /// The plaintext part of each bid that is not a withdrawal, one after another.
     pub clear: Bytes,
 }
 
@@ -49,7 +50,8 @@ pub struct Bid {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sheet {
     pub header: Header,
-    /// The secret part of each bid that is not a withdrawal, one after another, under the party's pad.
+    /// The secret part of each bid that is not a withdrawal, one after another, under the party's
+    /// pad.
     pub sealed: Bytes,
     pub signature: Signature,
 }
@@ -62,13 +64,17 @@ fn identify(header: &Digest, sealed: &[u8]) -> SheetId {
 }
 
 /// Why a sheet gets no receipt.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
 pub enum Refusal {
     #[error("this operator is not ready for that window yet; send the sheet again")]
     NotReady,
     #[error("the window closed before the sheet was saved, and the sheet is not in the agreed set")]
     Late,
-    #[error("the window is too old for this operator to say whether the sheet counted; see its record")]
+    #[error(
+        "the window is too old for this operator to say whether the sheet counted; see its record"
+    )]
     Forgotten,
     #[error("the party is not admitted to this deployment")]
     NotAdmitted,
@@ -80,13 +86,23 @@ pub enum Refusal {
     WrongEpoch,
     #[error("auction {0} is not listed in this shard")]
     UnknownAuction(AuctionId),
-    #[error("the party may not give input {input} in slot {slot} of auction {auction} at this stage")]
-    MayNotGive { auction: AuctionId, input: u8, slot: u8 },
-    #[error("the sheet is empty or too large, its bids are out of order, or its lengths do not add up")]
+    #[error(
+        "the party may not give input {input} in slot {slot} of auction {auction} at this stage"
+    )]
+    MayNotGive {
+        auction: AuctionId,
+        input: u8,
+        slot: u8,
+    },
+    #[error(
+        "the sheet is empty or too large, its bids are out of order, or its lengths do not add up"
+    )]
     Malformed,
     #[error("the sheet is not signed by its party's key")]
     BadSignature,
-    #[error("the sheet would take the party past its quota of {0} bids in this shard of the window")]
+    #[error(
+        "the sheet would take the party past its quota of {0} bids in this shard of the window"
+    )]
     OverBidQuota(u64),
     #[error("the party has used up its quota of {0} sheets in this shard of the window")]
     OverSheetQuota(u64),
@@ -99,27 +115,37 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    /// Whether an honest operator says this only of a sheet that it can never receipt. The others depend on what
-    /// it had seen by then: its peers may have taken the sheet, which then counts.
+    /// Whether an honest operator says this only of a sheet that it can never receipt. The others
+    /// depend on what it had seen by then: its peers may have taken the sheet, which then counts.
     pub fn is_final(self) -> bool {
         !self.may_pass() && !self.is_objection()
     }
 
     /// Whether the operator will not receipt the sheet, although its peers may.
     pub fn is_objection(self) -> bool {
-        matches!(self, Self::OverBidQuota(_) | Self::OverSheetQuota(_) | Self::NoMoreReceipts)
+        matches!(
+            self,
+            Self::OverBidQuota(_) | Self::OverSheetQuota(_) | Self::NoMoreReceipts
+        )
     }
 
     /// Whether an honest operator that is behind in the log might say this of a good sheet.
     pub fn may_pass(self) -> bool {
-        matches!(self, Self::NotReady | Self::NotAdmitted | Self::UnknownAuction(_))
+        matches!(
+            self,
+            Self::NotReady | Self::NotAdmitted | Self::UnknownAuction(_)
+        )
     }
 }
 
 impl Sheet {
     pub fn sign(header: Header, sealed: Bytes, genesis: &Digest, key: &SecretKey) -> Self {
         let signature = key.sign(&identify(&header.digest(genesis), &sealed));
-        Self { header, sealed, signature }
+        Self {
+            header,
+            sealed,
+            signature,
+        }
     }
 
     pub fn id(&self, genesis: &Digest) -> SheetId {
@@ -128,67 +154,102 @@ impl Sheet {
 
     /// About the size of the sheet itself, which is what counts in a frame or a queue.
     pub fn weight_bytes(&self) -> u64 {
-        (256 + size_of::<Bid>() * self.header.bids.len() + self.header.clear.len() + self.sealed.len()) as u64
+        (256 + size_of::<Bid>() * self.header.bids.len()
+            + self.header.clear.len()
+            + self.sealed.len()) as u64
     }
 
     /// Checks everything but the signature, which is cheaper to check in company.
     ///
-    /// A sheet that passes at one point of the log passes at every later one, until its window is forgotten.
+    /// A sheet that passes at one point of the log passes at every later one, until its window is
+    /// forgotten.
     pub fn inspect(self, ledger: &Ledger) -> Result<InspectedSheet, Refusal> {
         let key = self.admission(ledger)?.key.clone();
         let header_digest = self.header.digest(ledger.roster().genesis());
         let id = identify(&header_digest, &self.sealed);
-        Ok(InspectedSheet { key, facts: Facts { sheet: self, id, header_digest } })
+        Ok(InspectedSheet {
+            key,
+            facts: Facts {
+                sheet: self,
+                id,
+                header_digest,
+            },
+        })
     }
 
     fn admission<'a>(&self, ledger: &'a Ledger) -> Result<&'a Admission, Refusal> {
-        let Header { shard: Shard { window, index }, party, bids, .. } = &self.header;
-        let deployment = ledger.deployment(window.deployment).ok_or(Refusal::NotReady)?;
+        let Header {
+            shard: Shard { window, index },
+            party,
+            bids,
+            ..
+        } = &self.header;
+        let deployment = ledger
+            .deployment(window.deployment)
+            .ok_or(Refusal::NotReady)?;
         let program = &deployment.program;
         if window.stage >= program.form.stages || *index >= program.shards {
             return Err(Refusal::Malformed);
         }
         match deployment.stand(*window) {
-            Stand::Future => return Err(Refusal::NotReady),
-            Stand::Forgotten => return Err(Refusal::Forgotten),
-            Stand::Open | Stand::Agreed => {}
+            WindowState::Future => return Err(Refusal::NotReady),
+            WindowState::Forgotten => return Err(Refusal::Forgotten),
+            WindowState::Open | WindowState::Agreed => {}
         }
         let admission = deployment.admission(*party).ok_or(Refusal::NotAdmitted)?;
-        if admission.until_round.is_some_and(|until| window.round >= until) {
+        if admission
+            .until_round
+            .is_some_and(|until| window.round >= until)
+        {
             return Err(Refusal::Revoked);
         }
-        let quota = admission.quota(window.round).ok_or(Refusal::AdmittedFrom(admission.first_quota().0))?;
+        let quota = admission
+            .quota(window.round)
+            .ok_or(Refusal::AdmittedFrom(admission.first_quota().0))?;
         if self.header.program != program.hash {
             return Err(Refusal::WrongProgram);
         }
         if self.header.epoch != deployment.epoch_of(window.round) {
             return Err(Refusal::WrongEpoch);
         }
-        let place = |bid: &Bid| (bid.auction, bid.input, bid.slot, bid.version);
-        let in_order = bids.is_sorted_by(|earlier, later| place(earlier) < place(later));
-        if bids.is_empty() || !in_order || self.weight_bytes() > MAX_SHEET_BYTES {
+        let slot_id = |bid: &Bid| (bid.auction, bid.input, bid.slot, bid.version);
+        let in_order = bids.is_sorted_by(|earlier, later| slot_id(earlier) < slot_id(later));
+        if bids.is_empty() || !in_order || self.weight_bytes() > SHEET_BYTES_MAX {
             return Err(Refusal::Malformed);
         }
 
         let auctions = deployment.auctions(window.round);
-        let (mut clear_bytes, mut sealed_bytes) = (0, 0);
-        for &Bid { auction, input, slot, withdrawn, .. } in bids {
-            let parameters = auctions.get(auction as usize).filter(|_| program.shard_of(auction) == *index);
+        let (mut plaintext_bytes, mut ciphertext_bytes) = (0, 0);
+        for &Bid {
+            auction,
+            input,
+            slot,
+            withdrawn,
+            ..
+        } in bids
+        {
+            let parameters = auctions
+                .get(auction as usize)
+                .filter(|_| program.shard_of(auction) == *index);
             let parameters = parameters.ok_or(Refusal::UnknownAuction(auction))?;
             let form = (program.form.inputs.get(usize::from(input)))
                 .filter(|form| form.stage == window.stage && u16::from(slot) < form.slots)
                 .filter(|form| form.may_come_from(*party, parameters))
-                .ok_or(Refusal::MayNotGive { auction, input, slot })?;
+                .ok_or(Refusal::MayNotGive {
+                    auction,
+                    input,
+                    slot,
+                })?;
             // The check of the largest auction at admission rests on this.
             if u16::from(slot) >= quota.slots {
                 return Err(Refusal::BeyondSlots(quota.slots));
             }
             if !withdrawn {
-                clear_bytes += form.clear_bytes;
-                sealed_bytes += form.sealed_bytes;
+                plaintext_bytes += form.plaintext_bytes;
+                ciphertext_bytes += form.ciphertext_bytes;
             }
         }
-        if (clear_bytes, sealed_bytes) != (self.header.clear.len(), self.sealed.len()) {
+        if (plaintext_bytes, ciphertext_bytes) != (self.header.clear.len(), self.sealed.len()) {
             return Err(Refusal::Malformed);
         }
         Ok(admission)
@@ -223,8 +284,14 @@ impl InspectedSheet {
     }
 
     /// Checks the signatures together. The answers are in the order of the sheets.
-    pub fn verify_all(sheets: Vec<Self>, random: &mut impl CryptoRng) -> Vec<Result<CheckedSheet, Refusal>> {
-        let claims: Vec<_> = sheets.iter().map(|it| (&it.key, it.id(), it.facts.sheet.signature)).collect();
+    pub fn verify_all(
+        sheets: Vec<Self>,
+        random: &mut impl CryptoRng,
+    ) -> Vec<Result<CheckedSheet, Refusal>> {
+        let claims: Vec<_> = sheets
+            .iter()
+            .map(|it| (&it.key, it.id(), it.facts.sheet.signature))
+            .collect();
         let verdicts = verify_together(&claims, random);
         let judge = |(sheet, holds): (Self, bool)| match holds {
             true => Ok(CheckedSheet(Arc::new(sheet.facts))),
@@ -243,12 +310,20 @@ impl CheckedSheet {
     pub fn from_own_disk(sheet: Sheet, genesis: &Digest) -> Self {
         let header_digest = sheet.header.digest(genesis);
         let id = identify(&header_digest, &sheet.sealed);
-        Self(Arc::new(Facts { sheet, id, header_digest }))
+        Self(Arc::new(Facts {
+            sheet,
+            id,
+            header_digest,
+        }))
     }
 
     /// The same for one that this very process has put aside, with the digests that it had.
     pub fn from_own_scratch(sheet: Sheet, id: SheetId, header_digest: Digest) -> Self {
-        Self(Arc::new(Facts { sheet, id, header_digest }))
+        Self(Arc::new(Facts {
+            sheet,
+            id,
+            header_digest,
+        }))
     }
 
     pub fn id(&self) -> SheetId {

@@ -1,14 +1,14 @@
 //! Which bids of an agreed set stand.
 //!
-//! A party's highest version in a place stands, unless it is a withdrawal. A party with two sheets in the set
-//! that give the same version in the same place has equivocated, and none of its bids in that auction stands.
-//! What else follows from that is for the program to say.
+//! A party's highest version in a place stands, unless it is a withdrawal. A party with two sheets
+//! in the set that give the same version in the same place has equivocated, and none of its bids in
+//! that auction stands. What else follows from that is for the program to say.
 
 use bulkhead_primitives::Party;
 
 /// One line of one sheet, in one auction. Lines sort in bidder order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Line<Content> {
+pub struct BidEntry<Content> {
     pub party: Party,
     pub input: u8,
     pub slot: u8,
@@ -17,13 +17,20 @@ pub struct Line<Content> {
     pub content: Content,
 }
 
-/// Takes an auction's lines, sorted, and each sheet's only once. Calls `stands` for every standing bid in
-/// that order, and returns the equivocators.
-pub fn resolve<Content>(lines: &[Line<Content>], mut stands: impl FnMut(&Line<Content>)) -> Vec<Party> {
-    let same_place = |one: &Line<_>, other: &Line<_>| (one.input, one.slot) == (other.input, other.slot);
+/// Takes an auction's lines, sorted, and each sheet's only once. Calls `stands` for every standing
+/// bid in that order, and returns the equivocators.
+pub fn resolve<Content>(
+    lines: &[BidEntry<Content>],
+    mut stands: impl FnMut(&BidEntry<Content>),
+) -> Vec<Party> {
+    let same_place =
+        |one: &BidEntry<_>, other: &BidEntry<_>| (one.input, one.slot) == (other.input, other.slot);
     let mut equivocators = Vec::new();
     for own in lines.chunk_by(|one, other| one.party == other.party) {
-        if own.windows(2).any(|pair| same_place(&pair[0], &pair[1]) && pair[0].version == pair[1].version) {
+        if own
+            .windows(2)
+            .any(|pair| same_place(&pair[0], &pair[1]) && pair[0].version == pair[1].version)
+        {
             equivocators.push(own[0].party);
             continue;
         }
@@ -38,7 +45,7 @@ mod tests {
     use super::*;
 
     fn outcome(lines: &[(u32, u8, u64, Option<char>)]) -> (String, Vec<u32>) {
-        let line = |&(number, slot, version, content): &(_, _, _, Option<char>)| Line {
+        let line = |&(number, slot, version, content): &(_, _, _, Option<char>)| BidEntry {
             party: Party { number, role: 0 },
             input: 0,
             slot,
@@ -47,14 +54,19 @@ mod tests {
             content,
         };
         let mut standing = String::new();
-        let guilty =
-            resolve(&lines.iter().map(line).collect::<Vec<_>>(), |line| standing.extend(line.content));
+        let guilty = resolve(&lines.iter().map(line).collect::<Vec<_>>(), |line| {
+            standing.extend(line.content)
+        });
         (standing, guilty.iter().map(|party| party.number).collect())
     }
 
     #[test]
     fn the_highest_version_replaces_or_withdraws() {
-        let replaced = [(0, 0, 1, Some('a')), (0, 0, 7, Some('b')), (0, 1, 1, Some('c'))];
+        let replaced = [
+            (0, 0, 1, Some('a')),
+            (0, 0, 7, Some('b')),
+            (0, 1, 1, Some('c')),
+        ];
         assert_eq!(outcome(&replaced), ("bc".into(), vec![]));
         let withdrawn = [(0, 0, 1, Some('a')), (0, 0, 2, None), (1, 0, 2, Some('b'))];
         assert_eq!(outcome(&withdrawn), ("b".into(), vec![]));
@@ -62,7 +74,12 @@ mod tests {
 
     #[test]
     fn a_later_version_does_not_undo_an_equivocation() {
-        let lines = [(0, 0, 1, None), (0, 0, 1, Some('a')), (0, 0, 2, Some('b')), (1, 0, 1, Some('c'))];
+        let lines = [
+            (0, 0, 1, None),
+            (0, 0, 1, Some('a')),
+            (0, 0, 2, Some('b')),
+            (1, 0, 1, Some('c')),
+        ];
         assert_eq!(outcome(&lines), ("c".into(), vec![0]));
     }
 }

@@ -1,19 +1,21 @@
-//! Where in a stock of prepared products each window starts.
+//! Where in a stock of triples each window starts.
 //!
-//! A worker that has computed a window submits a [`Continuation`], which says where it stopped. If t + 1 equal ones
-//! are in the log before the next window is agreed, that window goes on from there. One of them is honest, so the
-//! positions are true. In every other case the window founds a new stock, which costs time and is always safe.
+//! A worker that has computed a window submits a [`Continuation`], which says where it stopped. If
+//! t + 1 equal ones are in the log before the next window is agreed, that window goes on from
+//! there. One of them is honest, so the positions are true. In every other case the window founds a
+//! new stock, which costs time and is always safe.
 //!
-//! So a window's start follows from the log alone, and is final before any share is sent. Nothing waits for it, and
-//! no disk but the log's keeps it.
+//! So a window's start follows from the log alone, and is final before any share is sent. Nothing
+//! waits for it, and no disk but the log's keeps it.
 
 use crate::circuits::CircuitsSerial;
+use bulkhead_mpc_core::StockCursor;
 use bulkhead_primitives::{Digest, OperatorId, Shard, Signed, Statement};
-use bulkhead_sharing::StockCursor;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
-/// "I have computed all of the window before this one, under this serial, and it took nothing from here on."
+/// "I have computed all of the window before this one, under this serial, and it took nothing from
+/// here on."
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Continuation {
     pub shard: Shard,
@@ -42,7 +44,13 @@ impl Continuations {
     pub fn add(&mut self, vote: &Signed<Continuation>, votes_needed: usize) {
         let digest = Digest::of("continuation vote", &vote.statement);
         self.votes.insert(vote.signer, digest);
-        if self.votes.values().filter(|&&other| other == digest).count() >= votes_needed {
+        if self
+            .votes
+            .values()
+            .filter(|&&other| other == digest)
+            .count()
+            >= votes_needed
+        {
             self.confirmed = Some(Arc::new(vote.statement.clone()));
         }
     }
@@ -56,19 +64,27 @@ mod tests {
         genesis::{NewEpoch, Unanimous},
         ledger::{Entry, Ledger, Rejection},
     };
+    use bulkhead_mpc_core::Template;
     use bulkhead_primitives::Window;
-    use bulkhead_sharing::Template;
 
     const SERIAL: CircuitsSerial = CircuitsSerial(0);
 
     fn window(round: u64) -> Window {
-        Window { deployment: 0, round, stage: 0 }
+        Window {
+            deployment: 0,
+            round,
+            stage: 0,
+        }
     }
 
     fn agree(ledger: &mut Ledger, round: u64) {
         for signer in 0..5 {
             ledger
-                .apply(&Entry::Seal(held_seal(ledger, window(round).shard(0), OperatorId(signer))))
+                .apply(&Entry::Seal(held_seal(
+                    ledger,
+                    window(round).shard(0),
+                    OperatorId(signer),
+                )))
                 .unwrap();
         }
     }
@@ -80,9 +96,22 @@ mod tests {
         cursor
     }
 
-    fn vote(ledger: &mut Ledger, signer: u8, round: u64, cursor: StockCursor) -> Result<(), Rejection> {
-        let continuation = Continuation { shard: window(round).shard(0), serial: SERIAL, cursor };
-        ledger.apply(&Entry::Continuation(sign(ledger, OperatorId(signer), continuation)))
+    fn vote(
+        ledger: &mut Ledger,
+        signer: u8,
+        round: u64,
+        cursor: StockCursor,
+    ) -> Result<(), Rejection> {
+        let continuation = Continuation {
+            shard: window(round).shard(0),
+            serial: SERIAL,
+            cursor,
+        };
+        ledger.apply(&Entry::Continuation(sign(
+            ledger,
+            OperatorId(signer),
+            continuation,
+        )))
     }
 
     fn cursor(ledger: &Ledger, round: u64, serial: CircuitsSerial) -> Option<StockCursor> {
@@ -106,11 +135,24 @@ mod tests {
             vote(&mut ledger, signer, 1, at(groups)).unwrap();
         }
         assert_eq!(vote(&mut ledger, 0, 1, at(0)), Err(Rejection::Repeated));
-        assert_eq!(cursor(&ledger, 1, SERIAL), Some(StockCursor::founding(window(1))));
+        assert_eq!(
+            cursor(&ledger, 1, SERIAL),
+            Some(StockCursor::founding(window(1)))
+        );
 
-        let forged = Continuation { shard: window(1).shard(0), serial: SERIAL, cursor: at(0) };
-        let forged = Signed { signer: OperatorId(5), ..sign(&ledger, OperatorId(0), forged) };
-        assert_eq!(ledger.apply(&Entry::Continuation(forged)), Err(Rejection::Unsigned));
+        let forged = Continuation {
+            shard: window(1).shard(0),
+            serial: SERIAL,
+            cursor: at(0),
+        };
+        let forged = Signed {
+            signer: OperatorId(5),
+            ..sign(&ledger, OperatorId(0), forged)
+        };
+        assert_eq!(
+            ledger.apply(&Entry::Continuation(forged)),
+            Err(Rejection::Unsigned)
+        );
 
         vote(&mut ledger, 4, 1, at(9)).unwrap();
         assert_eq!(cursor(&ledger, 1, SERIAL), Some(at(9)));
@@ -126,12 +168,18 @@ mod tests {
         }
         agree(&mut ledger, 1);
         assert_eq!(vote(&mut ledger, 2, 1, at(9)), Err(Rejection::OutOfTurn));
-        assert_eq!(cursor(&ledger, 1, SERIAL), Some(StockCursor::founding(window(1))));
+        assert_eq!(
+            cursor(&ledger, 1, SERIAL),
+            Some(StockCursor::founding(window(1)))
+        );
     }
 
     #[test]
     fn positions_hold_under_their_own_serial_only() {
-        assert_eq!(cursor(&continued(), 1, CircuitsSerial(1)), Some(StockCursor::founding(window(1))));
+        assert_eq!(
+            cursor(&continued(), 1, CircuitsSerial(1)),
+            Some(StockCursor::founding(window(1)))
+        );
     }
 
     #[test]
@@ -146,12 +194,25 @@ mod tests {
     #[test]
     fn a_stock_ends_with_its_epoch() {
         let mut ledger = ledger(1);
-        let statement = NewEpoch { epoch: 1, lives: ledger.control_lives(), seeds: Vec::new() };
-        let signatures = (0..7).map(|signer| sign(&ledger, OperatorId(signer), statement.clone()).signature);
+        let statement = NewEpoch {
+            epoch: 1,
+            incarnations: ledger.control_incarnations(),
+            seeds: Vec::new(),
+        };
+        let signatures =
+            (0..7).map(|signer| sign(&ledger, OperatorId(signer), statement.clone()).signature);
         let signatures = signatures.collect();
-        ledger.apply(&Entry::Epoch(Unanimous { statement, signatures })).unwrap();
+        ledger
+            .apply(&Entry::Epoch(Unanimous {
+                statement,
+                signatures,
+            }))
+            .unwrap();
         agree(&mut ledger, 0);
         agree(&mut ledger, 1);
-        assert!(matches!(vote(&mut ledger, 0, 2, at(9)), Err(Rejection::Invalid(_))));
+        assert!(matches!(
+            vote(&mut ledger, 0, 2, at(9)),
+            Err(Rejection::Invalid(_))
+        ));
     }
 }

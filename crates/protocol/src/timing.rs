@@ -1,11 +1,11 @@
 //! The timers that depend on each other, or that several parts share.
 //!
-//! No timer decides a result or guilt. But one that is too short beside another makes a healthy node look dead, so
-//! each such relation is asserted here, and a change that breaks one does not compile. A timer that concerns one
-//! module alone stays there.
+//! No timer decides a result or guilt. But one that is too short beside another makes a healthy
+//! node look dead, so each such relation is asserted here, and a change that breaks one does not
+//! compile. A timer that concerns one module alone stays there.
 //!
-//! Where a timer that is too short does harm, and does not merely repeat a small message, its figure here is a
-//! floor. It grows with the [measured round trip](RoundTrips).
+//! Where a timer that is too short does harm, and does not merely repeat a small message, its
+//! figure here is a floor. It grows with the [measured round trip](RoundTrips).
 
 use bulkhead_primitives::OperatorId;
 use std::{
@@ -15,7 +15,8 @@ use std::{
 
 // Asking again.
 
-/// The first pause before dialling or sending again, and the pause between two looks at something local.
+/// The first pause before dialling or sending again, and the pause between two looks at something
+/// local.
 pub const BACKOFF_MIN: Duration = Duration::from_millis(50);
 /// The longest pause before dialling again.
 pub const BACKOFF_MAX: Duration = Duration::from_secs(2);
@@ -23,59 +24,80 @@ pub const BACKOFF_MAX: Duration = Duration::from_secs(2);
 pub const RETRY: Duration = Duration::from_millis(250);
 /// How long one source has to send something large, before another is asked as well.
 pub const HEDGE: Duration = Duration::from_millis(500);
-/// How long a sheet waits for receipts before it is sent again. The wait doubles each time up to [`RESEND_MAX`], so
-/// that a cluster that is merely busy is not made busier.
+/// How long a sheet waits for receipts before it is sent again. The wait doubles each time up to
+/// [`RESEND_MAX`], so that a cluster that is merely busy is not made busier.
 pub const RESEND_MIN: Duration = Duration::from_secs(2);
 pub const RESEND_MAX: Duration = Duration::from_secs(8);
 /// How long a connection waits for the other side's next step.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 
-const _: () = assert!(is_less(BACKOFF_MIN, RETRY) && is_less(RETRY, HEDGE) && is_less(HEDGE, RESEND_MIN));
+const _: () =
+    assert!(is_less(BACKOFF_MIN, RETRY) && is_less(RETRY, HEDGE) && is_less(HEDGE, RESEND_MIN));
 const _: () = assert!(is_less(RESEND_MIN, RESEND_MAX) && is_less(BACKOFF_MAX, STEP_TIMEOUT));
 
-// Signs of life.
+// Signs of incarnation.
 
-/// From one sign of life to the next: a worker's report, a bidder's roll call, an attempt to replace a silent link.
+/// From one sign of life to the next: a worker's report, a bidder's roll call, an attempt to
+/// replace a silent link.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// Whoever has been silent for this long is not counted on, and users are told so.
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
-/// After this long a silent link is given up, and a control node that hears no quorum takes itself for cut off.
+/// After this long a silent link is given up, and a control node that hears no quorum takes itself
+/// for cut off.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
-const _: () =
-    assert!(is_less(HEARTBEAT.saturating_mul(2), SUSPECT_AFTER), "one lost heartbeat is no silence");
-const _: () = assert!(is_less(SUSPECT_AFTER.saturating_add(HEARTBEAT), GIVE_UP_AFTER));
+const _: () = assert!(
+    is_less(HEARTBEAT.saturating_mul(2), SUSPECT_AFTER),
+    "one lost heartbeat is no silence"
+);
+const _: () = assert!(is_less(
+    SUSPECT_AFTER.saturating_add(HEARTBEAT),
+    GIVE_UP_AFTER
+));
 
 // The close.
 
-/// The longest rush that a shard is owed: long enough for every bidder to connect again and resend, and short enough
-/// to wait for a result.
+/// The longest rush that a shard is owed: long enough for every bidder to connect again and resend,
+/// and short enough to wait for a result.
 pub const LEAST_TIME_MAX: Duration = Duration::from_secs(15);
 /// For this long before a close, intake, the log and idle bidders all keep their full pace.
 pub const NEAR_CLOSE: Duration = Duration::from_secs(30);
-/// Clocks that differ by no more than this agree. An operator whose clock is further ahead goes by its peers'.
+/// Clocks that differ by no more than this agree. An operator whose clock is further ahead goes by
+/// its peers'.
 pub const CLOCK_SKEW_MAX: Duration = Duration::from_secs(5);
 /// How often an intake ticks near the close.
 pub const INTAKE_TICK: Duration = Duration::from_millis(100);
 /// In the rush, counterparts send each other a heartbeat at every so many ticks.
 pub const RUSH_HEARTBEAT_TICKS: u32 = 2;
-/// If the close finds a quorum silent for this long, an outage may have begun. The operator waits to see.
+/// If the close finds a quorum silent for this long, an outage may have begun. The operator waits
+/// to see.
 pub const OUTAGE_SUSPECTED_AFTER: Duration = Duration::from_millis(700);
-/// A quorum that is silent for this long is an outage. A busy peer is far quicker, and distance delays heartbeats
-/// without spacing them out. Heartbeats begin this long before the rush, so that all are in touch when it starts.
+/// A quorum that is silent for this long is an outage. A busy peer is far quicker, and distance
+/// delays heartbeats without spacing them out. Heartbeats begin this long before the rush, so that
+/// all are in touch when it starts.
 pub const OUTAGE_AFTER: Duration = Duration::from_secs(2);
 /// The least that a proposed close allows for the move's way through the log.
 pub const MOVE_TIME: Duration = Duration::from_secs(1);
 
 const _: () = assert!(
-    is_less(INTAKE_TICK.saturating_mul(3 * RUSH_HEARTBEAT_TICKS), OUTAGE_SUSPECTED_AFTER),
+    is_less(
+        INTAKE_TICK.saturating_mul(3 * RUSH_HEARTBEAT_TICKS),
+        OUTAGE_SUSPECTED_AFTER
+    ),
     "two lost heartbeats must not delay a close"
 );
 const _: () = assert!(is_less(OUTAGE_SUSPECTED_AFTER, OUTAGE_AFTER));
-const _: () =
-    assert!(is_less(OUTAGE_AFTER, SUSPECT_AFTER), "an honest peer denies an outage in time, or has seen it");
 const _: () = assert!(
-    is_less(LEAST_TIME_MAX.saturating_add(OUTAGE_AFTER).saturating_add(CLOCK_SKEW_MAX), NEAR_CLOSE),
+    is_less(OUTAGE_AFTER, SUSPECT_AFTER),
+    "an honest peer denies an outage in time, or has seen it"
+);
+const _: () = assert!(
+    is_less(
+        LEAST_TIME_MAX
+            .saturating_add(OUTAGE_AFTER)
+            .saturating_add(CLOCK_SKEW_MAX),
+        NEAR_CLOSE
+    ),
     "the rush's heartbeats need the full pace, by every clock"
 );
 const _: () = assert!(
@@ -83,10 +105,18 @@ const _: () = assert!(
     "an idle bidder can replace a dead link before the rush"
 );
 const _: () = assert!(
-    is_less(RESEND_MAX.saturating_add(BACKOFF_MAX).saturating_add(SUSPECT_AFTER), LEAST_TIME_MAX),
+    is_less(
+        RESEND_MAX
+            .saturating_add(BACKOFF_MAX)
+            .saturating_add(SUSPECT_AFTER),
+        LEAST_TIME_MAX
+    ),
     "within one rush, a bidder notices an outage, dials and resends"
 );
-const _: () = assert!(is_less(MOVE_TIME, CLOCK_SKEW_MAX), "honest proposals of a close must agree");
+const _: () = assert!(
+    is_less(MOVE_TIME, CLOCK_SKEW_MAX),
+    "honest proposals of a close must agree"
+);
 
 const fn is_less(shorter: Duration, longer: Duration) -> bool {
     shorter.as_nanos() < longer.as_nanos()
@@ -108,13 +138,20 @@ impl RoundTrips {
         }
     }
 
-    /// How long it takes to hear from so many operators, with passing delays left out. Once that many honest ones
-    /// have answered, cheaters cannot push it above an honest operator's. Until so many have answered, it is zero.
+    /// How long it takes to hear from so many operators, with passing delays left out. Once that
+    /// many honest ones have answered, cheaters cannot push it above an honest operator's. Until so
+    /// many have answered, it is zero.
     pub fn to_nearest(&self, operators: usize) -> Duration {
-        let mut quickest: Vec<Duration> =
-            self.0.values().filter_map(|samples| samples.iter().min().copied()).collect();
+        let mut quickest: Vec<Duration> = self
+            .0
+            .values()
+            .filter_map(|samples| samples.iter().min().copied())
+            .collect();
         quickest.sort_unstable();
-        quickest.get(operators.saturating_sub(1)).copied().unwrap_or_default()
+        quickest
+            .get(operators.saturating_sub(1))
+            .copied()
+            .unwrap_or_default()
     }
 }
 

@@ -6,7 +6,8 @@ use bulkhead_primitives::codec;
 use bytes::Bytes;
 use rand::{RngExt, seq::IteratorRandom};
 
-/// A number at which a count, an index or a sum tends to go wrong: about a power of two, or about `near`.
+/// A number at which a count, an index or a sum tends to go wrong: about a power of two, or about
+/// `near`.
 pub fn awkward_number(near: u64, random: &mut Rng) -> u64 {
     let centre = match random.random_range(0..8) {
         0..3 => near,
@@ -18,7 +19,11 @@ pub fn awkward_number(near: u64, random: &mut Rng) -> u64 {
 
 /// The bytes with one small change. The first few are favoured, since tags and lengths are there.
 pub fn damaged(bytes: &[u8], random: &mut Rng) -> Bytes {
-    let reach = if random.random() { bytes.len() } else { bytes.len().min(24) };
+    let reach = if random.random() {
+        bytes.len()
+    } else {
+        bytes.len().min(24)
+    };
     let (before, rest) = bytes.split_at(random.random_range(0..reach.max(1)));
     let (&byte, after) = rest.split_first().unwrap_or((&0, &[]));
     let stretch = random.random_range(0..=rest.len().min(40));
@@ -27,7 +32,12 @@ pub fn damaged(bytes: &[u8], random: &mut Rng) -> Bytes {
         1 => [before, &rest[stretch..]].concat(),
         2 => [before, &rest[..stretch], rest].concat(),
         3 | 4 => [before, &[byte ^ 1 << random.random_range(0..8)], after].concat(),
-        _ => [before, &codec::encode(&awkward_number(byte.into(), random)), after].concat(),
+        _ => [
+            before,
+            &codec::encode(&awkward_number(byte.into(), random)),
+            after,
+        ]
+        .concat(),
     }
     .into()
 }
@@ -37,13 +47,19 @@ impl Machine {
     pub fn damage_a_file(&self, random: &mut Rng) {
         self.crash();
         let mut image = self.image();
-        if let Some(file) = image.folders.values_mut().flat_map(|files| files.values_mut()).choose(random) {
+        if let Some(file) = image
+            .folders
+            .values_mut()
+            .flat_map(|files| files.values_mut())
+            .choose(random)
+        {
             *file = damaged(file, random).into();
         }
         self.restore(&image);
     }
 
-    /// Crashes the machine and damages one record of a journal under a good checksum, so that it is decoded.
+    /// Crashes the machine and damages one record of a journal under a good checksum, so that it is
+    /// decoded.
     pub async fn damage_a_record(&self, random: &mut Rng) -> Result<(), DiskError> {
         let host = self.boot();
         if let Some(name) = host.journals().await?.into_iter().choose(random) {

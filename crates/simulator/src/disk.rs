@@ -56,7 +56,11 @@ impl Change {
             (Self::Write(offset, bytes), 1) => {
                 for _ in 0..random.random_range(1..4) {
                     let end = random.random_range(0..=bytes.len());
-                    let start = if random.random() { 0 } else { random.random_range(0..=end) };
+                    let start = if random.random() {
+                        0
+                    } else {
+                        random.random_range(0..=end)
+                    };
                     Self::Write(offset + start, bytes.slice(start..end)).apply(content);
                 }
             }
@@ -67,7 +71,11 @@ impl Change {
 
 impl Content {
     fn of(bytes: Vec<u8>) -> Self {
-        Self { visible: bytes.clone(), durable: bytes, ..Self::default() }
+        Self {
+            visible: bytes.clone(),
+            durable: bytes,
+            ..Self::default()
+        }
     }
 
     fn change(&mut self, change: Change) {
@@ -76,7 +84,9 @@ impl Content {
     }
 
     fn sync(&mut self) {
-        self.unsynced.drain(..).for_each(|change| change.apply(&mut self.durable));
+        self.unsynced
+            .drain(..)
+            .for_each(|change| change.apply(&mut self.durable));
     }
 }
 
@@ -92,7 +102,12 @@ pub struct Drive {
 impl Drive {
     pub fn new(executor: Arc<Executor>) -> Self {
         let flush_time_max = Mutex::new(Duration::from_millis(2));
-        Self { executor, folders: Mutex::default(), full: Mutex::new(false), flush_time_max }
+        Self {
+            executor,
+            folders: Mutex::default(),
+            full: Mutex::new(false),
+            flush_time_max,
+        }
     }
 
     pub fn set_full(&self, full: bool) {
@@ -105,22 +120,32 @@ impl Drive {
 
     pub fn lose_power(&self) {
         for content in self.folders.lock().values().flat_map(BTreeMap::values) {
-            let Content { mut durable, unsynced, .. } = std::mem::take(&mut *content.lock());
+            let Content {
+                mut durable,
+                unsynced,
+                ..
+            } = std::mem::take(&mut *content.lock());
             for change in unsynced {
                 tracing::info!(path = "disk-unsynced-write-at-crash");
-                self.executor.draw(|random| change.tear(&mut durable, random));
+                self.executor
+                    .draw(|random| change.tear(&mut durable, random));
             }
             *content.lock() = Content::of(durable);
         }
     }
 
     pub fn image(&self) -> DiskImage {
-        DiskImage { folders: map_files(&self.folders.lock(), |content| content.lock().durable.clone()) }
+        DiskImage {
+            folders: map_files(&self.folders.lock(), |content| {
+                content.lock().durable.clone()
+            }),
+        }
     }
 
     pub fn restore(&self, image: &DiskImage) {
-        *self.folders.lock() =
-            map_files(&image.folders, |bytes| Arc::new(Mutex::new(Content::of(bytes.clone()))));
+        *self.folders.lock() = map_files(&image.folders, |bytes| {
+            Arc::new(Mutex::new(Content::of(bytes.clone())))
+        });
     }
 }
 
@@ -128,9 +153,16 @@ fn map_files<A, B>(
     folders: &BTreeMap<String, BTreeMap<String, A>>,
     map: impl Fn(&A) -> B,
 ) -> BTreeMap<String, BTreeMap<String, B>> {
-    let files =
-        |files: &BTreeMap<String, A>| files.iter().map(|(name, file)| (name.clone(), map(file))).collect();
-    folders.iter().map(|(name, folder)| (name.clone(), files(folder))).collect()
+    let files = |files: &BTreeMap<String, A>| {
+        files
+            .iter()
+            .map(|(name, file)| (name.clone(), map(file)))
+            .collect()
+    };
+    folders
+        .iter()
+        .map(|(name, folder)| (name.clone(), files(folder)))
+        .collect()
 }
 
 /// A drive as one process sees it.
@@ -143,8 +175,14 @@ pub struct Mounted {
 impl Mounted {
     async fn wait(&self, span_max: Duration) -> io::Result<()> {
         let executor = &self.drive.executor;
-        executor.timer(executor.span_in(&(Duration::ZERO..span_max))).await;
-        if self.process.is_alive() { Ok(()) } else { Err(io::Error::other("the machine has crashed")) }
+        executor
+            .timer(executor.span_in(&(Duration::ZERO..span_max)))
+            .await;
+        if self.process.is_alive() {
+            Ok(())
+        } else {
+            Err(io::Error::other("the machine has crashed"))
+        }
     }
 
     async fn flush(&self) -> io::Result<()> {
@@ -158,13 +196,23 @@ impl Disk for Mounted {
         Box::pin(async move {
             self.flush().await?;
             let mut folders = self.drive.folders.lock();
-            let shared = folders.entry(folder.into()).or_default().entry(name.into()).or_default();
+            let shared = folders
+                .entry(folder.into())
+                .or_default()
+                .entry(name.into())
+                .or_default();
             let mut content = shared.lock();
             if content.opener.strong_count() > 0 {
-                return Err(io::Error::new(ErrorKind::ResourceBusy, "it is open already"));
+                return Err(io::Error::new(
+                    ErrorKind::ResourceBusy,
+                    "it is open already",
+                ));
             }
             content.sync();
-            let file = Arc::new(OpenFile { disk: self.clone(), content: shared.clone() });
+            let file = Arc::new(OpenFile {
+                disk: self.clone(),
+                content: shared.clone(),
+            });
             content.opener = Arc::downgrade(&file);
             Ok((file as Arc<dyn File>, content.visible.len() as u64))
         })
@@ -175,17 +223,32 @@ impl Disk for Mounted {
             self.flush().await?;
             let mut folders = self.drive.folders.lock();
             let found = match name {
-                Some(name) => folders.get_mut(folder).and_then(|files| files.remove(name)).is_some(),
+                Some(name) => folders
+                    .get_mut(folder)
+                    .and_then(|files| files.remove(name))
+                    .is_some(),
                 None => folders.remove(folder).is_some(),
             };
-            if found { Ok(()) } else { Err(ErrorKind::NotFound.into()) }
+            if found {
+                Ok(())
+            } else {
+                Err(ErrorKind::NotFound.into())
+            }
         })
     }
 
     fn list<'a>(&'a self, folder: &'a str) -> Attempt<'a, Vec<String>> {
         Box::pin(async move {
             self.wait(CALL_TIME_MAX).await?;
-            Ok(self.drive.folders.lock().get(folder).ok_or(ErrorKind::NotFound)?.keys().cloned().collect())
+            Ok(self
+                .drive
+                .folders
+                .lock()
+                .get(folder)
+                .ok_or(ErrorKind::NotFound)?
+                .keys()
+                .cloned()
+                .collect())
         })
     }
 
@@ -197,7 +260,10 @@ impl Disk for Mounted {
     }
 
     fn scratch(&self) -> io::Result<Arc<dyn ScratchFile>> {
-        Ok(Arc::new(Scratch { drive: self.drive.clone(), content: Mutex::default() }))
+        Ok(Arc::new(Scratch {
+            drive: self.drive.clone(),
+            content: Mutex::default(),
+        }))
     }
 }
 
@@ -218,7 +284,10 @@ impl ScratchFile for Scratch {
 
     fn read(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let content = self.content.lock();
-        Ok(content.get(offset as usize..offset as usize + length).ok_or(ErrorKind::UnexpectedEof)?.to_vec())
+        Ok(content
+            .get(offset as usize..offset as usize + length)
+            .ok_or(ErrorKind::UnexpectedEof)?
+            .to_vec())
     }
 }
 
@@ -232,7 +301,9 @@ impl File for OpenFile {
         Box::pin(async move {
             self.disk.wait(CALL_TIME_MAX).await?;
             let content = self.content.lock();
-            let bytes = content.visible.get(offset as usize..offset as usize + length);
+            let bytes = content
+                .visible
+                .get(offset as usize..offset as usize + length);
             Ok(bytes.ok_or(ErrorKind::UnexpectedEof)?.to_vec())
         })
     }
@@ -242,12 +313,23 @@ impl File for OpenFile {
             self.disk.wait(CALL_TIME_MAX).await?;
             if *self.disk.drive.full.lock() {
                 tracing::info!(path = "disk-write-refused");
-                self.disk.process.refused_a_write.store(true, Ordering::Relaxed);
-                let length = self.disk.drive.executor.draw(|random| random.random_range(0..=bytes.len()));
-                self.content.lock().change(Change::Write(offset as usize, bytes.slice(..length)));
+                self.disk
+                    .process
+                    .refused_a_write
+                    .store(true, Ordering::Relaxed);
+                let length = self
+                    .disk
+                    .drive
+                    .executor
+                    .draw(|random| random.random_range(0..=bytes.len()));
+                self.content
+                    .lock()
+                    .change(Change::Write(offset as usize, bytes.slice(..length)));
                 return Err(ErrorKind::StorageFull.into());
             }
-            self.content.lock().change(Change::Write(offset as usize, bytes));
+            self.content
+                .lock()
+                .change(Change::Write(offset as usize, bytes));
             if then_sync { self.sync().await } else { Ok(()) }
         })
     }

@@ -23,7 +23,7 @@ use std::{
 const STEP: Duration = Duration::from_micros(1);
 const MAIN: u64 = 0;
 
-/// One life of a machine, from boot to crash.
+/// One incarnation of a machine, from boot to crash.
 pub struct Process {
     pub span: tracing::Span,
     alive: AtomicBool,
@@ -59,7 +59,8 @@ impl Process {
         }
     }
 
-    /// How far the work that its light tasks have done puts the process ahead of the world, which is at `elapsed`.
+    /// How far the work that its light tasks have done puts the process ahead of the world, which
+    /// is at `elapsed`.
     pub fn lead(&self, elapsed: Duration) -> Duration {
         let core = self.light_core.lock();
         match core.meter_at_start {
@@ -77,7 +78,12 @@ impl Process {
     }
 
     pub fn resume(&self) {
-        self.held.lock().take().into_iter().flatten().for_each(Wake::wake);
+        self.held
+            .lock()
+            .take()
+            .into_iter()
+            .flatten()
+            .for_each(Wake::wake);
     }
 }
 
@@ -90,7 +96,11 @@ struct Ticket {
 
 impl Wake for Ticket {
     fn wake(self: Arc<Self>) {
-        if let Some(ready) = self.ready.upgrade().filter(|_| !self.queued.swap(true, Relaxed)) {
+        if let Some(ready) = self
+            .ready
+            .upgrade()
+            .filter(|_| !self.queued.swap(true, Relaxed))
+        {
             ready.lock().push(self);
         }
     }
@@ -155,7 +165,11 @@ impl Executor {
     }
 
     pub fn span_in(&self, range: &Range<Duration>) -> Duration {
-        if range.is_empty() { range.start } else { self.draw(|random| random.random_range(range.clone())) }
+        if range.is_empty() {
+            range.start
+        } else {
+            self.draw(|random| random.random_range(range.clone()))
+        }
     }
 
     pub fn note(&self, event: impl Hash) {
@@ -171,14 +185,25 @@ impl Executor {
     }
 
     pub fn timer_at(self: &Arc<Self>, due: Duration) -> Timer {
-        Timer { executor: self.clone(), key: (due, self.serial()) }
+        Timer {
+            executor: self.clone(),
+            key: (due, self.serial()),
+        }
     }
 
     pub fn spawn(&self, process: &Arc<Process>, pool: Pool, work: BoxFuture<'static, ()>) {
         if process.is_alive() && !self.ended.load(Relaxed) {
             let task = self.serial();
             let process = process.clone();
-            self.tasks.lock().insert(task, Task { process, work, pool, busy_until: Duration::ZERO });
+            self.tasks.lock().insert(
+                task,
+                Task {
+                    process,
+                    work,
+                    pool,
+                    busy_until: Duration::ZERO,
+                },
+            );
             self.enqueue(task);
         }
     }
@@ -186,8 +211,11 @@ impl Executor {
     /// Drops the process's tasks. Their destructors find it dead, and so can change nothing.
     pub fn kill(&self, process: &Arc<Process>) {
         process.alive.store(false, Relaxed);
-        let tasks: Vec<_> =
-            self.tasks.lock().extract_if(.., |_, task| Arc::ptr_eq(&task.process, process)).collect();
+        let tasks: Vec<_> = self
+            .tasks
+            .lock()
+            .extract_if(.., |_, task| Arc::ptr_eq(&task.process, process))
+            .collect();
         drop(tasks);
     }
 
@@ -197,24 +225,37 @@ impl Executor {
         self.enqueue(MAIN);
         loop {
             let ticket = self.next();
-            assert!(self.elapsed() <= time_limit, "the simulation has not ended after {time_limit:?}");
+            assert!(
+                self.elapsed() <= time_limit,
+                "the simulation has not ended after {time_limit:?}"
+            );
             if ticket.task != MAIN {
                 self.step(ticket);
-            } else if let Poll::Ready(value) = main.as_mut().poll(&mut Context::from_waker(&ticket.into())) {
+            } else if let Poll::Ready(value) =
+                main.as_mut().poll(&mut Context::from_waker(&ticket.into()))
+            {
                 return value;
             }
         }
     }
 
     fn enqueue(&self, task: u64) {
-        Arc::new(Ticket { task, queued: AtomicBool::new(false), ready: Arc::downgrade(&self.ready) }).wake();
+        Arc::new(Ticket {
+            task,
+            queued: AtomicBool::new(false),
+            ready: Arc::downgrade(&self.ready),
+        })
+        .wake();
     }
 
     /// Moves time on until some task is ready, and draws one.
     fn next(&self) -> Arc<Ticket> {
         let mut now = self.elapsed() + STEP;
         loop {
-            self.elapsed_micros.store(now.as_nanos().div_ceil(1000).try_into().unwrap_or(u64::MAX), Relaxed);
+            self.elapsed_micros.store(
+                now.as_nanos().div_ceil(1000).try_into().unwrap_or(u64::MAX),
+                Relaxed,
+            );
             let mut timers = self.timers.lock();
             while let Some(timer) = timers.first_entry().filter(|timer| timer.key().0 <= now) {
                 timer.remove().wake();
@@ -227,13 +268,18 @@ impl Executor {
                 self.note((now, ticket.task));
                 return ticket;
             }
-            (now, _) = *timers.keys().next().expect("deadlock: every task waits, and no timer is set");
+            (now, _) = *timers
+                .keys()
+                .next()
+                .expect("deadlock: every task waits, and no timer is set");
         }
     }
 
     fn step(&self, ticket: Arc<Ticket>) {
         let number = ticket.task;
-        let Some(mut task) = self.tasks.lock().remove(&number) else { return };
+        let Some(mut task) = self.tasks.lock().remove(&number) else {
+            return;
+        };
         let mut held = task.process.held.lock();
         let unfinished = if let Some(tickets) = &mut *held {
             tickets.push(ticket);
@@ -241,7 +287,9 @@ impl Executor {
             true
         } else if task.free_at() > self.elapsed() {
             drop(held);
-            self.timers.lock().insert((task.free_at(), self.serial()), ticket.into());
+            self.timers
+                .lock()
+                .insert((task.free_at(), self.serial()), ticket.into());
             true
         } else {
             drop(held);
@@ -252,7 +300,8 @@ impl Executor {
         }
     }
 
-    /// What the task sends leaves at once, and its core is busy afterwards. So a reply is early by one step's work.
+    /// What the task sends leaves at once, and its core is busy afterwards. So a reply is early by
+    /// one step's work.
     fn poll_and_charge(&self, task: &mut Task, waker: &Waker) -> bool {
         if !task.process.pays_for_work {
             return self.poll(task, waker);
@@ -264,7 +313,10 @@ impl Executor {
         let unfinished = self.poll(task, waker);
         task.busy_until = self.elapsed() + (work::spent() - meter_at_start);
         if task.pool == Pool::Light {
-            *task.process.light_core.lock() = LightCore { busy_until: task.busy_until, meter_at_start: None };
+            *task.process.light_core.lock() = LightCore {
+                busy_until: task.busy_until,
+                meter_at_start: None,
+            };
         }
         unfinished
     }
@@ -272,7 +324,9 @@ impl Executor {
     /// Says whether there is more to do.
     fn poll(&self, Task { process, work, .. }: &mut Task, waker: &Waker) -> bool {
         let _inside = process.span.enter();
-        match catch_unwind(AssertUnwindSafe(|| work.as_mut().poll(&mut Context::from_waker(waker)))) {
+        match catch_unwind(AssertUnwindSafe(|| {
+            work.as_mut().poll(&mut Context::from_waker(waker))
+        })) {
             Ok(progress) => progress.is_pending(),
             Err(_) if process.refused_a_write.load(Relaxed) => {
                 self.kill(process);
@@ -283,7 +337,8 @@ impl Executor {
     }
 }
 
-/// Tasks hold hosts, which hold the executor, which holds the tasks. This breaks the ring at the end.
+/// Tasks hold hosts, which hold the executor, which holds the tasks. This breaks the ring at the
+/// end.
 struct Sweep<'a>(&'a Executor);
 
 impl Drop for Sweep<'_> {
@@ -308,7 +363,11 @@ impl Future for Timer {
         if self.executor.elapsed() >= self.key.0 {
             return Poll::Ready(());
         }
-        let _replaced = self.executor.timers.lock().insert(self.key, context.waker().clone());
+        let _replaced = self
+            .executor
+            .timers
+            .lock()
+            .insert(self.key, context.waker().clone());
         Poll::Pending
     }
 }

@@ -13,8 +13,8 @@
 //! });
 //! ```
 //!
-//! The seed decides which ready task runs next, how long each frame and each flush takes, and what a
-//! crash leaves of unsynced writes. Any address can be listened on, by one listener at a time.
+//! The seed decides which ready task runs next, how long each frame and each flush takes, and what
+//! a crash leaves of unsynced writes. Any address can be listened on, by one listener at a time.
 //! Computing takes no time, unless a machine is told to [charge for it](Machine::charge_for_work).
 //! Set `BULKHEAD_LOG` (say to `bulkhead=debug`) to see the nodes' logs, stamped with virtual time.
 
@@ -28,7 +28,7 @@ mod pipe;
 
 pub use disk::DiskImage;
 pub use machine::Machine;
-pub use network::Weather;
+pub use network::LinkConditions;
 
 use bulkhead_host::{Host, Rng, backend::Sleep};
 use bulkhead_primitives::Time;
@@ -45,7 +45,10 @@ pub struct Simulation {
 
 impl Simulation {
     pub fn new(seed: u64) -> Self {
-        Self { seed, time_limit: Duration::from_secs(3600) }
+        Self {
+            seed,
+            time_limit: Duration::from_secs(3600),
+        }
     }
 
     /// How much virtual time may pass. An hour, unless set.
@@ -56,7 +59,8 @@ impl Simulation {
     /// Runs the world until `main` ends.
     ///
     /// # Panics
-    /// If a task does, unless its disk has been full: that only ends its process. Also if the time limit passes, or if `main` waits and nothing can ever wake it.
+    /// If a task does, unless its disk has been full: that only ends its process. Also if the time
+    /// limit passes, or if `main` waits and nothing can ever wake it.
     pub fn run<F: Future>(self, main: impl FnOnce(World) -> F) -> F::Output {
         let executor = Arc::new(Executor::new(self.seed));
         let paths = Paths::default();
@@ -65,7 +69,13 @@ impl Simulation {
         let machine = Machine::new(OUTSIDE, &executor, &wires);
         let outside = machine.boot();
         let machines = Arc::new(Mutex::new([(OUTSIDE.into(), machine)].into()));
-        let world = World { executor: executor.clone(), wires, paths, outside, machines };
+        let world = World {
+            executor: executor.clone(),
+            wires,
+            paths,
+            outside,
+            machines,
+        };
         executor.run(main(world), self.time_limit)
     }
 }
@@ -87,7 +97,10 @@ impl World {
     /// The machine of that name. A new one is switched off, and has an empty disk.
     pub fn machine(&self, name: &str) -> Machine {
         let mut machines = self.machines.lock();
-        machines.entry(name.into()).or_insert_with(|| Machine::new(name, &self.executor, &self.wires)).clone()
+        machines
+            .entry(name.into())
+            .or_insert_with(|| Machine::new(name, &self.executor, &self.wires))
+            .clone()
     }
 
     /// A host that never fails, and whose clock is right.
@@ -112,11 +125,12 @@ impl World {
     }
 
     /// Sets the weather between all machines that have none of their own.
-    pub fn set_weather(&self, weather: Weather) {
+    pub fn set_weather(&self, weather: LinkConditions) {
         self.wires.set_weather(weather);
     }
 
-    /// Says how long a frame takes from the machine of one name to that of another, on top of the weather's delay.
+    /// Says how long a frame takes from the machine of one name to that of another, on top of the
+    /// weather's delay.
     pub fn set_distances(&self, distance: impl Fn(&str, &str) -> Duration + Send + 'static) {
         self.wires.set_distances(Box::new(distance));
     }
@@ -135,7 +149,8 @@ impl World {
         self.executor.fingerprint()
     }
 
-    /// How often each path was taken. Code names one by logging `path = "name"`, at `info` or above.
+    /// How often each path was taken. Code names one by logging `path = "name"`, at `info` or
+    /// above.
     pub fn paths(&self) -> BTreeMap<String, u64> {
         self.paths.counts()
     }

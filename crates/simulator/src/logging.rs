@@ -17,18 +17,24 @@ use tracing_subscriber::{
 
 /// Takes over this thread's logging until the guard is dropped.
 pub fn install(executor: &Arc<Executor>, paths: Paths) -> DefaultGuard {
-    let counter = paths
-        .with_filter(filter_fn(|site| *site.level() <= Level::INFO && site.fields().field("path").is_some()));
-    let printer = std::env::var("BULKHEAD_LOG").ok().and_then(|targets| targets.parse::<Targets>().ok()).map(
-        |targets| {
-            let layer = tracing_subscriber::fmt::layer().with_test_writer().with_ansi(false);
+    let counter = paths.with_filter(filter_fn(|site| {
+        *site.level() <= Level::INFO && site.fields().field("path").is_some()
+    }));
+    let printer = std::env::var("BULKHEAD_LOG")
+        .ok()
+        .and_then(|targets| targets.parse::<Targets>().ok())
+        .map(|targets| {
+            let layer = tracing_subscriber::fmt::layer()
+                .with_test_writer()
+                .with_ansi(false);
             let wanted = move |site: &tracing::Metadata| match site.is_span() {
                 true => site.target().starts_with(env!("CARGO_CRATE_NAME")),
                 false => targets.would_enable(site.target(), site.level()),
             };
-            layer.with_timer(VirtualTime(executor.clone())).with_filter(filter_fn(wanted))
-        },
-    );
+            layer
+                .with_timer(VirtualTime(executor.clone()))
+                .with_filter(filter_fn(wanted))
+        });
     let counting = tracing_subscriber::registry().with(counter);
     match printer {
         Some(printer) => tracing::subscriber::set_default(counting.with(printer)),

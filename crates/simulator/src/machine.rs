@@ -1,7 +1,7 @@
 //! A machine: a clock, a disk, and at most one running process.
 
 use crate::{
-    Weather,
+    LinkConditions,
     disk::{DiskImage, Drive, Mounted},
     executor::{Executor, Process},
     network::{Port, Wires},
@@ -23,7 +23,9 @@ use std::{
 };
 
 /// When every simulation starts: early in 2027.
-const START: Time = Time { unix_micros: 1_800_000_000_000_000 };
+const START: Time = Time {
+    unix_micros: 1_800_000_000_000_000,
+};
 /// What the monotonic clocks show at the start.
 const UPTIME: Duration = Duration::from_secs(1 << 30);
 /// A heavy task may have to wait for a thread.
@@ -63,13 +65,27 @@ impl Machine {
     pub fn boot(&self) -> Host {
         self.crash();
         self.0.wires.set_dark(&self.0.name, false);
-        let Parts { name, executor, wires, drive, skew_micros, .. } = &*self.0;
+        let Parts {
+            name,
+            executor,
+            wires,
+            drive,
+            skew_micros,
+            ..
+        } = &*self.0;
         let span = tracing::error_span!(parent: None, "on", machine = %name);
         let process = Arc::new(Process::new(span, self.0.pays_for_work.load(Relaxed)));
         *self.0.process.lock() = Some(process.clone());
         Host::new(Backends {
-            disk: Arc::new(Mounted { drive: drive.clone(), process: process.clone() }),
-            network: Arc::new(Port { wires: wires.clone(), machine: name.clone(), process: process.clone() }),
+            disk: Arc::new(Mounted {
+                drive: drive.clone(),
+                process: process.clone(),
+            }),
+            network: Arc::new(Port {
+                wires: wires.clone(),
+                machine: name.clone(),
+                process: process.clone(),
+            }),
             scheduler: Arc::new(Core {
                 executor: executor.clone(),
                 process,
@@ -79,23 +95,32 @@ impl Machine {
     }
 
     pub fn is_up(&self) -> bool {
-        self.0.process.lock().as_ref().is_some_and(|process| process.is_alive())
+        self.0
+            .process
+            .lock()
+            .as_ref()
+            .is_some_and(|process| process.is_alive())
     }
 
     /// Whether the running process has met a full disk.
     pub fn has_refused_a_write(&self) -> bool {
-        self.0.process.lock().as_ref().is_some_and(|process| process.refused_a_write.load(Relaxed))
+        self.0
+            .process
+            .lock()
+            .as_ref()
+            .is_some_and(|process| process.refused_a_write.load(Relaxed))
     }
 
-    /// Cuts the power. Tasks vanish, unsynced writes are lost or torn, and peers may be slow to notice.
+    /// Cuts the power. Tasks vanish, unsynced writes are lost or torn, and peers may be slow to
+    /// notice.
     pub fn crash(&self) {
         if self.kill() {
             self.0.drive.lose_power();
         }
     }
 
-    /// Cuts the power, and closes no connection. A peer finds out only by writing, and attempts to connect
-    /// hang until the machine is booted again.
+    /// Cuts the power, and closes no connection. A peer finds out only by writing, and attempts to
+    /// connect hang until the machine is booted again.
     pub fn crash_silently(&self) {
         if let Some(process) = &*self.0.process.lock() {
             process.vanished.store(true, Relaxed);
@@ -107,16 +132,26 @@ impl Machine {
     /// Ends the process and leaves the disk alone. Says whether there was one.
     pub fn kill(&self) -> bool {
         let process = self.0.process.lock().take();
-        process.inspect(|process| self.0.executor.kill(process)).is_some()
+        process
+            .inspect(|process| self.0.executor.kill(process))
+            .is_some()
     }
 
     /// Runs none of the process's tasks until [`Self::resume`]. Its clock goes on.
     pub fn pause(&self) {
-        self.0.process.lock().iter().for_each(|process| process.pause());
+        self.0
+            .process
+            .lock()
+            .iter()
+            .for_each(|process| process.pause());
     }
 
     pub fn resume(&self) {
-        self.0.process.lock().iter().for_each(|process| process.resume());
+        self.0
+            .process
+            .lock()
+            .iter()
+            .for_each(|process| process.resume());
     }
 
     /// Crashes the machine and gives it an empty disk.
@@ -145,14 +180,15 @@ impl Machine {
         self.0.drive.set_flush_time_max(span);
     }
 
-    /// From the next boot on, the process's [work](bulkhead_primitives::work) takes virtual time. Its light tasks
-    /// share one core, so one that is kept busy holds up the others. Unless this is set, computing takes no time.
+    /// From the next boot on, the process's [work](bulkhead_primitives::work) takes virtual time.
+    /// Its light tasks share one core, so one that is kept busy holds up the others. Unless this is
+    /// set, computing takes no time.
     pub fn charge_for_work(&self) {
         self.0.pays_for_work.store(true, Relaxed);
     }
 
-    /// Lets another machine listen on this one's addresses. Its process, and any later one, is still reached by
-    /// callers that are cut off from the new one and not from this.
+    /// Lets another machine listen on this one's addresses. Its process, and any later one, is
+    /// still reached by callers that are cut off from the new one and not from this.
     pub fn give_up_addresses(&self) {
         self.0.wires.give_up_addresses(self.name());
     }
@@ -168,7 +204,7 @@ impl Machine {
     }
 
     /// Sets the weather for all that this machine sends, in place of the world's.
-    pub fn set_weather(&self, weather: Option<Weather>) {
+    pub fn set_weather(&self, weather: Option<LinkConditions>) {
         self.0.wires.set_weather_of(self.name(), weather);
     }
 }
@@ -190,7 +226,9 @@ impl Core {
 impl Scheduler for Core {
     fn wall_clock(&self) -> Time {
         let Time { unix_micros } = START + self.executor.elapsed();
-        Time { unix_micros: unix_micros.saturating_add_signed(self.skew_micros.load(Relaxed)) }
+        Time {
+            unix_micros: unix_micros.saturating_add_signed(self.skew_micros.load(Relaxed)),
+        }
     }
 
     fn now(&self) -> Instant {
@@ -203,7 +241,9 @@ impl Scheduler for Core {
 
     fn spawn(&self, pool: Pool, mut task: BoxFuture<'static, ()>) {
         if pool == Pool::Heavy {
-            let wait = self.executor.timer(self.executor.span_in(&(Duration::ZERO..HEAVY_WAIT_MAX)));
+            let wait = self
+                .executor
+                .timer(self.executor.span_in(&(Duration::ZERO..HEAVY_WAIT_MAX)));
             task = Box::pin(async {
                 wait.await;
                 task.await;

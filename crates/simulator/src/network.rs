@@ -26,7 +26,7 @@ const DARK_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What happens to frames. The four chances are for each frame.
 #[derive(Debug, Clone, PartialEq)]
-pub struct Weather {
+pub struct LinkConditions {
     pub delay: Range<Duration>,
     pub loss: f64,
     pub repeat: f64,
@@ -37,7 +37,7 @@ pub struct Weather {
     pub reset: f64,
 }
 
-impl Weather {
+impl LinkConditions {
     /// Every frame arrives once, in order, within a millisecond. The world starts so.
     pub const CALM: Self = Self {
         delay: Duration::from_micros(100)..Duration::from_millis(1),
@@ -58,7 +58,8 @@ impl Weather {
     };
 }
 
-/// How long a frame takes from the machine of one name to that of another, on top of the weather's delay.
+/// How long a frame takes from the machine of one name to that of another, on top of the weather's
+/// delay.
 pub type Distances = Box<dyn Fn(&str, &str) -> Duration + Send>;
 
 pub struct Wires {
@@ -68,8 +69,8 @@ pub struct Wires {
 }
 
 struct State {
-    weather: Weather,
-    local_weather: BTreeMap<String, Weather>,
+    weather: LinkConditions,
+    local_weather: BTreeMap<String, LinkConditions>,
     cuts: BTreeMap<String, BTreeMap<String, u32>>,
     /// The machines that lost power silently and are still off.
     dark: BTreeSet<String>,
@@ -79,7 +80,8 @@ struct State {
     listeners: BTreeMap<String, std::sync::Weak<Listening>>,
     /// Those of machines that have given up their addresses.
     displaced: Vec<(String, std::sync::Weak<Listening>)>,
-    /// The machines that have given up their addresses. Whatever they listen on later is displaced too.
+    /// The machines that have given up their addresses. Whatever they listen on later is displaced
+    /// too.
     superseded: BTreeSet<String>,
     /// How often each machine's connections have all been reset.
     resets: BTreeMap<String, u32>,
@@ -95,7 +97,7 @@ impl Wires {
     pub fn new(executor: Arc<Executor>) -> Self {
         let (local_weather, cuts, dark, homes, listeners, displaced, resets) = Default::default();
         let state = State {
-            weather: Weather::CALM,
+            weather: LinkConditions::CALM,
             local_weather,
             cuts,
             dark,
@@ -106,7 +108,11 @@ impl Wires {
             resets,
         };
         let distances: Distances = Box::new(|_, _| Duration::ZERO);
-        Self { executor, distances: Mutex::new(distances), state: Mutex::new(state) }
+        Self {
+            executor,
+            distances: Mutex::new(distances),
+            state: Mutex::new(state),
+        }
     }
 
     pub fn set_distances(&self, distances: Distances) {
@@ -117,29 +123,43 @@ impl Wires {
         self.distances.lock()(from, to)
     }
 
-    pub fn set_weather(&self, weather: Weather) {
+    pub fn set_weather(&self, weather: LinkConditions) {
         self.state.lock().weather = weather;
     }
 
-    pub fn set_weather_of(&self, machine: &str, weather: Option<Weather>) {
+    pub fn set_weather_of(&self, machine: &str, weather: Option<LinkConditions>) {
         let local_weather = &mut self.state.lock().local_weather;
         local_weather.remove(machine);
         local_weather.extend(weather.map(|weather| (machine.into(), weather)));
     }
 
-    pub fn weather_of(&self, machine: &str) -> Weather {
+    pub fn weather_of(&self, machine: &str) -> LinkConditions {
         let state = self.state.lock();
-        state.local_weather.get(machine).unwrap_or(&state.weather).clone()
+        state
+            .local_weather
+            .get(machine)
+            .unwrap_or(&state.weather)
+            .clone()
     }
 
     pub fn change_cuts(&self, from: &str, to: &str, change: i32) {
         let mut state = self.state.lock();
-        let cuts = state.cuts.entry(from.into()).or_default().entry(to.into()).or_default();
+        let cuts = state
+            .cuts
+            .entry(from.into())
+            .or_default()
+            .entry(to.into())
+            .or_default();
         *cuts = cuts.saturating_add_signed(change);
     }
 
     pub fn is_cut(&self, from: &str, to: &str) -> bool {
-        self.state.lock().cuts.get(from).and_then(|cuts| cuts.get(to)).is_some_and(|&cuts| cuts > 0)
+        self.state
+            .lock()
+            .cuts
+            .get(from)
+            .and_then(|cuts| cuts.get(to))
+            .is_some_and(|&cuts| cuts > 0)
     }
 
     pub fn set_dark(&self, machine: &str, is_dark: bool) {
@@ -153,13 +173,23 @@ impl Wires {
 
     fn is_dark(&self, address: &str) -> bool {
         let state = self.state.lock();
-        state.homes.get(address).is_some_and(|machine| state.dark.contains(&**machine))
+        state
+            .homes
+            .get(address)
+            .is_some_and(|machine| state.dark.contains(&**machine))
     }
 
     pub fn is_listening(&self, machine: &str) -> bool {
-        let listeners =
-            self.state.lock().listeners.values().filter_map(std::sync::Weak::upgrade).collect::<Vec<_>>();
-        listeners.iter().any(|it| *it.port.machine == *machine && it.port.process.is_alive())
+        let listeners = self
+            .state
+            .lock()
+            .listeners
+            .values()
+            .filter_map(std::sync::Weak::upgrade)
+            .collect::<Vec<_>>();
+        listeners
+            .iter()
+            .any(|it| *it.port.machine == *machine && it.port.process.is_alive())
     }
 
     pub fn reset_connections(&self, machine: &str) {
@@ -168,14 +198,20 @@ impl Wires {
 
     pub fn resets_between(&self, one: &str, other: &str) -> u32 {
         let state = self.state.lock();
-        [one, other].into_iter().filter_map(|machine| state.resets.get(machine)).sum()
+        [one, other]
+            .into_iter()
+            .filter_map(|machine| state.resets.get(machine))
+            .sum()
     }
 
     pub fn give_up_addresses(&self, machine: &str) {
         let state = &mut *self.state.lock();
         state.superseded.insert(machine.into());
         for (address, listener) in std::mem::take(&mut state.listeners) {
-            if listener.upgrade().is_some_and(|listening| *listening.port.machine == *machine) {
+            if listener
+                .upgrade()
+                .is_some_and(|listening| *listening.port.machine == *machine)
+            {
                 state.displaced.push((address, listener));
             } else {
                 state.listeners.insert(address, listener);
@@ -183,14 +219,24 @@ impl Wires {
         }
     }
 
-    /// Whoever has the address, unless the caller cannot reach it and can reach one that had it before.
+    /// Whoever has the address, unless the caller cannot reach it and can reach one that had it
+    /// before.
     fn listener_for(&self, caller: &str, address: &str) -> Option<Arc<Listening>> {
         let current = self.listener(address);
         let displaced = self.state.lock().displaced.clone();
-        let earlier = displaced.iter().filter(|(had, _)| had == address).filter_map(|(_, it)| it.upgrade());
-        let is_reachable =
-            |it: &Arc<Listening>| it.port.process.is_alive() && !self.is_cut(caller, &it.port.machine);
-        current.iter().cloned().chain(earlier).find(is_reachable).or(current)
+        let earlier = displaced
+            .iter()
+            .filter(|(had, _)| had == address)
+            .filter_map(|(_, it)| it.upgrade());
+        let is_reachable = |it: &Arc<Listening>| {
+            it.port.process.is_alive() && !self.is_cut(caller, &it.port.machine)
+        };
+        current
+            .iter()
+            .cloned()
+            .chain(earlier)
+            .find(is_reachable)
+            .or(current)
     }
 
     fn listener(&self, address: &str) -> Option<Arc<Listening>> {
@@ -212,7 +258,11 @@ pub struct Port {
 }
 
 impl Network for Port {
-    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
+    fn listen<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+    ) -> Attempt<'a, Box<dyn Acceptor>> {
         Box::pin(async move {
             let address = match address.strip_suffix(":0") {
                 Some(name) => format!("{name}:{}", 10_000 + self.wires.executor.serial()),
@@ -223,15 +273,27 @@ impl Network for Port {
                 return Err(ErrorKind::AddrInUse.into());
             }
             let (arrivals, queue) = mpsc::unbounded();
-            let listening = Arc::new(Listening { port: self.clone(), key: key.public().clone(), arrivals });
+            let listening = Arc::new(Listening {
+                port: self.clone(),
+                key: key.public().clone(),
+                arrivals,
+            });
             let mut state = self.wires.state.lock();
             if is_superseded {
-                state.displaced.push((address.clone(), Arc::downgrade(&listening)));
+                state
+                    .displaced
+                    .push((address.clone(), Arc::downgrade(&listening)));
             } else {
-                state.listeners.insert(address.clone(), Arc::downgrade(&listening));
+                state
+                    .listeners
+                    .insert(address.clone(), Arc::downgrade(&listening));
                 state.homes.insert(address.clone(), self.machine.clone());
             }
-            Ok(Box::new(Door { address, queue, _listening: listening }) as Box<dyn Acceptor>)
+            Ok(Box::new(SimulatedAcceptor {
+                address,
+                queue,
+                _listening: listening,
+            }) as Box<dyn Acceptor>)
         })
     }
 
@@ -244,13 +306,17 @@ impl Network for Port {
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
             let executor = &self.wires.executor;
-            executor.timer(2 * executor.span_in(&self.wires.weather_of(&self.machine).delay)).await;
+            executor
+                .timer(2 * executor.span_in(&self.wires.weather_of(&self.machine).delay))
+                .await;
             if self.wires.is_dark(address) {
                 executor.timer(DARK_CONNECT_TIMEOUT).await;
                 return Err(ErrorKind::TimedOut.into());
             }
-            let listening =
-                self.wires.listener_for(&self.machine, address).filter(|_| self.process.is_alive());
+            let listening = self
+                .wires
+                .listener_for(&self.machine, address)
+                .filter(|_| self.process.is_alive());
             let listening = listening.ok_or(ErrorKind::ConnectionRefused)?;
             if self.wires.is_cut(&self.machine, &listening.port.machine) {
                 drop(listening);
@@ -261,19 +327,22 @@ impl Network for Port {
                 return Err(ErrorKind::PermissionDenied.into());
             }
             let (ours, theirs) = pipe::pair((self, key.public()), (&listening.port, peer), kind);
-            listening.arrivals.unbounded_send(theirs).map_err(|_| ErrorKind::ConnectionRefused)?;
+            listening
+                .arrivals
+                .unbounded_send(theirs)
+                .map_err(|_| ErrorKind::ConnectionRefused)?;
             Ok(ours)
         })
     }
 }
 
-struct Door {
+struct SimulatedAcceptor {
     address: String,
     queue: mpsc::UnboundedReceiver<Connection>,
     _listening: Arc<Listening>,
 }
 
-impl Acceptor for Door {
+impl Acceptor for SimulatedAcceptor {
     fn address(&self) -> String {
         self.address.clone()
     }

@@ -1,6 +1,6 @@
 //! A connection: one pipe each way, in which frames wait for their time.
 
-use crate::{Weather, executor::Timer, network::Port};
+use crate::{LinkConditions, executor::Timer, network::Port};
 use bulkhead_host::LinkKind;
 use bulkhead_host::backend::{Attempt, Connection, Reader, Writer};
 use bulkhead_primitives::PublicKey;
@@ -20,7 +20,8 @@ use std::{
 const UNREAD_BYTES_MAX: usize = 4 << 20;
 /// How long it can take to notice that a peer has lost power, unless it is back and we write to it.
 const NOTICE_MAX: Duration = Duration::from_secs(5);
-/// How long the kernel goes on resending to a peer that has vanished, before it gives the connection up.
+/// How long the kernel goes on resending to a peer that has vanished, before it gives the
+/// connection up.
 const RESEND_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
@@ -51,20 +52,30 @@ impl Pipe {
     }
 }
 
-pub fn pair(a: (&Port, &PublicKey), b: (&Port, &PublicKey), kind: LinkKind) -> (Connection, Connection) {
-    let end =
-        |port: &Port, (far, peer): (&Port, &PublicKey), inward: &Arc<Pipe>, outward: &Arc<Pipe>| Connection {
-            peer: peer.clone(),
-            kind,
-            reader: Box::new(Inward { port: port.clone(), pipe: inward.clone(), timer: None }),
-            writer: Box::new(Outward {
-                port: port.clone(),
-                far: far.clone(),
-                pipe: outward.clone(),
-                back: inward.clone(),
-                resets: port.wires.resets_between(&port.machine, &far.machine),
-            }),
-        };
+pub fn pair(
+    a: (&Port, &PublicKey),
+    b: (&Port, &PublicKey),
+    kind: LinkKind,
+) -> (Connection, Connection) {
+    let end = |port: &Port,
+               (far, peer): (&Port, &PublicKey),
+               inward: &Arc<Pipe>,
+               outward: &Arc<Pipe>| Connection {
+        peer: peer.clone(),
+        kind,
+        reader: Box::new(Inward {
+            port: port.clone(),
+            pipe: inward.clone(),
+            timer: None,
+        }),
+        writer: Box::new(Outward {
+            port: port.clone(),
+            far: far.clone(),
+            pipe: outward.clone(),
+            back: inward.clone(),
+            resets: port.wires.resets_between(&port.machine, &far.machine),
+        }),
+    };
     let (there, back) = Default::default();
     (end(a.0, b, &back, &there), end(b.0, a, &there, &back))
 }
@@ -76,19 +87,33 @@ struct Inward {
 }
 
 impl Reader for Inward {
-    fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
+    fn poll_read(
+        &mut self,
+        context: &mut Context,
+        frame_bytes_max: usize,
+    ) -> Poll<io::Result<Bytes>> {
         self.pipe.reader.register(context.waker());
         let mut flow = self.pipe.flow.lock();
         let arrival = flow.frames.keys().next().map(|&(arrival, _)| arrival);
-        let Some(due) = arrival.into_iter().chain(flow.end).min() else { return Poll::Pending };
-        ready!(self.timer.insert(self.port.wires.executor.timer_at(due)).poll_unpin(context));
+        let Some(due) = arrival.into_iter().chain(flow.end).min() else {
+            return Poll::Pending;
+        };
+        ready!(
+            self.timer
+                .insert(self.port.wires.executor.timer_at(due))
+                .poll_unpin(context)
+        );
         let Some((_, frame)) = flow.frames.pop_first().filter(|_| arrival == Some(due)) else {
             return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
         };
         flow.bytes -= frame.len();
         self.pipe.writer.wake();
         if frame.len() > frame_bytes_max {
-            tracing::warn!(path = "frame-over-the-limit", length = frame.len(), frame_bytes_max);
+            tracing::warn!(
+                path = "frame-over-the-limit",
+                length = frame.len(),
+                frame_bytes_max
+            );
             return Poll::Ready(Err(ErrorKind::InvalidData.into()));
         }
         Poll::Ready(Ok(frame))
@@ -114,26 +139,38 @@ struct Outward {
 }
 
 impl Outward {
-    fn send(&self, frame: Bytes, weather: &Weather, cut: bool) -> io::Result<()> {
+    fn send(&self, frame: Bytes, weather: &LinkConditions, cut: bool) -> io::Result<()> {
         let executor = &self.port.wires.executor;
         executor.note(&frame);
         let mut flow = self.pipe.flow.lock();
         let first = flow.latest.is_none();
         let lost = cut || executor.chance(weather.loss);
-        let distance = self.port.wires.distance(&self.port.machine, &self.far.machine);
+        let distance = self
+            .port
+            .wires
+            .distance(&self.port.machine, &self.far.machine);
         let arrival = executor.elapsed() + distance + executor.span_in(&weather.delay);
         // A machine that has come back answers the first frame of an old connection with a reset.
         let is_disowned =
             !lost && !self.far.process.is_alive() && self.far.wires.is_listening(&self.far.machine);
-        // TCP at its worst: it backs off so far that no resent packet meets the machine when it is back.
+        // TCP at its worst: it backs off so far that no resent packet meets the machine when it is
+        // back.
         if flow.is_stuck || (self.far.process.vanished.load(Relaxed) && !is_disowned) {
             flow.is_stuck = true;
             drop(flow);
             self.back.end_at(executor.elapsed() + RESEND_TIME);
             return Ok(());
         }
-        let is_reset = self.resets != self.port.wires.resets_between(&self.port.machine, &self.far.machine);
-        if flow.end.is_some() || is_reset || is_disowned || (lost && first) || executor.chance(weather.reset)
+        let is_reset = self.resets
+            != self
+                .port
+                .wires
+                .resets_between(&self.port.machine, &self.far.machine);
+        if flow.end.is_some()
+            || is_reset
+            || is_disowned
+            || (lost && first)
+            || executor.chance(weather.reset)
         {
             drop(flow);
             self.pipe.end_at(arrival);
@@ -153,7 +190,8 @@ impl Outward {
                 Duration::ZERO
             };
             flow.bytes += frame.len();
-            flow.frames.insert((arrival + extra, executor.serial()), frame.clone());
+            flow.frames
+                .insert((arrival + extra, executor.serial()), frame.clone());
         }
         Ok(())
     }
@@ -164,12 +202,21 @@ impl Writer for Outward {
         Box::pin(async move {
             poll_fn(|context| {
                 self.pipe.writer.register(context.waker());
-                if self.pipe.flow.lock().bytes > UNREAD_BYTES_MAX { Poll::Pending } else { Poll::Ready(()) }
+                if self.pipe.flow.lock().bytes > UNREAD_BYTES_MAX {
+                    Poll::Pending
+                } else {
+                    Poll::Ready(())
+                }
             })
             .await;
             let Port { wires, machine, .. } = &self.port;
-            let (weather, cut) = (wires.weather_of(machine), wires.is_cut(machine, &self.far.machine));
-            let outcome = frames.into_iter().try_for_each(|frame| self.send(frame, &weather, cut));
+            let (weather, cut) = (
+                wires.weather_of(machine),
+                wires.is_cut(machine, &self.far.machine),
+            );
+            let outcome = frames
+                .into_iter()
+                .try_for_each(|frame| self.send(frame, &weather, cut));
             self.pipe.reader.wake();
             outcome
         })
@@ -178,15 +225,24 @@ impl Writer for Outward {
 
 impl Drop for Outward {
     fn drop(&mut self) {
-        let Port { wires, machine, process } = &self.port;
+        let Port {
+            wires,
+            machine,
+            process,
+        } = &self.port;
         if process.vanished.load(Relaxed) {
             return;
         }
         let executor = &wires.executor;
         let unnoticed = !process.is_alive() && executor.chance(0.5);
-        let delay = if unnoticed { Duration::ZERO..NOTICE_MAX } else { wires.weather_of(machine).delay };
+        let delay = if unnoticed {
+            Duration::ZERO..NOTICE_MAX
+        } else {
+            wires.weather_of(machine).delay
+        };
         let latest = self.pipe.flow.lock().latest.unwrap_or_default();
         let distance = wires.distance(machine, &self.far.machine);
-        self.pipe.end_at(latest.max(executor.elapsed() + distance + executor.span_in(&delay)));
+        self.pipe
+            .end_at(latest.max(executor.elapsed() + distance + executor.span_in(&delay)));
     }
 }

@@ -7,8 +7,13 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use std::{sync::Arc, time::Duration};
 
-fn record(life: u8, number: usize) -> Bytes {
-    [&[life][..], &number.to_le_bytes().repeat(number * 131 % 1500)].concat().into()
+fn record(incarnation: u8, number: usize) -> Bytes {
+    [
+        &[incarnation][..],
+        &number.to_le_bytes().repeat(number * 131 % 1500),
+    ]
+    .concat()
+    .into()
 }
 
 #[test]
@@ -18,17 +23,20 @@ fn a_crash_keeps_a_prefix_that_includes_all_that_was_synced() {
         torn += Simulation::new(seed).run(|world| async move {
             let machine = world.machine("a");
             let written = Arc::new(Mutex::new((Vec::new(), 0)));
-            for life in 0..6 {
+            for incarnation in 0..6 {
                 let host = machine.boot();
                 let (mut journal, found) = host.open_journal("j").await.unwrap();
                 let (appended, synced) =
                     std::mem::replace(&mut *written.lock(), (found.clone(), found.len()));
-                assert!(found.len() >= synced && appended.starts_with(&found), "seed {seed}");
+                assert!(
+                    found.len() >= synced && appended.starts_with(&found),
+                    "seed {seed}"
+                );
                 let (written, mut random) = (written.clone(), host.rng());
                 host.spawn(async move {
                     for number in found.len().. {
-                        journal.append(record(life, number));
-                        written.lock().0.push(record(life, number));
+                        journal.append(record(incarnation, number));
+                        written.lock().0.push(record(incarnation, number));
                         if random.random_ratio(1, 3) {
                             journal.sync().await.unwrap();
                             written.lock().1 = number + 1;
@@ -36,9 +44,15 @@ fn a_crash_keeps_a_prefix_that_includes_all_that_was_synced() {
                     }
                 })
                 .detach();
-                world.sleep(Duration::from_micros(world.rng().random_range(0..8000))).await;
+                world
+                    .sleep(Duration::from_micros(world.rng().random_range(0..8000)))
+                    .await;
             }
-            world.paths().get("disk-unsynced-write-at-crash").copied().unwrap_or(0)
+            world
+                .paths()
+                .get("disk-unsynced-write-at-crash")
+                .copied()
+                .unwrap_or(0)
         });
     }
     assert!(torn > 500, "only {torn} writes were in flight at a crash");
@@ -62,7 +76,13 @@ fn after_a_cancelled_sync_none_succeeds() {
     Simulation::new(0).run(|world| async move {
         let (mut journal, _) = world.host().open_journal("j").await.unwrap();
         journal.append("lost".into());
-        assert!(world.host().timeout(Duration::ZERO, journal.sync()).await.is_none());
+        assert!(
+            world
+                .host()
+                .timeout(Duration::ZERO, journal.sync())
+                .await
+                .is_none()
+        );
         assert!(journal.sync().await.is_err());
     });
 }

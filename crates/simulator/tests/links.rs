@@ -2,13 +2,17 @@
 
 use bulkhead_host::{Dial, Event, Host, Limits, LinkKind, Mesh, commonware::Context};
 use bulkhead_primitives::{OperatorId, SecretKey};
-use bulkhead_simulator::{Simulation, Weather, World};
+use bulkhead_simulator::{LinkConditions, Simulation, World};
 use bytes::Bytes;
 use commonware_runtime::{Spawner, Supervisor};
 use futures::{StreamExt, channel::mpsc};
 use std::time::Duration;
 
-const LIMITS: Limits = Limits { kind: LinkKind::Control, frame_bytes: 100, queue_bytes: 10_000 };
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Control,
+    frame_bytes: 100,
+    queue_bytes: 10_000,
+};
 const SECOND: Duration = Duration::from_secs(1);
 
 fn key(number: u8) -> SecretKey {
@@ -23,7 +27,10 @@ fn counter(host: Host, me: u8) -> mpsc::UnboundedReceiver<u32> {
     host.spawn(async move {
         let (mesh, mut inbox) = Mesh::new(&node, &key(me), LIMITS, Some("hello".into()));
         mesh.route(other, &format!("node-{}:1", other.0), key(other.0).public());
-        let mut listener = node.listen(&format!("node-{me}:1"), &key(me)).await.expect("the address is free");
+        let mut listener = node
+            .listen(&format!("node-{me}:1"), &key(me))
+            .await
+            .expect("the address is free");
         let door = async {
             loop {
                 let mut link = listener.accept().await.admit(LIMITS);
@@ -42,7 +49,9 @@ fn counter(host: Host, me: u8) -> mpsc::UnboundedReceiver<u32> {
         let hear = async {
             loop {
                 if let (_, Event::Frame(frame)) = inbox.recv().await {
-                    report.unbounded_send(u32::from_le_bytes(frame[..].try_into().expect("a count"))).ok();
+                    report
+                        .unbounded_send(u32::from_le_bytes(frame[..].try_into().expect("a count")))
+                        .ok();
                 }
             }
         };
@@ -52,21 +61,31 @@ fn counter(host: Host, me: u8) -> mpsc::UnboundedReceiver<u32> {
     heard
 }
 
-async fn heard_in(world: &World, span: Duration, heard: &mut mpsc::UnboundedReceiver<u32>) -> Vec<u32> {
+async fn heard_in(
+    world: &World,
+    span: Duration,
+    heard: &mut mpsc::UnboundedReceiver<u32>,
+) -> Vec<u32> {
     heard.take_until(world.sleep(span)).collect().await
 }
 
 async fn storm(world: World) -> (Vec<u32>, u64) {
-    world.set_weather(Weather::STORMY);
+    world.set_weather(LinkConditions::STORMY);
     let mut heard = counter(world.machine("a").boot(), 0);
     counter(world.machine("b").boot(), 1);
-    (heard_in(&world, 30 * SECOND, &mut heard).await, world.fingerprint())
+    (
+        heard_in(&world, 30 * SECOND, &mut heard).await,
+        world.fingerprint(),
+    )
 }
 
 #[test]
 fn a_seed_replays_exactly() {
     assert_eq!(Simulation::new(1).run(storm), Simulation::new(1).run(storm));
-    assert_ne!(Simulation::new(1).run(storm).1, Simulation::new(2).run(storm).1);
+    assert_ne!(
+        Simulation::new(1).run(storm).1,
+        Simulation::new(2).run(storm).1
+    );
 }
 
 #[test]
@@ -81,24 +100,40 @@ fn a_storm_loses_repeats_and_reorders() {
 #[test]
 fn a_busy_link_that_keeps_breaking_is_mended_at_once_each_time() {
     Simulation::new(0).run(|world| async move {
-        world.set_weather(Weather { reset: 0.01, ..Weather::CALM });
+        world.set_weather(LinkConditions {
+            reset: 0.01,
+            ..LinkConditions::CALM
+        });
         let heard = counter(world.machine("a").boot(), 0);
         counter(world.machine("b").boot(), 1);
-        let times: Vec<_> = heard.map(|_| world.now()).take_until(world.sleep(120 * SECOND)).collect().await;
+        let times: Vec<_> = heard
+            .map(|_| world.now())
+            .take_until(world.sleep(120 * SECOND))
+            .collect()
+            .await;
         let silences = times.windows(2).map(|pair| pair[1].since(pair[0]));
         let silent: Duration = silences.filter(|silence| *silence > SECOND / 50).sum();
         assert!((SECOND..6 * SECOND).contains(&silent), "{silent:?}");
     });
 }
 
-/// How often in a minute we dial a peer that hangs up at once, if we send so many frames on each connection.
+/// How often in a minute we dial a peer that hangs up at once, if we send so many frames on each
+/// connection.
 fn dials_in_a_minute(frames: usize) -> u32 {
     Simulation::new(0).run(|world| async move {
         let host = world.host();
-        let mut listener = host.listen("rude:1", &key(0)).await.expect("the address is free");
+        let mut listener = host
+            .listen("rude:1", &key(0))
+            .await
+            .expect("the address is free");
         let (address, peer) = ("rude:1".into(), key(0).public().clone());
-        let (sender, mut events) =
-            host.dial(Dial { address, key: key(1), peer, limits: LIMITS, greeting: None });
+        let (sender, mut events) = host.dial(Dial {
+            address,
+            key: key(1),
+            peer,
+            limits: LIMITS,
+            greeting: None,
+        });
         let mut dials = 0;
         let hang_up = async {
             loop {
@@ -113,7 +148,8 @@ fn dials_in_a_minute(frames: usize) -> u32 {
                 }
             }
         };
-        host.timeout(60 * SECOND, futures::future::join(hang_up, talk)).await;
+        host.timeout(60 * SECOND, futures::future::join(hang_up, talk))
+            .await;
         dials
     })
 }
@@ -158,7 +194,10 @@ fn a_peer_that_does_not_read_fills_only_its_own_queue() {
     Simulation::new(0).run(|world| async move {
         let host = world.host();
         let _listener = host.listen("deaf:1", &key(0)).await.unwrap();
-        let link = host.connect("deaf:1", &key(1), key(0).public(), LIMITS).await.unwrap();
+        let link = host
+            .connect("deaf:1", &key(1), key(0).public(), LIMITS)
+            .await
+            .unwrap();
         let mut taken = 0;
         for _ in 0..100 {
             taken += u32::from(link.sender.send(vec![0; 1 << 20].into()));
@@ -173,22 +212,44 @@ fn frames_wait_for_those_that_are_expected_and_for_their_spacing_but_no_longer()
     Simulation::new(0).run(|world| async move {
         let host = world.host();
         let mut listener = host.listen("near:1", &key(0)).await.unwrap();
-        let far = host.connect("near:1", &key(1), key(0).public(), LIMITS).await.unwrap();
+        let far = host
+            .connect("near:1", &key(1), key(0).public(), LIMITS)
+            .await
+            .unwrap();
         let mut near = listener.accept().await.admit(LIMITS);
         let mut heard_after = async |frames, wait| {
             (0..frames).for_each(|_| assert!(far.sender.send("frame".into())));
             let (mut heard, end) = (0, host.now() + wait);
-            while host.timeout(end.since(host.now()), near.receiver.recv()).await.is_some() {
+            while host
+                .timeout(end.since(host.now()), near.receiver.recv())
+                .await
+                .is_some()
+            {
                 heard += 1;
             }
             heard
         };
         far.sender.expect(3, 10 * SECOND);
-        assert_eq!([heard_after(2, SECOND).await, heard_after(1, SECOND).await], [0, 3]);
+        assert_eq!(
+            [heard_after(2, SECOND).await, heard_after(1, SECOND).await],
+            [0, 3]
+        );
         far.sender.expect(3, 10 * SECOND);
-        assert_eq!([heard_after(1, 9 * SECOND).await, heard_after(0, 2 * SECOND).await], [0, 1]);
+        assert_eq!(
+            [
+                heard_after(1, 9 * SECOND).await,
+                heard_after(0, 2 * SECOND).await
+            ],
+            [0, 1]
+        );
         far.sender.space_writes(10 * SECOND);
-        assert_eq!([heard_after(1, SECOND).await, heard_after(2, 8 * SECOND).await], [1, 0]);
+        assert_eq!(
+            [
+                heard_after(1, SECOND).await,
+                heard_after(2, 8 * SECOND).await
+            ],
+            [1, 0]
+        );
         assert_eq!(heard_after(0, 2 * SECOND).await, 2);
     });
 }
@@ -206,20 +267,30 @@ fn aborting_a_commonware_task_aborts_those_below_it_and_dropping_its_handle_does
         });
         assert_eq!(world.host().timeout(SECOND, deaths.next()).await, None);
         parent.abort();
-        assert_eq!(world.host().timeout(SECOND, deaths.next()).await, Some(None));
+        assert_eq!(
+            world.host().timeout(SECOND, deaths.next()).await,
+            Some(None)
+        );
     });
 }
 
 #[test]
 fn peers_that_do_not_read_lose_their_links_to_the_budget_and_one_that_reads_more_does_not() {
     const MIB: usize = 1 << 20;
-    const LARGE: Limits = Limits { frame_bytes: 8 * MIB, queue_bytes: 8 * MIB, ..LIMITS };
+    const LARGE: Limits = Limits {
+        frame_bytes: 8 * MIB,
+        queue_bytes: 8 * MIB,
+        ..LIMITS
+    };
     Simulation::new(0).run(|world| async move {
         let host = world.host();
         let budget = bulkhead_host::LinkBudget::new(16 * MIB);
         let mut listener = host.listen("gateway:1", &key(0)).await.unwrap();
         let mut connect = async |party| {
-            let theirs = host.connect("gateway:1", &key(party), key(0).public(), LARGE).await.unwrap();
+            let theirs = host
+                .connect("gateway:1", &key(party), key(0).public(), LARGE)
+                .await
+                .unwrap();
             let mut ours = listener.accept().await.admit(LARGE);
             ours.join(&budget);
             (ours, theirs)
@@ -239,7 +310,10 @@ fn peers_that_do_not_read_lose_their_links_to_the_budget_and_one_that_reads_more
             assert_eq!(reader.receiver.recv().await.unwrap().len(), 6 * MIB);
             world.sleep(SECOND).await;
         }
-        let open = deaf.iter().filter(|(link, _)| !link.sender.is_closed()).count();
+        let open = deaf
+            .iter()
+            .filter(|(link, _)| !link.sender.is_closed())
+            .count();
         assert!(open <= 2, "{open}");
     });
 }

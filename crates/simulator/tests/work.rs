@@ -15,9 +15,12 @@ fn a_busy_task_holds_up_the_light_tasks_of_its_own_machine_only() {
         world.machine("busy").charge_for_work();
         let busy = world.machine("busy").boot();
         let other = world.machine("other").boot();
-        busy.spawn(async { work::charge(Work::Verify, 1000 * A_MILLISECOND) }).await;
+        busy.spawn(async { work::charge(Work::Verify, 1000 * A_MILLISECOND) })
+            .await;
 
-        other.spawn(async { work::charge(Work::Verify, 1000 * A_MILLISECOND) }).await;
+        other
+            .spawn(async { work::charge(Work::Verify, 1000 * A_MILLISECOND) })
+            .await;
         other.spawn(async {}).await;
         busy.compute(|| ()).await;
         assert_eq!(world.elapsed().as_secs(), 0);
@@ -48,7 +51,11 @@ fn cheap_messages_wait_for_one_dear_one_however_many_came_first() {
             }
         });
         reader.await;
-        assert!(world.elapsed() < Duration::from_millis(8 + 5 + 1), "{:?}", world.elapsed());
+        assert!(
+            world.elapsed() < Duration::from_millis(8 + 5 + 1),
+            "{:?}",
+            world.elapsed()
+        );
     });
 }
 

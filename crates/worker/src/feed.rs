@@ -1,14 +1,15 @@
 //! Following the control node.
 //!
-//! Either side may restart. A new link starts with a whole ledger, which may be *behind* the worker's own if
-//! the control node lost some of its disk. Entries are counted, so the worker keeps what it has and skips
-//! those that it has seen. While there is no link the shards go on: they take bids and compute as before,
-//! and only what needs the log waits.
+//! Either side may restart. A new link starts with a whole ledger, which may be *behind* the
+//! worker's own if the control node lost some of its disk. Entries are counted, so the worker keeps
+//! what it has and skips those that it has seen. While there is no link the shards go on: they take
+//! bids and compute as before, and only what needs the log waits.
 //!
-//! The control node first says which folder holds this worker's seat. A new folder then claims it, and one that has been
-//! replaced stops the process, so that its bidders and counterparts look for the successor.
+//! The control node first says which folder holds this worker's seat. A new folder then claims it,
+//! and one that has been replaced stops the process, so that its bidders and counterparts look for
+//! the successor.
 
-use crate::{Config, Error, latest::Latest, shard, view::View, worker::Worker};
+use crate::{Config, Error, latest::Latest, shard, view::FeedState, worker::Worker};
 use bulkhead_folder::OwnFolder;
 use bulkhead_host::{Host, Limits, Link, LinkKind, Task};
 use bulkhead_primitives::{DeploymentId, Digest, SecretKey, codec};
@@ -23,7 +24,11 @@ use rand::RngExt;
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 use tokio::sync::mpsc;
 
-const LIMITS: Limits = Limits { kind: LinkKind::Feed, frame_bytes: 1 << 30, queue_bytes: 4 << 20 };
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Feed,
+    frame_bytes: 1 << 30,
+    queue_bytes: 4 << 20,
+};
 
 /// The feed's frames in their order, over one link after another.
 struct Subscription {
@@ -58,8 +63,14 @@ impl Subscription {
     }
 
     async fn connect(&mut self) {
-        let connecting = self.host.connect(&self.control, &self.key, self.key.public(), LIMITS);
-        self.link = self.host.timeout(timing::GIVE_UP_AFTER, connecting).await.and_then(Result::ok);
+        let connecting = self
+            .host
+            .connect(&self.control, &self.key, self.key.public(), LIMITS);
+        self.link = self
+            .host
+            .timeout(timing::GIVE_UP_AFTER, connecting)
+            .await
+            .and_then(Result::ok);
         self.sequence = 0;
         if let Some(link) = &self.link {
             let hello = Report::Hello {
@@ -100,7 +111,10 @@ impl Subscription {
             if !self.early.is_empty() {
                 deadline = deadline.min(self.host.now() + timing::RETRY);
             }
-            let frame = self.host.timeout(deadline.since(self.host.now()), link.receiver.recv()).await??;
+            let frame = self
+                .host
+                .timeout(deadline.since(self.host.now()), link.receiver.recv())
+                .await??;
             let (sequence, feed) = codec::decode::<(u64, Feed)>(&frame).ok()?;
             if sequence >= self.sequence {
                 self.early.insert(sequence, feed);
@@ -173,10 +187,14 @@ impl Follower {
             key,
             me,
             roster: ledger.roster().clone(),
-            view: Latest::new(Arc::new(View::new(ledger))),
-            control: subscription.link.as_ref().map(|link| link.sender.clone()).into(),
+            view: Latest::new(Arc::new(FeedState::new(ledger))),
+            control: subscription
+                .link
+                .as_ref()
+                .map(|link| link.sender.clone())
+                .into(),
             posts: Default::default(),
-            lives_witnessed: Default::default(),
+            incarnations_witnessed: Default::default(),
             evidence: Default::default(),
             rummaging: Default::default(),
             counters: Default::default(),
@@ -218,45 +236,65 @@ impl Follower {
         }
     }
 
-    async fn take(&mut self, feed: Feed, draft: &mut Option<View>) -> Result<(), Error> {
+    async fn take(&mut self, feed: Feed, draft: &mut Option<FeedState>) -> Result<(), Error> {
         let worker = self.worker.clone();
         match feed {
             Feed::Tick => {}
             Feed::Seat(holder) => self.subscription.learn_holder(holder).await?,
-            Feed::Assign { deployment, index, served } => self.assign(deployment, index, served),
+            Feed::Assign {
+                deployment,
+                index,
+                served,
+            } => self.assign(deployment, index, served),
             Feed::Release { deployment, index } => {
-                if self.shards.get_mut(&(deployment, index)).and_then(Option::take).is_some() {
+                if self
+                    .shards
+                    .get_mut(&(deployment, index))
+                    .and_then(Option::take)
+                    .is_some()
+                {
                     tracing::info!(path = "release-shard", deployment, index, "let a shard go");
                     worker.posts.lock().remove(&(deployment, index));
                     worker.report_serving();
                 }
-                let bequeath = || worker.spawn_vital(shard::bequeath(worker.clone(), deployment, index));
-                self.bequests.entry((deployment, index)).or_insert_with(bequeath);
+                let bequeath =
+                    || worker.spawn_vital(shard::bequeath(worker.clone(), deployment, index));
+                self.bequests
+                    .entry((deployment, index))
+                    .or_insert_with(bequeath);
             }
             Feed::Attested(attestation) => {
                 let shard = attestation.cleared.shard;
-                if let Some(post) = worker.post(shard.window.deployment, shard.index) {
-                    post.take_attestation(*attestation);
+                if let Some(server) = worker.server(shard.window.deployment, shard.index) {
+                    server.take_attestation(*attestation);
                 }
             }
             Feed::Published(publication) => {
                 let shard = publication.cleared.shard;
-                if let Some(post) = worker.post(shard.window.deployment, shard.index) {
-                    post.take_publication(*publication);
+                if let Some(server) = worker.server(shard.window.deployment, shard.index) {
+                    server.take_publication(*publication);
                 }
             }
-            news => self.learn(news, draft.get_or_insert_with(|| View::clone(&worker.view())))?,
+            news => self.learn(
+                news,
+                draft.get_or_insert_with(|| FeedState::clone(&worker.view())),
+            )?,
         }
         Ok(())
     }
 
-    fn learn(&mut self, news: Feed, view: &mut View) -> Result<(), Error> {
+    fn learn(&mut self, news: Feed, view: &mut FeedState) -> Result<(), Error> {
         match news {
             Feed::Start { ledger, .. } => {
-                let ledger = Ledger::restore(*ledger).filter(|ledger| *ledger.roster() == self.worker.roster);
+                let ledger = Ledger::restore(*ledger)
+                    .filter(|ledger| *ledger.roster() == self.worker.roster);
                 let ledger = ledger.ok_or(Error::OtherCluster)?;
                 tracing::info!(path = "feed-restart", "following the control node again");
-                *self.worker.control.lock() = self.subscription.link.as_ref().map(|link| link.sender.clone());
+                *self.worker.control.lock() = self
+                    .subscription
+                    .link
+                    .as_ref()
+                    .map(|link| link.sender.clone());
                 self.worker.report_serving();
                 self.height = ledger.height();
                 if ledger.height() > view.ledger.height() {
@@ -266,17 +304,26 @@ impl Follower {
             Feed::Entry(entry) => {
                 self.height += 1;
                 if self.height > view.ledger.height() {
-                    view.ledger.replay(&entry).map_err(|_| Error::OtherCluster)?;
+                    view.ledger
+                        .replay(&entry)
+                        .map_err(|_| Error::OtherCluster)?;
                 }
             }
             Feed::Seeds { epoch, seeds } => {
-                view.seeds.insert(epoch, Arc::new(codec::decode(&seeds).map_err(|_| Error::OtherCluster)?));
+                view.seeds.insert(
+                    epoch,
+                    Arc::new(codec::decode(&seeds).map_err(|_| Error::OtherCluster)?),
+                );
             }
             Feed::Erase { before } => {
                 view.seeds.retain(|epoch, _| *epoch >= before);
                 view.kept_from = view.kept_from.max(before);
             }
-            Feed::Routes { operator, deployment, workers } => {
+            Feed::Routes {
+                operator,
+                deployment,
+                workers,
+            } => {
                 view.routes.insert((deployment, operator), workers.into());
             }
             Feed::Close(window) => {
@@ -300,7 +347,9 @@ impl Follower {
             None => served,
         };
         self.bequests.remove(&(deployment, index));
-        let task = self.worker.spawn_vital(shard::serve(self.worker.clone(), deployment, index, served));
+        let task =
+            self.worker
+                .spawn_vital(shard::serve(self.worker.clone(), deployment, index, served));
         self.shards.insert((deployment, index), Some(task));
     }
 }

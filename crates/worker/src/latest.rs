@@ -1,6 +1,7 @@
 //! A value that tasks can wait on.
 //!
-//! Tokio's `watch` would do, but for waking its receivers in a random order, which no seed could replay.
+//! Tokio's `watch` would do, but for waking its receivers in a random order, which no seed could
+//! replay.
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -13,7 +14,10 @@ pub struct Latest<T> {
 
 impl<T> Latest<T> {
     pub fn new(value: T) -> Self {
-        Self { value: Mutex::new(value), changed: Notify::new() }
+        Self {
+            value: Mutex::new(value),
+            changed: Notify::new(),
+        }
     }
 
     pub fn read<R>(&self, read: impl FnOnce(&T) -> R) -> R {

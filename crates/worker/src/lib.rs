@@ -1,17 +1,20 @@
-//! An operator's worker: it takes bids, computes on them with its counterparts, and serves the results.
+//! An operator's worker: it takes bids, computes on them with its counterparts, and serves the
+//! results.
 //!
-//! A worker decides nothing. Its control node feeds it the log, the seeds and its share of the shards
-//! (`feed`), and all that it computes follows from those, so it may be killed or replaced at any moment.
+//! A worker decides nothing. Its control node feeds it the log, the seeds and its share of the
+//! shards (`feed`), and all that it computes follows from those, so it may be killed or replaced at
+//! any moment.
 //!
 //! - To bidders, every worker is a gateway to the whole operator (`gateway`).
-//! - For each shard that it is given, it works with one counterpart at each other operator (`shard`).
+//! - For each shard that it is given, it works with one counterpart at each other operator
+//!   (`shard`).
 //!
 //! What it keeps on disk, each in a journal of its own:
 //!
 //! | journal | holds | until |
 //! | --- | --- | --- |
 //! | `folder` | which folder this is, and whether it has been replaced | for good |
-//! | `mark-…` | whether this disk has seen every life of a shard | for good |
+//! | `mark-…` | whether this disk has seen every incarnation of a shard | for good |
 //! | `intake-…` | one window's sheets and books | its record is stored |
 //! | `attempts-…` | how often it has come back to a window that it could not finish | its record is stored |
 //! | `record-…` | one window's public record | for good |
@@ -49,7 +52,8 @@ pub struct Config {
     pub grace: Option<Duration>,
     /// What it may take in all. See `memory`.
     pub memory_bytes: u64,
-    /// The hash of the circuits that it has: `bulkhead_deployment::CIRCUITS_HASH`, unless it is simulated.
+    /// The hash of the circuits that it has: `bulkhead_deployment::CIRCUITS_HASH`, unless it is
+    /// simulated.
     pub circuits_hash: Digest,
 }
 
@@ -106,9 +110,16 @@ pub async fn run_watched(
 ) -> Result<Infallible, Error> {
     let folder = OwnFolder::open(&host).await?;
     let listener = host.listen(&config.listen, &key).await;
-    let listener = listener.map_err(|source| Error::Listen { address: config.listen.clone(), source })?;
+    let listener = listener.map_err(|source| Error::Listen {
+        address: config.listen.clone(),
+        source,
+    })?;
     let (worker, feed) = feed::Follower::start(host, config, key, folder).await?;
-    tracing::info!(operator = worker.me.0, address = worker.config.address, "the worker has started");
+    tracing::info!(
+        operator = worker.me.0,
+        address = worker.config.address,
+        "the worker has started"
+    );
     let _gateway = worker.host.spawn(gateway::listen(worker.clone(), listener));
     let _heartbeat = worker.host.spawn(worker.clone().keep_reporting(watcher));
     worker.host.spawn(feed.follow()).await

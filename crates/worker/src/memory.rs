@@ -1,8 +1,8 @@
 //! How a worker divides what [`FIXED_BYTES`] leave of its memory.
 //!
-//! Each use has a part of its own, and when that is full it costs time: bytes go to a scratch file, a party that does
-//! not read loses its links, or fewer batches run at once. None of it changes what is sent to another operator, and
-//! none of it refuses a sheet.
+//! Each use has a part of its own, and when that is full it costs time: bytes go to a scratch file,
+//! a party that does not read loses its links, or fewer batches run at once. None of it changes
+//! what is sent to another operator, and none of it refuses a sheet.
 //!
 //! | use | part | shared by |
 //! | --- | --- | --- |
@@ -11,14 +11,14 @@
 //! | the QUIC connections of busy bidders | 3/64. Any more stay on TCP | all bidders |
 //! | sheets that wait for their check | 1/32, and one request for each party | all bidders |
 //! | bids as shares | 1/16 | each open window |
-//! | prepared products, and pages touched ahead of the close | 1/16 each | the window that closes next, which inherits the products |
+//! | triples, and pages touched ahead of the close | 1/16 each | the window that closes next, which inherits the products |
 //! | batches | 1/4, or less if the index of sheets is large | the window that is cleared |
 //!
-//! The last three are parts of what one shard has. The rest is for the sheets' index and the results, which the
-//! deployment's capacity bounds (`bulkhead_deployment::sizing`).
+//! The last three are parts of what one shard has. The rest is for the sheets' index and the
+//! results, which the deployment's capacity bounds (`bulkhead_deployment::sizing`).
 //!
-//! The QUIC connections of operators have no part. Honest ones count among the fixed bytes, and `docs/limits.md` says
-//! what a cheater's can hold.
+//! The QUIC connections of operators have no part. Honest ones count among the fixed bytes, and
+//! `docs/limits.md` says what a cheater's can hold.
 
 use bulkhead_deployment::sizing::FIXED_BYTES;
 use bulkhead_host::{LinkBudget, SpoolBudget};
@@ -28,7 +28,8 @@ use tokio::sync::Semaphore;
 /// Less would not hold one request and one page of results, and then nobody could be served.
 const LINK_BYTES_MIN: usize = 16 << 20;
 
-/// What to give [`Runtime::allow_quic_from_bidders`](bulkhead_host::Runtime::allow_quic_from_bidders).
+/// What to give
+/// [`Runtime::allow_quic_from_bidders`](bulkhead_host::Runtime::allow_quic_from_bidders).
 pub fn bidders_quic_bytes(memory_bytes: u64) -> usize {
     usize::try_from(memory_bytes / 64 * 3).unwrap_or(usize::MAX)
 }

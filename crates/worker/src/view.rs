@@ -1,23 +1,24 @@
 //! All that the control node has told this worker, at one moment.
 
-use bulkhead_primitives::{DeploymentId, Epoch, OperatorId, Window};
+use bulkhead_mpc_core::Seeds;
+use bulkhead_primitives::{DeploymentId, OperatorId, SeedEpoch, Window};
 use bulkhead_protocol::ledger::{Deployment, Ledger, REMEMBERED_ROUNDS};
-use bulkhead_sharing::Seeds;
 use std::{collections::BTreeMap, sync::Arc};
 
-/// Never changed once it is shared, so a task may hold one for as long as it likes. Clones are cheap.
+/// Never changed once it is shared, so a task may hold one for as long as it likes. Clones are
+/// cheap.
 #[derive(Clone)]
-pub struct View {
+pub struct FeedState {
     pub ledger: Ledger,
-    pub seeds: BTreeMap<Epoch, Arc<Seeds>>,
+    pub seeds: BTreeMap<SeedEpoch, Arc<Seeds>>,
     /// The seeds of all earlier epochs are gone for good.
-    pub kept_from: Epoch,
+    pub kept_from: SeedEpoch,
     pub routes: BTreeMap<(DeploymentId, OperatorId), Arc<[String]>>,
     /// The administrator has closed each deployment's windows up to this one.
     pub closed: BTreeMap<DeploymentId, Window>,
 }
 
-impl View {
+impl FeedState {
     pub fn new(ledger: Ledger) -> Self {
         Self {
             ledger,
@@ -34,21 +35,44 @@ impl View {
     }
 
     /// Where an operator serves a shard.
-    pub fn route(&self, operator: OperatorId, deployment: DeploymentId, index: u16) -> Option<&str> {
-        let address = self.routes.get(&(deployment, operator))?.get(usize::from(index))?;
+    pub fn route(
+        &self,
+        operator: OperatorId,
+        deployment: DeploymentId,
+        index: u16,
+    ) -> Option<&str> {
+        let address = self
+            .routes
+            .get(&(deployment, operator))?
+            .get(usize::from(index))?;
         (!address.is_empty()).then_some(address)
     }
 
     pub fn seeds_of(&self, window: Window) -> Option<Arc<Seeds>> {
-        self.seeds.get(&self.deployment(window.deployment).epoch_of(window.round)).cloned()
+        self.seeds
+            .get(&self.deployment(window.deployment).epoch_of(window.round))
+            .cloned()
     }
 
     pub fn forget_old_windows(&mut self) {
         let oldest = |deployment: &Deployment| {
-            let round = deployment.first_open().round.saturating_sub(REMEMBERED_ROUNDS);
-            Window { deployment: deployment.id, round, stage: 0 }
+            let round = deployment
+                .first_open()
+                .round
+                .saturating_sub(REMEMBERED_ROUNDS);
+            Window {
+                deployment: deployment.id,
+                round,
+                stage: 0,
+            }
         };
-        for window in self.ledger.deployments().iter().map(oldest).collect::<Vec<_>>() {
+        for window in self
+            .ledger
+            .deployments()
+            .iter()
+            .map(oldest)
+            .collect::<Vec<_>>()
+        {
             self.ledger.forget_before(window);
         }
     }

@@ -3,35 +3,55 @@
 use bulkhead_host::{Limits, LinkKind};
 use bulkhead_primitives::{DeploymentId, Party, Shard, Signed, Window, codec};
 use bulkhead_protocol::{
-    bidder::MAX_REQUEST_BYTES, circuits::CircuitsSerial, record::Piece, results::Cleared,
+    bidder::REQUEST_BYTES_MAX, circuits::CircuitsSerial, record::Piece, results::ShardResult,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub const COUNTERPART_LIMITS: Limits =
-    Limits { kind: LinkKind::Counterpart, frame_bytes: 4 << 20, queue_bytes: 16 << 20 };
-pub const CARRY_LIMITS: Limits = Limits { kind: LinkKind::Carry, frame_bytes: 4 << 20, queue_bytes: 1 << 10 };
-pub const JOINT_LIMITS: Limits = Limits {
-    kind: LinkKind::Joint,
-    frame_bytes: bulkhead_joint::MAX_FRAME_BYTES + 64,
+pub const COUNTERPART_LIMITS: Limits = Limits {
+    kind: LinkKind::Counterpart,
+    frame_bytes: 4 << 20,
+    queue_bytes: 16 << 20,
+};
+pub const CARRY_LIMITS: Limits = Limits {
+    kind: LinkKind::Carry,
+    frame_bytes: 4 << 20,
+    queue_bytes: 1 << 10,
+};
+pub const MPC_LIMITS: Limits = Limits {
+    kind: LinkKind::Mpc,
+    frame_bytes: bulkhead_mpc_net::FRAME_BYTES_MAX + 64,
     queue_bytes: 64 << 20,
 };
-pub const SIBLING_LIMITS: Limits =
-    Limits { kind: LinkKind::Sibling, frame_bytes: 64 * MAX_REQUEST_BYTES, queue_bytes: 64 << 20 };
+pub const SIBLING_LIMITS: Limits = Limits {
+    kind: LinkKind::Sibling,
+    frame_bytes: 64 * REQUEST_BYTES_MAX,
+    queue_bytes: 64 << 20,
+};
 
 /// The first frame on a link from another worker.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Greeting {
     /// From another operator's worker for this shard. Each frame after it is a [`Note`].
-    Counterpart { deployment: DeploymentId, index: u16 },
-    /// The same, for the computation, whose bulk must never keep a seal or a vote waiting. Each frame after
-    /// it is a [`JointHeader`], then a message of `bulkhead_joint`.
-    Joint { deployment: DeploymentId, index: u16 },
+    Counterpart {
+        deployment: DeploymentId,
+        index: u16,
+    },
+    /// The same, for the computation, whose bulk must never keep a seal or a vote waiting. Each
+    /// frame after it is an [`MpcHeader`], then a message of `bulkhead_mpc_net`.
+    Mpc {
+        deployment: DeploymentId,
+        index: u16,
+    },
     /// From another worker of this operator. Each frame after it, both ways, is a [`Relayed`].
     Sibling,
     /// From a sibling that served this shard before, and offers its journals.
-    Bequest { deployment: DeploymentId, index: u16 },
-    /// From any operator's worker for another shard, which wants the lasting state that this one left.
+    Bequest {
+        deployment: DeploymentId,
+        index: u16,
+    },
+    /// From any operator's worker for another shard, which wants the persistent state that this one
+    /// left.
     Carry(Shard),
 }
 
@@ -40,7 +60,7 @@ impl Greeting {
     pub fn kind(self) -> LinkKind {
         match self {
             Self::Counterpart { .. } => LinkKind::Counterpart,
-            Self::Joint { .. } => LinkKind::Joint,
+            Self::Mpc { .. } => LinkKind::Mpc,
             Self::Sibling | Self::Bequest { .. } => LinkKind::Sibling,
             Self::Carry(_) => LinkKind::Carry,
         }
@@ -50,7 +70,7 @@ impl Greeting {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
     Intake(Window, bulkhead_intake::Message),
-    Vote(Signed<Cleared>),
+    Vote(Signed<ShardResult>),
     WantPiece(Window, u32),
     Piece(Piece),
 }
@@ -65,14 +85,14 @@ pub struct Relayed {
 
 /// Says which computation a frame belongs to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct JointHeader {
+pub struct MpcHeader {
     pub window: Window,
     pub serial: CircuitsSerial,
     /// Of the stock that the sender draws on.
     pub founder: Window,
 }
 
-impl JointHeader {
+impl MpcHeader {
     /// Splits a frame into its header and the rest, without copying.
     pub fn split(frame: &Bytes) -> Option<(Self, Bytes)> {
         let (header, rest) = codec::decode_start(frame).ok()?;

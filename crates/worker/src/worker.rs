@@ -4,18 +4,20 @@ use crate::{
     Config, Error, Health,
     latest::Latest,
     memory::Budgets,
-    shard::{LifeId, Post},
-    view::View,
+    shard::{IncarnationId, ShardServer},
+    view::FeedState,
 };
 use bulkhead_host::{Host, Sender, Spool, Task};
-use bulkhead_primitives::{DeploymentId, OperatorId, Roster, SecretKey, Shard, Signed, Statement, codec};
+use bulkhead_mpc_core::Evidence;
+use bulkhead_primitives::{
+    DeploymentId, OperatorId, Roster, SecretKey, Shard, Signed, Statement, codec,
+};
 use bulkhead_protocol::{
     circuits::{Computing, Cost, Stall},
     feed::{Counters, Report},
     ledger::Entry,
     timing,
 };
-use bulkhead_sharing::Evidence;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,17 +32,18 @@ pub struct Worker {
     pub key: SecretKey,
     pub me: OperatorId,
     pub roster: Roster,
-    pub view: Latest<Arc<View>>,
+    pub view: Latest<Arc<FeedState>>,
     /// The link to the control node, while there is one.
     pub control: Mutex<Option<Sender>>,
     /// Each lives as long as the task that serves it.
-    pub posts: Mutex<BTreeMap<(DeploymentId, u16), Weak<Post>>>,
-    /// Lives for which this disk cannot be an old copy: this process served in them, or began them just after another disk's.
-    pub lives_witnessed: Mutex<BTreeSet<(DeploymentId, u16, LifeId)>>,
+    pub posts: Mutex<BTreeMap<(DeploymentId, u16), Weak<ShardServer>>>,
+    /// Incarnations for which this disk cannot be an old copy: this process served in them, or
+    /// began them just after another disk's.
+    pub incarnations_witnessed: Mutex<BTreeSet<(DeploymentId, u16, IncarnationId)>>,
     /// Kept until the log names the accused.
     pub evidence: Mutex<BTreeMap<OperatorId, Evidence>>,
-    /// Held while looking for what a sibling's shard left on this disk. There are as many of those as shards, and
-    /// each look at once would take a thread.
+    /// Held while looking for what a sibling's shard left on this disk. There are as many of those
+    /// as shards, and each look at once would take a thread.
     pub rummaging: tokio::sync::Mutex<()>,
     pub counters: Mutex<Counters>,
     /// For each shard, what the windows that this process has computed took.
@@ -53,20 +56,26 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn view(&self) -> Arc<View> {
+    pub fn view(&self) -> Arc<FeedState> {
         self.view.read(Arc::clone)
     }
 
-    pub async fn view_after(&self, seen: &Arc<View>) -> Arc<View> {
-        self.view.find(|view| (!Arc::ptr_eq(view, seen)).then(|| view.clone())).await
+    pub async fn view_after(&self, seen: &Arc<FeedState>) -> Arc<FeedState> {
+        self.view
+            .find(|view| (!Arc::ptr_eq(view, seen)).then(|| view.clone()))
+            .await
     }
 
-    pub fn post(&self, deployment: DeploymentId, index: u16) -> Option<Arc<Post>> {
+    pub fn server(&self, deployment: DeploymentId, index: u16) -> Option<Arc<ShardServer>> {
         self.posts.lock().get(&(deployment, index))?.upgrade()
     }
 
-    fn posts(&self) -> Vec<Arc<Post>> {
-        self.posts.lock().values().filter_map(Weak::upgrade).collect()
+    fn posts(&self) -> Vec<Arc<ShardServer>> {
+        self.posts
+            .lock()
+            .values()
+            .filter_map(Weak::upgrade)
+            .collect()
     }
 
     pub fn spool(&self) -> Spool {
@@ -78,7 +87,10 @@ impl Worker {
     }
 
     /// Starts a task whose failure stops the worker.
-    pub fn spawn_vital(&self, work: impl Future<Output = Result<(), Error>> + Send + 'static) -> Task {
+    pub fn spawn_vital(
+        &self,
+        work: impl Future<Output = Result<(), Error>> + Send + 'static,
+    ) -> Task {
         let failures = self.failures.clone();
         self.host.spawn(async move {
             if let Err(error) = work.await {
@@ -96,28 +108,54 @@ impl Worker {
 
     pub fn accuse(&self, evidence: Evidence) {
         let accused = evidence.accused();
-        if self.evidence.lock().insert(accused, evidence.clone()).is_none() {
-            tracing::warn!(path = "accuse", operator = accused.0, "an operator has cheated");
+        if self
+            .evidence
+            .lock()
+            .insert(accused, evidence.clone())
+            .is_none()
+        {
+            tracing::warn!(
+                path = "accuse",
+                operator = accused.0,
+                "an operator has cheated"
+            );
             self.report(&Report::Submit(Entry::Evidence(Box::new(evidence))));
         }
     }
 
     pub fn report_serving(&self) {
-        let serving = self.posts().into_iter().filter(|post| post.is_serving());
-        self.report(&Report::Serving(serving.map(|post| (post.deployment, post.index)).collect()));
+        let serving = self
+            .posts()
+            .into_iter()
+            .filter(|server| server.is_serving());
+        self.report(&Report::Serving(
+            serving
+                .map(|server| (server.deployment, server.index))
+                .collect(),
+        ));
     }
 
     pub fn report_computing(&self) {
-        let costs =
-            self.costs.lock().iter().map(|(&(deployment, index), &cost)| (deployment, index, cost)).collect();
-        self.report(&Report::Computing(Computing { stalls: self.stalls(), costs, demands: self.demands() }));
+        let costs = self
+            .costs
+            .lock()
+            .iter()
+            .map(|(&(deployment, index), &cost)| (deployment, index, cost))
+            .collect();
+        self.report(&Report::Computing(Computing {
+            stalls: self.stalls(),
+            costs,
+            demands: self.demands(),
+        }));
     }
 
     pub fn note_demand(&self, shard: Shard, bytes_a_peer: u64) {
         let mut demands = self.demands.lock();
-        // Two rounds take bids at once, and only the one before them shows how many bids a whole round has.
+        // Two rounds take bids at once, and only the one before them shows how many bids a whole
+        // round has.
         demands.retain(|old, _| {
-            let is_same_series = old.window.deployment == shard.window.deployment && old.index == shard.index;
+            let is_same_series =
+                old.window.deployment == shard.window.deployment && old.index == shard.index;
             !is_same_series || old.window.round + 2 >= shard.window.round
         });
         demands.insert(shard, bytes_a_peer);
@@ -127,19 +165,31 @@ impl Worker {
     fn demands(&self) -> Vec<(DeploymentId, u16, u64)> {
         let mut largest = BTreeMap::new();
         for (shard, &bytes) in &*self.demands.lock() {
-            let most = largest.entry((shard.window.deployment, shard.index)).or_insert(bytes);
+            let most = largest
+                .entry((shard.window.deployment, shard.index))
+                .or_insert(bytes);
             *most = bytes.max(*most);
         }
-        largest.retain(|&(deployment, index), _| self.post(deployment, index).is_some());
-        largest.into_iter().map(|((deployment, index), bytes)| (deployment, index, bytes)).collect()
+        largest.retain(|&(deployment, index), _| self.server(deployment, index).is_some());
+        largest
+            .into_iter()
+            .map(|((deployment, index), bytes)| (deployment, index, bytes))
+            .collect()
     }
 
     fn stalls(&self) -> Vec<Stall> {
-        let mut stalls: Vec<_> = self.posts().iter().filter_map(|post| post.first_stall()).collect();
+        let mut stalls: Vec<_> = self
+            .posts()
+            .iter()
+            .filter_map(|server| server.first_stall())
+            .collect();
         let view = self.view();
         for (&(deployment, index), reason) in &*self.refusals.lock() {
             let shard = view.deployment(deployment).first_open().shard(index);
-            stalls.push(Stall { shard, reason: reason.clone() });
+            stalls.push(Stall {
+                shard,
+                reason: reason.clone(),
+            });
         }
         stalls
     }
@@ -151,7 +201,12 @@ impl Worker {
             watcher(health);
             self.report(&Report::Alive(health.counters));
             self.report_serving();
-            self.report(&Report::Unstored(self.posts().iter().map(|post| post.first_unstored()).collect()));
+            self.report(&Report::Unstored(
+                self.posts()
+                    .iter()
+                    .map(|server| server.first_unstored())
+                    .collect(),
+            ));
             self.report_computing();
             self.report(&Report::Links(self.host.link_statuses(&self.roster)));
             self.press_evidence();
@@ -161,13 +216,23 @@ impl Worker {
 
     fn health(&self) -> Health {
         let (posts, sent_bytes) = (self.posts(), self.host.sent_bytes());
-        let triples_ready = posts.iter().map(|post| post.triples_ready()).sum();
-        let is_fed = self.control.lock().as_ref().is_some_and(|control| !control.is_closed());
+        let triples_ready = posts.iter().map(|server| server.triples_ready()).sum();
+        let is_fed = self
+            .control
+            .lock()
+            .as_ref()
+            .is_some_and(|control| !control.is_closed());
         let shards_stalled = self.stalls().len() as u64;
-        let counters = Counters { triples_ready, sent_bytes, shards_stalled, ..*self.counters.lock() };
+        let counters = Counters {
+            triples_ready,
+            sent_bytes,
+            shards_stalled,
+            ..*self.counters.lock()
+        };
         Health {
-            ready: is_fed && posts.iter().all(|post| post.is_serving()),
-            windows: (counters.shards_computed + counters.shards_adopted) / posts.len().max(1) as u64,
+            ready: is_fed && posts.iter().all(|server| server.is_serving()),
+            windows: (counters.shards_computed + counters.shards_adopted)
+                / posts.len().max(1) as u64,
             counters,
         }
     }
@@ -175,7 +240,7 @@ impl Worker {
     fn press_evidence(&self) {
         let view = self.view();
         let mut evidence = self.evidence.lock();
-        evidence.retain(|accused, _| !view.ledger.named().contains(accused));
+        evidence.retain(|accused, _| !view.ledger.blamed().contains(accused));
         for evidence in evidence.values() {
             self.report(&Report::Submit(Entry::Evidence(Box::new(evidence.clone()))));
         }

@@ -1,7 +1,7 @@
 //! A workload for any program, drawn from its types alone.
 //!
-//! It leans towards what breaks rules: ties, the ends of each range, silence, replacements and withdrawals.
-//! Keys of lasting state come, go and return under other numbers.
+//! It leans towards what breaks rules: ties, the ends of each range, silence, replacements and
+//! withdrawals. Keys of persistent state come, go and return under other numbers.
 
 use crate::{Listing, Row, Workload};
 use bulkhead_language::{
@@ -34,7 +34,15 @@ pub struct Arbitrary {
 
 impl Default for Arbitrary {
     fn default() -> Self {
-        Self { rounds: 2, auctions: 6, members: 4, slots: 3, window_ms: 600_000, equivocate: 0.0, seed: 0 }
+        Self {
+            rounds: 2,
+            auctions: 6,
+            members: 4,
+            slots: 3,
+            window_ms: 600_000,
+            equivocate: 0.0,
+            seed: 0,
+        }
     }
 }
 
@@ -53,11 +61,21 @@ impl Arbitrary {
             auctions: Vec::new(),
             rows: Vec::new(),
         };
-        let mut draw = Draw { plan: self, rng: StdRng::seed_from_u64(self.seed), workload };
+        let mut draw = Draw {
+            plan: self,
+            rng: StdRng::seed_from_u64(self.seed),
+            workload,
+        };
         for round in 0..self.rounds {
             for auction in 0..self.auctions {
-                let Some(parameters) = draw.parameters(interface, round) else { break };
-                let listing = Listing { round, auction, parameters };
+                let Some(parameters) = draw.parameters(interface, round) else {
+                    break;
+                };
+                let listing = Listing {
+                    round,
+                    auction,
+                    parameters,
+                };
                 for (index, input) in interface.inputs.iter().enumerate() {
                     draw.bids(&listing, index, input);
                 }
@@ -78,11 +96,14 @@ impl Draw<'_> {
     /// The parameters of one more auction in a round; `None` if the round has every key already.
     fn parameters(&mut self, interface: &Interface, round: u64) -> Option<Vec<u64>> {
         let shape = interface.parameter_shape();
-        let Some(key_words) = &interface.state_key else { return Some(self.words(&shape)) };
+        let Some(key_words) = &interface.state_key else {
+            return Some(self.words(&shape));
+        };
         for _ in 0..KEY_ATTEMPTS {
             let mut parameters = self.words(&shape);
             let listed = self.workload.listings(round);
-            let earlier_rounds = &self.workload.auctions[..self.workload.auctions.len() - listed.len()];
+            let earlier_rounds =
+                &self.workload.auctions[..self.workload.auctions.len() - listed.len()];
             if self.rng.random_bool(RETURNING_KEYS)
                 && let Some(earlier) = earlier_rounds.choose(&mut self.rng)
             {
@@ -90,8 +111,11 @@ impl Draw<'_> {
                     parameters[word] = earlier.parameters[word];
                 }
             }
-            let has_same_key =
-                |other: &Listing| key_words.iter().all(|&word| other.parameters[word] == parameters[word]);
+            let has_same_key = |other: &Listing| {
+                key_words
+                    .iter()
+                    .all(|&word| other.parameters[word] == parameters[word])
+            };
             if !listed.iter().any(has_same_key) {
                 return Some(parameters);
             }
@@ -100,18 +124,33 @@ impl Draw<'_> {
     }
 
     fn bids(&mut self, listing: &Listing, index: usize, input: &Input) {
-        let may_give =
-            |party: &Party| self.workload.interface.may_give(input, *party, 0, &listing.parameters);
-        let givers: Vec<_> = self.workload.parties().filter(may_give).collect();
-        let eagerness = if givers.len() == 1 { 0.9 } else { self.rng.random_range(0.2..1.0) };
-        for party in givers {
+        let may_give = |party: &Party| {
+            self.workload
+                .interface
+                .may_give(input, *party, 0, &listing.parameters)
+        };
+        let senders: Vec<_> = self.workload.parties().filter(may_give).collect();
+        let eagerness = if senders.len() == 1 {
+            0.9
+        } else {
+            self.rng.random_range(0.2..1.0)
+        };
+        for party in senders {
             if !self.rng.random_bool(eagerness) {
                 continue;
             }
-            let most_slots = self.plan.slots.clamp(1, u8::try_from(input.slots).unwrap_or(u8::MAX));
-            let slots = if input.slots > 1 { self.rng.random_range(1..=most_slots) } else { 1 };
+            let most_slots = self
+                .plan
+                .slots
+                .clamp(1, u8::try_from(input.slots).unwrap_or(u8::MAX));
+            let slots = if input.slots > 1 {
+                self.rng.random_range(1..=most_slots)
+            } else {
+                1
+            };
             let half_ms = (self.plan.window_ms * 3 / 8).max(1);
-            let [first, second] = [0, half_ms].map(|start| start + self.rng.random_range(0..half_ms));
+            let [first, second] =
+                [0, half_ms].map(|start| start + self.rng.random_range(0..half_ms));
             let Listing { round, auction, .. } = *listing;
             for slot in 0..slots {
                 let row = |version, at_ms, words| Row {
@@ -124,14 +163,19 @@ impl Draw<'_> {
                     at_ms,
                     words,
                 };
-                let [bid, other] = [(); 2].map(|()| Some(self.words(&input.shape).into_boxed_slice()));
+                let [bid, other] =
+                    [(); 2].map(|()| Some(self.words(&input.shape).into_boxed_slice()));
                 let afterthought = match self.rng.random::<f64>() {
-                    luck if luck < self.plan.equivocate && bid != other => Some(row(1, second, other)),
+                    luck if luck < self.plan.equivocate && bid != other => {
+                        Some(row(1, second, other))
+                    }
                     luck if luck > 0.97 => Some(row(2, second, None)),
                     luck if luck > 0.9 => Some(row(2, second, other)),
                     _ => None,
                 };
-                self.workload.rows.extend([row(1, first, bid)].into_iter().chain(afterthought));
+                self.workload
+                    .rows
+                    .extend([row(1, first, bid)].into_iter().chain(afterthought));
             }
         }
     }
@@ -144,13 +188,24 @@ impl Draw<'_> {
             }
             Shape::Member(role) => {
                 let size = self.workload.members.get(usize::from(*role)).unwrap_or(&1);
-                vec![Party { role: *role, number: self.rng.random_range(0..*size) }.to_word()]
+                vec![
+                    Party {
+                        role: *role,
+                        number: self.rng.random_range(0..*size),
+                    }
+                    .to_word(),
+                ]
             }
             Shape::Scalar(scalar) => vec![self.number(*scalar)],
-            Shape::Optional(value) if self.rng.random_bool(0.75) => [vec![1], self.words(value)].concat(),
+            Shape::Optional(value) if self.rng.random_bool(0.75) => {
+                [vec![1], self.words(value)].concat()
+            }
             Shape::Optional(_) | Shape::List(_) | Shape::Table(_) => vec![0; shape.columns().len()],
             Shape::Tuple(parts) => parts.iter().flat_map(|part| self.words(part)).collect(),
-            Shape::Record(fields) => fields.iter().flat_map(|field| self.words(&field.shape)).collect(),
+            Shape::Record(fields) => fields
+                .iter()
+                .flat_map(|field| self.words(&field.shape))
+                .collect(),
             Shape::Array(item, length) => (0..*length).flat_map(|_| self.words(item)).collect(),
         }
     }

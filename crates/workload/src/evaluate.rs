@@ -1,6 +1,6 @@
 //! What a workload must give: the central program, on the bids that stand.
 
-use crate::{Line, Listing, Row, Workload};
+use crate::{Listing, ResultRow, Row, Workload};
 use bulkhead_language::{
     interpreter::{Auction, Bid},
     ir::Program,
@@ -26,8 +26,22 @@ impl<'a> Standing<'a> {
         rows.sort_by_key(|row| (place(row), row.version));
         let mut standing = Self::default();
         for versions in rows.chunk_by(|a, b| place(a) == place(b)) {
-            let Some(&&Row { input, party, slot, ref words, .. }) = versions.last() else { continue };
-            standing.bids.extend(words.as_deref().map(|words| Bid { input, party, slot, words }));
+            let Some(&&Row {
+                input,
+                party,
+                slot,
+                ref words,
+                ..
+            }) = versions.last()
+            else {
+                continue;
+            };
+            standing.bids.extend(words.as_deref().map(|words| Bid {
+                input,
+                party,
+                slot,
+                words,
+            }));
             if versions
                 .windows(2)
                 .any(|pair| pair[0].version == pair[1].version && pair[0].words != pair[1].words)
@@ -44,7 +58,7 @@ impl<'a> Standing<'a> {
 /// One line for each auction, in order. Rows that operators would refuse are ignored.
 /// The auctions must pass [`crate::check_state_keys`], as those that are read or drawn here do.
 /// The seed matters only to a program that [`Program::is_random`].
-pub fn evaluate(program: &Program, workload: &Workload, seed: u64) -> Vec<Line> {
+pub fn evaluate(program: &Program, workload: &Workload, seed: u64) -> Vec<ResultRow> {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut rows: Vec<_> = workload.rows.iter().collect();
     rows.sort_by_key(|row| (row.round, row.auction));
@@ -54,17 +68,29 @@ pub fn evaluate(program: &Program, workload: &Workload, seed: u64) -> Vec<Line> 
     for round in 0..workload.rounds {
         for listing in workload.listings(round) {
             let key = program.interface.state_key_of(&listing.parameters);
-            let mut auction =
-                Auction::new(program, listing.auction, &listing.parameters, states.remove(&key));
-            let mut line = Line::new(round, listing.auction);
+            let mut auction = Auction::new(
+                program,
+                listing.auction,
+                &listing.parameters,
+                states.remove(&key),
+            );
+            let mut line = ResultRow::new(round, listing.auction);
             for stage in (0..).take(program.stages.len()) {
                 let admitted = rows_of(&rows, listing).iter().copied().filter(|row| {
                     let input = &program.interface.inputs[row.input];
                     input.stage == stage
-                        && program.interface.may_give(input, row.party, row.slot, &listing.parameters)
+                        && program.interface.may_give(
+                            input,
+                            row.party,
+                            row.slot,
+                            &listing.parameters,
+                        )
                 });
                 let Standing { bids, equivocators } = Standing::of(admitted);
-                line.record(&program.interface, auction.stage(&bids, &equivocators, &mut || rng.next_u64()));
+                line.record(
+                    &program.interface,
+                    auction.stage(&bids, &equivocators, &mut || rng.next_u64()),
+                );
             }
             states.insert(key, auction.into_state());
             lines.push(line);

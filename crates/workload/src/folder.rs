@@ -1,6 +1,7 @@
 //! A workload as a folder: `workload.json`, `auctions.csv`, and a CSV file for each input.
 //!
-//! The CSV files are [`table`]s whose columns come in a fixed order. `window_ms` is one number, or one for each stage.
+//! The CSV files are [`table`]s whose columns come in a fixed order. `window_ms` is one number, or
+//! one for each stage.
 
 use crate::{
     Listing, Row, Workload, check_state_keys,
@@ -19,7 +20,7 @@ use std::{
     str::FromStr,
 };
 
-const MAX_ROUNDS: u64 = 1_000_000;
+const ROUNDS_MAX: u64 = 1_000_000;
 const LISTING_KEYS: [&str; 2] = ["round", "auction"];
 const ROW_KEYS: [&str; 6] = ["round", "auction", "party", "slot", "version", "at_ms"];
 
@@ -33,7 +34,11 @@ pub struct Error {
 
 impl Error {
     fn new(path: &Path, problem: impl Display) -> Self {
-        Self { path: path.into(), line: None, problem: problem.to_string() }
+        Self {
+            path: path.into(),
+            line: None,
+            problem: problem.to_string(),
+        }
     }
 }
 
@@ -60,15 +65,22 @@ impl Workload {
         let path = folder.join("workload.json");
         let text = fs::read_to_string(&path).map_err(|error| Error::new(&path, error))?;
         let description = serde_json::from_str(&text).map_err(|error| Error::new(&path, error))?;
-        let mut workload =
-            Self::described(description, interface).map_err(|problem| Error::new(&path, problem))?;
+        let mut workload = Self::described(description, interface)
+            .map_err(|problem| Error::new(&path, problem))?;
         workload.read_listings(&folder.join("auctions.csv"))?;
         for (index, input) in interface.inputs.iter().enumerate() {
             let fields = fields(&input.shape);
-            read_table(&folder.join(format!("{}.csv", input.name)), &ROW_KEYS, &fields, |record| {
-                workload.rows.push(workload.parse_row(index, &fields, record)?);
-                Ok(())
-            })?;
+            read_table(
+                &folder.join(format!("{}.csv", input.name)),
+                &ROW_KEYS,
+                &fields,
+                |record| {
+                    workload
+                        .rows
+                        .push(workload.parse_row(index, &fields, record)?);
+                    Ok(())
+                },
+            )?;
         }
         Ok(workload)
     }
@@ -77,49 +89,90 @@ impl Workload {
     pub fn write(&self, folder: &Path) -> Result<(), Error> {
         let (interface, path) = (&self.interface, folder.join("workload.json"));
         fs::create_dir_all(folder).map_err(|error| Error::new(folder, error))?;
-        let text = serde_json::to_string(&self.description()).map_err(|error| Error::new(&path, error))?;
+        let text =
+            serde_json::to_string(&self.description()).map_err(|error| Error::new(&path, error))?;
         fs::write(&path, text + "\n").map_err(|error| Error::new(&path, error))?;
 
-        let listings = self.auctions.iter().map(|Listing { round, auction, parameters }| {
-            let cells = write_cells(interface, &interface.parameters, Some(parameters));
-            [round.to_string(), auction.to_string()].into_iter().chain(cells).collect()
-        });
-        write_table(&folder.join("auctions.csv"), &LISTING_KEYS, &interface.parameters, listings)?;
+        let listings = self.auctions.iter().map(
+            |Listing {
+                 round,
+                 auction,
+                 parameters,
+             }| {
+                let cells = write_cells(interface, &interface.parameters, Some(parameters));
+                [round.to_string(), auction.to_string()]
+                    .into_iter()
+                    .chain(cells)
+                    .collect()
+            },
+        );
+        write_table(
+            &folder.join("auctions.csv"),
+            &LISTING_KEYS,
+            &interface.parameters,
+            listings,
+        )?;
 
-        interface.inputs.iter().enumerate().try_for_each(|(index, input)| {
-            let fields = fields(&input.shape);
-            let rows = self.rows.iter().filter(|row| row.input == index).map(|row| {
-                let party = interface.party_name(row.party);
-                let keys: [&dyn Display; 6] =
-                    [&row.round, &row.auction, &party, &row.slot, &row.version, &row.at_ms];
-                let cells = write_cells(interface, &fields, row.words.as_deref());
-                keys.iter().map(ToString::to_string).chain(cells).collect()
-            });
-            write_table(&folder.join(format!("{}.csv", input.name)), &ROW_KEYS, &fields, rows)
-        })
+        interface
+            .inputs
+            .iter()
+            .enumerate()
+            .try_for_each(|(index, input)| {
+                let fields = fields(&input.shape);
+                let rows = self
+                    .rows
+                    .iter()
+                    .filter(|row| row.input == index)
+                    .map(|row| {
+                        let party = interface.party_name(row.party);
+                        let keys: [&dyn Display; 6] = [
+                            &row.round,
+                            &row.auction,
+                            &party,
+                            &row.slot,
+                            &row.version,
+                            &row.at_ms,
+                        ];
+                        let cells = write_cells(interface, &fields, row.words.as_deref());
+                        keys.iter().map(ToString::to_string).chain(cells).collect()
+                    });
+                write_table(
+                    &folder.join(format!("{}.csv", input.name)),
+                    &ROW_KEYS,
+                    &fields,
+                    rows,
+                )
+            })
     }
 
     fn described(description: Description, interface: &Interface) -> Result<Self, String> {
         let (size, stages) = (interface.committee.size(), interface.stages.len());
         if let Some(wanted) = description.committee.filter(|&wanted| wanted != size) {
-            return Err(format!("it is for a committee of {wanted}, but the program declares one of {size}"));
+            return Err(format!(
+                "it is for a committee of {wanted}, but the program declares one of {size}"
+            ));
         }
-        if description.rounds > MAX_ROUNDS {
-            return Err(format!("`rounds` must be at most {MAX_ROUNDS}"));
+        if description.rounds > ROUNDS_MAX {
+            return Err(format!("`rounds` must be at most {ROUNDS_MAX}"));
         }
         let window_ms = match description.window_ms {
             Windows::Alike(window) => vec![window; stages],
             Windows::ByStage(windows) if windows.len() == stages => windows,
             Windows::ByStage(_) => {
-                return Err(format!("`window_ms` must be one number, or {stages} of them"));
+                return Err(format!(
+                    "`window_ms` must be one number, or {stages} of them"
+                ));
             }
         };
         let members = interface.roles.iter().map(|role| {
             let name = role.name.to_ascii_lowercase();
             match description.roles.get(&name) {
                 _ if !role.family => Ok(1),
-                Some(&size) if size <= Party::MAX_NUMBER => Ok(size),
-                _ => Err(format!("`roles` must give the size of \"{name}\", at most {}", Party::MAX_NUMBER)),
+                Some(&size) if size <= Party::NUMBER_MAX => Ok(size),
+                _ => Err(format!(
+                    "`roles` must give the size of \"{name}\", at most {}",
+                    Party::NUMBER_MAX
+                )),
             }
         });
         let (members, rounds) = (members.collect::<Result<_, _>>()?, description.rounds);
@@ -134,7 +187,11 @@ impl Workload {
     }
 
     fn description(&self) -> Description {
-        let names = self.interface.roles.iter().map(|role| role.name.to_ascii_lowercase());
+        let names = self
+            .interface
+            .roles
+            .iter()
+            .map(|role| role.name.to_ascii_lowercase());
         Description {
             program: self.interface.name.clone(),
             roles: names.zip(self.members.iter().copied()).collect(),
@@ -151,19 +208,32 @@ impl Workload {
         read_table(path, &LISTING_KEYS, &self.interface.parameters, |record| {
             let (round, auction) = (number(record, 0)?, number(record, 1)?);
             if round >= self.rounds {
-                return Err(format!("round {round} is not among the {} of workload.json", self.rounds));
+                return Err(format!(
+                    "round {round} is not among the {} of workload.json",
+                    self.rounds
+                ));
             }
-            let parameters = read_cells(&self.interface, &self.interface.parameters, record.iter().skip(2))?;
-            self.auctions.push(Listing { round, auction, parameters });
+            let parameters = read_cells(
+                &self.interface,
+                &self.interface.parameters,
+                record.iter().skip(2),
+            )?;
+            self.auctions.push(Listing {
+                round,
+                auction,
+                parameters,
+            });
             Ok(())
         })?;
-        self.auctions.sort_by_key(|listing| (listing.round, listing.auction));
-        let mut numbered =
-            self.auctions.chunk_by(|a, b| a.round == b.round).flat_map(|round| round.iter().zip(0..));
+        self.auctions
+            .sort_by_key(|listing| (listing.round, listing.auction));
+        let mut numbered = self
+            .auctions
+            .chunk_by(|a, b| a.round == b.round)
+            .flat_map(|round| round.iter().zip(0..));
         match numbered.find(|(listing, expected)| listing.auction != *expected) {
-            None => {
-                check_state_keys(&self.interface, &self.auctions).map_err(|problem| Error::new(path, problem))
-            }
+            None => check_state_keys(&self.interface, &self.auctions)
+                .map_err(|problem| Error::new(path, problem)),
             Some((Listing { round, auction, .. }, expected)) => Err(Error::new(
                 path,
                 format!(
@@ -173,15 +243,22 @@ impl Workload {
         }
     }
 
-    fn parse_row(&self, input: usize, fields: &[Field], record: &StringRecord) -> Result<Row, String> {
+    fn parse_row(
+        &self,
+        input: usize,
+        fields: &[Field],
+        record: &StringRecord,
+    ) -> Result<Row, String> {
         let (round, auction) = (number(record, 0)?, number(record, 1)?);
         if self.listings(round).len() <= auction as usize {
-            return Err(format!("auctions.csv has no auction {auction} in round {round}"));
+            return Err(format!(
+                "auctions.csv has no auction {auction} in round {round}"
+            ));
         }
         let party = self.interface.party_named(record[2].trim());
         let party = party.filter(|party| party.number < self.members[usize::from(party.role)]);
-        let party =
-            party.ok_or_else(|| format!("`{}` is not among the parties of workload.json", &record[2]))?;
+        let party = party
+            .ok_or_else(|| format!("`{}` is not among the parties of workload.json", &record[2]))?;
         let cells = || record.iter().skip(ROW_KEYS.len());
         let words = if cells().all(|cell| cell.trim().is_empty()) {
             None
@@ -189,7 +266,16 @@ impl Workload {
             Some(read_cells(&self.interface, fields, cells())?.into())
         };
         let (slot, version, at_ms) = (number(record, 3)?, number(record, 4)?, number(record, 5)?);
-        Ok(Row { round, auction, input, party, slot, version, at_ms, words })
+        Ok(Row {
+            round,
+            auction,
+            input,
+            party,
+            slot,
+            version,
+            at_ms,
+            words,
+        })
     }
 }
 
@@ -200,13 +286,22 @@ fn read_table(
     mut take: impl FnMut(&StringRecord) -> Result<(), String>,
 ) -> Result<(), Error> {
     let text = fs::read(path).map_err(|error| Error::new(path, error))?;
-    let (mut table, header) =
-        (Table::new(&text).map_err(|error| Error::new(path, error))?, header(keys, fields));
+    let (mut table, header) = (
+        Table::new(&text).map_err(|error| Error::new(path, error))?,
+        header(keys, fields),
+    );
     if table.header != header {
-        return Err(Error::new(path, format!("the first line must be `{}`", header.join(","))));
+        return Err(Error::new(
+            path,
+            format!("the first line must be `{}`", header.join(",")),
+        ));
     }
     while let Some((line, row)) = table.next_row() {
-        row.and_then(&mut take).map_err(|problem| Error { path: path.into(), line: Some(line), problem })?;
+        row.and_then(&mut take).map_err(|problem| Error {
+            path: path.into(),
+            line: Some(line),
+            problem,
+        })?;
     }
     Ok(())
 }
@@ -229,7 +324,8 @@ fn write_table(
 fn number<T: FromStr>(record: &StringRecord, column: usize) -> Result<T, String> {
     let (name, cell) = (ROW_KEYS[column], record[column].trim());
     let kind = std::any::type_name::<T>();
-    cell.parse().map_err(|_| format!("`{name}` must be a whole number that fits a {kind}, not `{cell}`"))
+    cell.parse()
+        .map_err(|_| format!("`{name}` must be a whole number that fits a {kind}, not `{cell}`"))
 }
 
 fn read_cells<'a>(
@@ -240,14 +336,20 @@ fn read_cells<'a>(
     let mut words = Vec::with_capacity(fields.len());
     for (Field { name, shape }, cell) in fields.iter().zip(cells) {
         let json = table::value(cell.trim());
-        words.extend(interface.from_json(shape, &json).map_err(|error| error.within(name).to_string())?);
+        words.extend(
+            interface
+                .from_json(shape, &json)
+                .map_err(|error| error.within(name).to_string())?,
+        );
     }
     Ok(words)
 }
 
 fn write_cells(interface: &Interface, fields: &[Field], mut words: Option<&[u64]>) -> Vec<String> {
     let cell = |Field { shape, .. }: &Field| {
-        let own = words.as_mut().and_then(|words| words.split_off(..shape.columns().len()));
+        let own = words
+            .as_mut()
+            .and_then(|words| words.split_off(..shape.columns().len()));
         match own.map(|own| interface.words_to_json(shape, own)) {
             None => String::new(),
             Some(Json::String(name)) => name,

@@ -1,8 +1,9 @@
 //! Workloads: the auctions of some rounds and every bid that is sent to them.
 //!
-//! A workload is read from a folder ([`Workload::read`]), drawn like Tidewater's traffic ([`Tidewater`]), or
-//! drawn for any program from its types ([`Arbitrary`]). [`evaluate()`] gives the results that it must have.
-//! [`table`] reads the CSV files that one bidder or administrator hands in.
+//! A workload is read from a folder ([`Workload::read`]), drawn like Tidewater's traffic
+//! ([`Tidewater`]), or drawn for any program from its types ([`Arbitrary`]). [`evaluate()`] gives
+//! the results that it must have. [`table`] reads the CSV files that one bidder or administrator
+//! hands in.
 
 mod arbitrary;
 mod evaluate;
@@ -15,7 +16,7 @@ mod tidewater;
 pub use arbitrary::Arbitrary;
 pub use evaluate::{Standing, evaluate};
 pub use folder::Error;
-pub use results::{Difference, Line, compare};
+pub use results::{Difference, ResultRow, compare};
 pub use state_keys::check_state_keys;
 pub use tidewater::{SlicedMarket, Tidewater, UnknownRule};
 
@@ -63,11 +64,16 @@ pub struct Row {
 impl Workload {
     /// Every member of every role.
     pub fn parties(&self) -> impl Iterator<Item = Party> {
-        (0..).zip(&self.members).flat_map(|(role, &size)| (0..size).map(move |number| Party { role, number }))
+        (0..)
+            .zip(&self.members)
+            .flat_map(|(role, &size)| (0..size).map(move |number| Party { role, number }))
     }
 
     pub fn listings(&self, round: u64) -> &[Listing] {
-        let start = |round: u64| self.auctions.partition_point(|listing| listing.round < round);
+        let start = |round: u64| {
+            self.auctions
+                .partition_point(|listing| listing.round < round)
+        };
         &self.auctions[start(round)..start(round.saturating_add(1))]
     }
 
@@ -77,7 +83,10 @@ impl Workload {
 
     /// A row's bid as JSON; `None` for a withdrawal.
     pub fn json(&self, row: &Row) -> Option<serde_json::Value> {
-        Some(self.interface.words_to_json(&self.interface.inputs[row.input].shape, row.words.as_ref()?))
+        Some(
+            self.interface
+                .words_to_json(&self.interface.inputs[row.input].shape, row.words.as_ref()?),
+        )
     }
 
     /// The same auctions, with only some of the rows.

@@ -8,7 +8,7 @@ use std::fmt;
 
 /// How one auction ended: the outputs of all its stages, or its abort. It displays as its JSON.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Line {
+pub struct ResultRow {
     pub round: u64,
     pub auction: AuctionId,
     #[serde(flatten)]
@@ -28,24 +28,44 @@ enum Ending {
     },
 }
 
-impl Line {
+impl ResultRow {
     /// A result without outputs so far.
     pub fn new(round: u64, auction: AuctionId) -> Self {
-        Self { round, auction, ending: Ending::Result { public: Map::new(), private: Map::new() } }
+        Self {
+            round,
+            auction,
+            ending: Ending::Result {
+                public: Map::new(),
+                private: Map::new(),
+            },
+        }
     }
 
-    /// Adds a stage's verdict, or the part of it that one party saw. The first abort replaces everything.
+    /// Adds a stage's verdict, or the part of it that one party saw. The first abort replaces
+    /// everything.
     pub fn record(&mut self, interface: &Interface, verdict: Verdict) {
         match (&mut self.ending, verdict) {
             (Ending::Abort { .. }, _) => {}
             (_, Verdict::Abort { guilty }) => {
-                self.ending = Ending::Abort { guilty: interface.party_name(guilty) }
+                self.ending = Ending::Abort {
+                    guilty: interface.party_name(guilty),
+                }
             }
-            (Ending::Result { public, private }, Verdict::Result { public: more, private: learnt }) => {
+            (
+                Ending::Result { public, private },
+                Verdict::Result {
+                    public: more,
+                    private: learnt,
+                },
+            ) => {
                 public.extend(more);
-                for (party, outputs) in learnt.into_iter().filter(|(_, outputs)| !outputs.is_empty()) {
-                    let known =
-                        private.entry(interface.party_name(party)).or_insert_with(|| Map::new().into());
+                for (party, outputs) in learnt
+                    .into_iter()
+                    .filter(|(_, outputs)| !outputs.is_empty())
+                {
+                    let known = private
+                        .entry(interface.party_name(party))
+                        .or_insert_with(|| Map::new().into());
                     if let Json::Object(known) = known {
                         known.extend(outputs);
                     }
@@ -78,7 +98,7 @@ impl Line {
     }
 }
 
-impl fmt::Display for Line {
+impl fmt::Display for ResultRow {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(&serde_json::to_string(self).map_err(|_| fmt::Error)?)
     }
@@ -87,21 +107,30 @@ impl fmt::Display for Line {
 /// A line that is wrong, missing or extra.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Difference {
-    pub expected: Option<Line>,
-    pub got: Option<Line>,
+    pub expected: Option<ResultRow>,
+    pub got: Option<ResultRow>,
 }
 
 impl fmt::Display for Difference {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let show = |line: &Option<Line>| line.as_ref().map_or("no line".into(), Line::to_string);
-        write!(f, "expected {:.400}\n     got {:.400}", show(&self.expected), show(&self.got))
+        let show =
+            |line: &Option<ResultRow>| line.as_ref().map_or("no line".into(), ResultRow::to_string);
+        write!(
+            f,
+            "expected {:.400}\n     got {:.400}",
+            show(&self.expected),
+            show(&self.got)
+        )
     }
 }
 
 /// Compares line by line. The order of keys does not matter.
-pub fn compare(expected: &[Line], got: &[Line]) -> Vec<Difference> {
+pub fn compare(expected: &[ResultRow], got: &[ResultRow]) -> Vec<Difference> {
     (0..expected.len().max(got.len()))
         .filter(|&place| expected.get(place) != got.get(place))
-        .map(|place| Difference { expected: expected.get(place).cloned(), got: got.get(place).cloned() })
+        .map(|place| Difference {
+            expected: expected.get(place).cloned(),
+            got: got.get(place).cloned(),
+        })
         .collect()
 }

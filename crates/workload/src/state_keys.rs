@@ -1,4 +1,5 @@
-//! No two auctions of one round may have the same key, since each would leave a different state for it.
+//! No two auctions of one round may have the same key, since each would leave a different state for
+//! it.
 
 use crate::Listing;
 use bulkhead_language::interface::Interface;
@@ -11,14 +12,19 @@ pub fn check_state_keys(interface: &Interface, listings: &[Listing]) -> Result<(
         return Ok(());
     }
     let mut owners = BTreeMap::new();
-    for Listing { round, auction, parameters } in listings {
+    for Listing {
+        round,
+        auction,
+        parameters,
+    } in listings
+    {
         let key = interface.state_key_of(parameters);
         let owner = *owners.entry((round, key)).or_insert(auction);
         if owner != auction {
             let key = describe_key(interface, parameters);
             return Err(format!(
                 "auctions {owner} and {auction} of round {round} have the same key ({key}), \
-                 but lasting state allows a round only one auction for each key"
+                 but persistent state allows a round only one auction for each key"
             ));
         }
     }

@@ -1,7 +1,8 @@
-//! Folders, generators, and the four rules against `acceptance/oracle.py`, which needs `python3`.
+//! Folders, generators, and the four rules against `verify/oracle/oracle.py`, which needs
+//! `python3`.
 
 use bulkhead_language::{ir::Program, lower};
-use bulkhead_workload::{Arbitrary, Line, Tidewater, Workload, compare, evaluate};
+use bulkhead_workload::{Arbitrary, ResultRow, Tidewater, Workload, compare, evaluate};
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -11,30 +12,46 @@ use std::{
 const RULES: [&str; 4] = ["lane", "capacity", "market", "tender"];
 
 fn in_repository(path: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../..")
+        .join(path)
 }
 
 fn example(name: &str) -> Program {
-    let text =
-        fs::read_to_string(in_repository(&format!("examples/{name}.bh"))).expect("the example is there");
+    let text = fs::read_to_string(in_repository(&format!("examples/{name}.bh")))
+        .expect("the example is there");
     lower(&text).expect("the example is well typed")
 }
 
 fn python(script: &str, folder: &Path, options: &str) -> String {
     let mut command = Command::new("python3");
-    let output = command.arg(in_repository(script)).arg(folder).args(options.split_whitespace()).output();
+    let output = command
+        .arg(in_repository(script))
+        .arg(folder)
+        .args(options.split_whitespace())
+        .output();
     let output = output.expect("python3 is installed");
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     String::from_utf8_lossy(&output.stdout).into()
 }
 
 /// Returns the results.
 #[track_caller]
-fn agrees_with_the_oracle(program: &Program, folder: &Path) -> Vec<Line> {
-    let oracle = python("acceptance/oracle.py", folder, "");
-    let expected: Vec<Line> =
-        oracle.lines().map(|line| serde_json::from_str(line).expect("a result")).collect();
-    let lines = evaluate(program, &Workload::read(folder, &program.interface).expect("a workload"), 0);
+fn agrees_with_the_oracle(program: &Program, folder: &Path) -> Vec<ResultRow> {
+    let oracle = python("verify/oracle/oracle.py", folder, "");
+    let expected: Vec<ResultRow> = oracle
+        .lines()
+        .map(|line| serde_json::from_str(line).expect("a result"))
+        .collect();
+    let lines = evaluate(
+        program,
+        &Workload::read(folder, &program.interface).expect("a workload"),
+        0,
+    );
     if let [first, ..] = &compare(&expected, &lines)[..] {
         panic!("{}:\n{first}", program.interface.name);
     }
@@ -45,9 +62,10 @@ fn agrees_with_the_oracle(program: &Program, folder: &Path) -> Vec<Line> {
 fn the_rules_agree_with_the_oracle_on_its_own_workloads() {
     for rule in RULES {
         let folder = tempfile::tempdir().unwrap();
-        let options =
-            format!("--rule {rule} --rounds 2 --auctions 150 --bids 25 --shippers 30 --equivocate 0.02");
-        python("acceptance/generate.py", folder.path(), &options);
+        let options = format!(
+            "--rule {rule} --rounds 2 --auctions 150 --bids 25 --shippers 30 --equivocate 0.02"
+        );
+        python("verify/oracle/generate.py", folder.path(), &options);
         let lines = agrees_with_the_oracle(&example(rule), folder.path());
         assert_eq!(lines.len(), 300);
         assert_eq!(
@@ -63,8 +81,15 @@ fn the_rules_agree_with_the_oracle_on_its_own_workloads() {
 fn the_rules_agree_with_the_oracle_at_the_edges() {
     for (rule, members) in RULES.into_iter().flat_map(|rule| [(rule, 1), (rule, 3)]) {
         let (program, folder) = (example(rule), tempfile::tempdir().unwrap());
-        let plan = Arbitrary { auctions: 1_000, members, equivocate: 0.02, ..Arbitrary::default() };
-        plan.generate(&program.interface).write(folder.path()).unwrap();
+        let plan = Arbitrary {
+            auctions: 1_000,
+            members,
+            equivocate: 0.02,
+            ..Arbitrary::default()
+        };
+        plan.generate(&program.interface)
+            .write(folder.path())
+            .unwrap();
         agrees_with_the_oracle(&program, folder.path());
     }
 }
@@ -74,14 +99,20 @@ fn our_traffic_is_like_the_generators() {
     for rule in RULES {
         let (program, folder) = (example(rule), tempfile::tempdir().unwrap());
         python(
-            "acceptance/generate.py",
+            "verify/oracle/generate.py",
             folder.path(),
             &format!("--rule {rule} --auctions 1000 --bids 20 --shippers 40"),
         );
         let theirs = Workload::read(folder.path(), &program.interface).unwrap();
-        let plan = Tidewater { auctions: 1_000, bids: 20, shippers: 40, ..Tidewater::default() };
+        let plan = Tidewater {
+            auctions: 1_000,
+            bids: 20,
+            shippers: 40,
+            ..Tidewater::default()
+        };
         let figures = |workload: &Workload| {
-            let total = |amount: fn(&_) -> u64| workload.rows.iter().map(amount).sum::<u64>() as f64;
+            let total =
+                |amount: fn(&_) -> u64| workload.rows.iter().map(amount).sum::<u64>() as f64;
             [
                 total(|_| 1),
                 total(|row| row.at_ms),
@@ -89,9 +120,14 @@ fn our_traffic_is_like_the_generators() {
                 total(|row| row.version - 1),
             ]
         };
-        let (ours, theirs) = (figures(&plan.generate(&program.interface).unwrap()), figures(&theirs));
+        let (ours, theirs) = (
+            figures(&plan.generate(&program.interface).unwrap()),
+            figures(&theirs),
+        );
         assert!(
-            ours.iter().zip(theirs).all(|(ours, theirs)| (ours / theirs - 1.0).abs() < 0.15),
+            ours.iter()
+                .zip(theirs)
+                .all(|(ours, theirs)| (ours / theirs - 1.0).abs() < 0.15),
             "{rule}: {ours:?} {theirs:?}"
         );
     }
@@ -99,14 +135,26 @@ fn our_traffic_is_like_the_generators() {
 
 #[test]
 fn a_workload_comes_back_from_its_folder() {
-    for name in
-        ["lane", "best_and_final", "viaduct/battleship", "viaduct/interval", "viaduct/betting_millionaires"]
-    {
+    for name in [
+        "lane",
+        "best_and_final",
+        "viaduct/battleship",
+        "viaduct/interval",
+        "viaduct/betting_millionaires",
+    ] {
         let (interface, folder) = (example(name).interface, tempfile::tempdir().unwrap());
-        let mut written = Arbitrary { equivocate: 0.1, ..Arbitrary::default() }.generate(&interface);
+        let mut written = Arbitrary {
+            equivocate: 0.1,
+            ..Arbitrary::default()
+        }
+        .generate(&interface);
         written.write(folder.path()).unwrap();
         written.rows.sort_by_key(|row| row.input);
-        assert_eq!(Workload::read(folder.path(), &interface).unwrap(), written, "{name}");
+        assert_eq!(
+            Workload::read(folder.path(), &interface).unwrap(),
+            written,
+            "{name}"
+        );
     }
 }
 
@@ -115,13 +163,21 @@ fn a_bad_folder_is_refused_with_the_place_and_the_reason() {
     let interface = example("lane").interface;
     let refusal = |file: &str, text: &str| {
         let folder = tempfile::tempdir().unwrap();
-        Arbitrary::default().generate(&interface).write(folder.path()).unwrap();
+        Arbitrary::default()
+            .generate(&interface)
+            .write(folder.path())
+            .unwrap();
         fs::write(folder.path().join(file), text).unwrap();
-        let error = Workload::read(folder.path(), &interface).unwrap_err().to_string();
+        let error = Workload::read(folder.path(), &interface)
+            .unwrap_err()
+            .to_string();
         error.replace(&format!("{}/", folder.path().display()), "")
     };
     let terms = |row: &str| {
-        refusal("terms.csv", &format!("round,auction,party,slot,version,at_ms,reserve,max_transit\n{row}\n"))
+        refusal(
+            "terms.csv",
+            &format!("round,auction,party,slot,version,at_ms,reserve,max_transit\n{row}\n"),
+        )
     };
     assert_eq!(
         terms("0,0,shipper-0,0,1,0,5,256"),
@@ -139,7 +195,10 @@ fn a_bad_folder_is_refused_with_the_place_and_the_reason() {
         terms("0,0,shipper-0,300,1,0,5,5"),
         "terms.csv, line 2: `slot` must be a whole number that fits a u8, not `300`"
     );
-    assert_eq!(terms("0,0"), "terms.csv, line 2: it has 2 cells, and the first line has 8");
+    assert_eq!(
+        terms("0,0"),
+        "terms.csv, line 2: it has 2 cells, and the first line has 8"
+    );
     assert_eq!(
         terms("0, 0, shipper-0, 0, 1, 0, 5, 5\r\n\r\n0,0,shipper-0,0,2,0,5,x\r\n"),
         "terms.csv, line 4: in `max_transit`: expected a whole number from 0 to 255, found \"x\""
@@ -149,7 +208,10 @@ fn a_bad_folder_is_refused_with_the_place_and_the_reason() {
         "auctions.csv: the first line must be `round,auction,shipper,miles`"
     );
     assert_eq!(
-        refusal("auctions.csv", "round,auction,shipper,miles\n0,0,carrier-0,1\n"),
+        refusal(
+            "auctions.csv",
+            "round,auction,shipper,miles\n0,0,carrier-0,1\n"
+        ),
         "auctions.csv, line 2: in `shipper`: expected a party such as \"shipper-0\", found \"carrier-0\""
     );
 }

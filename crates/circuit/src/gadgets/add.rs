@@ -1,16 +1,22 @@
-use super::{Number, Shape, complement, resize, sign};
+use super::{CostModel, Number, complement, resize, sign};
 use crate::{Circuit, Cost, Wire};
-use bulkhead_sharing::Template;
+use bulkhead_mpc_core::Template;
 
-impl Shape {
+impl CostModel {
     /// About what [`Circuit::add`] costs for so many pairs of secret numbers.
     pub fn addition(self, bits: usize, lanes: usize) -> Cost {
-        let rippling = Cost { layers: bits as u32, work: self.price(Template::AND, bits * lanes) };
+        let rippling = Cost {
+            layers: bits as u32,
+            work: self.price(Template::AND, bits * lanes),
+        };
         let shallow = if self.is_wide() {
             self.cheapest_radix(bits, lanes).1
         } else {
             let rounds = (bits + 1).next_power_of_two().ilog2();
-            Cost { layers: rounds, work: rippling.work * u64::from(rounds.saturating_sub(1).max(1)) }
+            Cost {
+                layers: rounds,
+                work: rippling.work * u64::from(rounds.saturating_sub(1).max(1)),
+            }
         };
         std::cmp::min_by_key(rippling, shallow, |&cost| self.total(cost))
     }
@@ -46,18 +52,32 @@ impl Circuit {
     }
 
     /// The value nearest to `exact` among those of a narrower type.
-    pub(super) fn clamp(&mut self, exact: &[Wire], from_signed: bool, width: usize, signed: bool) -> Number {
+    pub(super) fn clamp(
+        &mut self,
+        exact: &[Wire],
+        from_signed: bool,
+        width: usize,
+        signed: bool,
+    ) -> Number {
         let (wrapped, negative) = (&exact[..width], sign(exact, from_signed));
         let misfits = self.bitwise(exact, &resize(wrapped, exact.len(), signed), Self::xor);
         let overflow = self.any(&misfits);
         // With one bit to spare, a signed number that does not fit an unsigned type is negative.
-        let too_low = if from_signed && !signed && exact.len() == width + 1 { Wire::ONE } else { negative };
+        let too_low = if from_signed && !signed && exact.len() == width + 1 {
+            Wire::ONE
+        } else {
+            negative
+        };
         self.saturate(wrapped, &overflow, &too_low, signed)
     }
 
     /// `-x` where `condition` holds, and `x` elsewhere.
     pub(super) fn negate_if(&mut self, condition: &Wire, x: &[Wire]) -> Number {
         let flipped = self.bitwise(x, &vec![condition.clone(); x.len()], Self::xor);
-        resize(&self.sum(&flipped, &vec![Wire::ZERO; x.len()], condition.clone()), x.len(), false)
+        resize(
+            &self.sum(&flipped, &vec![Wire::ZERO; x.len()], condition.clone()),
+            x.len(),
+            false,
+        )
     }
 }

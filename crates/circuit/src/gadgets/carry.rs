@@ -1,12 +1,13 @@
 //! Carry chains, which are all that is hard about adding and comparing.
 //!
-//! A stretch of an addition either *decides* the carry that leaves it or passes on the one that enters.
-//! One column decides exactly when its two bits are equal, and then the carry is that bit: no AND is needed
-//! to know either. Joining two stretches costs two ANDs, and pushing a carry through one costs one. So the
-//! last carry of n columns, pushed through k stretches, takes 2n - k ANDs: each layer saved costs one AND.
+//! A stretch of an addition either *decides* the carry that leaves it or passes on the one that
+//! enters. One column decides exactly when its two bits are equal, and then the carry is that bit:
+//! no AND is needed to know either. Joining two stretches costs two ANDs, and pushing a carry
+//! through one costs one. So the last carry of n columns, pushed through k stretches, takes 2n - k
+//! ANDs: each layer saved costs one AND.
 
 use crate::{Circuit, Cost, Wire};
-use bulkhead_sharing::Template;
+use bulkhead_mpc_core::Template;
 
 #[derive(Clone)]
 pub(super) struct Stretch {
@@ -18,7 +19,10 @@ pub(super) struct Stretch {
 impl Stretch {
     /// The carry that enters a chain, as the stretch below all its columns.
     pub fn deciding(carry: Wire) -> Self {
-        Self { decides: Wire::ONE, carry }
+        Self {
+            decides: Wire::ONE,
+            carry,
+        }
     }
 }
 
@@ -26,8 +30,10 @@ impl Circuit {
     pub(super) fn columns(&mut self, x: &[Wire], y: &[Wire]) -> Vec<Stretch> {
         assert_eq!(x.len(), y.len(), "operands have the same width");
         let secrecy = |wire: &&Wire| (wire.is_shared(), wire.as_constant().is_none());
-        let column =
-            |(x, y)| Stretch { decides: !self.xor(x, y), carry: std::cmp::min_by_key(x, y, secrecy).clone() };
+        let column = |(x, y)| Stretch {
+            decides: !self.xor(x, y),
+            carry: std::cmp::min_by_key(x, y, secrecy).clone(),
+        };
         x.iter().zip(y).map(column).collect()
     }
 
@@ -43,7 +49,9 @@ impl Circuit {
         while let Some((first, others)) = rest.split_first() {
             // Columns can be joined for free, in time, while the carry is still on its way to them.
             let deadline = self.ready(&carry).max(self.arrival(first));
-            let stretch = shallow.then(|| self.longest_by(deadline, &mut rest)).flatten();
+            let stretch = shallow
+                .then(|| self.longest_by(deadline, &mut rest))
+                .flatten();
             if stretch.is_none() {
                 rest = others;
             }
@@ -65,7 +73,8 @@ impl Circuit {
             }
             return carries;
         }
-        // Sklansky's network: each round joins the upper half of every block to all of its lower half.
+        // Sklansky's network: each round joins the upper half of every block to all of its lower
+        // half.
         let mut prefixes = vec![Stretch::deciding(carries.remove(0))];
         prefixes.extend(columns);
         for half in (0..prefixes.len().next_power_of_two().ilog2()).map(|round| 1 << round) {
@@ -82,24 +91,43 @@ impl Circuit {
             return None;
         }
         let open = || columns.iter().filter(|column| column.decides.is_shared());
-        let last_arrival = open().map(|column| self.arrival(column)).fold(self.ready(carry), u32::max);
-        let rippled = open().fold(self.ready(carry), |ready, column| ready.max(self.arrival(column)) + 1);
-        let work = self.shape.price(Template::AND, open().count() * lanes(columns));
-        let rippling = Cost { layers: rippled - last_arrival, work };
+        let last_arrival = open()
+            .map(|column| self.arrival(column))
+            .fold(self.ready(carry), u32::max);
+        let rippled = open().fold(self.ready(carry), |ready, column| {
+            ready.max(self.arrival(column)) + 1
+        });
+        let work = self
+            .shape
+            .price(Template::AND, open().count() * lanes(columns));
+        let rippling = Cost {
+            layers: rippled - last_arrival,
+            work,
+        };
         // Columns of zeros above the numbers cost nothing.
-        let width = columns.iter().rposition(|column| column.decides.is_shared())? + 1;
+        let width = columns
+            .iter()
+            .rposition(|column| column.decides.is_shared())?
+            + 1;
         let (radix, cost) = self.shape.cheapest_radix(width, lanes(columns));
         (self.shape.total(cost) < self.shape.total(rippling)).then_some(radix)
     }
 
-    /// A rippling carry keeps pace with operands that are themselves rippling, and then costs no layers.
+    /// A rippling carry keeps pace with operands that are themselves rippling, and then costs no
+    /// layers.
     fn doubling_pays(&self, columns: &[Stretch], carry: &Wire) -> bool {
         let open = || columns.iter().filter(|column| column.decides.is_shared());
-        let rippled = open().fold(self.ready(carry), |ready, column| ready.max(self.arrival(column)) + 1);
+        let rippled = open().fold(self.ready(carry), |ready, column| {
+            ready.max(self.arrival(column)) + 1
+        });
         let rounds = (open().count() + 1).next_power_of_two().ilog2();
-        let doubled = open().map(|column| self.arrival(column)).fold(self.ready(carry), u32::max) + rounds;
+        let doubled = open()
+            .map(|column| self.arrival(column))
+            .fold(self.ready(carry), u32::max)
+            + rounds;
         let extra_ands = open().count() * rounds.saturating_sub(2).max(1) as usize;
-        self.shape.pays(rippled.saturating_sub(doubled), extra_ands * lanes(columns))
+        self.shape
+            .pays(rippled.saturating_sub(doubled), extra_ands * lanes(columns))
     }
 
     /// Takes as many columns as can be joined into one stretch by a given layer.
@@ -109,7 +137,8 @@ impl Circuit {
             return None;
         }
         *columns = others;
-        // The stretches that still grow, each with its deadline. A program chooses how many, so this is no recursion.
+        // The stretches that still grow, each with its deadline. A program chooses how many, so
+        // this is no recursion.
         let mut growing = vec![(first.clone(), deadline)];
         loop {
             let (stretch, deadline) = growing.pop()?;
@@ -121,7 +150,9 @@ impl Circuit {
                     continue;
                 }
             }
-            let Some((lower, _)) = growing.last_mut() else { return Some(stretch) };
+            let Some((lower, _)) = growing.last_mut() else {
+                return Some(stretch);
+            };
             *lower = self.join(lower, &stretch);
         }
     }
@@ -131,7 +162,10 @@ impl Circuit {
     }
 
     pub(super) fn join(&mut self, lower: &Stretch, upper: &Stretch) -> Stretch {
-        Stretch { decides: self.or(&lower.decides, &upper.decides), carry: self.push(upper, &lower.carry) }
+        Stretch {
+            decides: self.or(&lower.decides, &upper.decides),
+            carry: self.push(upper, &lower.carry),
+        }
     }
 
     fn push(&mut self, stretch: &Stretch, carry: &Wire) -> Wire {
@@ -140,5 +174,9 @@ impl Circuit {
 }
 
 fn lanes(columns: &[Stretch]) -> usize {
-    columns.iter().map(|column| column.decides.lanes()).max().unwrap_or(0)
+    columns
+        .iter()
+        .map(|column| column.decides.lanes())
+        .max()
+        .unwrap_or(0)
 }

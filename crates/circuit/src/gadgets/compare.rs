@@ -22,7 +22,9 @@ impl Circuit {
         let mut wires = wires.to_vec();
         wires.sort_by_key(|wire| self.lateness(wire));
         while let Some(first) = wires.pop() {
-            let Some(second) = wires.pop() else { return first };
+            let Some(second) = wires.pop() else {
+                return first;
+            };
             let either = self.or(&first, &second);
             self.enqueue(&mut wires, either);
         }

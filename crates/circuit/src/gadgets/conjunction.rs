@@ -1,22 +1,27 @@
 //! ANDs of many flags, and counts of them, in as few exchanges as pays.
 
 use super::tree::Tree;
-use crate::{Circuit, Cost, Shape, Wire, gate::Gate};
-use bulkhead_sharing::Template;
+use crate::{Circuit, Cost, CostModel, Wire, gate::Gate};
+use bulkhead_mpc_core::Template;
 
-/// Through how many ANDs with public wires we look for a flag's factors. A loop can add one for each bid, and to follow
-/// them all in each turn would take quadratic time.
+/// Through how many ANDs with public wires we look for a flag's factors. A loop can add one for
+/// each bid, and to follow them all in each turn would take quadratic time.
 const MASKS_MAX: usize = 16;
 
-impl Shape {
+impl CostModel {
     /// What [`Circuit::all`] costs for so many secret flags.
     pub fn conjunction(self, flags: usize, lanes: usize) -> Cost {
         if self.is_wide() {
-            return Tree::cheapest(self, &vec![0; flags], lanes, |merge| Template::symmetric(merge.len()))
-                .cost;
+            return Tree::cheapest(self, &vec![0; flags], lanes, |merge| {
+                Template::symmetric(merge.len())
+            })
+            .cost;
         }
         let work = self.price(Template::AND, flags.saturating_sub(1) * lanes);
-        Cost { layers: flags.next_power_of_two().ilog2(), work }
+        Cost {
+            layers: flags.next_power_of_two().ilog2(),
+            work,
+        }
     }
 }
 
@@ -34,31 +39,40 @@ impl Circuit {
         let mut row = shared;
         // A lone flag needs no gate, so it has no layer to share with the gate that makes it.
         if row.len() > 1 {
-            row = self
-                .hurried(row, Template::MAX_FAN_IN, |flags| shape.price(Template::symmetric(flags), lanes));
+            row = self.hurried(row, Template::FAN_IN_MAX, |flags| {
+                shape.price(Template::symmetric(flags), lanes)
+            });
         }
         row.sort_by_key(|wire| self.ready(wire));
         let arrivals: Vec<_> = row.iter().map(|wire| self.ready(wire)).collect();
-        for merge in Tree::cheapest(shape, &arrivals, lanes, |merge| Template::symmetric(merge.len())).merges
+        for merge in Tree::cheapest(shape, &arrivals, lanes, |merge| {
+            Template::symmetric(merge.len())
+        })
+        .merges
         {
             let product = self.product(&row[merge.clone()]);
             row.splice(merge, [product]);
         }
-        row.iter().chain(&public).fold(Wire::ONE, |all, wire| self.and(&all, wire))
+        row.iter()
+            .chain(&public)
+            .fold(Wire::ONE, |all, wire| self.and(&all, wire))
     }
 
     /// The AND of up to seven shared wires, in one gate.
     pub(super) fn product(&mut self, wires: &[Wire]) -> Wire {
         match wires {
             [only] => only.clone(),
-            _ => self.apply(Template::symmetric(wires.len()), wires).remove(wires.len() - 2),
+            _ => self
+                .apply(Template::symmetric(wires.len()), wires)
+                .remove(wires.len() - 2),
         }
     }
 
     /// Shared flags whose AND is that of these, and that are ready sooner, as far as that pays.
     ///
-    /// Where the latest flags are themselves ANDs that have not run yet, their factors can stand in for them.
-    /// The gate that takes the flags is then wider: `price` says what it costs with so many, up to `most`.
+    /// Where the latest flags are themselves ANDs that have not run yet, their factors can stand in
+    /// for them. The gate that takes the flags is then wider: `price` says what it costs with so
+    /// many, up to `most`.
     pub(super) fn hurried(
         &mut self,
         mut flags: Vec<Wire>,
@@ -120,7 +134,11 @@ impl Circuit {
         let (shared, public): (Vec<_>, Vec<_>) = wires.iter().cloned().partition(Wire::is_shared);
         let mut polynomials = vec![Wire::ONE];
         if !shared.is_empty() {
-            polynomials.push(shared.iter().fold(Wire::ZERO, |sum, wire| self.xor(&sum, wire)));
+            polynomials.push(
+                shared
+                    .iter()
+                    .fold(Wire::ZERO, |sum, wire| self.xor(&sum, wire)),
+            );
         }
         if shared.len() > 1 {
             polynomials.extend(self.apply(Template::symmetric(shared.len()), &shared));
@@ -136,24 +154,35 @@ impl Circuit {
         polynomials
     }
 
-    /// Whether exactly none of the wires is set, whether exactly one is, and so on: `counts` flags in all.
+    /// Whether exactly none of the wires is set, whether exactly one is, and so on: `counts` flags
+    /// in all.
     pub fn exactly(&mut self, wires: &[Wire], counts: usize) -> Vec<Wire> {
         if counts == 1 && self.shape.is_wide() {
             // Few groups, so that a choice under this flag can take them for its own flags.
-            let groups = wires.len().div_ceil(Template::MAX_FAN_IN).max(1);
-            let in_groups: Vec<_> =
-                wires.chunks(wires.len().div_ceil(groups).max(1)).map(|it| self.any(it)).collect();
+            let groups = wires.len().div_ceil(Template::FAN_IN_MAX).max(1);
+            let in_groups: Vec<_> = wires
+                .chunks(wires.len().div_ceil(groups).max(1))
+                .map(|it| self.any(it))
+                .collect();
             return vec![!self.any(&in_groups)];
         }
         if counts == 1 {
             return vec![!self.any(wires)];
         }
-        let group = if self.shape.is_wide() { Template::MAX_FAN_IN } else { 1 };
+        let group = if self.shape.is_wide() {
+            Template::FAN_IN_MAX
+        } else {
+            1
+        };
         if wires.len() <= group {
             let polynomials = self.symmetric(wires);
-            // Over bits, [exactly m] = Σ C(j, m) eⱼ, and C(j, m) is odd when j has every bit of m (Lucas).
+            // Over bits, [exactly m] = Σ C(j, m) eⱼ, and C(j, m) is odd when j has every bit of m
+            // (Lucas).
             let exactly = |count: usize| {
-                let terms = polynomials.iter().enumerate().filter(|(degree, _)| degree & count == count);
+                let terms = polynomials
+                    .iter()
+                    .enumerate()
+                    .filter(|(degree, _)| degree & count == count);
                 terms.fold(Wire::ZERO, |sum, (_, term)| self.xor(&sum, term))
             };
             return (0..counts).map(exactly).collect();

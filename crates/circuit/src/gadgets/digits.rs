@@ -1,16 +1,23 @@
 //! What searches and divisions need to work on several bits at a step.
 
-use super::{Number, Shape, lanes};
+use super::{CostModel, Number, lanes};
 use crate::{Circuit, Cost, Route, Wire};
 
-impl Shape {
-    /// How many of so many `bits` a step should find. `step` gives its cost if it tries so many values: all but zero.
+impl CostModel {
+    /// How many of so many `bits` a step should find. `step` gives its cost if it tries so many
+    /// values: all but zero.
     pub fn cheapest_digit(self, bits: usize, widest: usize, step: impl Fn(usize) -> Cost) -> usize {
-        let cost =
-            |&digit_bits: &usize| bits.div_ceil(digit_bits) as u128 * self.total(step((1 << digit_bits) - 1));
+        let cost = |&digit_bits: &usize| {
+            bits.div_ceil(digit_bits) as u128 * self.total(step((1 << digit_bits) - 1))
+        };
         let cheapest = (1..=widest).min_by_key(cost).unwrap_or(1);
-        // Wider digits also take processor time, which the shape does not price. So they must save a fifth.
-        if 5 * cost(&cheapest) <= 4 * cost(&1) { cheapest } else { 1 }
+        // Wider digits also take processor time, which the shape does not price. So they must save
+        // a fifth.
+        if 5 * cost(&cheapest) <= 4 * cost(&1) {
+            cheapest
+        } else {
+            1
+        }
     }
 }
 
@@ -41,7 +48,11 @@ impl Circuit {
 
     /// Replaces `current` by the number of the last trial that holds, and returns how many hold.
     /// Those that hold must come first.
-    pub fn take_last_that_holds(&mut self, current: &mut Number, trials: &[(Wire, Number)]) -> Number {
+    pub fn take_last_that_holds(
+        &mut self,
+        current: &mut Number,
+        trials: &[(Wire, Number)],
+    ) -> Number {
         let mut count = vec![Wire::ZERO; (trials.len() + 1).next_power_of_two().ilog2() as usize];
         let mut previous = &current.clone();
         for (place, (holds, number)) in (1usize..).zip(trials) {
@@ -57,16 +68,25 @@ impl Circuit {
         count
     }
 
-    /// Adds each pair. They go through one adder, so that it knows of all its lanes when it weighs depth against size.
+    /// Adds each pair. They go through one adder, so that it knows of all its lanes when it weighs
+    /// depth against size.
     pub fn add_each(&mut self, pairs: &[[Number; 2]]) -> Vec<Number> {
-        let lanes = pairs.iter().flatten().map(|number| lanes(number)).max().unwrap_or(0);
+        let lanes = pairs
+            .iter()
+            .flatten()
+            .map(|number| lanes(number))
+            .max()
+            .unwrap_or(0);
         if lanes == 0 || pairs.len() == 1 {
             return pairs.iter().map(|[x, y]| self.add(x, y)).collect();
         }
         let mut operands = [Number::new(), Number::new()];
         for (side, operand) in operands.iter_mut().enumerate() {
             for column in 0..pairs[0][side].len() {
-                let parts: Vec<_> = pairs.iter().map(|pair| (pair[side][column].clone(), lanes)).collect();
+                let parts: Vec<_> = pairs
+                    .iter()
+                    .map(|pair| (pair[side][column].clone(), lanes))
+                    .collect();
                 operand.push(self.concatenate(&parts));
             }
         }
@@ -85,7 +105,10 @@ impl Circuit {
         let mut so_far = wires.to_vec();
         let rounds = wires.len().next_power_of_two().ilog2();
         let extra_ands = wires.len() * rounds as usize / 2 * lanes(wires);
-        if !self.shape.pays((wires.len() as u32).saturating_sub(rounds), extra_ands) {
+        if !self
+            .shape
+            .pays((wires.len() as u32).saturating_sub(rounds), extra_ands)
+        {
             for place in 1..wires.len() {
                 so_far[place] = self.or(&so_far[place - 1], &so_far[place]);
             }

@@ -1,7 +1,8 @@
 //! Restoring long division, with digits of one or several bits.
 //!
-//! A step tries every multiple of the divisor that the digit could stand for, all at once. So wider digits mean
-//! fewer steps and more subtractions, and their width follows from the circuit's shape and the number of lanes.
+//! A step tries every multiple of the divisor that the digit could stand for, all at once. So wider
+//! digits mean fewer steps and more subtractions, and their width follows from the circuit's shape
+//! and the number of lanes.
 
 use super::{Number, complement, lanes, resize, sign, significant_bits};
 use crate::{Circuit, Wire};
@@ -17,8 +18,8 @@ struct Multiple {
 }
 
 impl Circuit {
-    /// The quotient, rounded towards zero, and the remainder. Where `y` is zero, the quotient means nothing
-    /// and the remainder is `x`.
+    /// The quotient, rounded towards zero, and the remainder. Where `y` is zero, the quotient means
+    /// nothing and the remainder is `x`.
     pub fn divide(&mut self, x: &[Wire], y: &[Wire], signed: bool) -> (Number, Number) {
         let x_negative = sign(x, signed);
         let y_negative = sign(y, signed);
@@ -26,7 +27,10 @@ impl Circuit {
         let y = self.negate_if(&y_negative, y);
         let (quotient, remainder) = self.long_division(&x, &y);
         let signs_differ = self.xor(&x_negative, &y_negative);
-        (self.negate_if(&signs_differ, &quotient), self.negate_if(&x_negative, &remainder))
+        (
+            self.negate_if(&signs_differ, &quotient),
+            self.negate_if(&x_negative, &remainder),
+        )
     }
 
     /// The remainder starts empty and grows with each step, until it is as long as the divisor.
@@ -79,7 +83,8 @@ impl Circuit {
 
     /// For each multiple, whether it fits into the remainder, and what is left then.
     fn try_each(&mut self, remainder: &[Wire], multiples: &[Multiple]) -> Vec<(Wire, Number)> {
-        // r - m is !(!r + m), and that sum carries exactly where m > r. One more column stands for all the higher bits.
+        // r - m is !(!r + m), and that sum carries exactly where m > r. One more column stands for
+        // all the higher bits.
         let width = remainder.len();
         let mut flipped = complement(remainder);
         flipped.extend([Wire::ONE, Wire::ZERO]);
@@ -90,6 +95,8 @@ impl Circuit {
             pairs.push([flipped.clone(), cut]);
         }
         let sums = self.add_each(&pairs);
-        sums.iter().map(|sum| (!&sum[width + 1], complement(&sum[..width]))).collect()
+        sums.iter()
+            .map(|sum| (!&sum[width + 1], complement(&sum[..width])))
+            .collect()
     }
 }

@@ -1,9 +1,9 @@
 //! Arithmetic on numbers made of wires. Operands of one operation have the same width.
 //!
-//! Comparison and addition come in a small form, with the fewest ANDs, a shallow one, with the fewest
-//! layers of ANDs, and wide ones, with fewer layers still.
-//! Each use picks its own by the circuit's [`Shape`], its number of lanes, and when its operands'
-//! bits will be ready. Everything else is built from those two.
+//! Comparison and addition come in a small form, with the fewest ANDs, a shallow one, with the
+//! fewest layers of ANDs, and wide ones, with fewer layers still. Each use picks its own by the
+//! circuit's [`CostModel`], its number of lanes, and when its operands' bits will be ready.
+//! Everything else is built from those two.
 
 mod add;
 mod carry;
@@ -17,24 +17,34 @@ mod shift;
 mod tree;
 mod wide_carry;
 
-use crate::{Circuit, Shape, Wire};
+use crate::{Circuit, CostModel, Wire};
 
 /// Two's complement, least significant bit first.
 pub type Number = Vec<Wire>;
 
 pub fn constant(value: u64, width: usize) -> Number {
-    (0..width).map(|bit| Wire::constant(bit < 64 && value >> bit & 1 == 1)).collect()
+    (0..width)
+        .map(|bit| Wire::constant(bit < 64 && value >> bit & 1 == 1))
+        .collect()
 }
 
 /// Cuts a number down, or extends it with its sign or with zeros.
 pub fn resize(number: &[Wire], width: usize, signed: bool) -> Number {
     let extension = sign(number, signed);
-    number.iter().chain(std::iter::repeat(&extension)).take(width).cloned().collect()
+    number
+        .iter()
+        .chain(std::iter::repeat(&extension))
+        .take(width)
+        .cloned()
+        .collect()
 }
 
 /// How many bits a number has below the zeros that are known to be at its top.
 pub fn significant_bits(number: &[Wire]) -> usize {
-    number.iter().rposition(|bit| bit.as_constant() != Some(false)).map_or(0, |top| top + 1)
+    number
+        .iter()
+        .rposition(|bit| bit.as_constant() != Some(false))
+        .map_or(0, |top| top + 1)
 }
 
 /// Zero if every bit is a constant.
@@ -43,7 +53,11 @@ fn lanes(number: &[Wire]) -> usize {
 }
 
 fn sign(number: &[Wire], signed: bool) -> Wire {
-    number.last().filter(|_| signed).cloned().unwrap_or(Wire::ZERO)
+    number
+        .last()
+        .filter(|_| signed)
+        .cloned()
+        .unwrap_or(Wire::ZERO)
 }
 
 fn complement(number: &[Wire]) -> Number {
@@ -52,7 +66,7 @@ fn complement(number: &[Wire]) -> Number {
 
 impl Circuit {
     /// Builds by other prices than the circuit's own.
-    pub fn in_shape<T>(&mut self, shape: Shape, build: impl FnOnce(&mut Self) -> T) -> T {
+    pub fn in_shape<T>(&mut self, shape: CostModel, build: impl FnOnce(&mut Self) -> T) -> T {
         let shape = std::mem::replace(&mut self.shape, shape);
         let built = build(self);
         self.shape = shape;
@@ -70,7 +84,13 @@ impl Circuit {
     }
 
     /// The nearest value that fits, where `overflow` says that `wrapped` does not.
-    fn saturate(&mut self, wrapped: &[Wire], overflow: &Wire, too_low: &Wire, signed: bool) -> Number {
+    fn saturate(
+        &mut self,
+        wrapped: &[Wire],
+        overflow: &Wire,
+        too_low: &Wire,
+        signed: bool,
+    ) -> Number {
         let mut limit = vec![!too_low; wrapped.len()];
         if let Some(top) = limit.last_mut().filter(|_| signed) {
             *top = too_low.clone();

@@ -5,7 +5,8 @@ use crate::{Circuit, Wire};
 const SHALLOW_ANDS_PER_LAYER_SAVED: usize = 6;
 
 impl Circuit {
-    /// Wraps. Each column's bits are added three at a time, earliest first, until two numbers are left.
+    /// Wraps. Each column's bits are added three at a time, earliest first, until two numbers are
+    /// left.
     pub fn multiply(&mut self, x: &[Wire], y: &[Wire]) -> Number {
         let (mut first, mut second, mut carries) = (Vec::new(), Vec::new(), Vec::new());
         let lanes = x.iter().chain(y).map(Wire::lanes).max().unwrap_or(0);
@@ -14,8 +15,9 @@ impl Circuit {
             let mut column = std::mem::take(&mut carries);
             column.extend((0..=place).map(|low| self.and(&x[low], &y[place - low])));
             column.retain(|wire| wire.as_constant() != Some(false));
-            // An odd column would end as one bit, after waiting for the last carry of the column before. With a
-            // zero to even it out, that carry is left for the final addition, which can be shallow.
+            // An odd column would end as one bit, after waiting for the last carry of the column
+            // before. With a zero to even it out, that carry is left for the final addition, which
+            // can be shallow.
             if shallow && column.len() % 2 == 1 {
                 column.push(Wire::ZERO);
             }

@@ -1,16 +1,17 @@
 //! Choosing between numbers.
 //!
-//! A choice takes one AND for each bit, in the layer after its condition. The condition is most often a
-//! comparison, whose last step is `rest ^ (early & late)`. Then `condition & bit` is also
-//! `(rest & bit) ^ ((early & bit) & late)`, which is ready with the condition itself, for three ANDs.
-//! With wide gates, a condition that is an AND is taken apart instead, and its factors go into the choice.
+//! A choice takes one AND for each bit, in the layer after its condition. The condition is most
+//! often a comparison, whose last step is `rest ^ (early & late)`. Then `condition & bit` is also
+//! `(rest & bit) ^ ((early & bit) & late)`, which is ready with the condition itself, for three
+//! ANDs. With wide gates, a condition that is an AND is taken apart instead, and its factors go
+//! into the choice.
 
 use super::Number;
-use crate::{Circuit, Cost, Shape, Wire, gate::Gate};
-use bulkhead_sharing::Template;
+use crate::{Circuit, Cost, CostModel, Wire, gate::Gate};
+use bulkhead_mpc_core::Template;
 
-/// The columns of a row are chosen one by one, and hurrying some of them is of no use. So each is judged as
-/// if it were a whole row of this many bits.
+/// The columns of a row are chosen one by one, and hurrying some of them is of no use. So each is
+/// judged as if it were a whole row of this many bits.
 const ROW_BITS: usize = 48;
 
 /// A condition that is `rest ^ (early & late)`.
@@ -20,12 +21,15 @@ struct LastStep {
     late: Wire,
 }
 
-impl Shape {
+impl CostModel {
     /// What it costs to keep so many bits where some secret flags all hold.
     pub fn keeping(self, flags: usize, bits: usize, lanes: usize) -> Cost {
         let under = |flags: usize| {
             let work = if self.is_wide() {
-                self.price(Template::keep(flags), bits.div_ceil(Template::KEEP_BITS) * lanes)
+                self.price(
+                    Template::keep(flags),
+                    bits.div_ceil(Template::KEEP_BITS) * lanes,
+                )
             } else {
                 self.price(Template::AND, bits * lanes)
             };
@@ -35,13 +39,14 @@ impl Shape {
         if !self.is_wide() || flags < 2 {
             return apart;
         }
-        // The last gate of the flags' AND can be merged into the choice, if it has few enough inputs.
-        let last_flags = if flags <= Template::MAX_KEEP_FLAGS {
+        // The last gate of the flags' AND can be merged into the choice, if it has few enough
+        // inputs.
+        let last_flags = if flags <= Template::KEEP_FLAGS_MAX {
             flags
         } else {
-            flags.div_ceil(Template::MAX_FAN_IN).max(2)
+            flags.div_ceil(Template::FAN_IN_MAX).max(2)
         };
-        if last_flags > Template::MAX_KEEP_FLAGS {
+        if last_flags > Template::KEEP_FLAGS_MAX {
             return apart;
         }
         let group = self.conjunction(flags.div_ceil(last_flags), last_flags * lanes);
@@ -74,9 +79,14 @@ impl Circuit {
             return self.keep_wide(condition, number);
         }
         let hurry = self.shape.pays(1, 2 * ROW_BITS * condition.lanes());
-        let (last_step, ready) = (hurry.then(|| self.last_step(condition)).flatten(), self.ready(condition));
+        let (last_step, ready) = (
+            hurry.then(|| self.last_step(condition)).flatten(),
+            self.ready(condition),
+        );
         let keep = |bit: &Wire| match &last_step {
-            Some(LastStep { rest, early, late }) if bit.is_shared() && self.ready(bit) + 2 <= ready => {
+            Some(LastStep { rest, early, late })
+                if bit.is_shared() && self.ready(bit) + 2 <= ready =>
+            {
                 let (with_rest, with_early) = (self.and(rest, bit), self.and(early, bit));
                 let with_both = self.and(&with_early, late);
                 self.xor(&with_rest, &with_both)
@@ -93,11 +103,12 @@ impl Circuit {
         let shape = self.shape;
         let gates = condition.lanes() * ROW_BITS / Template::KEEP_BITS;
         let price = |flags: usize| shape.price(Template::keep(flags), gates);
-        let flags = self.hurried(vec![condition.clone()], Template::MAX_KEEP_FLAGS, price);
+        let flags = self.hurried(vec![condition.clone()], Template::KEEP_FLAGS_MAX, price);
         let mut kept = Number::with_capacity(number.len());
         for bit in number {
             // The scheduler gathers products with the same flags into gates of many bits.
-            let is_held_up = flags.len() > 1 && bit.is_shared() && self.ready(bit) < self.ready(condition);
+            let is_held_up =
+                flags.len() > 1 && bit.is_shared() && self.ready(bit) < self.ready(condition);
             if is_held_up {
                 kept.push(self.product(&[&flags[..], std::slice::from_ref(bit)].concat()));
             } else {
@@ -109,8 +120,12 @@ impl Circuit {
 
     /// The parts of a condition that has not run yet, if they are ready soon enough to be of use.
     fn last_step(&self, condition: &Wire) -> Option<LastStep> {
-        let Some(Gate::Xor(rest, product)) = &*condition.node.as_ref()?.gate() else { return None };
-        let Some(Gate::And(x, y)) = &*product.gate() else { return None };
+        let Some(Gate::Xor(rest, product)) = &*condition.node.as_ref()?.gate() else {
+            return None;
+        };
+        let Some(Gate::And(x, y)) = &*product.gate() else {
+            return None;
+        };
         let mut factors = [x, y].map(|(node, inverted)| Wire::of(node.clone()).flipped(*inverted));
         factors.sort_by_key(|factor| self.ready(factor));
         let ([early, late], rest) = (factors, Wire::of(rest.clone()).flipped(condition.inverted));

@@ -13,7 +13,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
 use bulkhead_deployment::{CIRCUITS_HASH, sizing};
-use bulkhead_harness::record::PublicRecord;
+use bulkhead_devnet::record::PublicRecord;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Party, Time, Window};
@@ -26,8 +26,9 @@ use std::{path::PathBuf, time::Duration};
 
 /// Deploy programs, admit bidders, list auctions and set the schedule
 ///
-/// A change is made once five operators' administrators have run the same command, with the same arguments.
-/// Each command waits for that. With one key for all operators, as `bulkhead up` makes, once is enough.
+/// A change is made once five operators' administrators have run the same command, with the same
+/// arguments. Each command waits for that. With one key for all operators, as `bulkhead up` makes,
+/// once is enough.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -36,8 +37,8 @@ pub struct Arguments {
     #[arg(long, global = true, value_name = "N", default_value_t = 0)]
     again: u32,
     /// How long to wait for the other operators. This operator's approval stands afterwards too
-    #[arg(long, global = true, value_name = "SECONDS", default_value = "120", value_parser = seconds)]
-    patience: Duration,
+    #[arg(long = "patience", global = true, value_name = "SECONDS", default_value = "120", value_parser = seconds)]
+    timeout: Duration,
     #[command(subcommand)]
     action: Action,
 }
@@ -60,8 +61,9 @@ enum Action {
     },
     /// Admit bidders. A party keeps its first key for good
     ///
-    /// By default each gets an equal part of its role's share of the capacity. If a role outgrows the number of
-    /// members that its share was cut for, it is cut anew for those that have the default quota.
+    /// By default each gets an equal part of its role's share of the capacity. If a role outgrows
+    /// the number of members that its share was cut for, it is cut anew for those that have the
+    /// default quota.
     Admit {
         /// The name under which the program is deployed
         deployment: String,
@@ -93,8 +95,8 @@ enum Action {
     },
     /// List auctions, from a CSV file with a column for each of the program's parameters
     ///
-    /// It may also have the columns round and auction, as a workload's auctions.csv has. Without the latter the
-    /// auctions count from 0.
+    /// It may also have the columns round and auction, as a workload's auctions.csv has. Without
+    /// the latter the auctions count from 0.
     List {
         /// The name under which the program is deployed
         deployment: String,
@@ -128,8 +130,8 @@ enum Action {
     },
     /// Move a deployment to this release's circuits, or tune them for another network
     ///
-    /// Only workers of this release compute its windows from then on, those that are waiting included. Its bids,
-    /// results and lasting state stay as they are.
+    /// Only workers of this release compute its windows from then on, those that are waiting
+    /// included. Its bids, results and persistent state stay as they are.
     Circuits {
         /// The name under which the program is deployed
         deployment: String,
@@ -166,7 +168,7 @@ struct Tuning {
     check: Check,
 }
 
-struct Office {
+struct AdminSession {
     host: Host,
     admin: Admin,
     again: u32,
@@ -175,38 +177,63 @@ struct Office {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { access, again, patience, action } = arguments;
+    let Arguments {
+        access,
+        again,
+        timeout,
+        action,
+    } = arguments;
     let (runtime, admin) = access.connect()?;
     let (host, quorum) = (runtime.host_without_disk(), admin.committee().quorum());
-    let office = Office { host: host.clone(), is_alone: admin.operators().len() >= quorum, admin, again };
+    let office = AdminSession {
+        host: host.clone(),
+        is_alone: admin.operators().len() >= quorum,
+        admin,
+        again,
+    };
     if !office.is_alone {
         eprintln!("This is done once the administrators of {quorum} operators have asked for it.");
     }
-    let done = runtime.block_on(host.timeout(patience, office.act(action))).with_context(|| {
-        format!(
-            "not done after {} s; it takes {quorum} operators that are up and approve",
-            patience.as_secs()
-        )
-    })?;
+    let done = runtime
+        .block_on(host.timeout(timeout, office.act(action)))
+        .with_context(|| {
+            format!(
+                "not done after {} s; it takes {quorum} operators that are up and approve",
+                timeout.as_secs()
+            )
+        })?;
     crate::print_line(done?)
 }
 
-impl Office {
+impl AdminSession {
     /// Gives what was done, in words.
     async fn act(&self, action: Action) -> Result<String> {
         match action {
-            Action::Deploy { file, name, clock, mut compilation, check } => {
+            Action::Deploy {
+                file,
+                name,
+                clock,
+                mut compilation,
+                check,
+            } => {
                 check
-                    .settle(&self.host, &self.admin, &mut compilation.selection, IfUndeclared::Refuse)
+                    .settle(
+                        &self.host,
+                        &self.admin,
+                        &mut compilation.selection,
+                        IfUndeclared::Refuse,
+                    )
                     .await?;
                 if compilation.memory.is_none() {
                     compilation.memory = Some(self.memory_for_a_shard(&compilation).await);
                 }
-                let time =
-                    *compilation.auction_time.get_or_insert(sizing::default_auction_time(clock.period));
+                let time = *compilation
+                    .auction_time
+                    .get_or_insert(sizing::default_auction_time(clock.period));
                 let rule = compilation.compile_file(&file)?;
                 let name = name.unwrap_or_else(|| rule.interface().name.clone());
-                let program = compilation.describe(&name, &rule, access::most_workers(self.admin.cluster()));
+                let program =
+                    compilation.describe(&name, &rule, access::most_workers(self.admin.cluster()));
                 let most_bids = program.max_auction_bids.unwrap_or(u64::MAX);
                 ensure!(
                     most_bids > 0,
@@ -225,30 +252,55 @@ impl Office {
                     );
                 }
                 let done = format!("deployed `{name}`, program {}", program.hash);
-                self.enact(Change::Deploy { program: program.into(), schedule: self.schedule(&clock, 0)? })
-                    .await?;
+                self.enact(Change::Deploy {
+                    program: program.into(),
+                    schedule: self.schedule(&clock, 0)?,
+                })
+                .await?;
                 Ok(done)
             }
-            Action::Admit { deployment, bidders, quota } => {
+            Action::Admit {
+                deployment,
+                bidders,
+                quota,
+            } => {
                 let done = self.admit(&deployment, &bidders, quota).await?;
                 self.warn_of_overrun(&deployment).await?;
                 Ok(done)
             }
-            Action::Limit { deployment, parties, quota, memory } => {
+            Action::Limit {
+                deployment,
+                parties,
+                quota,
+                memory,
+            } => {
                 let done = self.limit(&deployment, &parties, quota, memory).await?;
                 self.warn_of_overrun(&deployment).await?;
                 Ok(done)
             }
-            Action::Revoke { deployment, party: name } => {
+            Action::Revoke {
+                deployment,
+                party: name,
+            } => {
                 let (deployment, interface) = self.find(&deployment).await?;
-                self.enact(Change::Revoke { deployment: deployment.id, party: party(&interface, &name)? })
-                    .await?;
+                self.enact(Change::Revoke {
+                    deployment: deployment.id,
+                    party: party(&interface, &name)?,
+                })
+                .await?;
                 Ok(format!("revoked {name}"))
             }
-            Action::List { deployment, file, round } => {
+            Action::List {
+                deployment,
+                file,
+                round,
+            } => {
                 let (deployment, interface) = self.find(&deployment).await?;
-                let auctions =
-                    tables::read_auctions(&file, &interface, round.unwrap_or(deployment.first_open().round))?;
+                let auctions = tables::read_auctions(
+                    &file,
+                    &interface,
+                    round.unwrap_or(deployment.first_open().round),
+                )?;
                 let is_next = |one: &Listing, next: &Listing| {
                     (one.round, one.auction + 1) == (next.round, next.auction)
                 };
@@ -256,25 +308,50 @@ impl Office {
                 check_keys(&auctions, &deployment, &interface)?;
                 for run in auctions.chunk_by(is_next) {
                     let parameters = run.iter().map(|listing| listing.parameters.clone());
-                    self.admin.list(deployment.id, run[0].round, run[0].auction, parameters).await?;
+                    self.admin
+                        .list(deployment.id, run[0].round, run[0].auction, parameters)
+                        .await?;
                 }
                 Ok(format!("listed {}", auctions.len()))
             }
-            Action::Schedule { deployment, clock, round } => {
+            Action::Schedule {
+                deployment,
+                clock,
+                round,
+            } => {
                 let (deployment, _) = self.find(&deployment).await?;
-                let schedule = self.schedule(&clock, round.unwrap_or(deployment.first_open().round))?;
-                self.enact(Change::Reschedule { deployment: deployment.id, schedule }).await?;
+                let schedule =
+                    self.schedule(&clock, round.unwrap_or(deployment.first_open().round))?;
+                self.enact(Change::Reschedule {
+                    deployment: deployment.id,
+                    schedule,
+                })
+                .await?;
                 self.warn_of_overrun(&deployment.program.name).await?;
                 Ok("rescheduled".into())
             }
-            Action::Close { deployment: name, round, stage } => {
-                ensure!(self.is_alone || round.is_some(), "give --round, the same as the others do");
+            Action::Close {
+                deployment: name,
+                round,
+                stage,
+            } => {
+                ensure!(
+                    self.is_alone || round.is_some(),
+                    "give --round, the same as the others do"
+                );
                 let means_the_open_window = round.is_none();
                 let (deployment, interface) = self.find(&name).await?;
                 let (open, stages) = (deployment.first_open(), interface.stages.len());
-                ensure!(usize::from(stage) < stages, "the program's last stage is {}", stages - 1);
-                let window @ Window { round, stage, .. } =
-                    round.map_or(open, |round| Window { round, stage, ..open });
+                ensure!(
+                    usize::from(stage) < stages,
+                    "the program's last stage is {}",
+                    stages - 1
+                );
+                let window @ Window { round, stage, .. } = round.map_or(open, |round| Window {
+                    round,
+                    stage,
+                    ..open
+                });
                 if let Some(last) = deployment.last_round() {
                     ensure!(
                         round <= last,
@@ -282,15 +359,21 @@ impl Office {
                     );
                 }
                 self.admin.close(window).await;
-                // Until the log has fixed it, the next `close` would find this very window open, and close no other.
+                // Until the log has fixed it, the next `close` would find this very window open,
+                // and close no other.
                 while means_the_open_window && self.find(&name).await?.0.first_open() == window {
                     self.host.sleep(Duration::from_millis(50)).await;
                 }
                 Ok(format!("closing round {round}, stage {stage}"))
             }
-            Action::Circuits { deployment, tuning } => self.move_circuits(&deployment, &tuning).await,
+            Action::Circuits { deployment, tuning } => {
+                self.move_circuits(&deployment, &tuning).await
+            }
             Action::Retire { deployment: name } => {
-                self.enact(Change::Retire { deployment: self.find(&name).await?.0.id }).await?;
+                self.enact(Change::Retire {
+                    deployment: self.find(&name).await?.0.id,
+                })
+                .await?;
                 Ok(format!("retired `{name}`"))
             }
         }
@@ -309,18 +392,35 @@ impl Office {
         }
         // An administrator who comes after the others have moved it must not start another motion.
         if current.hash == CIRCUITS_HASH && current.network == network {
-            return Ok(format!("`{name}` is on these circuits already: {}", describe_circuits(&current)));
+            return Ok(format!(
+                "`{name}` is on these circuits already: {}",
+                describe_circuits(&current)
+            ));
         }
         // A move to a new release must not wait for the network to be right.
         if tuning.for_rtt_ms.is_some() {
             let for_mbit = Some(network.megabits_per_second);
-            let mut declared = Selection { naive: false, for_rtt_ms: tuning.for_rtt_ms, for_mbit };
-            tuning.check.settle(&self.host, &self.admin, &mut declared, IfUndeclared::Refuse).await?;
+            let mut declared = Selection {
+                naive: false,
+                for_rtt_ms: tuning.for_rtt_ms,
+                for_mbit,
+            };
+            tuning
+                .check
+                .settle(&self.host, &self.admin, &mut declared, IfUndeclared::Refuse)
+                .await?;
         }
         let circuits = current.next(CIRCUITS_HASH, network);
-        self.enact(Change::MoveCircuits { deployment: deployment.id, circuits }).await?;
+        self.enact(Change::MoveCircuits {
+            deployment: deployment.id,
+            circuits,
+        })
+        .await?;
         self.warn_of_overrun(name).await?;
-        Ok(format!("moved `{name}` to the circuits with {}", describe_circuits(&circuits)))
+        Ok(format!(
+            "moved `{name}` to the circuits with {}",
+            describe_circuits(&circuits)
+        ))
     }
 
     async fn warn_of_overrun(&self, name: &str) -> Result<()> {
@@ -344,30 +444,51 @@ impl Office {
     async fn find(&self, name: &str) -> Result<(Deployment, Interface)> {
         let ledger = PublicRecord::fetch_log(&self.admin, 0).await?.ledger()?;
         let deployment = ledger.deployment_named(name).with_context(|| {
-            let names: Vec<_> = ledger.deployments().iter().map(|it| it.program.name.as_str()).collect();
-            format!("nothing is deployed as `{name}`; the deployments are [{}]", names.join(", "))
+            let names: Vec<_> = ledger
+                .deployments()
+                .iter()
+                .map(|it| it.program.name.as_str())
+                .collect();
+            format!(
+                "nothing is deployed as `{name}`; the deployments are [{}]",
+                names.join(", ")
+            )
         })?;
-        let interface = bulkhead_deployment::load(&deployment.program)?.interface().clone();
+        let interface = bulkhead_deployment::load(&deployment.program)?
+            .interface()
+            .clone();
         Ok((deployment.clone(), interface))
     }
 
     fn schedule(&self, clock: &Clock, round: u64) -> Result<Schedule> {
-        let Some(period) = clock.period else { return Ok(Schedule::BY_HAND) };
+        let Some(period) = clock.period else {
+            return Ok(Schedule::BY_HAND);
+        };
         ensure!(
             self.is_alone || clock.first_close.is_some(),
             "give --first-close, the same as the others do"
         );
-        let first_close = clock.first_close.map(|seconds| Time::default() + Duration::from_secs(seconds));
-        Ok(Schedule { round, close: first_close.unwrap_or(self.host.wall_clock() + period), period })
+        let first_close = clock
+            .first_close
+            .map(|seconds| Time::default() + Duration::from_secs(seconds));
+        Ok(Schedule {
+            round,
+            close: first_close.unwrap_or(self.host.wall_clock() + period),
+            period,
+        })
     }
 }
 
-/// Operators would hold on to a listing that skips a number, and enact it whenever the gap came to be filled.
+/// Operators would hold on to a listing that skips a number, and enact it whenever the gap came to
+/// be filled.
 fn check_numbering(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
     for listings in auctions.chunk_by(|one, next| one.round == next.round) {
         let mut next = deployment.auctions(listings[0].round).len() as u32;
         for Listing { round, auction, .. } in listings {
-            ensure!(*auction <= next, "round {round} needs an auction {next} before it can have {auction}");
+            ensure!(
+                *auction <= next,
+                "round {round} needs an auction {next} before it can have {auction}"
+            );
             next = next.max(auction + 1);
         }
         // Operators would refuse too, but only once the first part of the file is listed for good.
@@ -382,13 +503,18 @@ fn check_numbering(auctions: &[Listing], deployment: &Deployment) -> Result<()> 
     Ok(())
 }
 
-/// Operators refuse a repeated key too, but only once the part of the file before it is listed for good.
+/// Operators refuse a repeated key too, but only once the part of the file before it is listed for
+/// good.
 fn check_keys(auctions: &[Listing], deployment: &Deployment, interface: &Interface) -> Result<()> {
     for added in auctions.chunk_by(|one, next| one.round == next.round) {
         let round = added[0].round;
         let mut whole_round = Vec::new();
         for (auction, parameters) in (0..).zip(deployment.auctions(round)) {
-            whole_round.push(Listing { round, auction, parameters: parameters.clone() });
+            whole_round.push(Listing {
+                round,
+                auction,
+                parameters: parameters.clone(),
+            });
         }
         whole_round.extend_from_slice(added);
         if let Err(problem) = check_state_keys(interface, &whole_round) {
@@ -400,7 +526,7 @@ fn check_keys(auctions: &[Listing], deployment: &Deployment, interface: &Interfa
 
 fn party(interface: &Interface, name: &str) -> Result<Party> {
     let example = interface.party_name(Party { number: 0, role: 0 });
-    interface
-        .party_named(name)
-        .with_context(|| format!("this program has no party `{name}`; its parties have names like {example}"))
+    interface.party_named(name).with_context(|| {
+        format!("this program has no party `{name}`; its parties have names like {example}")
+    })
 }

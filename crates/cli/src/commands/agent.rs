@@ -2,15 +2,16 @@ use crate::home;
 use anyhow::Result;
 use bulkhead_agent::Agent;
 use bulkhead_client::Focus;
-use bulkhead_harness::local;
+use bulkhead_devnet::local;
 use bulkhead_host::{Runtime, Threads};
 use std::path::PathBuf;
 
 /// Bid from a web page, or from any program by plain HTTP
 ///
-/// Holds one bidder's key, and serves a page and a JSON API to its owner on this machine until Ctrl-C. Prints
-/// the page's address. A program connects to the socket HOME/agent.sock, or else to the address in HOME/agent.url
-/// with the header in HOME/agent.header. The API is described at /openapi.json.
+/// Holds one bidder's key, and serves a page and a JSON API to its owner on this machine until
+/// Ctrl-C. Prints the page's address. A program connects to the socket HOME/agent.sock, or else to
+/// the address in HOME/agent.url with the header in HOME/agent.header. The API is described at
+/// /openapi.json.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The bidder's folder, from `bulkhead bidder HOME init`

@@ -1,6 +1,6 @@
 use crate::files;
 use anyhow::{Result, ensure};
-use bulkhead_harness::record::{PublicRecord, ThinlyHeld};
+use bulkhead_devnet::record::{PublicRecord, ThinlyHeld};
 use bulkhead_protocol::genesis::Cluster;
 use std::{io::Write, path::PathBuf};
 
@@ -21,12 +21,24 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { dir, cluster, json } = arguments;
-    let folder = if dir.join("record.json").exists() { dir } else { dir.join("record") };
-    ensure!(folder.exists(), "there is no {}; `bulkhead run --out` writes one", folder.display());
+    let folder = if dir.join("record.json").exists() {
+        dir
+    } else {
+        dir.join("record")
+    };
+    ensure!(
+        folder.exists(),
+        "there is no {}; `bulkhead run --out` writes one",
+        folder.display()
+    );
     let found = PublicRecord::audit_folder(&folder)?;
     if let Some(file) = cluster {
         let keys = files::read_toml::<Cluster>(&file)?.keys();
-        ensure!(found.operators == keys, "the record is not signed by the operators of {}", file.display());
+        ensure!(
+            found.operators == keys,
+            "the record is not signed by the operators of {}",
+            file.display()
+        );
     }
 
     let mut out = std::io::stdout().lock();
@@ -34,20 +46,52 @@ pub fn run(arguments: Arguments) -> Result<()> {
         return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&found)?)?);
     }
     writeln!(out, "The record of `{}` is sound.", found.deployment)?;
-    writeln!(out, "cluster  {} ({} operators)", found.genesis, found.operators.len())?;
+    writeln!(
+        out,
+        "cluster  {} ({} operators)",
+        found.genesis,
+        found.operators.len()
+    )?;
     writeln!(out, "program  {}", found.program)?;
-    writeln!(out, "windows  {}, with {} results", found.windows, found.results)?;
+    writeln!(
+        out,
+        "windows  {}, with {} results",
+        found.windows, found.results
+    )?;
     writeln!(out, "bids     {}, on {} sheets", found.bids, found.sheets)?;
-    let named: Vec<_> = found.named.into_iter().chain(found.named_bidders).collect();
-    writeln!(out, "named    {}", if named.is_empty() { "nobody".into() } else { named.join(", ") })?;
+    let blamed: Vec<_> = found
+        .blamed
+        .into_iter()
+        .chain(found.named_bidders)
+        .collect();
+    writeln!(
+        out,
+        "named    {}",
+        if blamed.is_empty() {
+            "nobody".into()
+        } else {
+            blamed.join(", ")
+        }
+    )?;
     if !found.thinly_held.is_empty() {
         writeln!(
             out,
             "\nThese sheets count on so few books that cheaters could have taken them after the close."
         )?;
-        writeln!(out, "An honest sheet that raced the close, or an outage, looks the same.")?;
+        writeln!(
+            out,
+            "An honest sheet that raced the close, or an outage, looks the same."
+        )?;
     }
-    for ThinlyHeld { round, stage, sheet, party, books, .. } in &found.thinly_held {
+    for ThinlyHeld {
+        round,
+        stage,
+        sheet,
+        party,
+        books,
+        ..
+    } in &found.thinly_held
+    {
         writeln!(
             out,
             "round {round}, stage {stage}: sheet {sheet} of {party}, in the books of {}",

@@ -19,17 +19,18 @@ use std::{
 
 /// Bid, amend, withdraw and read results, as one party
 ///
-/// Bids are encrypted here, and results verified and decrypted here. What is printed is JSON, a line at a time.
+/// Bids are encrypted here, and results verified and decrypted here. What is printed is JSON, a
+/// line at a time.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The bidder's folder, which holds its key and all that it has signed
     home: PathBuf,
-    /// How long to wait for the operators, except for results. A sheet that is not saved by then is sent again
-    /// by the next command
-    #[arg(long, global = true, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
-    patience: Duration,
-    /// Which round [default: the one that `auctions` last showed, or else the one that takes bids now; for results,
-    /// the first that is not yet read]
+    /// How long to wait for the operators, except for results. A sheet that is not saved by then is
+    /// sent again by the next command
+    #[arg(long = "patience", global = true, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+    timeout: Duration,
+    /// Which round [default: the one that `auctions` last showed, or else the one that takes bids
+    /// now; for results, the first that is not yet read]
     #[arg(long, global = true)]
     round: Option<u64>,
     #[command(subcommand)]
@@ -52,14 +53,15 @@ enum Action {
     /// Send a bid, which replaces any earlier one in its slot, and wait until it is saved
     Bid {
         #[command(flatten)]
-        place: Place,
+        place: SlotArguments,
         /// The bid, as JSON: '{"linehaul": 180000, "fuel": 40, "transit": 30}'
         #[arg(allow_negative_numbers = true)]
         value: String,
     },
     /// Take a bid back
-    Withdraw(Place),
-    /// Send many bids, from a CSV file with the columns auction, slot (if need be) and the input's fields
+    Withdraw(SlotArguments),
+    /// Send many bids, from a CSV file with the columns auction, slot (if need be) and the input's
+    /// fields
     ///
     /// A row whose fields are all empty withdraws. If any row is wrong, none is sent.
     Upload {
@@ -84,7 +86,7 @@ enum Action {
 }
 
 #[derive(Debug, clap::Args)]
-struct Place {
+struct SlotArguments {
     /// The program's name for this kind of bid
     input: String,
     /// The auction's number, as `auctions` shows it
@@ -99,14 +101,23 @@ struct Bidder {
     client: Client,
     home: PathBuf,
     round: Option<u64>,
-    patience: Duration,
+    timeout: Duration,
     /// When the command was given. It may wait past a close for the operators.
     started: Time,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { home, patience, round, action } = arguments;
-    if let Action::Init { cluster, deployment } = &action {
+    let Arguments {
+        home,
+        timeout,
+        round,
+        action,
+    } = arguments;
+    if let Action::Init {
+        cluster,
+        deployment,
+    } = &action
+    {
         let key = home::create(&home, &files::read_toml(cluster)?, deployment)?;
         return print_line(key);
     }
@@ -115,11 +126,24 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let host = runtime.host(&home);
     let started = host.wall_clock();
     let clock = host.clone();
-    config.observer = Some(Arc::new(move |_, event| tell_of_move(&event, clock.wall_clock())));
+    config.observer = Some(Arc::new(move |_, event| {
+        tell_of_move(&event, clock.wall_clock())
+    }));
     runtime.block_on(async {
-        let client = host.timeout(patience, Client::start(host.clone(), config)).await;
+        let client = host
+            .timeout(timeout, Client::start(host.clone(), config))
+            .await;
         let client = client.context("too few operators answer; is the cluster running?")??;
-        Bidder { host, client, home, round, patience, started }.act(action).await
+        Bidder {
+            host,
+            client,
+            home,
+            round,
+            timeout,
+            started,
+        }
+        .act(action)
+        .await
     })
 }
 
@@ -141,21 +165,35 @@ fn describe(fate: Option<Fate>) -> String {
         None => "pending".into(),
         Some(Fate::Saved) => "saved".into(),
         Some(Fate::Refused(reason)) => format!("refused: {reason}"),
-        Some(Fate::Forgotten) => "unknown: the window is so old that only the public record can tell".into(),
+        Some(Fate::Forgotten) => {
+            "unknown: the window is so old that only the public record can tell".into()
+        }
     }
 }
 
 impl Bidder {
     async fn act(&self, action: Action) -> Result<()> {
-        let order = |Place { input, auction, slot }, value| {
-            anyhow::Ok(vec![Order { auction, input: self.input(&input)?, slot, version: None, value }])
+        let order = |SlotArguments {
+                         input,
+                         auction,
+                         slot,
+                     },
+                     value| {
+            anyhow::Ok(vec![Order {
+                auction,
+                input: self.input(&input)?,
+                slot,
+                version: None,
+                value,
+            }])
         };
         let plainly = |_, why| why;
         match action {
             Action::Init { .. } => Ok(()),
             Action::Auctions => self.auctions().await,
             Action::Bid { place, value } => {
-                self.send(order(place, Some(table::value(&value)))?, plainly).await
+                self.send(order(place, Some(table::value(&value)))?, plainly)
+                    .await
             }
             Action::Withdraw(place) => self.send(order(place, None)?, plainly).await,
             Action::Upload { input, file } => self.upload(&input, &file).await,
@@ -169,12 +207,15 @@ impl Bidder {
     }
 
     fn input(&self, name: &str) -> Result<u8> {
-        self.interface().input_named(name).map_err(anyhow::Error::msg)
+        self.interface()
+            .input_named(name)
+            .map_err(anyhow::Error::msg)
     }
 
     async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T> {
-        let outcome = self.host.timeout(self.patience, work).await;
-        outcome.with_context(|| format!("too few operators answered in {} s", self.patience.as_secs()))
+        let outcome = self.host.timeout(self.timeout, work).await;
+        outcome
+            .with_context(|| format!("too few operators answered in {} s", self.timeout.as_secs()))
     }
 
     fn last_stage(&self) -> u8 {
@@ -184,13 +225,20 @@ impl Bidder {
     /// The window of this stage that took bids at `moment`, or was the next to.
     fn window_at(&self, calendar: &Calendar, stage: u8, moment: Time) -> Window {
         let close_of = |window| calendar.close_of(window, self.client.program());
-        let mut window = Window { stage, ..calendar.open };
+        let mut window = Window {
+            stage,
+            ..calendar.open
+        };
         if window < calendar.open || close_of(window) < moment {
             window.round += 1;
         }
-        // Windows that have closed since then are agreed by now, so the calendar has moved past them.
+        // Windows that have closed since then are agreed by now, so the calendar has moved past
+        // them.
         while window.round > 0 {
-            let previous = Window { round: window.round - 1, ..window };
+            let previous = Window {
+                round: window.round - 1,
+                ..window
+            };
             if !(moment..=self.host.wall_clock()).contains(&close_of(previous)) {
                 break;
             }
@@ -199,8 +247,8 @@ impl Bidder {
         window
     }
 
-    /// The window that the user has in mind. Each round numbers its auctions afresh, so a bid must never go to a round
-    /// merely because that one is open by the time that the operators answer.
+    /// The window that the user has in mind. Each round numbers its auctions afresh, so a bid must
+    /// never go to a round merely because that one is open by the time that the operators answer.
     fn window_seen(&self, calendar: &Calendar, stage: u8) -> Result<Window> {
         let mut window = self.window_at(calendar, stage, self.started);
         if let Some(round) = self.round {
@@ -220,12 +268,15 @@ impl Bidder {
         window.round = round;
         check_not_retired(&calendar, round)?;
 
-        let listing = self.patiently(self.client.auctions(round, Interest::All)).await?;
+        let listing = self
+            .patiently(self.client.auctions(round, Interest::All))
+            .await?;
         home::note_listed(&self.home, &self.client.program().name, round)?;
         let program = self.client.program();
         for (auction, words) in listing {
             let close = calendar.close_of_shard(window.shard(program.shard_of(auction)), program);
-            let closes_in_s = (close != Time::NEVER).then(|| close.since(self.host.wall_clock()).as_secs());
+            let closes_in_s =
+                (close != Time::NEVER).then(|| close.since(self.host.wall_clock()).as_secs());
             let parameters = interface.words_to_json(&interface.parameter_shape(), &words);
             print_line(
                 json!({"round": round, "auction": auction, "parameters": parameters, "closes_in_s": closes_in_s}),
@@ -237,17 +288,41 @@ impl Bidder {
     async fn upload(&self, input: &str, file: &Path) -> Result<()> {
         let input = self.input(input)?;
         let rows = tables::read_bids(file, &self.interface().inputs[usize::from(input)].shape)?;
-        let order =
-            |table::Bid { auction, slot, value }| Order { auction, input, slot, version: None, value };
-        let (lines, orders): (Vec<_>, _) = rows.into_iter().map(|(line, bid)| (line, order(bid))).unzip();
-        self.send(orders, |index, why| tables::complaint(file, lines[index], &why)).await
+        let order = |table::Bid {
+                         auction,
+                         slot,
+                         value,
+                     }| Order {
+            auction,
+            input,
+            slot,
+            version: None,
+            value,
+        };
+        let (lines, orders): (Vec<_>, _) = rows
+            .into_iter()
+            .map(|(line, bid)| (line, order(bid)))
+            .unzip();
+        self.send(orders, |index, why| {
+            tables::complaint(file, lines[index], &why)
+        })
+        .await
     }
 
-    /// All the orders are for one input. `complain` words what is wrong with the order of some index.
-    async fn send(&self, orders: Vec<Order>, complain: impl Fn(usize, String) -> String) -> Result<()> {
-        let input = orders.first().context("there are no bids in the file")?.input;
+    /// All the orders are for one input. `complain` words what is wrong with the order of some
+    /// index.
+    async fn send(
+        &self,
+        orders: Vec<Order>,
+        complain: impl Fn(usize, String) -> String,
+    ) -> Result<()> {
+        let input = orders
+            .first()
+            .context("there are no bids in the file")?
+            .input;
         let calendar = self.patiently(self.client.calendar()).await?;
-        let window = self.window_seen(&calendar, self.interface().inputs[usize::from(input)].stage)?;
+        let window =
+            self.window_seen(&calendar, self.interface().inputs[usize::from(input)].stage)?;
         ensure!(
             window >= calendar.open,
             "nothing was sent: round {} has closed for this input, and the next round numbers its auctions afresh; \
@@ -256,7 +331,10 @@ impl Bidder {
         );
         let tickets = match self.patiently(self.client.submit(window, orders)).await? {
             Err(Error::Orders(complaints)) => {
-                let lines: Vec<_> = complaints.into_iter().map(|(index, why)| complain(index, why)).collect();
+                let lines: Vec<_> = complaints
+                    .into_iter()
+                    .map(|(index, why)| complain(index, why))
+                    .collect();
                 bail!("nothing was sent:\n{}", lines.join("\n"));
             }
             tickets => tickets?,
@@ -265,14 +343,20 @@ impl Bidder {
         let mut objection = None;
         for ticket in tickets {
             let (sheet, bids) = (ticket.sheet, ticket.orders.len());
-            let fate = self.patiently(ticket.verdict()).await.ok().transpose()?.map(|verdict| verdict.fate);
+            let fate = self
+                .patiently(ticket.verdict())
+                .await
+                .ok()
+                .transpose()?
+                .map(|verdict| verdict.fate);
             self.client.flush().await?;
-            let mut line =
-                json!({"round": window.round, "sheet": sheet, "bids": bids, "status": describe(fate)});
+            let mut line = json!({"round": window.round, "sheet": sheet, "bids": bids, "status": describe(fate)});
             if fate.is_none() {
                 let sheets = self.client.sheets(window.round).await?;
-                if let Some(reason) =
-                    sheets.iter().find(|it| it.sheet.id == sheet).and_then(|it| it.objection)
+                if let Some(reason) = sheets
+                    .iter()
+                    .find(|it| it.sheet.id == sheet)
+                    .and_then(|it| it.objection)
                 {
                     line["objection"] = reason.to_string().into();
                     objection = Some(reason);
@@ -286,7 +370,9 @@ impl Bidder {
         }
         match unsaved {
             None => Ok(()),
-            Some(None) => bail!("a sheet is not saved yet, though it may still be; `sheets` tries again"),
+            Some(None) => {
+                bail!("a sheet is not saved yet, though it may still be; `sheets` tries again")
+            }
             Some(fate) => Err(anyhow!("a sheet was {}", describe(fate))),
         }
     }
@@ -294,9 +380,12 @@ impl Bidder {
     async fn sheets(&self) -> Result<()> {
         let calendar = self.patiently(self.client.calendar()).await?;
         let round = self.window_seen(&calendar, self.last_stage())?.round;
-        let give_up = self.host.now() + self.patience;
+        let give_up = self.host.now() + self.timeout;
         let mut sheets = self.client.sheets(round).await?;
-        while sheets.iter().any(|it| it.fate.is_none() && it.objection.is_none()) && self.host.now() < give_up
+        while sheets
+            .iter()
+            .any(|it| it.fate.is_none() && it.objection.is_none())
+            && self.host.now() < give_up
         {
             self.host.sleep(timing::BACKOFF_MIN).await;
             sheets = self.client.sheets(round).await?;
@@ -309,9 +398,11 @@ impl Bidder {
                 json!({"input": input, "auction": bid.auction, "slot": bid.slot, "version": bid.version,
                     "withdrawn": bid.withdrawn, "value": value.as_deref().map(table::value)})
             });
-            print_line(json!({"round": round, "sheet": filled.id, "status": describe(progress.fate),
+            print_line(
+                json!({"round": round, "sheet": filled.id, "status": describe(progress.fate),
                 "receipts": progress.receipts, "objection": progress.objection.map(|it| it.to_string()),
-                "bids": bids.collect::<Json>()}))?;
+                "bids": bids.collect::<Json>()}),
+            )?;
         }
         Ok(())
     }
@@ -320,9 +411,17 @@ impl Bidder {
         let stages = self.client.program().form.stages;
         let calendar = self.patiently(self.client.calendar()).await?;
         let open = calendar.open;
-        let chosen = self.round.map(|round| Window { round, stage: 0, ..open });
+        let chosen = self.round.map(|round| Window {
+            round,
+            stage: 0,
+            ..open
+        });
         let mut window = chosen.or(self.client.first_unread()).unwrap_or(open);
-        ensure!(window.round <= open.round + 1, "round {} has not opened", window.round);
+        ensure!(
+            window.round <= open.round + 1,
+            "round {} has not opened",
+            window.round
+        );
         check_not_retired(&calendar, window.round)?;
         let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
         let mut outcome = Ok(());
@@ -332,14 +431,20 @@ impl Bidder {
             if chosen.is_none() {
                 self.client.mark_read(&published.head.statement).await?;
             }
-            // The keys will not come back, so the window counts as read, and the next command goes on after it.
-            outcome = outcome.and(published.check_readable().context("a private result cannot be read"));
+            // The keys will not come back, so the window counts as read, and the next command goes
+            // on after it.
+            outcome = outcome.and(
+                published
+                    .check_readable()
+                    .context("a private result cannot be read"),
+            );
             window = window.next(stages);
             let is_complete = chosen.is_none() || window.stage == 0;
             if is_complete && (!follow || outcome.is_err()) {
                 return outcome;
             }
-            // A retirement comes at least one round before the end, so asking once a window finds it in time.
+            // A retirement comes at least one round before the end, so asking once a window finds
+            // it in time.
             if let Some(last) = self.client.calendar().await.retired_before(window.round) {
                 eprintln!("The rule is retired, and round {last} was its last.");
                 return Ok(());
@@ -348,7 +453,8 @@ impl Bidder {
     }
 
     fn show(&self, published: &Published) -> Result<()> {
-        let (Window { round, stage, .. }, interface) = (published.head.statement.window, self.interface());
+        let (Window { round, stage, .. }, interface) =
+            (published.head.statement.window, self.interface());
         for result in &published.results {
             let mut line = json!({"round": round, "auction": result.auction});
             if interface.stages.len() > 1 {
@@ -363,7 +469,8 @@ impl Bidder {
                     (line["outcome"], line["public"]) =
                         ("result".into(), self.client.engine().public(public)?.into());
                     if let Some(private) = private {
-                        line["private"] = json!({interface.party_name(self.client.party()): private});
+                        line["private"] =
+                            json!({interface.party_name(self.client.party()): private});
                     }
                 }
             }

@@ -16,11 +16,16 @@ pub struct Arguments {
 pub fn run(Arguments { file, json }: Arguments) -> Result<()> {
     let rule = RuleFile::read(&file)?;
     if json {
-        let errors = bulkhead_compiler::compile(&rule.text, Options::default()).err().unwrap_or_default();
+        let errors = bulkhead_compiler::compile(&rule.text, Options::default())
+            .err()
+            .unwrap_or_default();
         crate::print_line(serde_json::json!({ "accepted": errors.is_empty(), "errors": errors }))?;
         anyhow::ensure!(errors.is_empty(), "{} is rejected", file.display());
         return Ok(());
     }
     split(rule.source(), Options::default())?;
-    crate::print(format_args!("{} is accepted; `bulkhead explain` says what it releases\n", file.display()))
+    crate::print(format_args!(
+        "{} is accepted; `bulkhead explain` says what it releases\n",
+        file.display()
+    ))
 }

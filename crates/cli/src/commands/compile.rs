@@ -26,7 +26,13 @@ enum Emit {
     Hash,
 }
 
-pub fn run(Arguments { file, emit, selection }: Arguments) -> Result<()> {
+pub fn run(
+    Arguments {
+        file,
+        emit,
+        selection,
+    }: Arguments,
+) -> Result<()> {
     let split = split(RuleFile::read(&file)?.source(), selection.options())?;
     match emit {
         Emit::Core => crate::print(split.central()),

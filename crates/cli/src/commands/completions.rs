@@ -12,6 +12,11 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut script = Vec::new();
-    clap_complete::generate(arguments.shell, &mut crate::Arguments::command(), "bulkhead", &mut script);
+    clap_complete::generate(
+        arguments.shell,
+        &mut crate::Arguments::command(),
+        "bulkhead",
+        &mut script,
+    );
     Ok(std::io::stdout().write_all(&script)?)
 }

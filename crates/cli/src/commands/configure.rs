@@ -1,21 +1,21 @@
 use crate::{access::ADMIN_KEY, files};
 use anyhow::{Context, Result, ensure};
-use bulkhead_harness::local::{self, Layout, Site};
+use bulkhead_devnet::local::{self, Layout, Site};
 use bulkhead_primitives::{Committee, OperatorId, PublicKey};
 use bulkhead_protocol::operator::Policy;
 use std::{collections::BTreeMap, path::PathBuf};
 
 /// Write the files of a cluster on named hosts, and print what to run on each
 ///
-/// Each host needs cluster.toml and its own operator's folder. Operators that do not trust each other make
-/// their own keys with `bulkhead keygen`, and give only the public halves to --key and --admin. Without those,
-/// every key is made here, which is fit for trials only.
+/// Each host needs cluster.toml and its own operator's folder. Operators that do not trust each
+/// other make their own keys with `bulkhead keygen`, and give only the public halves to --key and
+/// --admin. Without those, every key is made here, which is fit for trials only.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// Where to write them
     dir: PathBuf,
-    /// One operator's hosts. The first has its control node, and its workers go to each in turn. Give it 7
-    /// times, or 4
+    /// One operator's hosts. The first has its control node, and its workers go to each in turn.
+    /// Give it 7 times, or 4
     #[arg(long = "operator", value_name = "HOST[,HOST...]", required = true)]
     operators: Vec<String>,
     /// Worker processes on each of an operator's hosts
@@ -38,11 +38,12 @@ pub struct Arguments {
     memory: u64,
     /// Whether a restarted node may trust its own disk when the others cannot move without it
     ///
-    /// `on` lets the cluster come back by itself after a power cut. The risk: a disk that was restored from a
-    /// backup may pass for current. That operator is then faulty without knowing it, and beside two cheaters
-    /// it can lose a saved bid, or fork the log and so reveal bids. `off` never takes that risk, but once three
-    /// operators have restarted together, the cluster waits until they turn it on. Each operator can change
-    /// this in its own file, and `bulkhead status` shows when it was used.
+    /// `on` lets the cluster come back by itself after a power cut. The risk: a disk that was
+    /// restored from a backup may pass for current. That operator is then faulty without knowing
+    /// it, and beside two cheaters it can lose a saved bid, or fork the log and so reveal bids.
+    /// `off` never takes that risk, but once three operators have restarted together, the cluster
+    /// waits until they turn it on. Each operator can change this in its own file, and
+    /// `bulkhead status` shows when it was used.
     #[arg(long, value_enum, default_value_t = Grace::On)]
     grace: Grace,
 }
@@ -69,24 +70,58 @@ impl Grace {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { dir, operators, workers_per_host, port, keys, admins, cold, memory, grace } = arguments;
+    let Arguments {
+        dir,
+        operators,
+        workers_per_host,
+        port,
+        keys,
+        admins,
+        cold,
+        memory,
+        grace,
+    } = arguments;
     Committee::of_size(operators.len()).context("give --operator 7 times, or 4")?;
     let fits = |given: &[PublicKey]| [0, operators.len()].contains(&given.len());
-    ensure!(fits(&keys) && fits(&admins), "give --key and --admin once for each operator, or not at all");
+    ensure!(
+        fits(&keys) && fits(&admins),
+        "give --key and --admin once for each operator, or not at all"
+    );
     let (layout, launcher) = (Layout(dir), local::launcher(&std::env::current_exe()?));
-    ensure!(!layout.cluster_file().exists(), "{} exists already", layout.cluster_file().display());
+    ensure!(
+        !layout.cluster_file().exists(),
+        "{} exists already",
+        layout.cluster_file().display()
+    );
 
     let (mut ports_taken, mut commands) = (BTreeMap::<&str, u16>::new(), Vec::new());
     let mut sites = Vec::new();
     for (operator, hosts) in (0..).map(OperatorId).zip(&operators) {
-        let (hosts, config) = (hosts.split(',').collect::<Vec<_>>(), layout.operator_file(operator));
+        let (hosts, config) = (
+            hosts.split(',').collect::<Vec<_>>(),
+            layout.operator_file(operator),
+        );
         let mut place = |host, command: String| {
-            let taken = ports_taken.entry(host).and_modify(|taken| *taken += 1).or_default();
-            commands.push(format!("{host}\tbulkhead {command} --config {}", config.display()));
-            anyhow::Ok(format!("{host}:{}", port.checked_add(*taken).context("a host has run out of ports")?))
+            let taken = ports_taken
+                .entry(host)
+                .and_modify(|taken| *taken += 1)
+                .or_default();
+            commands.push(format!(
+                "{host}\tbulkhead {command} --config {}",
+                config.display()
+            ));
+            anyhow::Ok(format!(
+                "{host}:{}",
+                port.checked_add(*taken)
+                    .context("a host has run out of ports")?
+            ))
         };
         let control = place(hosts[0], "control".into())?;
-        let in_turn = hosts.iter().cycle().take(hosts.len() * usize::from(workers_per_host)).enumerate();
+        let in_turn = hosts
+            .iter()
+            .cycle()
+            .take(hosts.len() * usize::from(workers_per_host))
+            .enumerate();
         let workers = in_turn.map(|(index, host)| place(host, format!("worker --index {index}")));
         let workers = workers.collect::<Result<_>>()?;
         let key = match keys.get(operator.index()) {
@@ -95,18 +130,31 @@ pub fn run(arguments: Arguments) -> Result<()> {
         };
         let admin = match admins.get(operator.index()) {
             Some(key) => key.clone(),
-            None => files::read_or_create_key(&layout.0.join(ADMIN_KEY))?.public().clone(),
+            None => files::read_or_create_key(&layout.0.join(ADMIN_KEY))?
+                .public()
+                .clone(),
         };
-        sites.push(Site { key, admin, control, workers });
+        sites.push(Site {
+            key,
+            admin,
+            control,
+            workers,
+        });
     }
     // A host's own name often resolves, on that host, to an address that others cannot reach.
     let listen = |address: &str| {
         let (host, port) = address.rsplit_once(':')?;
-        let is_address =
-            host.starts_with('[') || host == "localhost" || host.parse::<std::net::IpAddr>().is_ok();
+        let is_address = host.starts_with('[')
+            || host == "localhost"
+            || host.parse::<std::net::IpAddr>().is_ok();
         (!is_address).then(|| format!("0.0.0.0:{port}"))
     };
-    let policy = Policy { cold, memory_mib: memory >> 20, grace: grace == Grace::On, ..Policy::default() };
+    let policy = Policy {
+        cold,
+        memory_mib: memory >> 20,
+        grace: grace == Grace::On,
+        ..Policy::default()
+    };
     layout.write(&sites, policy, listen)?;
     eprintln!("note: {}", grace.risk());
     crate::print_line(commands.join("\n"))

@@ -9,8 +9,9 @@ use tokio::sync::watch;
 
 /// Run an operator's control node.
 ///
-/// On its first start it holds the ceremony with the other operators. On any later one it rejoins them,
-/// whether its disk is current, old or empty. It stops on SIGTERM, and with exit code 3 if its folder has been replaced.
+/// On its first start it holds the ceremony with the other operators. On any later one it rejoins
+/// them, whether its disk is current, old or empty. It stops on SIGTERM, and with exit code 3 if
+/// its folder has been replaced.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The operator's configuration file.
@@ -28,16 +29,30 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// The same, on a host that `wrap` makes of the real one.
-pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operator) -> Host) -> Result<()> {
+pub fn run_on(
+    arguments: Arguments,
+    wrap: impl FnOnce(Host, &SecretKey, &Operator) -> Host,
+) -> Result<()> {
     let (operator, key) = node::read_operator(&arguments.config)?;
     let config = Config::new(&operator, files::read_toml(&operator.cluster)?);
     let runtime = Runtime::new(THREADS)?;
     let host = wrap(runtime.host(&operator.control.folder), &key, &operator);
     supervisor::attend(&host);
     let (publish, status) = watch::channel(Default::default());
-    let control =
-        async { host.spawn(bulkhead_control::run_watched(host.clone(), config, key, publish)).await };
-    runtime.block_on(node::run(&operator.control, &host, arguments.empty_folder, control, move || {
-        node::of_control(&status.borrow())
-    }))
+    let control = async {
+        host.spawn(bulkhead_control::run_watched(
+            host.clone(),
+            config,
+            key,
+            publish,
+        ))
+        .await
+    };
+    runtime.block_on(node::run(
+        &operator.control,
+        &host,
+        arguments.empty_folder,
+        control,
+        move || node::of_control(&status.borrow()),
+    ))
 }

@@ -1,7 +1,7 @@
 use super::run::Options;
 use crate::playground::Playground;
 use anyhow::{Context, Result, bail};
-use bulkhead_harness::{local, record::PublicRecord, run::Finished};
+use bulkhead_devnet::{local, record::PublicRecord, run::Finished};
 use bulkhead_language::Source;
 use bulkhead_primitives::Party;
 use bulkhead_workload::{Tidewater, compare, evaluate};
@@ -11,7 +11,10 @@ use std::{
     time::Duration,
 };
 
-const LANE: Source = Source { path: "lane.bh", text: include_str!("../../../../examples/lane.bh") };
+const LANE: Source = Source {
+    path: "lane.bh",
+    text: include_str!("../../../../examples/lane.bh"),
+};
 
 /// With `--serve`, so few that the user can win.
 const RIVAL_BIDS: u32 = 6;
@@ -19,11 +22,12 @@ const PERIOD: Duration = Duration::from_secs(60);
 
 /// Clear one round of made-up freight auctions on this machine, and check it
 ///
-/// Starts seven operators, has 40 carriers and 600 shippers send about 400,000 sealed bids to 2,000 auctions
-/// under the rule examples/lane.bh, and compares every result with that of the same rule run in the clear.
+/// Starts seven operators, has 40 carriers and 600 shippers send about 400,000 sealed bids to 2,000
+/// auctions under the rule examples/lane.bh, and compares every result with that of the same rule
+/// run in plaintext.
 ///
-/// With --serve it keeps the cluster running instead, and prints the address of a page on which you bid against
-/// made-up rivals. A window then lasts 60 seconds, unless --window says otherwise.
+/// With --serve it keeps the cluster running instead, and prints the address of a page on which you
+/// bid against made-up rivals. A window then lasts 60 seconds, unless --window says otherwise.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// How many auctions
@@ -47,7 +51,8 @@ pub struct Arguments {
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Bidding yourself")]
 struct Serving {
-    /// Keep running until Ctrl-C, and serve a page to bid on. --out then keeps the cluster's and bidders' folders
+    /// Keep running until Ctrl-C, and serve a page to bid on. --out then keeps the cluster's and
+    /// bidders' folders
     #[arg(long, conflicts_with_all = ["cluster", "singly", "cold"])]
     serve: bool,
     /// Serve this program instead of lane
@@ -62,42 +67,99 @@ struct Serving {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let scratch = tempfile::Builder::new().prefix("bulkhead-demo-").tempdir()?;
-    let out = arguments.out.clone().unwrap_or_else(|| scratch.path().into());
-    if arguments.serving.serve { serve(arguments, &out) } else { clear_one_round(arguments, &out) }
+    let scratch = tempfile::Builder::new()
+        .prefix("bulkhead-demo-")
+        .tempdir()?;
+    let out = arguments
+        .out
+        .clone()
+        .unwrap_or_else(|| scratch.path().into());
+    if arguments.serving.serve {
+        serve(arguments, &out)
+    } else {
+        clear_one_round(arguments, &out)
+    }
 }
 
-fn serve(Arguments { auctions, bids, seed, options, serving, .. }: Arguments, folder: &Path) -> Result<()> {
+fn serve(
+    Arguments {
+        auctions,
+        bids,
+        seed,
+        options,
+        serving,
+        ..
+    }: Arguments,
+    folder: &Path,
+) -> Result<()> {
     let rule = match &serving.rule {
         Some(file) => options.compilation.compile_file(file)?,
         None => options.compilation.compile(LANE)?,
     };
     let interface = rule.interface();
     let party = match &serving.party {
-        Some(name) => interface.party_named(name).with_context(|| format!("the program has no `{name}`"))?,
-        None => Party { role: interface.roles.iter().position(|it| it.family).unwrap_or(0) as u8, number: 0 },
+        Some(name) => interface
+            .party_named(name)
+            .with_context(|| format!("the program has no `{name}`"))?,
+        None => Party {
+            role: interface.roles.iter().position(|it| it.family).unwrap_or(0) as u8,
+            number: 0,
+        },
     };
     if serving.rule.is_none() {
         eprintln!("To win, try a linehaul of 150 cents for each mile, with fuel 40 and transit 4.");
     }
-    let program = options.compilation.describe(&interface.name, &rule, options.workers.into());
+    let program = options
+        .compilation
+        .describe(&interface.name, &rule, options.workers.into());
     let (port, period) = (serving.port.unwrap_or(0), options.window.unwrap_or(PERIOD));
     let (folder, workers, bids) = (folder.into(), options.workers, bids.unwrap_or(RIVAL_BIDS));
-    Playground { rule, program, folder, party, port, workers, period, auctions, bids, seed }.run()
+    Playground {
+        rule,
+        program,
+        folder,
+        party,
+        port,
+        workers,
+        period,
+        auctions,
+        bids,
+        seed,
+    }
+    .run()
 }
 
-fn clear_one_round(Arguments { auctions, bids, seed, mut options, .. }: Arguments, out: &Path) -> Result<()> {
+fn clear_one_round(
+    Arguments {
+        auctions,
+        bids,
+        seed,
+        mut options,
+        ..
+    }: Arguments,
+    out: &Path,
+) -> Result<()> {
     options.settle_network()?;
     let bids = bids.unwrap_or(Tidewater::default().bids);
     let rule = options.compilation.compile(LANE)?;
-    let workload = Tidewater { auctions, bids, seed, ..Tidewater::default() }.generate(rule.interface())?;
+    let workload = Tidewater {
+        auctions,
+        bids,
+        seed,
+        ..Tidewater::default()
+    }
+    .generate(rule.interface())?;
     let (rows, parties) = (workload.rows.len(), workload.parties().count());
     eprintln!(
         "{parties} parties send {rows} sealed bids to {auctions} auctions. No operator sees any of them."
     );
 
     let launcher = local::launcher(&std::env::current_exe()?);
-    let Finished { report, agreed, lines } = options.plan(&rule, workload, out, launcher)?.run(&())?;
+    let Finished {
+        report,
+        agreed,
+        lines,
+    } = options.plan(&rule, workload, out, launcher)?.run(&())?;
 
     eprintln!("Checking the results against the central program, and auditing the record.");
     let central = bulkhead_language::lower(LANE.text).expect("it has just compiled");
@@ -108,11 +170,18 @@ fn clear_one_round(Arguments { auctions, bids, seed, mut options, .. }: Argument
 
     let mut stdout = std::io::stdout().lock();
     writeln!(stdout, "\n{report}\n")?;
-    if let Some(line) = lines.iter().find(|line| line.private().is_some_and(|private| !private.is_empty())) {
+    if let Some(line) = lines
+        .iter()
+        .find(|line| line.private().is_some_and(|private| !private.is_empty()))
+    {
         writeln!(
             stdout,
             "One result. Only the parties under `private` could decrypt their part of it:\n{line}\n"
         )?;
     }
-    Ok(writeln!(stdout, "All {} results are right, and the public record is sound.", lines.len())?)
+    Ok(writeln!(
+        stdout,
+        "All {} results are right, and the public record is sound.",
+        lines.len()
+    )?)
 }

@@ -3,9 +3,10 @@ use anyhow::Result;
 use bulkhead_workload::evaluate;
 use std::path::PathBuf;
 
-/// Run a program in the clear, on this machine alone, and print a line of JSON for each auction
+/// Run a program in plaintext, on this machine alone, and print a line of JSON for each auction
 ///
-/// This is what the program means: a cluster must give the same. Labels are not checked; `check` does that.
+/// This is what the program means: a cluster must give the same. Labels are not checked; `check`
+/// does that.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The program
@@ -17,10 +18,19 @@ pub struct Arguments {
     seed: u64,
 }
 
-pub fn run(Arguments { file, workload, seed }: Arguments) -> Result<()> {
+pub fn run(
+    Arguments {
+        file,
+        workload,
+        seed,
+    }: Arguments,
+) -> Result<()> {
     let program = RuleFile::read(&file)?.central()?;
     let workload = tables::read_workload(&workload, &program.interface)?;
     crate::print(
-        evaluate(&program, &workload, seed).iter().map(|line| format!("{line}\n")).collect::<String>(),
+        evaluate(&program, &workload, seed)
+            .iter()
+            .map(|line| format!("{line}\n"))
+            .collect::<String>(),
     )
 }

@@ -1,12 +1,12 @@
 use crate::{access::Access, files, print_line};
 use anyhow::{Context, Result, ensure};
-use bulkhead_harness::record::PublicRecord;
+use bulkhead_devnet::record::PublicRecord;
+use bulkhead_mpc_core::Evidence;
 use bulkhead_primitives::codec;
 use bulkhead_protocol::{
     genesis::{Cluster, Genesis, Unanimous},
     ledger::Entry,
 };
-use bulkhead_sharing::Evidence;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
@@ -14,12 +14,12 @@ use std::{
     time::Duration,
 };
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Check a file of evidence against operators, or first fetch it from the log
 ///
-/// The file holds the cheaters' own signatures and no secret. Anyone who has the cluster's file can check it,
-/// offline.
+/// The file holds the cheaters' own signatures and no secret. Anyone who has the cluster's file can
+/// check it, offline.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The file of evidence
@@ -35,16 +35,26 @@ pub struct Arguments {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Dossier {
+struct EvidenceFile {
     genesis: Unanimous<Genesis>,
     evidence: Vec<Evidence>,
 }
 
-pub fn run(Arguments { file, fetch, json, access }: Arguments) -> Result<()> {
+pub fn run(
+    Arguments {
+        file,
+        fetch,
+        json,
+        access,
+    }: Arguments,
+) -> Result<()> {
     if fetch {
         let (runtime, admin) = access.connect()?;
-        let record = runtime
-            .block_on(runtime.host_without_disk().timeout(PATIENCE, PublicRecord::fetch_log(&admin, 0)));
+        let record = runtime.block_on(
+            runtime
+                .host_without_disk()
+                .timeout(TIMEOUT, PublicRecord::fetch_log(&admin, 0)),
+        );
         let dossier = extract(record.context("the operators do not answer")??)?;
         files::write(&file, serde_json::to_vec(&dossier)?)?;
     }
@@ -52,31 +62,50 @@ pub fn run(Arguments { file, fetch, json, access }: Arguments) -> Result<()> {
 }
 
 /// One sound piece against each operator. A cheater can put unsound ones in the log.
-fn extract(record: PublicRecord) -> Result<Dossier> {
-    let roster = record.genesis.statement.roster().context("the genesis has no committee")?;
+fn extract(record: PublicRecord) -> Result<EvidenceFile> {
+    let roster = record
+        .genesis
+        .statement
+        .roster()
+        .context("the genesis has no committee")?;
     let proven = |entry| match entry {
         Entry::Evidence(evidence) => Some((evidence.check(&roster)?, *evidence)),
         _ => None,
     };
-    let entries =
-        record.log.iter().flat_map(|blocks| blocks.entries()).filter_map(|entry| codec::decode(entry).ok());
+    let entries = record
+        .log
+        .iter()
+        .flat_map(|blocks| blocks.entries())
+        .filter_map(|entry| codec::decode(entry).ok());
     let evidence: BTreeMap<_, _> = entries.filter_map(proven).collect();
-    Ok(Dossier { genesis: record.genesis, evidence: evidence.into_values().collect() })
+    Ok(EvidenceFile {
+        genesis: record.genesis,
+        evidence: evidence.into_values().collect(),
+    })
 }
 
 fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
     let dossier = serde_json::from_str(&files::read_text(file)?);
-    let Dossier { genesis, evidence } =
+    let EvidenceFile { genesis, evidence } =
         dossier.with_context(|| format!("{} is not a file of evidence", file.display()))?;
-    let roster =
-        genesis.statement.roster().filter(|roster| roster.keys() == cluster.keys() && genesis.verify(roster));
+    let roster = genesis
+        .statement
+        .roster()
+        .filter(|roster| roster.keys() == cluster.keys() && genesis.verify(roster));
     let roster = roster.context("the evidence is not about this cluster")?;
     for piece in &evidence {
         let accused = piece.accused();
-        ensure!(piece.check(&roster) == Some(accused), "the evidence against {accused} does not hold");
+        ensure!(
+            piece.check(&roster) == Some(accused),
+            "the evidence against {accused} does not hold"
+        );
         print_line(match json {
-            true => serde_json::json!({"operator": accused, "shard": piece.shard().to_string()}).to_string(),
-            false => format!("{accused} cheated in shard {}, under its own signature", piece.shard()),
+            true => serde_json::json!({"operator": accused, "shard": piece.shard().to_string()})
+                .to_string(),
+            false => format!(
+                "{accused} cheated in shard {}, under its own signature",
+                piece.shard()
+            ),
         })?;
     }
     if evidence.is_empty() && !json {

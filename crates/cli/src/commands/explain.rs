@@ -8,7 +8,8 @@ use anyhow::Result;
 use bulkhead_engine::Engine;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-/// Say who learns what and who can sway it, which mechanism holds each variable, and what a round will cost.
+/// Say who learns what and who can sway it, which mechanism holds each variable, and what a round
+/// will cost.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The program, such as examples/lane.bh.
@@ -39,7 +40,17 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { file, json, html, page, auctions, bids, members, window, selection }: Arguments,
+    Arguments {
+        file,
+        json,
+        html,
+        page,
+        auctions,
+        bids,
+        members,
+        window,
+        selection,
+    }: Arguments,
 ) -> Result<()> {
     let rule = RuleFile::read(&file)?;
     let split = split(rule.source(), selection.options())?;
@@ -47,8 +58,11 @@ pub fn run(
     let engine = Engine::new(Arc::new(split.project()));
     let cost = cost::of_mean_round(&engine, auctions as usize, bids as usize, members.into());
     if cost.wait.total_s * (1.0 + FORECAST_ERROR) > window.as_secs_f64() {
-        let verdict =
-            if cost.wait.total_s > window.as_secs_f64() && !cost.is_upper_bound { "would" } else { "may" };
+        let verdict = if cost.wait.total_s > window.as_secs_f64() && !cost.is_upper_bound {
+            "would"
+        } else {
+            "may"
+        };
         eprintln!(
             "warning: this rule {verdict} not fit its window of {} s: a round takes about {:.1} s to clear on this \
              network, so results {verdict} fall further behind with each round",

@@ -2,7 +2,8 @@ use crate::{files, rule::RuleFile};
 use anyhow::{Result, bail};
 use std::path::PathBuf;
 
-/// Lay programs out in the standard way. Only white space changes, and lines break where you broke them.
+/// Lay programs out in the standard way. Only white space changes, and lines break where you broke
+/// them.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The programs, which are rewritten in place.
@@ -29,7 +30,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
     }
     if !unformatted.is_empty() {
-        bail!("not formatted, which `bulkhead fmt` mends: {}", unformatted.join(", "));
+        bail!(
+            "not formatted, which `bulkhead fmt` mends: {}",
+            unformatted.join(", ")
+        );
     }
     Ok(())
 }

@@ -7,9 +7,10 @@ use std::path::PathBuf;
 
 /// Make a node's data folder, and say which one it replaces
 ///
-/// The log counts the folders of each node, and `status` shows the numbers. Once a node has started on a new folder, the
-/// one that it replaces is retired: a node that runs on that stops with exit code 3, and does not start again. Given a
-/// folder with data, retired or not, this admits it again as an old disk.
+/// The log counts the folders of each node, and `status` shows the numbers. Once a node has started
+/// on a new folder, the one that it replaces is retired: a node that runs on that stops with exit
+/// code 3, and does not start again. Given a folder with data, retired or not, this admits it again
+/// as an old disk.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The operator's configuration file
@@ -33,10 +34,18 @@ fn replaces(text: &str) -> Result<Replaces> {
     if text == "any" {
         return Ok(Replaces::Any);
     }
-    Ok(Replaces::Number(text.parse().context("give a number that `bulkhead status` shows, or `any`")?))
+    Ok(Replaces::Number(text.parse().context(
+        "give a number that `bulkhead status` shows, or `any`",
+    )?))
 }
 
-pub fn run(Arguments { config, index, replaces }: Arguments) -> Result<()> {
+pub fn run(
+    Arguments {
+        config,
+        index,
+        replaces,
+    }: Arguments,
+) -> Result<()> {
     let operator = files::read_toml::<Operator>(&config)?.read_from(&config);
     let process = match index {
         None => &operator.control,
@@ -54,7 +63,9 @@ pub fn run(Arguments { config, index, replaces }: Arguments) -> Result<()> {
 async fn admit(host: &Host, replaces: Option<Replaces>) -> Result<String> {
     match replaces {
         Some(Replaces::Number(number)) => {
-            let generation = number.checked_add(1).context("no folder can come after that one")?;
+            let generation = number
+                .checked_add(1)
+                .context("no folder can come after that one")?;
             bulkhead_folder::admit(host, Some(generation)).await?;
             Ok(format!("will replace folder {number} when its node starts"))
         }
@@ -63,7 +74,10 @@ async fn admit(host: &Host, replaces: Option<Replaces>) -> Result<String> {
             Ok("will replace whichever folder holds the seat when its node starts".into())
         }
         None => match bulkhead_folder::read(host).await? {
-            Some(Record { retired_by: Some(by), .. }) => Err(Error::Retired { by }.into()),
+            Some(Record {
+                retired_by: Some(by),
+                ..
+            }) => Err(Error::Retired { by }.into()),
             Some(_) => Ok("has been made already".into()),
             None => {
                 bulkhead_folder::admit(host, Some(1)).await?;

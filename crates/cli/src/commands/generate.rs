@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 /// Make up a workload for any program, for `eval` and `run`
 ///
-/// Bids are drawn from the program's types, with many ties and extreme values, and some silence, replacements
-/// and withdrawals. For traffic like Tidewater's, use acceptance/generate.py.
+/// Bids are drawn from the program's types, with many ties and extreme values, and some silence,
+/// replacements and withdrawals. For traffic like Tidewater's, use verify/oracle/generate.py.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The program
@@ -35,16 +35,36 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { file, out, rounds, auctions, members, slots, equivocate, seed }: Arguments,
+    Arguments {
+        file,
+        out,
+        rounds,
+        auctions,
+        members,
+        slots,
+        equivocate,
+        seed,
+    }: Arguments,
 ) -> Result<()> {
     ensure!(
         !out.join("workload.json").exists(),
         "{} holds a workload already; give --out a new folder",
         out.display()
     );
-    let plan = Arbitrary { rounds, auctions, members, slots, equivocate, seed, ..Arbitrary::default() };
+    let plan = Arbitrary {
+        rounds,
+        auctions,
+        members,
+        slots,
+        equivocate,
+        seed,
+        ..Arbitrary::default()
+    };
     let workload = plan.generate(&RuleFile::read(&file)?.central()?.interface);
     workload.write(&out)?;
     let (bids, auctions) = (workload.rows.len(), workload.auctions.len());
-    crate::print_line(format_args!("{} has {bids} bids for {auctions} auctions", out.display()))
+    crate::print_line(format_args!(
+        "{} has {bids} bids for {auctions} auctions",
+        out.display()
+    ))
 }

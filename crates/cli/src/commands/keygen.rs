@@ -3,7 +3,8 @@ use std::path::PathBuf;
 
 /// Make an identity key for an operator, an administrator or a bidder
 ///
-/// The secret half goes into a new file, which is the one thing to back up. The public half is printed.
+/// The secret half goes into a new file, which is the one thing to back up. The public half is
+/// printed.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The file to make; an existing one is never replaced

@@ -7,7 +7,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
-use bulkhead_harness::{
+use bulkhead_devnet::{
     play::{Happening, Play, PlayedRound, clients_max, play},
     report::Report,
     run::client_threads,
@@ -20,10 +20,10 @@ use std::{fs, io::Write, path::PathBuf, sync::Arc, time::Duration};
 
 /// Play one slice of a generated load against a running cluster
 ///
-/// Run it on each load machine with the same arguments but for --slice. The sizes are those of the whole load.
-/// The clock starts once all slices are connected, and no slice waits for the cluster from then on. The
-/// machines' clocks must agree. `bulkhead merge` adds up their reports and checks every result.
-/// A load of one slice is checked at once.
+/// Run it on each load machine with the same arguments but for --slice. The sizes are those of the
+/// whole load. The clock starts once all slices are connected, and no slice waits for the cluster
+/// from then on. The machines' clocks must agree. `bulkhead merge` adds up their reports and checks
+/// every result. A load of one slice is checked at once.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// lane.bh, capacity.bh, market.bh or tender.bh
@@ -70,8 +70,8 @@ pub struct Arguments {
     #[arg(long)]
     singly: bool,
     /// Give up when any one step is overdue by this much
-    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = seconds)]
-    patience: Duration,
+    #[arg(long = "patience", value_name = "SECONDS", default_value = "600", value_parser = seconds)]
+    timeout: Duration,
     #[command(flatten)]
     compilation: Compilation,
     #[command(flatten)]
@@ -79,13 +79,26 @@ pub struct Arguments {
 }
 
 fn fraction(text: &str) -> Result<(u32, u32), &'static str> {
-    let parsed = text.split_once('/').and_then(|(index, of)| Some((index.parse().ok()?, of.parse().ok()?)));
-    parsed.filter(|(index, of)| index < of).ok_or("expected I/N with I below N, as in 0/4")
+    let parsed = text
+        .split_once('/')
+        .and_then(|(index, of)| Some((index.parse().ok()?, of.parse().ok()?)));
+    parsed
+        .filter(|(index, of)| index < of)
+        .ok_or("expected I/N with I below N, as in 0/4")
 }
 
 pub fn run(mut arguments: Arguments) -> Result<()> {
-    let Arguments { rounds, auctions, bids, carriers, shippers, sheets, seed, slice: (index, of), .. } =
-        arguments;
+    let Arguments {
+        rounds,
+        auctions,
+        bids,
+        carriers,
+        shippers,
+        sheets,
+        seed,
+        slice: (index, of),
+        ..
+    } = arguments;
     ensure!(
         of <= auctions.min(carriers).min(shippers),
         "each slice needs an auction, a carrier and a shipper"
@@ -93,30 +106,64 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     let cluster: Cluster = files::read_toml(&arguments.cluster)?;
     let keys = arguments.admins.read(&arguments.cluster, &cluster)?;
     // Every slice compiles the program, and all must arrive at one hash.
-    let if_undeclared = if of == 1 { IfUndeclared::UseMeasured } else { IfUndeclared::Refuse };
+    let if_undeclared = if of == 1 {
+        IfUndeclared::UseMeasured
+    } else {
+        IfUndeclared::Refuse
+    };
     let selection = &mut arguments.compilation.selection;
-    arguments.check.settle_now(&cluster, keys.clone(), arguments.patience, selection, if_undeclared)?;
+    arguments.check.settle_now(
+        &cluster,
+        keys.clone(),
+        arguments.timeout,
+        selection,
+        if_undeclared,
+    )?;
     let rule = arguments.compilation.compile_file(&arguments.file)?;
-    let whole = Tidewater { rounds, auctions, bids, carriers, shippers, sheets, seed, equivocate: 0.0 };
-    let load = Load { deployment: arguments.name.clone(), source: rule.source.clone(), whole, slices: of };
+    let whole = Tidewater {
+        rounds,
+        auctions,
+        bids,
+        carriers,
+        shippers,
+        sheets,
+        seed,
+        equivocate: 0.0,
+    };
+    let load = Load {
+        deployment: arguments.name.clone(),
+        source: rule.source.clone(),
+        whole,
+        slices: of,
+    };
     let script = Arc::new(Slice::new(load.clone(), index)?);
 
     let beside = std::path::absolute(&arguments.out)?.with_file_name("");
-    let disks = tempfile::Builder::new().prefix("bidders-").tempdir_in(&beside);
+    let disks = tempfile::Builder::new()
+        .prefix("bidders-")
+        .tempdir_in(&beside);
     let disks = disks.with_context(|| format!("cannot write in {}", beside.display()))?;
     let runtime = Arc::new(Runtime::new(client_threads())?);
-    let (host, folder, threads) = (runtime.host_without_disk(), disks.path().to_owned(), runtime.clone());
+    let (host, folder, threads) = (
+        runtime.host_without_disk(),
+        disks.path().to_owned(),
+        runtime.clone(),
+    );
     let setting = Play {
         admin: Admin::new(&host, &cluster, keys)?,
         host,
         host_of: Box::new(move |party| threads.host(folder.join(party.to_word().to_string()))),
-        program: arguments.compilation.describe(&arguments.name, &rule, access::most_workers(&cluster)),
+        program: arguments.compilation.describe(
+            &arguments.name,
+            &rule,
+            access::most_workers(&cluster),
+        ),
         clients_max: clients_max(cluster.operators.len()),
         cluster,
         engine: rule.engine,
         window: Some(arguments.window),
         singly: arguments.singly,
-        patience: arguments.patience,
+        timeout: arguments.timeout,
         listener: Arc::new(|happening| {
             if let Happening::Step(what) = happening {
                 eprintln!("{what}");
@@ -124,9 +171,18 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         }),
     };
 
-    let mut report = SliceReport { load, index, rounds: Vec::new(), cost: Default::default() };
+    let mut report = SliceReport {
+        load,
+        index,
+        rounds: Vec::new(),
+        cost: Default::default(),
+    };
     let keep = |round: PlayedRound| {
-        eprintln!("round {}: close to result: {}", round.round, round.figures.close_to_result.percentiles());
+        eprintln!(
+            "round {}: close to result: {}",
+            round.round,
+            round.figures.close_to_result.percentiles()
+        );
         report.rounds.push(script.sum_up(round));
     };
     let played = runtime.block_on(play(setting, script.clone(), keep))?;
@@ -135,10 +191,24 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     written.with_context(|| format!("cannot write {}", arguments.out.display()))?;
     runtime.block_on(played.retire())?;
     if of == 1 {
-        return Ok(writeln!(std::io::stdout(), "{}", SliceReport::merge(vec![report])?)?);
+        return Ok(writeln!(
+            std::io::stdout(),
+            "{}",
+            SliceReport::merge(vec![report])?
+        )?);
     }
-    let figures: Vec<_> = report.rounds.into_iter().map(|round| round.figures).collect();
-    writeln!(std::io::stdout(), "{}", Report::of(&figures).with_cost(report.cost))?;
-    eprintln!("The results are not checked until `bulkhead merge` has the reports of all {of} slices.");
+    let figures: Vec<_> = report
+        .rounds
+        .into_iter()
+        .map(|round| round.figures)
+        .collect();
+    writeln!(
+        std::io::stdout(),
+        "{}",
+        Report::of(&figures).with_cost(report.cost)
+    )?;
+    eprintln!(
+        "The results are not checked until `bulkhead merge` has the reports of all {of} slices."
+    );
     Ok(())
 }

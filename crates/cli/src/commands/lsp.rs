@@ -1,9 +1,10 @@
 use anyhow::Result;
-use bulkhead_editor::{Connection, serve};
+use bulkhead_lsp::{Connection, serve};
 
 /// Serve an editor: errors while typing, and a value's label and mechanism on hover
 ///
-/// Speaks the Language Server Protocol on standard input and output. editors/README.md has the settings.
+/// Speaks the Language Server Protocol on standard input and output. editors/README.md has the
+/// settings.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// Some editors pass this. It is the only way in any case

@@ -1,6 +1,6 @@
 use crate::files;
 use anyhow::{Context, Result};
-use bulkhead_harness::slice::SliceReport;
+use bulkhead_devnet::slice::SliceReport;
 use std::path::PathBuf;
 
 /// Add up the reports of `bulkhead load`, and print a report.json for the whole load
@@ -18,6 +18,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let parsed = serde_json::from_str(&files::read_text(path)?);
         parsed.with_context(|| format!("{} is not a slice's report", path.display()))
     };
-    let slices = arguments.reports.iter().map(read).collect::<Result<Vec<SliceReport>>>()?;
+    let slices = arguments
+        .reports
+        .iter()
+        .map(read)
+        .collect::<Result<Vec<SliceReport>>>()?;
     crate::print_line(serde_json::to_string_pretty(&SliceReport::merge(slices)?)?)
 }

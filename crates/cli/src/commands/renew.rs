@@ -4,8 +4,8 @@ use bulkhead_protocol::admin::Request;
 
 /// Call for new seeds now, without waiting for the epoch to end
 ///
-/// The others join in once three operators have called, and the ceremony takes all seven. The new seeds are
-/// used from the next round to open. `bulkhead status` shows how far it has got.
+/// The others join in once three operators have called, and the ceremony takes all seven. The new
+/// seeds are used from the next round to open. `bulkhead status` shows how far it has got.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -13,12 +13,18 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { operators }: Arguments) -> Result<()> {
-    let mut epochs: Vec<_> =
-        operators.ask(&Request::Status)?.into_values().flatten().map(|status| status.epoch).collect();
+    let mut epochs: Vec<_> = operators
+        .ask(&Request::Status)?
+        .into_values()
+        .flatten()
+        .map(|status| status.epoch)
+        .collect();
     epochs.sort_unstable();
     let epoch = epochs[epochs.len() / 2].saturating_add(1);
-    for (operator, _) in
-        operators.ask(&Request::Renew { epoch })?.iter().filter(|(_, answer)| answer.is_some())
+    for (operator, _) in operators
+        .ask(&Request::Renew { epoch })?
+        .iter()
+        .filter(|(_, answer)| answer.is_some())
     {
         crate::print_line(format!("{operator} calls for epoch {epoch}"))?;
     }

@@ -7,7 +7,7 @@ use crate::{
     values::seconds,
 };
 use anyhow::Result;
-use bulkhead_harness::{
+use bulkhead_devnet::{
     local::{self, Launcher, QUIC_ADDRESS},
     run::{Director, Finished, Run, Venue},
 };
@@ -24,8 +24,9 @@ const UNLIMITED_MIB: u64 = 1 << 30;
 
 /// Play a workload through real clients, on a cluster of real processes
 ///
-/// Starts the operators on this machine, deploys the program, sends every bid from its party's own client,
-/// and stops the operators. DIR gets results.jsonl, agreed/, history.jsonl, record/ and report.json.
+/// Starts the operators on this machine, deploys the program, sends every bid from its party's own
+/// client, and stops the operators. DIR gets results.jsonl, agreed/, history.jsonl, record/ and
+/// report.json.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The program
@@ -41,12 +42,17 @@ pub struct Arguments {
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
-    /// Close rounds by the clock, with the workload's times scaled to fit. Without it, bids go at full speed
-    /// and a round closes once all are saved
+    /// Close rounds by the clock, with the workload's times scaled to fit. Without it, bids go at
+    /// full speed and a round closes once all are saved
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub window: Option<Duration>,
     /// Worker processes for each operator
-    #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "cluster")]
+    #[arg(
+        long,
+        value_name = "N",
+        default_value_t = 1,
+        conflicts_with = "cluster"
+    )]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub workers: u16,
     /// Whether the local cluster's links use QUIC. Only the lab asks for that.
@@ -64,8 +70,8 @@ pub struct Options {
     #[arg(long, conflicts_with = "cluster")]
     pub cold: bool,
     /// Give up when any one step is overdue by this much
-    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = seconds)]
-    pub patience: Duration,
+    #[arg(long = "patience", value_name = "SECONDS", default_value = "600", value_parser = seconds)]
+    pub timeout: Duration,
     #[command(flatten)]
     pub compilation: Compilation,
     #[command(flatten)]
@@ -78,37 +84,77 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// The same, with nodes and interference of the caller's choice.
 pub fn run_with(arguments: Arguments, launcher: Launcher, director: &dyn Director) -> Result<()> {
-    let Arguments { file, workload, out, mut options } = arguments;
+    let Arguments {
+        file,
+        workload,
+        out,
+        mut options,
+    } = arguments;
     options.settle_network()?;
     let rule = options.compilation.compile_file(&file)?;
     let workload = tables::read_workload(&workload, rule.interface())?;
-    let Finished { report, .. } = options.plan(&rule, workload, &out, launcher)?.run(director)?;
+    let Finished { report, .. } = options
+        .plan(&rule, workload, &out, launcher)?
+        .run(director)?;
     crate::print_line(report)
 }
 
 impl Options {
     /// Call this before compiling. A running cluster's network is measured.
     pub fn settle_network(&mut self) -> Result<()> {
-        let Some(file) = &self.cluster else { return Ok(()) };
+        let Some(file) = &self.cluster else {
+            return Ok(());
+        };
         let cluster: Cluster = files::read_toml(file)?;
         let keys = self.admins.read(file, &cluster)?;
         let selection = &mut self.compilation.selection;
-        self.check.settle_now(&cluster, keys, self.patience, selection, IfUndeclared::UseMeasured)
+        self.check.settle_now(
+            &cluster,
+            keys,
+            self.timeout,
+            selection,
+            IfUndeclared::UseMeasured,
+        )
     }
 
-    pub fn plan(&self, rule: &Rule, workload: Workload, out: &Path, launcher: Launcher) -> Result<Run> {
+    pub fn plan(
+        &self,
+        rule: &Rule,
+        workload: Workload,
+        out: &Path,
+        launcher: Launcher,
+    ) -> Result<Run> {
         let mut name = rule.interface().name.clone();
         let (venue, workers) = match &self.cluster {
             None => {
-                let policy = Policy { cold: self.cold, memory_mib: UNLIMITED_MIB, ..Policy::default() };
-                let address = if self.quic { QUIC_ADDRESS } else { Ipv4Addr::LOCALHOST };
-                (Venue::Local { address, workers: self.workers, policy, launcher }, self.workers.into())
+                let policy = Policy {
+                    cold: self.cold,
+                    memory_mib: UNLIMITED_MIB,
+                    ..Policy::default()
+                };
+                let address = if self.quic {
+                    QUIC_ADDRESS
+                } else {
+                    Ipv4Addr::LOCALHOST
+                };
+                (
+                    Venue::Local {
+                        address,
+                        workers: self.workers,
+                        policy,
+                        launcher,
+                    },
+                    self.workers.into(),
+                )
             }
             Some(file) => {
                 // A name is deployed only once, and the cluster may have seen this program before.
                 name += &format!("-{:08x}", rand::random::<u32>());
                 let cluster: Cluster = files::read_toml(file)?;
-                let (admins, workers) = (self.admins.read(file, &cluster)?, access::most_workers(&cluster));
+                let (admins, workers) = (
+                    self.admins.read(file, &cluster)?,
+                    access::most_workers(&cluster),
+                );
                 (Venue::Running { cluster, admins }, workers)
             }
         };
@@ -120,7 +166,7 @@ impl Options {
             venue,
             window: self.window,
             singly: self.singly,
-            patience: self.patience,
+            timeout: self.timeout,
         })
     }
 }

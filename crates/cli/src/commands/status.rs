@@ -13,7 +13,8 @@ use std::{
 
 /// Show how operators are doing: peers, rounds, workers, triples and named cheaters
 ///
-/// It asks every operator for which it has the administrator's key, and fails unless all of them are ready.
+/// It asks every operator for which it has the administrator's key, and fails unless all of them
+/// are ready.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -32,13 +33,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Some(status) if arguments.json => writeln!(out, "{}", serde_json::to_string(status)?)?,
             Some(status) => writeln!(out, "{operator}: {}", describe(status, now).join("\n  "))?,
             None if arguments.json => {}
-            None => writeln!(out, "{operator}: no answer; it is down, or has another administrator")?,
+            None => writeln!(
+                out,
+                "{operator}: no answer; it is down, or has another administrator"
+            )?,
         }
     }
-    let is_ready =
-        |status: &Option<Status>| status.as_ref().is_some_and(|status| status.phase == Phase::Ready);
-    let unready: Vec<_> =
-        statuses.iter().filter(|(_, status)| !is_ready(status)).map(|(operator, _)| operator).collect();
+    let is_ready = |status: &Option<Status>| {
+        status
+            .as_ref()
+            .is_some_and(|status| status.phase == Phase::Ready)
+    };
+    let unready: Vec<_> = statuses
+        .iter()
+        .filter(|(_, status)| !is_ready(status))
+        .map(|(operator, _)| operator)
+        .collect();
     if !unready.is_empty() {
         bail!("not ready: {}", list(unready));
     }
@@ -46,7 +56,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn list(items: impl IntoIterator<Item = impl Display>) -> String {
-    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
+    items
+        .into_iter()
+        .map(|item| item.to_string())
+        .collect::<Vec<_>>()
+        .join(", ")
 }
 
 fn describe(status: &Status, now: Time) -> Vec<String> {
@@ -57,7 +71,11 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
             "ceremony",
             format!(
                 "waiting for {}",
-                if awaited.is_empty() { "others to agree".into() } else { list(awaited) }
+                if awaited.is_empty() {
+                    "others to agree".into()
+                } else {
+                    list(awaited)
+                }
             ),
         );
     }
@@ -82,14 +100,23 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
     }
     let measured = status.round_trip_us.map(Duration::from_micros);
     if let Some(measured) = measured {
-        line("network", format!("round trips of {} measured", network::milliseconds(measured)));
+        line(
+            "network",
+            format!(
+                "round trips of {} measured",
+                network::milliseconds(measured)
+            ),
+        );
     }
     for text in links::describe(&status.links) {
         line("links", format!("control: {text}"));
     }
     for program in &status.deployments {
         line("program", deployment(program, now));
-        line("circuits", format!("{}: {}", program.name, describe_circuits(&program.circuits)));
+        line(
+            "circuits",
+            format!("{}: {}", program.name, describe_circuits(&program.circuits)),
+        );
         if let Some(advice) = measured.and_then(|measured| retuning(program, measured)) {
             line("MISTUNED", advice);
         }
@@ -105,25 +132,38 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
             }
         }
     }
-    for warning in links::outlooks(status).iter().filter_map(links::Outlook::warning) {
+    for warning in links::outlooks(status)
+        .iter()
+        .filter_map(links::Outlook::warning)
+    {
         line("POOR LINK", warning);
     }
-    status
-        .motions
-        .iter()
-        .for_each(|(serial, approvers)| line("motion", format!("{serial}, approved by {}", list(approvers))));
+    status.motions.iter().for_each(|(serial, approvers)| {
+        line(
+            "motion",
+            format!("{serial}, approved by {}", list(approvers)),
+        )
+    });
     if status.genesis.is_some() {
         line("folders", folders(status));
         line("grace", grace(status, now));
     }
-    if !status.named.is_empty() {
-        line("NAMED", format!("the log holds evidence against {}", list(&status.named)));
+    if !status.blamed.is_empty() {
+        line(
+            "NAMED",
+            format!("the log holds evidence against {}", list(&status.blamed)),
+        );
     }
     lines
 }
 
 fn phase(status: &Status) -> String {
-    let furthest = status.peers.iter().filter_map(|peer| peer.log_tip).max().unwrap_or(0);
+    let furthest = status
+        .peers
+        .iter()
+        .filter_map(|peer| peer.log_tip)
+        .max()
+        .unwrap_or(0);
     let progress = match furthest > status.log_tip {
         true => format!("at view {} of {furthest}", status.log_tip),
         false => "waiting for the others to record its return".into(),
@@ -137,7 +177,8 @@ fn phase(status: &Status) -> String {
     }
 }
 
-/// The numbers that `bulkhead folder --replaces` takes. A peer's is for that operator, when its own control node is dead.
+/// The numbers that `bulkhead folder --replaces` takes. A peer's is for that operator, when its own
+/// control node is dead.
 fn folders(status: &Status) -> String {
     let mut own = Vec::new();
     if let Some(number) = status.folder {
@@ -148,7 +189,10 @@ fn folders(status: &Status) -> String {
             own.push(format!("{} #{number}", worker.address));
         }
     }
-    let peers = status.peers.iter().map(|peer| format!("{} #{}", peer.operator.0, peer.folder));
+    let peers = status
+        .peers
+        .iter()
+        .map(|peer| format!("{} #{}", peer.operator.0, peer.folder));
     format!("{}; peers {}", list(own), list(peers))
 }
 
@@ -161,9 +205,15 @@ fn grace(status: &Status, now: Time) -> String {
         return format!("{setting}; never used");
     }
     let uses = status.grace_used.iter().map(|&(ref address, unix_micros)| {
-        format!("{address} ({} s ago)", now.since(Time { unix_micros }).as_secs())
+        format!(
+            "{address} ({} s ago)",
+            now.since(Time { unix_micros }).as_secs()
+        )
     });
-    format!("{setting}; USED by {}, trusting a disk that nobody could vouch for", list(uses))
+    format!(
+        "{setting}; USED by {}, trusting a disk that nobody could vouch for",
+        list(uses)
+    )
 }
 
 fn peer(peer: &PeerStatus) -> String {
@@ -175,20 +225,40 @@ fn peer(peer: &PeerStatus) -> String {
 }
 
 fn deployment(status: &DeploymentStatus, now: Time) -> String {
-    let DeploymentStatus { name, open, closes, close_moved_ms, last_round, auctions, published, .. } = status;
+    let DeploymentStatus {
+        name,
+        open,
+        closes,
+        close_moved_ms,
+        last_round,
+        auctions,
+        published,
+        ..
+    } = status;
     let mut state = match closes.map(|unix_micros| Time { unix_micros }) {
         None => "is open until `admin close`".into(),
         Some(close) if close > now => format!("closes in {} s", close.since(now).as_secs()),
-        Some(close) => format!("has been waiting for seals for {} s", now.since(close).as_secs()),
+        Some(close) => format!(
+            "has been waiting for seals for {} s",
+            now.since(close).as_secs()
+        ),
     };
     if *close_moved_ms > 0 {
-        state += &format!(" (an outage moved its close by {} s)", close_moved_ms.div_ceil(1_000));
+        state += &format!(
+            " (an outage moved its close by {} s)",
+            close_moved_ms.div_ceil(1_000)
+        );
     }
     let results = published.map_or("no results yet".into(), |window| {
-        format!("results up to round {}, stage {}", window.round, window.stage)
+        format!(
+            "results up to round {}, stage {}",
+            window.round, window.stage
+        )
     });
     let ending = match *last_round {
-        Some(last) if last < open.round => return format!("{name}: retired after round {last}; {results}"),
+        Some(last) if last < open.round => {
+            return format!("{name}: retired after round {last}; {results}");
+        }
         Some(last) => format!("; retires after round {last}"),
         None => String::new(),
     };
@@ -198,7 +268,13 @@ fn deployment(status: &DeploymentStatus, now: Time) -> String {
     )
 }
 
-pub fn describe_circuits(Circuits { serial, hash, network }: &Circuits) -> String {
+pub fn describe_circuits(
+    Circuits {
+        serial,
+        hash,
+        network,
+    }: &Circuits,
+) -> String {
     format!(
         "serial {}, hash {:.16}, for {} ms and {} Mbit/s",
         serial.0,
@@ -223,12 +299,32 @@ fn retuning(program: &DeploymentStatus, measured: Duration) -> Option<String> {
 }
 
 fn describe_stall(status: &Status, worker: &str, Stall { shard, reason }: &Stall) -> String {
-    let Window { deployment, round, stage } = shard.window;
-    let name = status.deployments.get(deployment as usize).map_or("a deployment", |it| &it.name);
-    format!("{worker} cannot compute {name}, round {round}, stage {stage}, shard {}: {reason}", shard.index)
+    let Window {
+        deployment,
+        round,
+        stage,
+    } = shard.window;
+    let name = status
+        .deployments
+        .get(deployment as usize)
+        .map_or("a deployment", |it| &it.name);
+    format!(
+        "{worker} cannot compute {name}, round {round}, stage {stage}, shard {}: {reason}",
+        shard.index
+    )
 }
 
-fn worker(WorkerStatus { address, alive, draining, shards, serving, counters, .. }: &WorkerStatus) -> String {
+fn worker(
+    WorkerStatus {
+        address,
+        alive,
+        draining,
+        shards,
+        serving,
+        counters,
+        ..
+    }: &WorkerStatus,
+) -> String {
     let (draining, shards) = (if *draining { ", draining" } else { "" }, shards.len());
     if !alive {
         return format!("{address}: silent{draining}, {shards} shards waiting");
@@ -245,10 +341,16 @@ mod tests {
 
     #[test]
     fn it_says_whether_the_grace_period_is_on_and_who_used_it_when() {
-        let now = Time { unix_micros: 100_000_000 };
+        let now = Time {
+            unix_micros: 100_000_000,
+        };
         assert_eq!(grace(&Status::default(), now), "off; never used");
         let grace_used = vec![("a1:7000".into(), 40_000_000)];
-        let status = Status { grace_ms: Some(5000), grace_used, ..Status::default() };
+        let status = Status {
+            grace_ms: Some(5000),
+            grace_used,
+            ..Status::default()
+        };
         assert!(grace(&status, now).starts_with("on, after 5000 ms; USED by a1:7000 (60 s ago)"));
     }
 }

@@ -8,7 +8,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
-use bulkhead_harness::local::{self, Layout, LocalCluster, Size};
+use bulkhead_devnet::local::{self, Layout, LocalCluster, Size};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::{Committee, DeploymentId, Party};
 use bulkhead_protocol::{
@@ -22,11 +22,11 @@ use std::{convert::Infallible, path::PathBuf, time::Duration};
 
 /// Run a whole cluster on this machine until Ctrl-C
 ///
-/// The first time, it makes the operators' keys and files in DIR and holds the ceremony. Later it starts them
-/// again from their disks. A node that ends is started again.
+/// The first time, it makes the operators' keys and files in DIR and holds the ceremony. Later it
+/// starts them again from their disks. A node that ends is started again.
 ///
-/// With a program, it also deploys that, makes and admits some bidders in DIR/bidders/, and lists auctions
-/// for each round as it comes.
+/// With a program, it also deploys that, makes and admits some bidders in DIR/bidders/, and lists
+/// auctions for each round as it comes.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// Where the cluster keeps its files
@@ -54,11 +54,19 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let rule = arguments.file.as_ref().map(|file| arguments.compilation.compile_file(file)).transpose()?;
+    let rule = arguments
+        .file
+        .as_ref()
+        .map(|file| arguments.compilation.compile_file(file))
+        .transpose()?;
     let auctions = match (&rule, &arguments.auctions) {
         (Some(rule), Some(file)) => tables::read_auctions(file, rule.interface(), 0)?,
         (Some(rule), None) if rule.interface().parameters.is_empty() => {
-            vec![Listing { round: 0, auction: 0, parameters: Vec::new() }]
+            vec![Listing {
+                round: 0,
+                auction: 0,
+                parameters: Vec::new(),
+            }]
         }
         _ => Vec::new(),
     };
@@ -98,10 +106,22 @@ impl Arguments {
         rule: Option<&Rule>,
         auctions: &[Listing],
     ) -> Result<Infallible> {
-        eprintln!("Starting {} processes; their logs are in {}.", local.nodes().len(), self.dir.display());
-        admin.until(admin.committee().quorum(), |status| (status.phase == Phase::Ready).then_some(())).await;
-        let announce =
-            || print_line(format!("The cluster is up: {}", local.layout().cluster_file().display()));
+        eprintln!(
+            "Starting {} processes; their logs are in {}.",
+            local.nodes().len(),
+            self.dir.display()
+        );
+        admin
+            .until(admin.committee().quorum(), |status| {
+                (status.phase == Phase::Ready).then_some(())
+            })
+            .await;
+        let announce = || {
+            print_line(format!(
+                "The cluster is up: {}",
+                local.layout().cluster_file().display()
+            ))
+        };
         let Some(rule) = rule else {
             announce()?;
             return std::future::pending().await;
@@ -124,43 +144,80 @@ impl Arguments {
     async fn deploy(&self, host: &Host, admin: &Admin, rule: &Rule) -> Result<DeploymentId> {
         let (interface, name) = (rule.interface(), &rule.interface().name);
         let (wanted, size) = (interface.committee.size(), admin.committee().size());
-        ensure!(wanted == size, "the program is for {wanted} operators, and this cluster has {size}");
-        let program = self.compilation.describe(name, rule, crate::access::most_workers(admin.cluster()));
+        ensure!(
+            wanted == size,
+            "the program is for {wanted} operators, and this cluster has {size}"
+        );
+        let program =
+            self.compilation
+                .describe(name, rule, crate::access::most_workers(admin.cluster()));
         let deployed = admin
-            .change(Change::Deploy { program: program.clone().into(), schedule: Schedule::BY_HAND })
+            .change(Change::Deploy {
+                program: program.clone().into(),
+                schedule: Schedule::BY_HAND,
+            })
             .await;
-        deployed.context("cannot deploy; a program that has changed needs a new name or a new folder")?;
+        deployed.context(
+            "cannot deploy; a program that has changed needs a new name or a new folder",
+        )?;
         let deployment = admin.deployment(name).await;
 
         let mut bidders = Vec::new();
         for (role, declared) in (0..).zip(&interface.roles) {
-            for number in 0..if declared.family { self.members.into() } else { 1 } {
+            for number in 0..if declared.family {
+                self.members.into()
+            } else {
+                1
+            } {
                 let party = Party { number, role };
-                let key = home::create(&home::within(&self.dir, interface, party), admin.cluster(), name)?;
+                let key = home::create(
+                    &home::within(&self.dir, interface, party),
+                    admin.cluster(),
+                    name,
+                )?;
                 bidders.push((party, key));
             }
         }
         let bidders = first_bidders(&program, bidders);
-        let admitted = admin.change(Change::Admit { deployment, bidders }).await;
-        admitted.context("cannot admit the bidders; was --members another number the first time?")?;
+        let admitted = admin
+            .change(Change::Admit {
+                deployment,
+                bidders,
+            })
+            .await;
+        admitted
+            .context("cannot admit the bidders; was --members another number the first time?")?;
         if let Some(period) = self.period {
             let schedule = Schedule {
                 round: open_round(admin, deployment).await,
                 close: host.wall_clock() + period,
                 period,
             };
-            admin.change(Change::Reschedule { deployment, schedule }).await?;
+            admin
+                .change(Change::Reschedule {
+                    deployment,
+                    schedule,
+                })
+                .await?;
         }
         Ok(deployment)
     }
 }
 
 async fn open_round(admin: &Admin, deployment: DeploymentId) -> u64 {
-    admin.agreed(|status: &Status| Some(status.deployments.get(deployment as usize)?.open.round)).await
+    admin
+        .agreed(|status: &Status| Some(status.deployments.get(deployment as usize)?.open.round))
+        .await
 }
 
-/// Lists the rounds that are open or nearly so, from `from` on. Gives the first that is still to be listed.
-async fn list_ahead(admin: &Admin, deployment: DeploymentId, auctions: &[Listing], from: u64) -> u64 {
+/// Lists the rounds that are open or nearly so, from `from` on. Gives the first that is still to be
+/// listed.
+async fn list_ahead(
+    admin: &Admin,
+    deployment: DeploymentId,
+    auctions: &[Listing],
+    from: u64,
+) -> u64 {
     let open = open_round(admin, deployment).await;
     for round in from.max(open)..open + 3 {
         let parameters = auctions.iter().map(|listing| listing.parameters.clone());

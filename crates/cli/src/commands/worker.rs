@@ -7,14 +7,15 @@ use bulkhead_worker::{Config, Health};
 use std::{ffi::c_long, path::PathBuf, time::Duration};
 use tokio::sync::watch;
 
-/// Freed memory goes back to the system after so many windows, so that one backlog does not set a worker's size.
+/// Freed memory goes back to the system after so many windows, so that one backlog does not set a
+/// worker's size.
 const WINDOWS_KEPT: u64 = 16;
 
 /// Run one of an operator's workers.
 ///
-/// It takes bids, and clears the shards that its control node gives it. It may be stopped at any moment, and
-/// started again on a disk that is current, old or empty. It stops on SIGTERM, and with exit code 3 if its folder has
-/// been replaced.
+/// It takes bids, and clears the shards that its control node gives it. It may be stopped at any
+/// moment, and started again on a disk that is current, old or empty. It stops on SIGTERM, and with
+/// exit code 3 if its folder has been replaced.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The operator's configuration file.
@@ -38,11 +39,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// The same, on a host that `wrap` makes of the real one.
-pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operator) -> Host) -> Result<()> {
-    let Arguments { config: path, index, light_threads, heavy_threads, empty_folder } = arguments;
+pub fn run_on(
+    arguments: Arguments,
+    wrap: impl FnOnce(Host, &SecretKey, &Operator) -> Host,
+) -> Result<()> {
+    let Arguments {
+        config: path,
+        index,
+        light_threads,
+        heavy_threads,
+        empty_folder,
+    } = arguments;
     let (operator, key) = node::read_operator(&path)?;
-    let config =
-        Config::new(&operator, index).with_context(|| format!("{} has no worker {index}", path.display()))?;
+    let config = Config::new(&operator, index)
+        .with_context(|| format!("{} has no worker {index}", path.display()))?;
     keep_freed_memory(config.memory_bytes).context("cannot start a thread")?;
     let cores = Threads::default().heavy;
     let threads = Threads {
@@ -61,19 +71,24 @@ pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operato
         }
     });
     let read = move || {
-        let Health { ready, counters, .. } = *health.borrow();
+        let Health {
+            ready, counters, ..
+        } = *health.borrow();
         node::of_worker(ready, &counters)
     };
     runtime.block_on(node::run(process, &host, empty_folder, worker, read))
 }
 
-/// The allocator gives free pages back after a second, in the middle of a computation that is about to use
-/// them again. A worker's needs come round with every close, so it keeps them for longer than a round.
+/// The allocator gives free pages back after a second, in the middle of a computation that is about
+/// to use them again. A worker's needs come round with every close, so it keeps them for longer
+/// than a round.
 ///
-/// But the pages that it keeps count against `memory_bytes`. So from half of that on, it gives them back at once.
+/// But the pages that it keeps count against `memory_bytes`. So from half of that on, it gives them
+/// back at once.
 fn keep_freed_memory(memory_bytes: u64) -> std::io::Result<()> {
     const HALF_AN_HOUR_MS: c_long = 30 * 60 * 1000;
-    /// About as fast as the kernel hands out fresh pages. A worker that has much room is looked at seldom.
+    /// About as fast as the kernel hands out fresh pages. A worker that has much room is looked at
+    /// seldom.
     const GROWTH_BYTES_A_MS: u64 = 4 << 20;
     set_purge_delay(HALF_AN_HOUR_MS);
     let watch = move || {
@@ -89,7 +104,10 @@ fn keep_freed_memory(memory_bytes: u64) -> std::io::Result<()> {
             std::thread::sleep(soonest_full.clamp(timing::BACKOFF_MIN, timing::HEARTBEAT));
         }
     };
-    std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+    std::thread::Builder::new()
+        .name("memory".into())
+        .spawn(watch)
+        .map(drop)
 }
 
 /// Zero where the system does not say.
@@ -104,12 +122,14 @@ fn resident_bytes() -> u64 {
 fn set_purge_delay(milliseconds: c_long) {
     /// `mi_option_purge_delay`, which the bindings leave out.
     const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-    // SAFETY: this stores one aligned word in the allocator's table, which other threads only read. Any value is valid.
+    // SAFETY: this stores one aligned word in the allocator's table, which other threads only read.
+    // Any value is valid.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, milliseconds) }
 }
 
-/// A thread keeps what others have freed for it until it next allocates. Unless it lets go, a worker comes to hold
-/// the most that each thread has ever needed, all at once. The pages stay with the process.
+/// A thread keeps what others have freed for it until it next allocates. Unless it lets go, a
+/// worker comes to hold the most that each thread has ever needed, all at once. The pages stay with
+/// the process.
 #[expect(unsafe_code, reason = "the allocator has no safe interface for this")]
 fn share_freed_memory() {
     // SAFETY: any thread may call this at any time.

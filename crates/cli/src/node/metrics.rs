@@ -1,4 +1,5 @@
-//! A node's status as Prometheus metrics. All of it is public, or about the node alone: no bid is in reach.
+//! A node's status as Prometheus metrics. All of it is public, or about the node alone: no bid is
+//! in reach.
 
 use super::Reading;
 use crate::links;
@@ -15,8 +16,16 @@ struct Page(String);
 impl Page {
     /// A name that ends in `_total` is a counter.
     fn heading(&mut self, name: &str, help: &str) {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        writeln!(self.0, "# HELP bulkhead_{name} {help}\n# TYPE bulkhead_{name} {kind}").ok();
+        let kind = if name.ends_with("_total") {
+            "counter"
+        } else {
+            "gauge"
+        };
+        writeln!(
+            self.0,
+            "# HELP bulkhead_{name} {help}\n# TYPE bulkhead_{name} {kind}"
+        )
+        .ok();
     }
 
     fn one(&mut self, name: &str, help: &str, value: impl Display) {
@@ -40,14 +49,23 @@ impl Page {
     fn sample(&mut self, name: &str, labels: &[(&str, &str)], value: impl Display) {
         let mut pairs = Vec::new();
         for (label, key) in labels {
-            let key = key.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+            let key = key
+                .replace('\\', r"\\")
+                .replace('"', "\\\"")
+                .replace('\n', r"\n");
             pairs.push(format!("{label}=\"{key}\""));
         }
         writeln!(self.0, "bulkhead_{name}{{{}}} {value}", pairs.join(",")).ok();
     }
 
     /// For the links of the control node, and of each worker that reports.
-    fn each_link(&mut self, name: &str, help: &str, status: &Status, read: fn(&LinkStatus) -> Option<f64>) {
+    fn each_link(
+        &mut self,
+        name: &str,
+        help: &str,
+        status: &Status,
+        read: fn(&LinkStatus) -> Option<f64>,
+    ) {
         self.heading(name, help);
         let mut processes = vec![("control", &status.links)];
         for worker in status.workers.iter().filter(|worker| worker.alive) {
@@ -71,19 +89,27 @@ impl Page {
 
     fn links(&mut self, status: &Status) {
         let help = "A link's round trip. On TCP, that of its handshake.";
-        self.each_link("link_round_trip_seconds", help, status, |link| Some(link.round_trip_us as f64 / 1e6));
-        self.each_link("link_sent_packets_total", "Packets sent by QUIC.", status, |link| {
-            match link.transport {
+        self.each_link("link_round_trip_seconds", help, status, |link| {
+            Some(link.round_trip_us as f64 / 1e6)
+        });
+        self.each_link(
+            "link_sent_packets_total",
+            "Packets sent by QUIC.",
+            status,
+            |link| match link.transport {
                 Transport::Quic { sent_packets, .. } => Some(sent_packets as f64),
                 Transport::Tcp { .. } => None,
-            }
-        });
-        self.each_link("link_lost_packets_total", "Packets that QUIC has lost.", status, |link| {
-            match link.transport {
+            },
+        );
+        self.each_link(
+            "link_lost_packets_total",
+            "Packets that QUIC has lost.",
+            status,
+            |link| match link.transport {
                 Transport::Quic { lost_packets, .. } => Some(lost_packets as f64),
                 Transport::Tcp { .. } => None,
-            }
-        });
+            },
+        );
         self.each_link(
             "link_congestion_window_bytes",
             "What QUIC may send in one round trip.",
@@ -98,8 +124,11 @@ impl Page {
         self.heading(name, "The time that a link would take over a window, as a share of the period. Above 1, rounds pile up.");
         for outlook in links::outlooks(status) {
             let peer = outlook.peer.0.to_string();
-            let labels =
-                [("process", outlook.worker), ("operator", &peer), ("deployment", &outlook.deployment.name)];
+            let labels = [
+                ("process", outlook.worker),
+                ("operator", &peer),
+                ("deployment", &outlook.deployment.name),
+            ];
             self.sample(name, &labels, outlook.share_of_window);
         }
     }
@@ -107,37 +136,87 @@ impl Page {
 
 pub fn of_control(status: &Status) -> Reading {
     let (mut page, ready) = (Page::default(), status.phase == Phase::Ready);
-    page.one("ready", "Whether this node has caught up and takes its full part.", u8::from(ready));
-    page.one("sent_bytes_total", "Bytes written to links.", status.sent_bytes);
+    page.one(
+        "ready",
+        "Whether this node has caught up and takes its full part.",
+        u8::from(ready),
+    );
+    page.one(
+        "sent_bytes_total",
+        "Bytes written to links.",
+        status.sent_bytes,
+    );
     page.one("epoch", "The epoch of the newest seeds.", status.epoch);
     page.one(
         "ceremony_running",
         "Whether a ceremony is waiting for someone.",
         u8::from(status.ceremony_awaits.is_some()),
     );
-    page.one("log_tip", "The view of the log's last final block.", status.log_tip);
+    page.one(
+        "log_tip",
+        "The view of the log's last final block.",
+        status.log_tip,
+    );
     page.one("log_view", "The view that the log is in.", status.log_view);
-    page.one("log_pending_entries", "Entries that wait for a block.", status.log_pending);
-    page.one("pending_motions", "Motions approved here and not yet enacted.", status.motions.len());
-    page.one("named_operators", "Operators against whom the log holds evidence.", status.named.len());
+    page.one(
+        "log_pending_entries",
+        "Entries that wait for a block.",
+        status.log_pending,
+    );
+    page.one(
+        "pending_motions",
+        "Motions approved here and not yet enacted.",
+        status.motions.len(),
+    );
+    page.one(
+        "named_operators",
+        "Operators against whom the log holds evidence.",
+        status.blamed.len(),
+    );
 
     let peers = |read: fn(&PeerStatus) -> Option<f64>| {
-        status.peers.iter().filter_map(move |peer| Some((peer.operator.0.to_string(), read(peer)?)))
+        status
+            .peers
+            .iter()
+            .filter_map(move |peer| Some((peer.operator.0.to_string(), read(peer)?)))
     };
     let voting = peers(|peer| Some(u8::from(peer.voting && peer.round_trip_us.is_some()).into()));
-    page.each("peer_voting", "Whether a peer answers, and says that it votes.", "operator", voting);
+    page.each(
+        "peer_voting",
+        "Whether a peer answers, and says that it votes.",
+        "operator",
+        voting,
+    );
     let round_trips = peers(|peer| Some(peer.round_trip_us? as f64 / 1e6));
-    page.each("peer_round_trip_seconds", "The last round trip to a peer.", "operator", round_trips);
+    page.each(
+        "peer_round_trip_seconds",
+        "The last round trip to a peer.",
+        "operator",
+        round_trips,
+    );
     if let Some(micros) = status.round_trip_us {
         let help = "The round trip to the slowest of the nearest quorum.";
         page.one("measured_round_trip_seconds", help, micros as f64 / 1e6);
     }
-    let declared = |it: &DeploymentStatus| (it.name.clone(), it.circuits.network.round_trip().as_secs_f64());
+    let declared = |it: &DeploymentStatus| {
+        (
+            it.name.clone(),
+            it.circuits.network.round_trip().as_secs_f64(),
+        )
+    };
     let help = "The round trip that a deployment's circuits are tuned for.";
-    page.each("declared_round_trip_seconds", help, "deployment", status.deployments.iter().map(declared));
+    page.each(
+        "declared_round_trip_seconds",
+        help,
+        "deployment",
+        status.deployments.iter().map(declared),
+    );
 
     let deployments = |read: fn(&DeploymentStatus) -> u64| {
-        status.deployments.iter().map(move |it| (it.name.clone(), read(it)))
+        status
+            .deployments
+            .iter()
+            .map(move |it| (it.name.clone(), read(it)))
     };
     page.each(
         "agreed_rounds",
@@ -146,9 +225,19 @@ pub fn of_control(status: &Status) -> Reading {
         deployments(|it| it.open.round),
     );
     let published = deployments(|it| it.published.map_or(0, |window| window.round + 1));
-    page.each("published_rounds", "Rounds with certified results, of any stage.", "deployment", published);
+    page.each(
+        "published_rounds",
+        "Rounds with certified results, of any stage.",
+        "deployment",
+        published,
+    );
 
-    let workers = || status.workers.iter().map(|worker| (worker.address.clone(), worker));
+    let workers = || {
+        status
+            .workers
+            .iter()
+            .map(|worker| (worker.address.clone(), worker))
+    };
     page.each(
         "worker_alive",
         "Whether a worker reports.",
@@ -168,27 +257,69 @@ pub fn of_control(status: &Status) -> Reading {
         workers().map(|(key, it)| (key, it.serving)),
     );
     page.links(status);
-    Reading { ready, metrics: page.0 }
+    Reading {
+        ready,
+        metrics: page.0,
+    }
 }
 
 pub fn of_worker(ready: bool, counters: &Counters) -> Reading {
     let mut page = Page::default();
-    page.one("ready", "Whether this node has caught up and takes its full part.", u8::from(ready));
-    page.one("sent_bytes_total", "Bytes written to links.", counters.sent_bytes);
+    page.one(
+        "ready",
+        "Whether this node has caught up and takes its full part.",
+        u8::from(ready),
+    );
+    page.one(
+        "sent_bytes_total",
+        "Bytes written to links.",
+        counters.sent_bytes,
+    );
     page.one("bidders", "Bidders who are connected.", counters.bidders);
-    page.one("sheets_taken_total", "Sheets taken from bidders.", counters.sheets_taken);
-    page.one("sheets_refused_total", "Sheets refused.", counters.sheets_refused);
-    page.one("bids_cleared_total", "Bids computed on.", counters.bids_cleared);
-    page.one("and_gates_total", "ANDs computed on shares.", counters.and_gates);
-    page.one("triples_ready", "ANDs for which triples are in the pool.", counters.triples_ready);
-    page.one("shards_stalled", "Shards with a window that cannot be computed here.", counters.shards_stalled);
-    page.one("shards_computed_total", "Shards of windows computed here.", counters.shards_computed);
+    page.one(
+        "sheets_taken_total",
+        "Sheets taken from bidders.",
+        counters.sheets_taken,
+    );
+    page.one(
+        "sheets_refused_total",
+        "Sheets refused.",
+        counters.sheets_refused,
+    );
+    page.one(
+        "bids_cleared_total",
+        "Bids computed on.",
+        counters.bids_cleared,
+    );
+    page.one(
+        "and_gates_total",
+        "ANDs computed on shares.",
+        counters.and_gates,
+    );
+    page.one(
+        "triples_ready",
+        "ANDs for which triples are in the pool.",
+        counters.triples_ready,
+    );
+    page.one(
+        "shards_stalled",
+        "Shards with a window that cannot be computed here.",
+        counters.shards_stalled,
+    );
+    page.one(
+        "shards_computed_total",
+        "Shards of windows computed here.",
+        counters.shards_computed,
+    );
     page.one(
         "shards_adopted_total",
         "Shards of windows whose results came from a peer.",
         counters.shards_adopted,
     );
-    Reading { ready, metrics: page.0 }
+    Reading {
+        ready,
+        metrics: page.0,
+    }
 }
 
 #[cfg(test)]

@@ -1,4 +1,5 @@
-//! What the processes of an operator have in common: their configuration, their monitor and their end.
+//! What the processes of an operator have in common: their configuration, their monitor and their
+//! end.
 
 mod metrics;
 
@@ -25,13 +26,14 @@ pub fn read_operator(path: &Path) -> Result<(Operator, SecretKey)> {
 /// What a node does when it finds its folder empty.
 #[derive(Debug, Clone, Copy, clap::Args)]
 pub struct EmptyFolder {
-    /// Start only on a folder that `bulkhead folder` has made, or that has been used. Without this, an empty folder
-    /// replaces the node's last one, even if a disk has only failed to mount.
+    /// Start only on a folder that `bulkhead folder` has made, or that has been used. Without this,
+    /// an empty folder replaces the node's last one, even if a disk has only failed to mount.
     #[arg(long)]
     no_new_folder: bool,
 }
 
-/// Makes a node's folder if there is none, and keeps other processes out for as long as the file is held.
+/// Makes a node's folder if there is none, and keeps other processes out for as long as the file is
+/// held.
 pub fn take_folder(folder: &Path) -> Result<File> {
     files::create_private_folder(folder)?;
     files::lock(folder)
@@ -54,8 +56,8 @@ pub struct Reading {
     pub metrics: String,
 }
 
-/// Runs a node until it fails or is asked to stop. Whatever it has promised is on its disk already, so
-/// stopping takes no more than dropping it.
+/// Runs a node until it fails or is asked to stop. Whatever it has promised is on its disk already,
+/// so stopping takes no more than dropping it.
 pub async fn run<E: Into<anyhow::Error>>(
     process: &Process,
     host: &Host,
@@ -63,7 +65,10 @@ pub async fn run<E: Into<anyhow::Error>>(
     node: impl Future<Output = Result<Infallible, E>>,
     read: impl Fn() -> Reading + Send + Sync + 'static,
 ) -> Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
     let _lock = take_folder(&process.folder)?;
     if empty_folder.no_new_folder {
         ensure!(
@@ -83,8 +88,13 @@ pub async fn run<E: Into<anyhow::Error>>(
     Ok(())
 }
 
-async fn monitor(address: Option<&str>, read: Arc<dyn Fn() -> Reading + Send + Sync>) -> Result<()> {
-    let Some(address) = address else { return Ok(()) };
+async fn monitor(
+    address: Option<&str>,
+    read: Arc<dyn Fn() -> Reading + Send + Sync>,
+) -> Result<()> {
+    let Some(address) = address else {
+        return Ok(());
+    };
     let read_too = read.clone();
     let readiness = async move || match read_too().ready {
         true => (StatusCode::OK, "ready\n"),

@@ -24,13 +24,19 @@ const GUIDE: &str = include_str!("../../../../docs/bidding.md");
 pub fn serve(command: &mut Command) -> Running {
     let mut running = Running(command.stdout(Stdio::piped()).spawn().unwrap());
     let mut line = String::new();
-    BufReader::new(running.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
+    BufReader::new(running.0.stdout.take().unwrap())
+        .read_line(&mut line)
+        .unwrap();
     assert!(line.starts_with("Open http://127.0.0.1:"), "{line}");
     running
 }
 
 fn close(cluster: &Path, deployment: &str) {
-    bulkhead("admin --cluster {} close {}", &[&cluster.join("cluster.toml"), &deployment]).succeeds();
+    bulkhead(
+        "admin --cluster {} close {}",
+        &[&cluster.join("cluster.toml"), &deployment],
+    )
+    .succeeds();
 }
 
 /// The agent of the bidder with this folder.
@@ -51,17 +57,27 @@ impl Agent {
 
     fn open(&self, request: &str, headers: &str, body: &str) -> TcpStream {
         let mut stream = TcpStream::connect(self.host()).unwrap();
-        stream.set_read_timeout(Some(Duration::from_secs(300))).unwrap();
-        let text = format!("{request} HTTP/1.0\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        stream
+            .set_read_timeout(Some(Duration::from_secs(300)))
+            .unwrap();
+        let text = format!(
+            "{request} HTTP/1.0\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
         stream.write_all(text.as_bytes()).unwrap();
         stream
     }
 
     fn ask_with(&self, request: &str, headers: &str, body: &str) -> (u16, Json) {
         let mut answer = String::new();
-        self.open(request, headers, body).read_to_string(&mut answer).unwrap();
+        self.open(request, headers, body)
+            .read_to_string(&mut answer)
+            .unwrap();
         let (head, body) = answer.split_once("\r\n\r\n").unwrap();
-        (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or_default())
+        (
+            head[9..12].parse().unwrap(),
+            serde_json::from_str(body).unwrap_or_default(),
+        )
     }
 
     pub fn ask(&self, request: &str, body: &str) -> (u16, Json) {
@@ -77,7 +93,10 @@ impl Agent {
             }
             thread::sleep(Duration::from_millis(50));
         }
-        panic!("{path} still gives {:?}", self.ask(&format!("GET {path}"), ""));
+        panic!(
+            "{path} still gives {:?}",
+            self.ask(&format!("GET {path}"), "")
+        );
     }
 
     fn events(&self, path: &str, header: &str) -> impl Iterator<Item = Json> + use<> {
@@ -91,31 +110,59 @@ impl Agent {
 fn the_guide_to_bidding_works() {
     let _turn = Turn::take();
     let folder = TempDir::new().unwrap();
-    let _demo =
-        serve(bulkhead("demo --serve --out demo --auctions 20 --window 3600", &[]).current_dir(&folder));
-    let code = |wanted| blocks(GUIDE).filter(|(kind, ..)| *kind == wanted).map(|it| it.2).collect::<String>();
+    let _demo = serve(
+        bulkhead("demo --serve --out demo --auctions 20 --window 3600", &[]).current_dir(&folder),
+    );
+    let code = |wanted| {
+        blocks(GUIDE)
+            .filter(|(kind, ..)| *kind == wanted)
+            .map(|it| it.2)
+            .collect::<String>()
+    };
 
     let script = code("sh");
-    let printed = Command::new("bash").args(["-ec", &script]).current_dir(&folder).succeeds();
-    let shown: Vec<_> = script.lines().filter_map(|line| line.strip_prefix("# ")).collect();
+    let printed = Command::new("bash")
+        .args(["-ec", &script])
+        .current_dir(&folder)
+        .succeeds();
+    let shown: Vec<_> = script
+        .lines()
+        .filter_map(|line| line.strip_prefix("# "))
+        .collect();
     assert_eq!(shown.len(), printed.lines().count(), "{printed}");
     for (shown, printed) in shown.into_iter().zip(printed.lines()) {
-        assert!(abridges(shown, printed), "it printed\n{printed}\nand not\n{shown}");
+        assert!(
+            abridges(shown, printed),
+            "it printed\n{printed}\nand not\n{shown}"
+        );
     }
 
     let mut python = Command::new("python3");
-    python.args(["-c", &code("python"), "demo/bidders/carrier-0"]).current_dir(&folder);
+    python
+        .args(["-c", &code("python"), "demo/bidders/carrier-0"])
+        .current_dir(&folder);
     let mut python = python.stdout(Stdio::piped()).spawn().unwrap();
-    let mut printed = BufReader::new(python.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let mut printed = BufReader::new(python.stdout.take().unwrap())
+        .lines()
+        .map(Result::unwrap);
     assert!(printed.next().unwrap().starts_with("{'status': 'saved'"));
     close(&folder.path().join("demo"), "lane");
-    assert!(printed.filter(|line| line.starts_with("won auction")).count() > 0);
+    assert!(
+        printed
+            .filter(|line| line.starts_with("won auction"))
+            .count()
+            > 0
+    );
     success(python.wait_with_output().unwrap());
 
-    let (_, description) = Agent(folder.path().join("demo/bidders/carrier-0")).ask("GET /openapi.json", "");
+    let (_, description) =
+        Agent(folder.path().join("demo/bidders/carrier-0")).ask("GET /openapi.json", "");
     for (path, methods) in description["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
-            assert!(GUIDE.contains(&format!("`{} {path}`", method.to_uppercase())), "{method} {path}");
+            assert!(
+                GUIDE.contains(&format!("`{} {path}`", method.to_uppercase())),
+                "{method} {path}"
+            );
         }
     }
 }
@@ -125,17 +172,32 @@ fn only_its_owner_can_use_an_agent() {
     let home = TempDir::new().unwrap();
     let (agent, cluster) = (Agent(home.path().into()), home.path().join("cluster.toml"));
     let operator = |number| {
-        let key = bulkhead("keygen --out {}", &[&home.path().join(format!("{number}.key"))]).succeeds();
+        let key = bulkhead(
+            "keygen --out {}",
+            &[&home.path().join(format!("{number}.key"))],
+        )
+        .succeeds();
         format!(
             "[[operators]]\nkey = '{}'\ncontrol = '127.0.0.1:1'\ngateways = ['127.0.0.1:1']\n",
             key.trim()
         )
     };
     fs::write(&cluster, (0..4).map(operator).collect::<String>()).unwrap();
-    bulkhead("bidder {} init --cluster {} --deployment lane", &[&home.path(), &cluster]).succeeds();
+    bulkhead(
+        "bidder {} init --cluster {} --deployment lane",
+        &[&home.path(), &cluster],
+    )
+    .succeeds();
     let running = serve(&mut bulkhead("agent {}", &[&home.path()]));
     for name in ["agent.header", "agent.sock"] {
-        assert_eq!(fs::metadata(home.path().join(name)).unwrap().permissions().mode() & 0o077, 0);
+        assert_eq!(
+            fs::metadata(home.path().join(name))
+                .unwrap()
+                .permissions()
+                .mode()
+                & 0o077,
+            0
+        );
     }
 
     let (owner, host, token) = (agent.owner(), agent.host(), agent.file("agent.header"));
@@ -148,10 +210,17 @@ fn only_its_owner_can_use_an_agent() {
     for origin in ["https://other.example", "http://127.0.0.1:1", "null"] {
         assert_eq!(status(format!("{owner}\r\nOrigin: {origin}")), 403);
     }
-    for (path, methods) in agent.ask("GET /openapi.json", "").1["paths"].as_object().unwrap() {
+    for (path, methods) in agent.ask("GET /openapi.json", "").1["paths"]
+        .as_object()
+        .unwrap()
+    {
         for method in methods.as_object().unwrap().keys() {
             let request = format!("{} {}", method.to_uppercase(), path.replace(['{', '}'], ""));
-            assert_eq!(agent.ask_with(&request, &format!("Host: {host}"), "").0, 401, "{request}");
+            assert_eq!(
+                agent.ask_with(&request, &format!("Host: {host}"), "").0,
+                401,
+                "{request}"
+            );
         }
     }
     agent.until("/v1/status", |status| status["cluster"] == "unreachable");
@@ -176,18 +245,30 @@ fn an_agent_loses_nothing_to_crashes_and_logs_no_bid() {
     let agent = Agent(cluster.join("bidders/carrier-0"));
     let up = || Running::up(bulkhead("up {} {}", &[&cluster, &example("tender")]));
     let start = || {
-        let log = fs::File::options().append(true).create(true).open(&log).unwrap();
-        serve(bulkhead("agent {}", &[&agent.0]).env("BULKHEAD_LOG", "trace").stderr(log))
+        let log = fs::File::options()
+            .append(true)
+            .create(true)
+            .open(&log)
+            .unwrap();
+        serve(
+            bulkhead("agent {}", &[&agent.0])
+                .env("BULKHEAD_LOG", "trace")
+                .stderr(log),
+        )
     };
     let bid = |place: &str, price: i64| {
-        agent.ask(&format!("PUT /v1/rounds/{place}"), &json!({"price": price}).to_string())
+        agent.ask(
+            &format!("PUT /v1/rounds/{place}"),
+            &json!({"price": price}).to_string(),
+        )
     };
     let (operators, running) = (up(), start());
     assert_eq!(bid("0/bids/offers/0/0?wait_ms=300000", 918_273_001).0, 200);
     assert_eq!(bid("0/bids/offers/0/0", -918_273_002).0, 422);
     assert_eq!(bid("9/bids/offers/0/0", 918_273_002).0, 409);
 
-    // An amendment made while the cluster is down outlives the agent, and is sent when both are back.
+    // An amendment made while the cluster is down outlives the agent, and is sent when both are
+    // back.
     drop(operators);
     agent.until("/v1/status", |status| status["operators"]["connected"] == 0);
     assert_eq!(bid("0/bids/offers/0/0?wait_ms=0", 918_273_003).0, 202);
@@ -203,17 +284,29 @@ fn an_agent_loses_nothing_to_crashes_and_logs_no_bid() {
     close(&cluster, "tender");
     let running = start();
     let price = |event: Json| event["auctions"][0]["public"]["price"].clone();
-    assert_eq!(agent.events("/v1/results?from=0", "").next().map(price).unwrap(), 918_273_003);
+    assert_eq!(
+        agent
+            .events("/v1/results?from=0", "")
+            .next()
+            .map(price)
+            .unwrap(),
+        918_273_003
+    );
     agent.until("/v1/status", |status| status["window"]["round"] == 1);
     assert_eq!(bid("0/bids/offers/0/0", 918_273_005).0, 409);
 
     // With nothing left but its key, it finds its bid again and can amend it.
     drop(running);
     let kept = ["identity.key", "bidder.toml"].map(|name| (agent.0.join(name), agent.file(name)));
-    fs::remove_dir_all(&agent.0).and_then(|()| fs::create_dir(&agent.0)).unwrap();
-    kept.into_iter().for_each(|(path, text)| fs::write(path, text).unwrap());
+    fs::remove_dir_all(&agent.0)
+        .and_then(|()| fs::create_dir(&agent.0))
+        .unwrap();
+    kept.into_iter()
+        .for_each(|(path, text)| fs::write(path, text).unwrap());
     let _running = start();
-    agent.until("/v1/rounds/1/bids", |bids| bids[0]["status"] == "saved" && bids[0]["value"].is_null());
+    agent.until("/v1/rounds/1/bids", |bids| {
+        bids[0]["status"] == "saved" && bids[0]["value"].is_null()
+    });
     assert_eq!(bid("1/bids/offers/0/0?wait_ms=300000", 918_273_006).0, 200);
     let mut events = agent.events("/v1/results", "\r\nLast-Event-ID: 0-0");
     close(&cluster, "tender");
@@ -243,7 +336,15 @@ fn a_bid_that_got_a_503_is_never_sent() {
     let _operators = up();
     agent.until("/v1/status", |status| status["cluster"] == "connected");
     assert_eq!(bid("1/bids/offers/0/1", 200), 200);
-    assert_eq!(agent.ask("GET /v1/rounds/1/bids", "").1.as_array().unwrap().len(), 1);
+    assert_eq!(
+        agent
+            .ask("GET /v1/rounds/1/bids", "")
+            .1
+            .as_array()
+            .unwrap()
+            .len(),
+        1
+    );
     (0..2).for_each(|_| close(cluster.path(), "tender"));
     let result = agent.events("/v1/results?from=1", "").next().unwrap();
     assert_eq!(result["auctions"][0]["public"]["price"], 200);
@@ -253,30 +354,52 @@ fn a_bid_that_got_a_503_is_never_sent() {
 fn a_retired_rule_says_that_it_has_ended() {
     let _turn = Turn::take();
     let folder = TempDir::new().unwrap();
-    let _demo =
-        serve(bulkhead("demo --serve --out demo --auctions 2 --window 3600", &[]).current_dir(&folder));
+    let _demo = serve(
+        bulkhead("demo --serve --out demo --auctions 2 --window 3600", &[]).current_dir(&folder),
+    );
     let demo = folder.path().join("demo");
     let cluster = demo.join("cluster.toml");
     let agent = Agent(demo.join("bidders/carrier-0"));
     bulkhead("admin --cluster {} retire lane", &[&cluster]).succeeds();
     bulkhead("admin --cluster {} close lane --round 1", &[&cluster]).succeeds();
-    let standing = agent.until("/v1/status", |status| status["latest_results"]["round"] == 1);
+    let standing = agent.until("/v1/status", |status| {
+        status["latest_results"]["round"] == 1
+    });
 
     let status = bulkhead("status --cluster {}", &[&cluster]).succeeds();
-    assert!(status.contains("lane: retired after round 1"), "{status}\n{standing}");
+    assert!(
+        status.contains("lane: retired after round 1"),
+        "{status}\n{standing}"
+    );
     let standing = agent.until("/v1/status", |status| status["window"].is_null());
     assert_eq!(standing["last_round"], 1);
     let (code, problem) = agent.ask("GET /v1/rounds/2/auctions", "");
-    assert!(code == 409 && problem.to_string().contains("retired"), "{code} {problem}");
+    assert!(
+        code == 409 && problem.to_string().contains("retired"),
+        "{code} {problem}"
+    );
     assert_eq!(agent.ask("GET /v1/rounds/1/results", "").0, 200);
-    assert!(bulkhead("admin --cluster {} close lane", &[&cluster]).fails().contains("retired"));
+    assert!(
+        bulkhead("admin --cluster {} close lane", &[&cluster])
+            .fails()
+            .contains("retired")
+    );
 
     // The agent holds its own folder, so another bidder's commands are tried.
     let home = folder.path().join("other");
-    let key = bulkhead("bidder {} init --cluster {} --deployment lane", &[&home, &cluster]).succeeds();
+    let key = bulkhead(
+        "bidder {} init --cluster {} --deployment lane",
+        &[&home, &cluster],
+    )
+    .succeeds();
     let admission = format!("carrier-99={}", key.split_whitespace().last().unwrap());
     bulkhead("admin --cluster {} admit lane {}", &[&cluster, &admission]).succeeds();
     for command in ["bidder {} auctions", "bidder {} results"] {
-        assert!(bulkhead(command, &[&home]).fails().contains("retired after round 1"), "{command}");
+        assert!(
+            bulkhead(command, &[&home])
+                .fails()
+                .contains("retired after round 1"),
+            "{command}"
+        );
     }
 }

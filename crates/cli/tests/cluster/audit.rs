@@ -2,11 +2,12 @@ use crate::{
     Expect, bulkhead, example, files_in,
     run::{SMALL, central, run},
 };
-use bulkhead_harness::record::PublicRecord;
+use bulkhead_devnet::record::PublicRecord;
 use bulkhead_workload::Tidewater;
 use std::fs;
 
-/// Ways to damage a file. Hex digits become other hex digits, so that the damage gets past the parser.
+/// Ways to damage a file. Hex digits become other hex digits, so that the damage gets past the
+/// parser.
 fn damaged(original: &[u8]) -> Vec<Vec<u8>> {
     let changed = |place: usize| {
         let mut bytes = original.to_vec();
@@ -31,7 +32,13 @@ fn damaged(original: &[u8]) -> Vec<Vec<u8>> {
 #[test]
 fn any_damage_to_the_record_is_found() {
     let file = example("tender");
-    let workload = Tidewater { auctions: 4, bids: 4, ..SMALL }.generate(&central(&file).interface).unwrap();
+    let workload = Tidewater {
+        auctions: 4,
+        bids: 4,
+        ..SMALL
+    }
+    .generate(&central(&file).interface)
+    .unwrap();
     let ran = run(&file, &workload, "--shards 2");
     let record = ran.out.path().join("record");
     let files = files_in(&record);
@@ -41,15 +48,26 @@ fn any_damage_to_the_record_is_found() {
         for bytes in damaged(&original) {
             fs::write(path, &bytes).unwrap();
             let text = String::from_utf8_lossy(&bytes);
-            assert!(PublicRecord::audit_folder(&record).is_err(), "{} passed as\n{text}", path.display());
+            assert!(
+                PublicRecord::audit_folder(&record).is_err(),
+                "{} passed as\n{text}",
+                path.display()
+            );
         }
         fs::remove_file(path).unwrap();
         bulkhead("audit {}", &[&ran.out.path()]).fails();
         fs::write(path, original).unwrap();
     }
     let findings = PublicRecord::audit_folder(&record).unwrap();
-    assert_eq!((findings.bids, findings.results), (workload.rows.len() as u64, 8));
+    assert_eq!(
+        (findings.bids, findings.results),
+        (workload.rows.len() as u64, 8)
+    );
 
     fs::write(record.join("extra"), "").unwrap();
-    assert!(bulkhead("audit {}", &[&record]).fails().contains("no part of the record"));
+    assert!(
+        bulkhead("audit {}", &[&record])
+            .fails()
+            .contains("no part of the record")
+    );
 }

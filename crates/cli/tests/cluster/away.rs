@@ -13,13 +13,27 @@ fn a_folder_keeps_its_award_for_good_and_results_fails_without_one() {
     let auctions = dir.join("auctions.csv");
     let cluster = dir.join("cluster.toml");
     fs::write(&auctions, "shipper,miles\nshipper-0,10\n").unwrap();
-    let up = || Running::up(bulkhead("up {} {} --auctions {}", &[&dir, &example("lane"), &auctions]));
+    let up = || {
+        Running::up(bulkhead(
+            "up {} {} --auctions {}",
+            &[&dir, &example("lane"), &auctions],
+        ))
+    };
     let home = |party: &str| dir.join("bidders").join(party);
-    let as_party = |party: &str, words: &str| bulkhead(&format!("bidder {{}} {words}"), &[&home(party)]);
+    let as_party =
+        |party: &str, words: &str| bulkhead(&format!("bidder {{}} {words}"), &[&home(party)]);
 
     let first = up();
-    as_party("shipper-0", r#"bid terms 0 {"reserve":900,"max_transit":9}"#).succeeds();
-    as_party("carrier-0", r#"bid offers 0 {"linehaul":300,"fuel":1,"transit":5}"#).succeeds();
+    as_party(
+        "shipper-0",
+        r#"bid terms 0 {"reserve":900,"max_transit":9}"#,
+    )
+    .succeeds();
+    as_party(
+        "carrier-0",
+        r#"bid offers 0 {"linehaul":300,"fuel":1,"transit":5}"#,
+    )
+    .succeeds();
     drop(first);
     for operator in 0..7 {
         let file = dir.join(format!("operator-{operator}/operator.toml"));
@@ -30,7 +44,9 @@ fn a_folder_keeps_its_award_for_good_and_results_fails_without_one() {
     let _second = up();
     let wait_for_all = |holds: fn(&Json) -> bool| {
         for _ in 0..600 {
-            let output = bulkhead("status --json --cluster {}", &[&cluster]).output().unwrap();
+            let output = bulkhead("status --json --cluster {}", &[&cluster])
+                .output()
+                .unwrap();
             let statuses = lines::<Json>(&String::from_utf8(output.stdout).unwrap());
             if statuses.len() == 7 && statuses.iter().all(holds) {
                 return;
@@ -43,18 +59,28 @@ fn a_folder_keeps_its_award_for_good_and_results_fails_without_one() {
     bulkhead("renew --cluster {}", &[&cluster]).succeeds();
     wait_for_all(|status| status["epoch"] == 1);
     for round in 0..3 {
-        bulkhead(&format!("admin --cluster {{}} close lane --round {round}"), &[&cluster]).succeeds();
+        bulkhead(
+            &format!("admin --cluster {{}} close lane --round {round}"),
+            &[&cluster],
+        )
+        .succeeds();
     }
     wait_for_all(|status| status["seeds"] == json!([1]));
 
     let award = lines::<Json>(&as_party("carrier-0", "results").succeeds()).remove(0);
-    assert_eq!(award["private"], json!({"carrier-0": {"price": 900, "transit": 5}}));
+    assert_eq!(
+        award["private"],
+        json!({"carrier-0": {"price": 900, "transit": 5}})
+    );
 
     // The shipper loses just its copy of the keys, which nobody else could have read.
     let mut keys = files_in(&home("shipper-0"));
     keys.retain(|file| file.to_string_lossy().contains("journal-keys-"));
     assert_eq!(keys.len(), 1);
-    assert_eq!(fs::metadata(&keys[0]).unwrap().permissions().mode() & 0o077, 0);
+    assert_eq!(
+        fs::metadata(&keys[0]).unwrap().permissions().mode() & 0o077,
+        0
+    );
     fs::remove_file(&keys[0]).unwrap();
     let output = as_party("shipper-0", "results").output().unwrap();
     assert_eq!(output.status.code(), Some(1), "{output:?}");

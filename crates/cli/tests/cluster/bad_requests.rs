@@ -30,27 +30,48 @@ const REQUESTS: [[&str; 3]; 11] = [
     ["GET /v1/rounds/0/results", "Accept: */*", ""],
     ["GET /v1/results?from=0", "Last-Event-ID: 0-0", ""],
     ["GET /main.js", "Accept: */*", ""],
-    ["PUT /v1/rounds/0/bids/offers/0/1?wait_ms=0", "Accept: */*", r#"{"price": 7}"#],
-    ["DELETE /v1/rounds/0/bids/offers/0/1?wait_ms=0", "Accept: */*", ""],
+    [
+        "PUT /v1/rounds/0/bids/offers/0/1?wait_ms=0",
+        "Accept: */*",
+        r#"{"price": 7}"#,
+    ],
+    [
+        "DELETE /v1/rounds/0/bids/offers/0/1?wait_ms=0",
+        "Accept: */*",
+        "",
+    ],
     [POST, CSV, "auction,slot,price\r\n0,2,\"9\"\r\n0,3,\r\n"],
-    [POST, JSON, r#"[{"auction": 0, "value": {"price": 8}}, {"auction": 0, "slot": 4, "withdraw": true}]"#],
+    [
+        POST,
+        JSON,
+        r#"[{"auction": 0, "value": {"price": 8}}, {"auction": 0, "slot": 4, "withdraw": true}]"#,
+    ],
 ];
 const POST: &str = "POST /v1/rounds/0/bids/offers?wait_ms=0";
 const CSV: &str = "Content-Type: text/csv";
 const JSON: &str = "Content-Type: application/json";
 
 fn request(agent: &Agent, [line, header, body]: [&[u8]; 3]) -> Vec<u8> {
-    let rest = format!("\r\n{}\r\nContent-Length: {}\r\n\r\n", agent.owner(), body.len());
+    let rest = format!(
+        "\r\n{}\r\nContent-Length: {}\r\n\r\n",
+        agent.owner(),
+        body.len()
+    );
     [line, b" HTTP/1.1\r\n", header, rest.as_bytes(), body].concat()
 }
 
 /// With damage to its bytes, or another number in place of one.
 fn spoiled(text: &[u8], random: &mut Rng) -> Vec<u8> {
-    let digits: Vec<_> = (0..text.len()).filter(|&place| text[place].is_ascii_digit()).collect();
+    let digits: Vec<_> = (0..text.len())
+        .filter(|&place| text[place].is_ascii_digit())
+        .collect();
     match digits.choose(random).filter(|_| random.random()) {
-        Some(&at) => {
-            [&text[..at], awkward_number(0, random).to_string().as_bytes(), &text[at + 1..]].concat()
-        }
+        Some(&at) => [
+            &text[..at],
+            awkward_number(0, random).to_string().as_bytes(),
+            &text[at + 1..],
+        ]
+        .concat(),
         None => {
             let (before, rest) = text.split_at(random.random_range(0..=text.len()));
             [before, &damaged(rest, random)].concat()
@@ -59,21 +80,28 @@ fn spoiled(text: &[u8], random: &mut Rng) -> Vec<u8> {
 }
 
 /// The answer's status. There is none if the agent hangs up, or has not answered in so long.
-fn status(agent: &Agent, bytes: &[u8], patience: Duration) -> Option<u16> {
+fn status(agent: &Agent, bytes: &[u8], timeout: Duration) -> Option<u16> {
     let mut stream = TcpStream::connect(agent.host()).expect("the agent has stopped");
-    stream.set_read_timeout(Some(patience)).unwrap();
+    stream.set_read_timeout(Some(timeout)).unwrap();
     let mut start = [0; 12];
-    stream.write_all(bytes).and_then(|()| stream.read_exact(&mut start)).ok()?;
+    stream
+        .write_all(bytes)
+        .and_then(|()| stream.read_exact(&mut start))
+        .ok()?;
     Some(str::from_utf8(&start[9..]).unwrap().parse().unwrap())
 }
 
-/// Bodies that are just within one limit or another, and cost the most to read or to complain about.
+/// Bodies that are just within one limit or another, and cost the most to read or to complain
+/// about.
 fn floods() -> impl Iterator<Item = ([&'static str; 2], String)> {
     const PUT: &str = REQUESTS[7][0];
     let shapes = [
         ([POST, JSON], ["[", "0,", "0]"]),
         ([POST, JSON], ["[", "[", ""]),
-        ([POST, JSON], ["[", r#"{"auction":0,"value":{"price":1}},"#, "0]"]),
+        (
+            [POST, JSON],
+            ["[", r#"{"auction":0,"value":{"price":1}},"#, "0]"],
+        ),
         ([POST, CSV], ["auction,price\n", "x\n", ""]),
         ([POST, CSV], ["auction,price\n", "x\r", ""]),
         ([POST, CSV], ["auction,price\n", "0,1\n", ""]),
@@ -84,14 +112,24 @@ fn floods() -> impl Iterator<Item = ([&'static str; 2], String)> {
     ];
     shapes.into_iter().flat_map(|(head, [start, item, end])| {
         let most = (BODY_BYTES_MAX - 32) / item.len();
-        [249_000, 999_000, most].map(|count| (head, [start, &item.repeat(count.min(most)), end].concat()))
+        [249_000, 999_000, most]
+            .map(|count| (head, [start, &item.repeat(count.min(most)), end].concat()))
     })
 }
 
 /// Where the system tells.
 fn peak_memory_bytes(process: &Running) -> Option<usize> {
     let status = fs::read_to_string(format!("/proc/{}/status", process.0.id())).ok()?;
-    Some(status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<usize>().ok()? << 10)
+    Some(
+        status
+            .split_once("VmHWM:")?
+            .1
+            .split_whitespace()
+            .next()?
+            .parse::<usize>()
+            .ok()?
+            << 10,
+    )
 }
 
 /// Set `BULKHEAD_REQUESTS` for more of them.
@@ -102,28 +140,52 @@ fn bad_requests_harm_no_agent() {
     let agent = Agent(folder.path().join("bidders/carrier-0"));
     let _operators = Running::up(bulkhead("up {} {}", &[&folder.path(), &example("tender")]));
     let running = serve(&mut bulkhead("agent {}", &[&agent.0]));
-    let bid = || agent.ask("PUT /v1/rounds/0/bids/offers/0/0?wait_ms=300000", r#"{"price": 1}"#).0;
+    let bid = || {
+        agent
+            .ask(
+                "PUT /v1/rounds/0/bids/offers/0/0?wait_ms=300000",
+                r#"{"price": 1}"#,
+            )
+            .0
+    };
     assert_eq!(bid(), 200);
 
     let (random, mut statuses) = (&mut Rng::seed_from_u64(0), BTreeMap::<_, usize>::new());
     for _ in 0..std::env::var("BULKHEAD_REQUESTS").map_or(1_500, |count| count.parse().unwrap()) {
-        let mut parts = REQUESTS.choose(random).unwrap().map(|part| part.as_bytes().to_vec());
+        let mut parts = REQUESTS
+            .choose(random)
+            .unwrap()
+            .map(|part| part.as_bytes().to_vec());
         let part = parts.get_mut(*[0, 0, 0, 1, 2, 2, 2, 3].choose(random).unwrap());
         let is_spoiled = part.map(|part| *part = spoiled(part, random)).is_some();
         let whole = request(&agent, parts.each_ref().map(Vec::as_slice));
-        let bytes = if is_spoiled { whole } else { spoiled(&whole, random) };
+        let bytes = if is_spoiled {
+            whole
+        } else {
+            spoiled(&whole, random)
+        };
         // A request that is cut short is never answered.
         let status = status(&agent, &bytes, Duration::from_millis(50));
         assert_ne!(status, Some(500), "{}", bytes.escape_ascii());
         *statuses.entry(status).or_default() += 1;
     }
     println!("{statuses:?}");
-    assert!([200, 400, 404, 409, 422].iter().all(|&status| statuses.contains_key(&Some(status))));
+    assert!(
+        [200, 400, 404, 409, 422]
+            .iter()
+            .all(|&status| statuses.contains_key(&Some(status)))
+    );
 
     for ([line, header], body) in floods() {
         let bytes = request(&agent, [line, header, &body].map(str::as_bytes));
-        let (status, peak) = (status(&agent, &bytes, Duration::from_secs(300)), peak_memory_bytes(&running));
-        println!("{status:?} and {peak:?} bytes after {body:.40?}", body = &body[..30]);
+        let (status, peak) = (
+            status(&agent, &bytes, Duration::from_secs(300)),
+            peak_memory_bytes(&running),
+        );
+        println!(
+            "{status:?} and {peak:?} bytes after {body:.40?}",
+            body = &body[..30]
+        );
         assert!(matches!(status, Some(413 | 422)) && peak < Some(MEMORY_BYTES_MAX));
     }
     assert_eq!(bid(), 200);

@@ -1,6 +1,7 @@
 //! Floods of connections on every port, against processes that may open few files.
 //!
-//! Two operators stand still, so nothing is saved or cleared unless the one under attack takes part.
+//! Two operators stand still, so nothing is saved or cleared unless the one under attack takes
+//! part.
 #![cfg(target_os = "linux")]
 
 use crate::{
@@ -111,7 +112,11 @@ async fn call(
         Attack::Silent(key, kind) => (key.clone(), *kind, &[][..]),
         Attack::Deaf(key, kind, frames) => (key.clone(), *kind, &frames[..]),
     };
-    let limits = Limits { kind, frame_bytes: 1 << 20, queue_bytes: 64 << 20 };
+    let limits = Limits {
+        kind,
+        frame_bytes: 1 << 20,
+        queue_bytes: 64 << 20,
+    };
     let mut link = host.connect(address, &key, victim, limits).await.ok()?;
     arrive();
     if frames.is_empty() {
@@ -140,9 +145,16 @@ fn is_healthy(monitor: &str) -> bool {
 
 fn offer_through_socket(home: &Path, offer: &str) -> String {
     let mut socket = UnixStream::connect(home.join("agent.sock")).unwrap();
-    socket.set_read_timeout(Some(Duration::from_secs(300))).unwrap();
+    socket
+        .set_read_timeout(Some(Duration::from_secs(300)))
+        .unwrap();
     let request = "PUT /v1/rounds/0/bids/offers/0/0?wait_ms=240000 HTTP/1.0";
-    write!(socket, "{request}\r\nContent-Length: {}\r\n\r\n{offer}", offer.len()).unwrap();
+    write!(
+        socket,
+        "{request}\r\nContent-Length: {}\r\n\r\n{offer}",
+        offer.len()
+    )
+    .unwrap();
     std::io::read_to_string(socket).unwrap()
 }
 
@@ -153,7 +165,10 @@ fn floods_on_every_port_stop_no_bid_and_no_result() {
     let dir = dir.path();
     let auctions = dir.join("auctions.csv");
     fs::write(&auctions, "shipper,miles\nshipper-0,10\n").unwrap();
-    let up = bulkhead("up {} {} --auctions {}", &[&dir, &example("lane"), &auctions]);
+    let up = bulkhead(
+        "up {} {} --auctions {}",
+        &[&dir, &example("lane"), &auctions],
+    );
     let home = |party: &str| dir.join("bidders").join(party);
 
     // The first start writes the configuration, to which the victim's monitors are added.
@@ -167,10 +182,17 @@ fn floods_on_every_port_stop_no_bid_and_no_result() {
     victim.workers[0].monitor = Some(monitors[1].clone());
     fs::write(&config, toml::to_string(&victim).unwrap()).unwrap();
     let _cluster = Running::up(with_few_files(&up));
-    let _agent = serve(&mut with_few_files(&bulkhead("agent {} --port 0", &[&home("carrier-0")])));
+    let _agent = serve(&mut with_few_files(&bulkhead(
+        "agent {} --port 0",
+        &[&home("carrier-0")],
+    )));
     let agent = Agent(home("carrier-0"));
-    let as_shipper =
-        |words: &str| bulkhead(&format!("bidder {{}} --patience 240 {words}"), &[&home("shipper-0")]);
+    let as_shipper = |words: &str| {
+        bulkhead(
+            &format!("bidder {{}} --patience 240 {words}"),
+            &[&home("shipper-0")],
+        )
+    };
     as_shipper(r#"bid terms 0 {"reserve":800,"max_transit":9}"#).succeeds();
     let victims = nodes_of(dir, 0);
     for node in [nodes_of(dir, 5), nodes_of(dir, 6)].concat() {
@@ -180,7 +202,9 @@ fn floods_on_every_port_stop_no_bid_and_no_result() {
     let runtime = Runtime::new(Threads { light: 2, heavy: 1 }).unwrap();
     let mut floods = Floods {
         host: runtime.host_without_disk(),
-        victim: read_key(&dir.join("operator-0/identity.key")).public().clone(),
+        victim: read_key(&dir.join("operator-0/identity.key"))
+            .public()
+            .clone(),
         callers: Vec::new(),
         arrived: Arc::default(),
     };
@@ -188,28 +212,69 @@ fn floods_on_every_port_stop_no_bid_and_no_result() {
     let control = &victim.control.address;
     let operator = read_key(&dir.join("operator-6/identity.key"));
     let bidder = read_key(&home("carrier-1").join("identity.key"));
-    let hello = codec::encode(&Request::Hello { deployment: "lane".into() }).to_vec();
+    let hello = codec::encode(&Request::Hello {
+        deployment: "lane".into(),
+    })
+    .to_vec();
     let huge = vec![0; 5 << 20];
     for address in [gateway, control, &monitors[0], &monitors[1], &agent.host()] {
         floods.start(address, CALLERS, &Attack::Stall);
     }
     floods.start(gateway, CALLERS, &Attack::Stranger(LinkKind::Bidder));
     floods.start(control, CALLERS, &Attack::Stranger(LinkKind::Admin));
-    floods.start(gateway, CALLERS, &Attack::Silent(operator.clone(), LinkKind::Counterpart));
-    floods.start(control, CALLERS, &Attack::Silent(operator.clone(), LinkKind::Log));
-    floods.start(gateway, CALLERS, &Attack::Deaf(bidder.clone(), LinkKind::Bidder, vec![hello.clone(); 100]));
-    floods.start(gateway, 1, &Attack::Deaf(bidder, LinkKind::Bidder, vec![hello, huge.clone()]));
-    floods.start(gateway, 1, &Attack::Deaf(operator.clone(), LinkKind::Joint, vec![huge.clone()]));
-    floods.start(control, 1, &Attack::Deaf(operator, LinkKind::Control, vec![huge]));
+    floods.start(
+        gateway,
+        CALLERS,
+        &Attack::Silent(operator.clone(), LinkKind::Counterpart),
+    );
+    floods.start(
+        control,
+        CALLERS,
+        &Attack::Silent(operator.clone(), LinkKind::Log),
+    );
+    floods.start(
+        gateway,
+        CALLERS,
+        &Attack::Deaf(bidder.clone(), LinkKind::Bidder, vec![hello.clone(); 100]),
+    );
+    floods.start(
+        gateway,
+        1,
+        &Attack::Deaf(bidder, LinkKind::Bidder, vec![hello, huge.clone()]),
+    );
+    floods.start(
+        gateway,
+        1,
+        &Attack::Deaf(operator.clone(), LinkKind::Mpc, vec![huge.clone()]),
+    );
+    floods.start(
+        control,
+        1,
+        &Attack::Deaf(operator, LinkKind::Control, vec![huge]),
+    );
     until(|| floods.arrived.load(Relaxed) == floods.callers.len());
 
     // The shipper's links, and the administrator's, are all made during the floods.
-    assert!(as_shipper(r#"bid terms 0 {"reserve":900,"max_transit":9}"#).succeeds().contains("saved"));
-    let answer = offer_through_socket(&home("carrier-0"), r#"{"linehaul":300,"fuel":1,"transit":5}"#);
+    assert!(
+        as_shipper(r#"bid terms 0 {"reserve":900,"max_transit":9}"#)
+            .succeeds()
+            .contains("saved")
+    );
+    let answer = offer_through_socket(
+        &home("carrier-0"),
+        r#"{"linehaul":300,"fuel":1,"transit":5}"#,
+    );
     assert!(answer.starts_with("HTTP/1.0 200"), "{answer}");
-    bulkhead("admin --cluster {} close lane", &[&dir.join("cluster.toml")]).succeeds();
+    bulkhead(
+        "admin --cluster {} close lane",
+        &[&dir.join("cluster.toml")],
+    )
+    .succeeds();
     let results = as_shipper("--round 0 results").succeeds();
-    assert!(results.contains("carrier-0") && results.contains("900"), "{results}");
+    assert!(
+        results.contains("carrier-0") && results.contains("900"),
+        "{results}"
+    );
     until(|| monitors.iter().all(|monitor| is_healthy(monitor)));
     assert_eq!(nodes_of(dir, 0), victims, "a node has died");
 }

@@ -1,4 +1,5 @@
-//! What `explain` says of the wait from the close. How near it comes to real runs is for the benchmark to show.
+//! What `explain` says of the wait from the close. How near it comes to real runs is for the
+//! benchmark to show.
 
 use crate::{Expect, bulkhead, example};
 use serde_json::Value as Json;
@@ -17,11 +18,20 @@ fn the_forecast_follows_the_declared_network_and_the_size_of_the_results() {
     let near = wait("tender", "--for-rtt-ms 60 --for-mbit 1000");
     let far = wait("tender", "--for-rtt-ms 600 --for-mbit 1000");
     let narrow = wait("tender", "--for-rtt-ms 60 --for-mbit 100");
-    assert!(seconds(&far, "hops_s") > 5.0 * seconds(&near, "hops_s"), "{near} {far}");
-    assert!(seconds(&narrow, "delivery_s") > 5.0 * seconds(&near, "delivery_s"), "{near} {narrow}");
+    assert!(
+        seconds(&far, "hops_s") > 5.0 * seconds(&near, "hops_s"),
+        "{near} {far}"
+    );
+    assert!(
+        seconds(&narrow, "delivery_s") > 5.0 * seconds(&near, "delivery_s"),
+        "{near} {narrow}"
+    );
     // A tender publishes every offer, and a lane one winner.
     let lane = wait("lane", "--for-rtt-ms 60 --for-mbit 1000");
-    assert!(seconds(&near, "delivery_s") > 10.0 * seconds(&lane, "delivery_s"), "{near} {lane}");
+    assert!(
+        seconds(&near, "delivery_s") > 10.0 * seconds(&lane, "delivery_s"),
+        "{near} {lane}"
+    );
 }
 
 #[test]
@@ -42,10 +52,16 @@ fn a_rule_that_would_not_fit_its_window_gets_a_warning_and_is_still_explained() 
 #[test]
 fn rules_that_go_through_pairs_and_triples_are_explained_with_their_worst_case() {
     for (rule, least_depth) in [("pairs", 10_240 * 10_240), ("triples", 1)] {
-        let path = format!("{}/../engine/tests/loops/{rule}.bh", env!("CARGO_MANIFEST_DIR"));
+        let path = format!(
+            "{}/../engine/tests/loops/{rule}.bh",
+            env!("CARGO_MANIFEST_DIR")
+        );
         let printed = bulkhead("explain {} --json", &[&path]).succeeds();
         let cost = serde_json::from_str::<Json>(&printed).unwrap()["cost"].take();
         assert_eq!(cost["is_upper_bound"], false);
-        assert!(cost["full_slots"]["depth"].as_u64().unwrap() >= least_depth, "{cost}");
+        assert!(
+            cost["full_slots"]["depth"].as_u64().unwrap() >= least_depth,
+            "{cost}"
+        );
     }
 }

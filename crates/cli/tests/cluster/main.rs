@@ -8,7 +8,7 @@ mod bad_requests;
 mod documents;
 mod floods;
 mod forecast;
-mod lasting;
+mod persistent;
 mod processes;
 mod run;
 mod seen;
@@ -29,7 +29,9 @@ fn example(name: &str) -> PathBuf {
 
 fn files_in(path: &Path) -> Vec<PathBuf> {
     match fs::read_dir(path) {
-        Ok(entries) => entries.flat_map(|entry| files_in(&entry.unwrap().path())).collect(),
+        Ok(entries) => entries
+            .flat_map(|entry| files_in(&entry.unwrap().path()))
+            .collect(),
         Err(_) => vec![path.into()],
     }
 }
@@ -38,7 +40,11 @@ fn files_in(path: &Path) -> Vec<PathBuf> {
 fn bulkhead(words: &str, paths: &[&dyn AsRef<OsStr>]) -> Command {
     let (mut command, mut paths) = (Command::new(env!("CARGO_BIN_EXE_bulkhead")), paths.iter());
     for word in words.split(' ') {
-        command.arg(if word == "{}" { paths.next().unwrap().as_ref() } else { word.as_ref() });
+        command.arg(if word == "{}" {
+            paths.next().unwrap().as_ref()
+        } else {
+            word.as_ref()
+        });
     }
     command
 }
@@ -63,7 +69,11 @@ impl Expect for Command {
 }
 
 fn success(output: Output) -> String {
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     String::from_utf8(output.stdout).unwrap()
 }
 
@@ -73,9 +83,17 @@ struct Running(Child);
 impl Running {
     /// Runs `bulkhead up`, and waits until it says that it is.
     fn up(mut command: Command) -> Self {
-        let mut up = Self(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+        let mut up = Self(
+            command
+                .stdout(Stdio::piped())
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        );
         let mut line = String::new();
-        BufReader::new(up.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
+        BufReader::new(up.0.stdout.take().unwrap())
+            .read_line(&mut line)
+            .unwrap();
         assert!(line.starts_with("The cluster is up"), "{line}");
         up
     }
@@ -96,7 +114,10 @@ static CLUSTERS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 impl Turn {
     fn take() -> Self {
         let most = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
-        *CLUSTERS.1.wait_while(CLUSTERS.0.lock().unwrap(), |running| *running >= most).unwrap() += 1;
+        *CLUSTERS
+            .1
+            .wait_while(CLUSTERS.0.lock().unwrap(), |running| *running >= most)
+            .unwrap() += 1;
         Self
     }
 }

@@ -8,10 +8,14 @@ use tempfile::TempDir;
 
 /// The live processes that were given a file in this folder.
 pub fn nodes_in(folder: &Path) -> Vec<Pid> {
-    let is_node = |line: String| line.contains("--config") && line.contains(folder.to_str().unwrap());
+    let is_node =
+        |line: String| line.contains("--config") && line.contains(folder.to_str().unwrap());
     let processes = fs::read_dir("/proc").unwrap().flatten();
-    let nodes = processes.filter(|entry| fs::read_to_string(entry.path().join("cmdline")).is_ok_and(is_node));
-    nodes.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)).collect()
+    let nodes = processes
+        .filter(|entry| fs::read_to_string(entry.path().join("cmdline")).is_ok_and(is_node));
+    nodes
+        .filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
+        .collect()
 }
 
 pub fn until(holds: impl Fn() -> bool) {
@@ -28,7 +32,10 @@ fn end_a_run_with(signal: Signal) -> (TempDir, Option<i32>) {
     let (_turn, out) = (Turn::take(), TempDir::new().unwrap());
     let mut demo = bulkhead("demo --auctions 1 --window 3600 --out {}", &[&out.path()]);
     let mut demo = Running(demo.stderr(Stdio::null()).spawn().unwrap());
-    until(|| fs::read_to_string(out.path().join("history.jsonl")).is_ok_and(|it| it.contains("deploying")));
+    until(|| {
+        fs::read_to_string(out.path().join("history.jsonl"))
+            .is_ok_and(|it| it.contains("deploying"))
+    });
     let nodes = nodes_in(out.path());
     assert_eq!(nodes.len(), 14);
     kill_process(nodes[0], Signal::STOP).unwrap();

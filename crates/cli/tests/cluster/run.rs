@@ -1,7 +1,7 @@
 use crate::{Expect, Turn, bulkhead, example, files_in};
-use bulkhead_harness::report::Report;
+use bulkhead_devnet::report::Report;
 use bulkhead_language::ir::Program;
-use bulkhead_workload::{Arbitrary, Line, Tidewater, Workload, compare, evaluate};
+use bulkhead_workload::{Arbitrary, ResultRow, Tidewater, Workload, compare, evaluate};
 use serde_json::Value as Json;
 use std::{fs, path::Path};
 use tempfile::TempDir;
@@ -22,7 +22,9 @@ pub fn central(file: &Path) -> Program {
 }
 
 pub fn lines<T: serde::de::DeserializeOwned>(text: &str) -> Vec<T> {
-    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    text.lines()
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect()
 }
 
 pub struct Ran {
@@ -31,7 +33,8 @@ pub struct Ran {
     pub report: Report,
 }
 
-/// Runs a workload, and checks the results against the central program and the record against itself.
+/// Runs a workload, and checks the results against the central program and the record against
+/// itself.
 pub fn run(file: &Path, workload: &Workload, options: &str) -> Ran {
     let _turn = Turn::take();
     let folder = TempDir::new().unwrap();
@@ -42,16 +45,28 @@ pub fn run(file: &Path, workload: &Workload, options: &str) -> Ran {
     bulkhead("audit {}", &[&out.path()]).succeeds();
 
     let read = |name| fs::read_to_string(out.path().join(name)).unwrap();
-    let (program, results) = (central(file), lines::<Line>(&read("results.jsonl")));
+    let (program, results) = (central(file), lines::<ResultRow>(&read("results.jsonl")));
     let agreed = Workload::read(&out.path().join("agreed"), &program.interface).unwrap();
     assert_eq!(results.len(), workload.auctions.len());
     if !program.is_random() {
-        assert_eq!(compare(&evaluate(&program, &agreed, 0), &results), [], "{}", file.display());
+        assert_eq!(
+            compare(&evaluate(&program, &agreed, 0), &results),
+            [],
+            "{}",
+            file.display()
+        );
     }
     let report: Report = serde_json::from_str(&read("report.json")).unwrap();
-    assert_eq!((report.bids_sent, report.bids_saved), (workload.rows.len() as u64, agreed.rows.len() as u64));
-    assert_eq!((&report.named, &report.crashed), (&vec![], &vec![]));
-    Ran { out, agreed, report }
+    assert_eq!(
+        (report.bids_sent, report.bids_saved),
+        (workload.rows.len() as u64, agreed.rows.len() as u64)
+    );
+    assert_eq!((&report.blamed, &report.crashed), (&vec![], &vec![]));
+    Ran {
+        out,
+        agreed,
+        report,
+    }
 }
 
 pub fn small(rule: &str) -> Workload {
@@ -62,11 +77,19 @@ pub fn small(rule: &str) -> Workload {
 fn every_example_gives_the_results_of_its_central_program() {
     let files = files_in(example("lane").parent().unwrap()).into_iter();
     std::thread::scope(|scope| {
-        for file in files.filter(|file| file.extension().is_some_and(|extension| extension == "bh")) {
+        for file in files.filter(|file| file.extension().is_some_and(|extension| extension == "bh"))
+        {
             scope.spawn(move || {
-                let workload = Arbitrary { rounds: 3, equivocate: 0.02, ..Arbitrary::default() };
+                let workload = Arbitrary {
+                    rounds: 3,
+                    equivocate: 0.02,
+                    ..Arbitrary::default()
+                };
                 let workload = workload.generate(&central(&file).interface);
-                assert_eq!(run(&file, &workload, "").agreed.rows.len(), workload.rows.len());
+                assert_eq!(
+                    run(&file, &workload, "").agreed.rows.len(),
+                    workload.rows.len()
+                );
             });
         }
     });
@@ -78,9 +101,14 @@ fn the_options_change_no_result() {
     for options in ["--workers 3 --cold", "--naive --singly"] {
         let Ran { agreed, report, .. } = run(&example("lane"), &workload, options);
         assert_eq!(agreed.rows.len(), workload.rows.len());
-        assert_eq!(options.contains("singly"), report.sheets_sent == report.bids_sent);
+        assert_eq!(
+            options.contains("singly"),
+            report.sheets_sent == report.bids_sent
+        );
         assert!(report.exchanges > 0);
-        assert!(report.and_gates > 0 && report.operator_cpu_s > 0.0 && report.operator_sent_bytes > 0);
+        assert!(
+            report.and_gates > 0 && report.operator_cpu_s > 0.0 && report.operator_sent_bytes > 0
+        );
     }
 }
 
@@ -96,46 +124,90 @@ fn by_the_clock_a_bid_that_is_due_after_the_close_is_refused_and_left_out() {
 
     let events = |event: &'static str| history.iter().filter(move |line| line["event"] == event);
     let in_round_0 = |event| events(event).filter(|line| line["round"] == 0);
-    let due_us = in_round_0("closes").find_map(|line| line["close_us"].as_u64()).unwrap() + 7_000_000;
-    // A machine that stands still for seconds has an outage. Only a close that bidders were told of lets the bid in.
+    let due_us = in_round_0("closes")
+        .find_map(|line| line["close_us"].as_u64())
+        .unwrap()
+        + 7_000_000;
+    // A machine that stands still for seconds has an outage. Only a close that bidders were told of
+    // lets the bid in.
     if in_round_0("moved").any(|line| line["moved_to_us"].as_u64() >= Some(due_us)) {
         return;
     }
-    assert!(agreed.rows.iter().all(|row| row.at_ms != too_late), "the late bid counts");
-    // A client that has read the round's results turns the bid down itself. Other sheets may be late as well.
-    let its_sheet = events("placed").find(|line| line["due_us"] == due_us).map(|line| &line["sheet"]);
+    assert!(
+        agreed.rows.iter().all(|row| row.at_ms != too_late),
+        "the late bid counts"
+    );
+    // A client that has read the round's results turns the bid down itself. Other sheets may be
+    // late as well.
+    let its_sheet = events("placed")
+        .find(|line| line["due_us"] == due_us)
+        .map(|line| &line["sheet"]);
     let is_refused =
         events("refused").any(|line| Some(&line["sheet"]) == its_sheet && line["reason"] == "Late");
-    assert!(is_refused || count("rejected") == 1, "its sender is not told");
+    assert!(
+        is_refused || count("rejected") == 1,
+        "its sender is not told"
+    );
 }
 
 #[test]
 fn a_repeated_row_is_a_resend_and_a_forbidden_one_harms_nobody() {
-    let mut workload =
-        Tidewater { equivocate: 0.0, ..SMALL }.generate(&central(&example("lane")).interface).unwrap();
-    let offer = workload.rows.iter().find(|row| row.input == 1).unwrap().clone();
-    let mut forbidden = workload.rows.iter().find(|row| row.input == 0).unwrap().clone();
+    let mut workload = Tidewater {
+        equivocate: 0.0,
+        ..SMALL
+    }
+    .generate(&central(&example("lane")).interface)
+    .unwrap();
+    let offer = workload
+        .rows
+        .iter()
+        .find(|row| row.input == 1)
+        .unwrap()
+        .clone();
+    let mut forbidden = workload
+        .rows
+        .iter()
+        .find(|row| row.input == 0)
+        .unwrap()
+        .clone();
     (forbidden.party, forbidden.at_ms) = (offer.party, offer.at_ms);
     workload.rows.extend([
         offer.clone(),
-        bulkhead_workload::Row { at_ms: offer.at_ms + 1, ..offer },
+        bulkhead_workload::Row {
+            at_ms: offer.at_ms + 1,
+            ..offer
+        },
         forbidden,
     ]);
     let Ran { agreed, report, .. } = run(&example("lane"), &workload, "");
-    assert_eq!((agreed.rows.len(), report.named_bidders), (workload.rows.len() - 1, vec![]));
+    assert_eq!(
+        (agreed.rows.len(), report.named_bidders),
+        (workload.rows.len() - 1, vec![])
+    );
 }
 
 #[test]
 fn the_demo_checks_itself() {
     let _turn = Turn::take();
-    assert!(bulkhead("demo --auctions 20 --bids 20", &[]).succeeds().contains("All 20 results are right"));
+    assert!(
+        bulkhead("demo --auctions 20 --bids 20", &[])
+            .succeeds()
+            .contains("All 20 results are right")
+    );
 }
 
 #[test]
 fn a_market_with_more_parties_than_the_open_files_allow_is_played_in_turns() {
     let lane = example("lane");
     let program = central(&lane);
-    let sparse = Tidewater { auctions: 30, bids: 5, carriers: 30, shippers: 20, equivocate: 0.0, ..SMALL };
+    let sparse = Tidewater {
+        auctions: 30,
+        bids: 5,
+        carriers: 30,
+        shippers: 20,
+        equivocate: 0.0,
+        ..SMALL
+    };
     let workload = sparse.generate(&program.interface).unwrap();
     let _turn = Turn::take();
     let folder = TempDir::new().unwrap();
@@ -144,11 +216,21 @@ fn a_market_with_more_parties_than_the_open_files_allow_is_played_in_turns() {
 
     // The links of 50 parties alone would take 350 files.
     let mut limited = std::process::Command::new("sh");
-    limited.args(["-c", r#"ulimit -n 256 && exec "$@""#, "sh", env!("CARGO_BIN_EXE_bulkhead"), "run"]);
-    limited.args([&lane, folder.path()]).args(["--singly", "--patience", "120", "--out"]).arg(out.path());
+    limited.args([
+        "-c",
+        r#"ulimit -n 256 && exec "$@""#,
+        "sh",
+        env!("CARGO_BIN_EXE_bulkhead"),
+        "run",
+    ]);
+    limited
+        .args([&lane, folder.path()])
+        .args(["--singly", "--patience", "120", "--out"])
+        .arg(out.path());
     limited.succeeds();
 
     bulkhead("audit {}", &[&out.path()]).succeeds();
-    let results = lines::<Line>(&fs::read_to_string(out.path().join("results.jsonl")).unwrap());
+    let results =
+        lines::<ResultRow>(&fs::read_to_string(out.path().join("results.jsonl")).unwrap());
     assert_eq!(compare(&evaluate(&program, &workload, 0), &results), []);
 }

@@ -15,18 +15,30 @@ fn a_bid_for_a_round_that_has_closed_does_not_land_on_the_next_rounds_auction() 
     let auctions = dir.join("auctions.csv");
     let cluster = dir.join("cluster.toml");
     fs::write(&auctions, "shipper,miles\nshipper-0,10\n").unwrap();
-    let _up = Running::up(bulkhead("up {} {} --auctions {}", &[&dir, &example("lane"), &auctions]));
+    let _up = Running::up(bulkhead(
+        "up {} {} --auctions {}",
+        &[&dir, &example("lane"), &auctions],
+    ));
     let home = dir.join("bidders/carrier-0");
     let carrier = |words: &str| bulkhead(&format!("bidder {{}} {words}"), &[&home]);
 
-    assert_eq!(lines::<Json>(&carrier("auctions").succeeds())[0]["round"], 0);
+    assert_eq!(
+        lines::<Json>(&carrier("auctions").succeeds())[0]["round"],
+        0
+    );
     bulkhead("admin --cluster {} close lane --round 0", &[&cluster]).succeeds();
     carrier("--round 0 results").succeeds();
 
     let refusal = carrier(BID).fails();
-    assert!(refusal.contains("round 0") && refusal.contains("has closed"), "{refusal}");
+    assert!(
+        refusal.contains("round 0") && refusal.contains("has closed"),
+        "{refusal}"
+    );
     assert_eq!(carrier("--round 1 sheets").succeeds(), "");
 
-    assert_eq!(lines::<Json>(&carrier("auctions").succeeds())[0]["round"], 1);
+    assert_eq!(
+        lines::<Json>(&carrier("auctions").succeeds())[0]["round"],
+        1
+    );
     assert_eq!(lines::<Json>(&carrier(BID).succeeds())[0]["round"], 1);
 }

@@ -1,4 +1,4 @@
-//! Lasting state belongs to its key, whatever number and shard a round gives it.
+//! Persistent state belongs to its key, whatever number and shard a round gives it.
 
 use crate::{
     Expect, Running, Turn, bulkhead,
@@ -21,13 +21,23 @@ program account(shipper: Shipper) {
     output balance to shipper = declassify balance to {read: shipper};
 }";
 
-/// Writes the program and a workload of four rounds into a folder. The tables come without their headers.
+/// Writes the program and a workload of four rounds into a folder. The tables come without their
+/// headers.
 fn write(folder: &TempDir, key: &str, auctions: &str, deposits: &str) -> PathBuf {
     let file = |name: &str, text: &str| fs::write(folder.path().join(name), text).unwrap();
     file("account.bh", &ACCOUNT.replace("KEY", key));
-    file("workload.json", r#"{"program":"account","roles":{"shipper":3},"rounds":4,"window_ms":1000}"#);
-    file("auctions.csv", &format!("round,auction,shipper\n{auctions}"));
-    file("deposit.csv", &format!("round,auction,party,slot,version,at_ms,value\n{deposits}"));
+    file(
+        "workload.json",
+        r#"{"program":"account","roles":{"shipper":3},"rounds":4,"window_ms":1000}"#,
+    );
+    file(
+        "auctions.csv",
+        &format!("round,auction,shipper\n{auctions}"),
+    );
+    file(
+        "deposit.csv",
+        &format!("round,auction,party,slot,version,at_ms,value\n{deposits}"),
+    );
     folder.path().join("account.bh")
 }
 
@@ -40,8 +50,11 @@ fn a_shipper_is_never_sent_the_balance_of_whoever_had_its_number() {
 
     // The author does what the compiler says, if it says anything.
     let file = write(&folder, "", auctions, deposits);
-    let advice = String::from_utf8(bulkhead("check {}", &[&file]).output().unwrap().stderr).unwrap();
-    let line = advice.split_once("help: write `").and_then(|(_, rest)| rest.split('`').next());
+    let advice =
+        String::from_utf8(bulkhead("check {}", &[&file]).output().unwrap().stderr).unwrap();
+    let line = advice
+        .split_once("help: write `")
+        .and_then(|(_, rest)| rest.split('`').next());
     write(&folder, line.unwrap_or(""), auctions, deposits);
 
     let workload = Workload::read(folder.path(), &central(&file).interface).unwrap();
@@ -53,20 +66,31 @@ fn a_shipper_is_never_sent_the_balance_of_whoever_had_its_number() {
         received,
         balances.map(|(shipper, sum)| json!({format!("shipper-{shipper}"): {"balance": sum}}))
     );
-    assert_eq!(lines::<Json>(&bulkhead("eval {} {}", &[&file, &folder.path()]).succeeds()), results);
+    assert_eq!(
+        lines::<Json>(&bulkhead("eval {} {}", &[&file, &folder.path()]).succeeds()),
+        results
+    );
 }
 
 #[test]
 fn two_auctions_of_a_round_with_one_key_are_refused() {
     let folder = TempDir::new().unwrap();
-    let file = write(&folder, "state per shipper;", "0,0,shipper-1\n0,1,shipper-2\n0,2,shipper-1\n", "");
+    let file = write(
+        &folder,
+        "state per shipper;",
+        "0,0,shipper-1\n0,1,shipper-2\n0,2,shipper-1\n",
+        "",
+    );
     let refusal = "auctions 0 and 2 of round 0 have the same key (shipper = shipper-1)";
     let is_refused = |mut command: std::process::Command| {
         let said = command.fails();
         assert!(said.contains(refusal), "{said}");
     };
     is_refused(bulkhead("eval {} {}", &[&file, &folder.path()]));
-    is_refused(bulkhead("run {} {} --out {}", &[&file, &folder.path(), &folder.path().join("out")]));
+    is_refused(bulkhead(
+        "run {} {} --out {}",
+        &[&file, &folder.path(), &folder.path().join("out")],
+    ));
 
     let _turn = Turn::take();
     let home = folder.path().join("cluster");
@@ -77,7 +101,12 @@ fn two_auctions_of_a_round_with_one_key_are_refused() {
     bulkhead("admin --cluster {} deploy {}", &[&cluster, &file]).succeeds();
     is_refused(list());
     // Listing the same again is no clash, and one with what is listed already is.
-    write(&folder, "state per shipper;", "0,0,shipper-1\n0,1,shipper-2\n", "");
+    write(
+        &folder,
+        "state per shipper;",
+        "0,0,shipper-1\n0,1,shipper-2\n",
+        "",
+    );
     list().succeeds();
     list().succeeds();
     write(&folder, "state per shipper;", "0,2,shipper-1\n", "");

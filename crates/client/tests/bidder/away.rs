@@ -2,34 +2,56 @@
 
 use crate::{exchange::*, set_reserves, test, test_with, won};
 use bulkhead_client::{Ending, Error, Fate, Focus, Order};
-use bulkhead_primitives::{Epoch, Window};
-use bulkhead_protocol::{admin::Request, bidder::Reply, ledger::REMEMBERED_ROUNDS, operator::Policy};
+use bulkhead_primitives::{SeedEpoch, Window};
+use bulkhead_protocol::{
+    admin::Request, bidder::Reply, ledger::REMEMBERED_ROUNDS, operator::Policy,
+};
 use serde_json::json;
 use std::{sync::Arc, time::Duration};
 
 fn quick_to_erase() -> Setup {
-    Setup { policy: Policy { old_seeds_s: 1, ..Policy::default() }, ..Setup::default() }
+    Setup {
+        policy: Policy {
+            old_seeds_s: 1,
+            ..Policy::default()
+        },
+        ..Setup::default()
+    }
 }
 
 /// The two rounds that are open keep their epoch. The next one has the new seeds.
-async fn renew(exchange: &Exchange, epoch: Epoch) {
-    exchange.admin.survey(&Request::Renew { epoch }, 7, Duration::from_secs(5)).await;
-    exchange.admin.until(7, |status| (status.epoch == epoch).then_some(())).await;
+async fn renew(exchange: &Exchange, epoch: SeedEpoch) {
+    exchange
+        .admin
+        .survey(&Request::Renew { epoch }, 7, Duration::from_secs(5))
+        .await;
+    exchange
+        .admin
+        .until(7, |status| (status.epoch == epoch).then_some(()))
+        .await;
 }
 
 async fn close(exchange: &Exchange, round: u64) {
     let window = Window { round, ..WINDOW };
     exchange.admin.close(window).await;
-    exchange.admin.until(7, |status| (status.deployments[0].published >= Some(window)).then_some(())).await;
+    exchange
+        .admin
+        .until(7, |status| {
+            (status.deployments[0].published >= Some(window)).then_some(())
+        })
+        .await;
 }
 
 /// Renews the seeds, and closes rounds from this one on until no operator has any but the new ones.
-async fn erase(exchange: &Exchange, new_epoch: Epoch, first_open_round: u64) {
+async fn erase(exchange: &Exchange, new_epoch: SeedEpoch, first_open_round: u64) {
     renew(exchange, new_epoch).await;
     for round in first_open_round..first_open_round + 3 {
         close(exchange, round).await;
     }
-    exchange.admin.until(7, |status| (status.seeds == [new_epoch]).then_some(())).await;
+    exchange
+        .admin
+        .until(7, |status| (status.seeds == [new_epoch]).then_some(()))
+        .await;
     // The workers hear of it a moment after their control nodes.
     exchange.world.sleep(Duration::from_secs(1)).await;
 }
@@ -44,7 +66,10 @@ fn a_winner_that_is_away_until_the_seeds_are_erased_still_reads_its_award() {
         drop(before);
 
         erase(&exchange, 1, 0).await;
-        assert_eq!(exchange.results(&exchange.client(CARRIER).await).await, [(0, won(500))]);
+        assert_eq!(
+            exchange.results(&exchange.client(CARRIER).await).await,
+            [(0, won(500))]
+        );
     });
 }
 
@@ -59,10 +84,27 @@ fn a_winner_that_has_lost_its_folder_too_gets_an_error_and_the_public_results() 
 
         erase(&exchange, 1, 0).await;
         let after = exchange.client(CARRIER).await;
-        assert!(matches!(after.results(WINDOW, &Focus::OWN).await, Err(Error::Expired(WINDOW))));
-        let result = after.readable_results(WINDOW, &Focus::OWN).await.unwrap().results.remove(0);
-        let Ending::Result { public, private: None } = &result.ending else { panic!("it is not as it was") };
-        assert_eq!(json!(exchange.engine.public(public).unwrap()), json!({"winner": "carrier-0"}));
+        assert!(matches!(
+            after.results(WINDOW, &Focus::OWN).await,
+            Err(Error::Expired(WINDOW))
+        ));
+        let result = after
+            .readable_results(WINDOW, &Focus::OWN)
+            .await
+            .unwrap()
+            .results
+            .remove(0);
+        let Ending::Result {
+            public,
+            private: None,
+        } = &result.ending
+        else {
+            panic!("it is not as it was")
+        };
+        assert_eq!(
+            json!(exchange.engine.public(public).unwrap()),
+            json!({"winner": "carrier-0"})
+        );
         assert!(result.is_unreadable);
     });
 }
@@ -81,7 +123,11 @@ fn a_winner_that_is_away_until_the_ledger_has_forgotten_its_round_still_reads_it
             close(&exchange, round).await;
         }
         let after = exchange.client(CARRIER).await;
-        let reading = exchange.world.host().timeout(Duration::from_secs(60), exchange.results(&after)).await;
+        let reading = exchange
+            .world
+            .host()
+            .timeout(Duration::from_secs(60), exchange.results(&after))
+            .await;
         assert_eq!(reading, Some(vec![(0, won(500))]));
     });
 }
@@ -89,7 +135,8 @@ fn a_winner_that_is_away_until_the_ledger_has_forgotten_its_round_still_reads_it
 #[test]
 fn public_results_wait_for_no_keys() {
     test(|exchange| async move {
-        let no_keys: Lie = Arc::new(|_, reply| (!matches!(reply, Reply::PadKeys { .. })).then_some(reply));
+        let no_keys: Lie =
+            Arc::new(|_, reply| (!matches!(reply, Reply::PadKeys { .. })).then_some(reply));
         let shipper = exchange.client_hearing(SHIPPER, no_keys).await;
         let results = exchange.results(&shipper).await;
         assert_eq!(results[0], (0, json!([{"winner": null}, null])));
@@ -123,11 +170,23 @@ const ROYALTY: &str = "
 #[test]
 fn a_bid_that_pays_out_in_an_epoch_that_its_bidder_never_saw_is_still_read() {
     let auctions = vec![vec![SHIPPER.to_word(), 100]];
-    let setup = Setup { source: ROYALTY, auctions: auctions.clone(), ..quick_to_erase() };
+    let setup = Setup {
+        source: ROYALTY,
+        auctions: auctions.clone(),
+        ..quick_to_erase()
+    };
     test_with(setup, |exchange| async move {
         let before = exchange.client(CARRIER).await;
         assert_eq!(
-            send(&before, Order { input: 0, value: Some(json!(700)), ..offer(0, 0) }).await,
+            send(
+                &before,
+                Order {
+                    input: 0,
+                    value: Some(json!(700)),
+                    ..offer(0, 0)
+                }
+            )
+            .await,
             Fate::Saved
         );
         exchange.machine(CARRIER).crash();
@@ -138,8 +197,13 @@ fn a_bid_that_pays_out_in_an_epoch_that_its_bidder_never_saw_is_still_read() {
         erase(&exchange, 2, 3).await;
 
         let after = exchange.client(CARRIER).await;
-        let published = after.results(Window { round: 2, ..WINDOW }, &Focus::OWN).await.unwrap();
-        let Ending::Result { private, .. } = &published.results[0].ending else { panic!("it was aborted") };
+        let published = after
+            .results(Window { round: 2, ..WINDOW }, &Focus::OWN)
+            .await
+            .unwrap();
+        let Ending::Result { private, .. } = &published.results[0].ending else {
+            panic!("it was aborted")
+        };
         assert_eq!(json!(private), json!({"paid": 701}));
     });
 }
@@ -151,7 +215,14 @@ fn a_bid_for_a_round_that_the_operators_have_forgotten_is_told_that_it_has_close
             close(&exchange, round).await;
         }
         let carrier = exchange.client(CARRIER).await;
-        let rejection = carrier.submit(WINDOW, vec![offer(0, 400)]).await.err().unwrap();
-        assert_eq!(rejection.to_string(), "order 0: round 0 has closed for this input");
+        let rejection = carrier
+            .submit(WINDOW, vec![offer(0, 400)])
+            .await
+            .err()
+            .unwrap();
+        assert_eq!(
+            rejection.to_string(),
+            "order 0: round 0 has closed for this input"
+        );
     });
 }

@@ -4,7 +4,7 @@ use crate::{A_WHILE, exchange::*, set_reserves, test, tree_of, won};
 use bulkhead_client::{Client, Fate, Focus, Published};
 use bulkhead_primitives::{OperatorId, Outcome, Signed, Time, merkle};
 use bulkhead_protocol::{admin::Phase, bidder::Reply};
-use bulkhead_simulator::Weather;
+use bulkhead_simulator::LinkConditions;
 use parking_lot::Mutex;
 use std::{
     sync::{Arc, OnceLock},
@@ -51,7 +51,10 @@ fn no_certificates() -> Lie {
 fn slow_control_nodes(exchange: &Exchange) {
     let delay = Duration::from_millis(30)..Duration::from_millis(31);
     for operator in 0..7 {
-        exchange.node(operator, 0).set_weather(Some(Weather { delay: delay.clone(), ..Weather::CALM }));
+        exchange.node(operator, 0).set_weather(Some(LinkConditions {
+            delay: delay.clone(),
+            ..LinkConditions::CALM
+        }));
     }
 }
 
@@ -83,7 +86,10 @@ fn four_signatures_open_nothing_and_the_bidder_goes_on_asking_their_signers() {
         slow_control_nodes(&exchange);
         let carrier = winner(&exchange, lie).await;
         let recovering = async {
-            exchange.admin.until(7, |status| status.deployments[0].published).await;
+            exchange
+                .admin
+                .until(7, |status| status.deployments[0].published)
+                .await;
             exchange.world.sleep(A_WHILE).await;
             *is_deaf.lock() = false;
         };
@@ -154,12 +160,16 @@ fn two_operators_that_sign_another_head_first_are_neither_believed_nor_a_fork() 
 }
 
 #[test]
-fn a_result_that_no_operator_had_published_comes_back_the_same_after_a_power_cut_and_two_wiped_disks() {
+fn a_result_that_no_operator_had_published_comes_back_the_same_after_a_power_cut_and_two_wiped_disks()
+ {
     test(|mut exchange| async move {
         slow_control_nodes(&exchange);
-        // The power is cut in the millisecond after the control nodes get their five signatures, while they flush.
+        // The power is cut in the millisecond after the control nodes get their five signatures,
+        // while they flush.
         for operator in 0..7 {
-            exchange.node(operator, 0).set_flush_time_max(Duration::from_secs(1));
+            exchange
+                .node(operator, 0)
+                .set_flush_time_max(Duration::from_secs(1));
         }
         let carrier = winner(&exchange, no_certificates()).await;
         let before = watch_and_close(&exchange, &carrier).await;
@@ -167,7 +177,9 @@ fn a_result_that_no_operator_had_published_comes_back_the_same_after_a_power_cut
             for number in 0..3 {
                 exchange.node(operator, number).crash();
             }
-            exchange.node(operator, 0).set_flush_time_max(Duration::from_millis(1));
+            exchange
+                .node(operator, 0)
+                .set_flush_time_max(Duration::from_millis(1));
         }
         for (signer, _) in &before.head.signatures[..2] {
             for number in 0..3 {
@@ -175,9 +187,17 @@ fn a_result_that_no_operator_had_published_comes_back_the_same_after_a_power_cut
             }
         }
         exchange.restart();
-        exchange.admin.until(7, |status| (status.phase == Phase::Ready).then_some(())).await;
+        exchange
+            .admin
+            .until(7, |status| (status.phase == Phase::Ready).then_some(()))
+            .await;
 
-        let after = exchange.client(CARRIER).await.results(WINDOW, &Focus::OWN).await.unwrap();
+        let after = exchange
+            .client(CARRIER)
+            .await
+            .results(WINDOW, &Focus::OWN)
+            .await
+            .unwrap();
         assert_eq!(after.head.statement, before.head.statement);
         assert!(after.results == before.results);
     });

@@ -1,4 +1,5 @@
-//! Seven real operators in the simulator, with `lane` deployed. A test may rewrite what a bidder hears.
+//! Seven real operators in the simulator, with `lane` deployed. A test may rewrite what a bidder
+//! hears.
 
 use bulkhead_client::{Admin, Client, Config, Ending, Fate, Focus, Order};
 use bulkhead_engine::Engine;
@@ -6,6 +7,7 @@ use bulkhead_host::{
     Host, LinkKind,
     backend::{Acceptor, Attempt, Backends, Connection, Network, Reader},
 };
+use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Committee, OperatorId, Party, PublicKey, SecretKey, Window, codec};
 use bulkhead_protocol::{
     admin::Phase,
@@ -15,7 +17,6 @@ use bulkhead_protocol::{
     motion::{Bidder, Change, Schedule},
     operator::Policy,
 };
-use bulkhead_sharing::Shape;
 use bulkhead_simulator::{Machine, World};
 use bytes::Bytes;
 use serde_json::{Value as Json, json};
@@ -26,7 +27,11 @@ use std::{
 };
 
 const LANE: &str = include_str!("../../../../examples/lane.bh");
-pub const WINDOW: Window = Window { deployment: 0, round: 0, stage: 0 };
+pub const WINDOW: Window = Window {
+    deployment: 0,
+    round: 0,
+    stage: 0,
+};
 pub const CARRIER: Party = Party { number: 0, role: 0 };
 pub const SHIPPER: Party = Party { number: 0, role: 1 };
 pub const AUCTIONS: usize = 3;
@@ -51,7 +56,12 @@ pub struct Setup {
 impl Default for Setup {
     fn default() -> Self {
         let auctions = vec![vec![SHIPPER.to_word(), 100]; AUCTIONS];
-        Self { source: LANE, auctions, quota: Quota::UNLIMITED, policy: Policy::default() }
+        Self {
+            source: LANE,
+            auctions,
+            quota: Quota::UNLIMITED,
+            policy: Policy::default(),
+        }
     }
 }
 
@@ -72,16 +82,34 @@ pub fn party_key(party: Party) -> SecretKey {
 
 pub fn offer(auction: u32, linehaul: u32) -> Order {
     let value = Some(json!({"linehaul": linehaul, "fuel": 0, "transit": 1}));
-    Order { auction, input: 1, slot: 0, version: None, value }
+    Order {
+        auction,
+        input: 1,
+        slot: 0,
+        version: None,
+        value,
+    }
 }
 
 pub fn terms(auction: u32, reserve: u32) -> Order {
-    Order { input: 0, value: Some(json!({"reserve": reserve, "max_transit": 9})), ..offer(auction, 0) }
+    Order {
+        input: 0,
+        value: Some(json!({"reserve": reserve, "max_transit": 9})),
+        ..offer(auction, 0)
+    }
 }
 
 /// Submits one order, and waits for its fate.
 pub async fn send(client: &Client, order: Order) -> Fate {
-    client.submit(WINDOW, vec![order]).await.unwrap().remove(0).verdict().await.unwrap().fate
+    client
+        .submit(WINDOW, vec![order])
+        .await
+        .unwrap()
+        .remove(0)
+        .verdict()
+        .await
+        .unwrap()
+        .fate
 }
 
 impl Exchange {
@@ -89,29 +117,66 @@ impl Exchange {
         Self::set_up(world, Setup::default()).await
     }
 
-    pub async fn set_up(world: World, Setup { source, auctions, quota, policy }: Setup) -> Self {
+    pub async fn set_up(
+        world: World,
+        Setup {
+            source,
+            auctions,
+            quota,
+            policy,
+        }: Setup,
+    ) -> Self {
         let contact = |operator: OperatorId| Contact {
             key: operator_key(operator).public().clone(),
             control: format!("{operator}:100"),
-            gateways: (1..=WORKERS).map(|number| format!("{operator}:10{number}")).collect(),
+            gateways: (1..=WORKERS)
+                .map(|number| format!("{operator}:10{number}"))
+                .collect(),
         };
-        let cluster = Cluster { operators: Committee::Seven.operators().map(contact).collect() };
+        let cluster = Cluster {
+            operators: Committee::Seven.operators().map(contact).collect(),
+        };
         for operator in Committee::Seven.operators() {
             boot(&world, &cluster, operator, policy);
         }
         let admin = Admin::of_all(&world.host(), &cluster, &admin_key()).unwrap();
-        admin.until(7, |status| (status.phase == Phase::Ready).then_some(())).await;
-
-        let engine = Engine::new(bulkhead_compiler::compile(source, Default::default()).unwrap().into());
-        let program = bulkhead_deployment::describe("lane", source, &engine, 1, Shape::SMALL).into();
-        let bidder = |party| Bidder { party, key: party_key(party).public().clone(), quota };
-        admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await.unwrap();
         admin
-            .change(Change::Admit { deployment: 0, bidders: [CARRIER, SHIPPER].map(bidder).into() })
+            .until(7, |status| (status.phase == Phase::Ready).then_some(()))
+            .await;
+
+        let engine = Engine::new(
+            bulkhead_compiler::compile(source, Default::default())
+                .unwrap()
+                .into(),
+        );
+        let program =
+            bulkhead_deployment::describe("lane", source, &engine, 1, TripleLayout::SMALL).into();
+        let bidder = |party| Bidder {
+            party,
+            key: party_key(party).public().clone(),
+            quota,
+        };
+        admin
+            .change(Change::Deploy {
+                program,
+                schedule: Schedule::BY_HAND,
+            })
+            .await
+            .unwrap();
+        admin
+            .change(Change::Admit {
+                deployment: 0,
+                bidders: [CARRIER, SHIPPER].map(bidder).into(),
+            })
             .await
             .unwrap();
         admin.list(0, 0, 0, auctions).await.unwrap();
-        Self { world, admin, engine, policy }
+        Self {
+            world,
+            admin,
+            engine,
+            policy,
+        }
     }
 
     /// Starts every operator again, and an administrator that has no links from before.
@@ -125,7 +190,8 @@ impl Exchange {
 
     /// Number 0 is the control node, and the rest are workers.
     pub fn node(&self, operator: u8, number: usize) -> Machine {
-        self.world.machine(&format!("operator-{operator}:10{number}"))
+        self.world
+            .machine(&format!("operator-{operator}:10{number}"))
     }
 
     pub fn machine(&self, party: Party) -> Machine {
@@ -133,39 +199,77 @@ impl Exchange {
     }
 
     pub fn config(&self, party: Party) -> Config {
-        let config = Config::new(self.admin.cluster().clone(), "lane".into(), party_key(party));
-        Config { engine: Some(self.engine.clone()), ..config }
+        let config = Config::new(
+            self.admin.cluster().clone(),
+            "lane".into(),
+            party_key(party),
+        );
+        Config {
+            engine: Some(self.engine.clone()),
+            ..config
+        }
     }
 
     pub async fn client(&self, party: Party) -> Client {
-        self.client_hearing(party, Arc::new(|_, reply| Some(reply))).await
+        self.client_hearing(party, Arc::new(|_, reply| Some(reply)))
+            .await
     }
 
     /// Boots the party's machine, on whatever its disk holds.
     pub async fn client_hearing(&self, party: Party, lie: Lie) -> Client {
         let backends = self.machine(party).boot().backends().clone();
-        let network = Arc::new(Lying { network: backends.network.clone(), lie });
-        Client::start(Host::new(Backends { network, ..backends }), self.config(party)).await.unwrap()
+        let network = Arc::new(Lying {
+            network: backends.network.clone(),
+            lie,
+        });
+        Client::start(
+            Host::new(Backends {
+                network,
+                ..backends
+            }),
+            self.config(party),
+        )
+        .await
+        .unwrap()
     }
 
-    /// Closes the window, and gives each of the client's auctions with its public and private outputs.
+    /// Closes the window, and gives each of the client's auctions with its public and private
+    /// outputs.
     pub async fn results(&self, client: &Client) -> Vec<(u32, Json)> {
         self.admin.close(WINDOW).await;
         let show = |ending: &Ending| match ending {
-            Ending::Result { public, private } => json!([self.engine.public(public).unwrap(), private]),
+            Ending::Result { public, private } => {
+                json!([self.engine.public(public).unwrap(), private])
+            }
             Ending::Abort { .. } => json!("abort"),
         };
         let published = client.results(WINDOW, &Focus::OWN).await.unwrap();
-        assert!(published.results.iter().all(|result| result.named.is_empty()), "an honest bidder was named");
-        published.results.iter().map(|result| (result.auction, show(&result.ending))).collect()
+        assert!(
+            published
+                .results
+                .iter()
+                .all(|result| result.blamed.is_empty()),
+            "an honest bidder was named"
+        );
+        published
+            .results
+            .iter()
+            .map(|result| (result.auction, show(&result.ending)))
+            .collect()
     }
 }
 
 fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) {
-    let Contact { control, gateways, .. } = cluster.operators[operator.index()].clone();
+    let Contact {
+        control, gateways, ..
+    } = cluster.operators[operator.index()].clone();
     let key = operator_key(operator);
     for address in gateways.clone() {
-        let (host, listen, control) = (world.machine(&address).boot(), address.clone(), control.clone());
+        let (host, listen, control) = (
+            world.machine(&address).boot(),
+            address.clone(),
+            control.clone(),
+        );
         let config = bulkhead_worker::Config {
             control,
             listen,
@@ -175,13 +279,21 @@ fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) 
             memory_bytes: policy.memory_bytes(),
             circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
         };
-        host.spawn(bulkhead_worker::run(host.clone(), config, key.clone())).detach();
+        host.spawn(bulkhead_worker::run(host.clone(), config, key.clone()))
+            .detach();
     }
     let host = world.machine(&control).boot();
     let cluster = cluster.clone();
     let admin = admin_key().public().clone();
-    let config = bulkhead_control::Config { cluster, listen: control, admin, workers: gateways, policy };
-    host.spawn(bulkhead_control::run(host.clone(), config, key)).detach();
+    let config = bulkhead_control::Config {
+        cluster,
+        listen: control,
+        admin,
+        workers: gateways,
+        policy,
+    };
+    host.spawn(bulkhead_control::run(host.clone(), config, key))
+        .detach();
 }
 
 struct Lying {
@@ -190,7 +302,11 @@ struct Lying {
 }
 
 impl Network for Lying {
-    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
+    fn listen<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+    ) -> Attempt<'a, Box<dyn Acceptor>> {
         self.network.listen(address, key)
     }
 
@@ -203,9 +319,19 @@ impl Network for Lying {
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
             let connection = self.network.connect(address, key, peer, kind).await?;
-            let from = Committee::Seven.operators().find(|it| operator_key(*it).public() == peer).unwrap();
-            let reader = Box::new(Misheard { reader: connection.reader, from, lie: self.lie.clone() });
-            Ok(Connection { reader, ..connection })
+            let from = Committee::Seven
+                .operators()
+                .find(|it| operator_key(*it).public() == peer)
+                .unwrap();
+            let reader = Box::new(Misheard {
+                reader: connection.reader,
+                from,
+                lie: self.lie.clone(),
+            });
+            Ok(Connection {
+                reader,
+                ..connection
+            })
         })
     }
 }
@@ -217,7 +343,11 @@ struct Misheard {
 }
 
 impl Reader for Misheard {
-    fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
+    fn poll_read(
+        &mut self,
+        context: &mut Context,
+        frame_bytes_max: usize,
+    ) -> Poll<io::Result<Bytes>> {
         loop {
             let frame = ready!(self.reader.poll_read(context, frame_bytes_max))?;
             if let Some(reply) = (self.lie)(self.from, codec::decode(&frame).unwrap()) {

@@ -3,7 +3,7 @@
 use crate::{exchange::*, test};
 use bulkhead_client::{Client, Focus};
 use bulkhead_protocol::bidder::Reply;
-use bulkhead_simulator::Weather;
+use bulkhead_simulator::LinkConditions;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
@@ -29,12 +29,22 @@ fn counting(tally: &Arc<Mutex<Tally>>) -> Lie {
 
 fn set_round_trip(exchange: &Exchange, round_trip: Duration) {
     let delay = round_trip..round_trip + Duration::from_millis(10);
-    exchange.machine(CARRIER).set_weather(Some(Weather { delay, ..Weather::CALM }));
+    exchange.machine(CARRIER).set_weather(Some(LinkConditions {
+        delay,
+        ..LinkConditions::CALM
+    }));
 }
 
 async fn wait_for_results(exchange: &Exchange, client: &Client, seconds: u64) {
     let waiting = client.results(WINDOW, &Focus::OWN);
-    assert!(exchange.world.host().timeout(Duration::from_secs(seconds), waiting).await.is_none());
+    assert!(
+        exchange
+            .world
+            .host()
+            .timeout(Duration::from_secs(seconds), waiting)
+            .await
+            .is_none()
+    );
 }
 
 #[test]
@@ -62,6 +72,9 @@ fn a_bidder_whose_network_slows_down_soon_stops_dialling() {
         *tally.lock() = Tally::default();
         wait_for_results(&exchange, &carrier, 100).await;
         let tally = tally.lock();
-        assert!(tally.link_counts == 0 && tally.calendars <= 100, "{tally:?}");
+        assert!(
+            tally.link_counts == 0 && tally.calendars <= 100,
+            "{tally:?}"
+        );
     });
 }

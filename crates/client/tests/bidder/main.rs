@@ -13,10 +13,10 @@ use bulkhead_client::{Client, Config, Error, Fate, Focus, Order};
 use bulkhead_primitives::{OperatorId, Outcome, SecretKey, Signed, codec, merkle};
 use bulkhead_protocol::{
     bidder::Reply,
-    incarnation::{Incarnation, Scope},
+    incarnation::{NewIncarnation, Scope},
     motion::Change,
     receipt::Basis,
-    results::Excerpt,
+    results::ProvedResults,
     sheet::Refusal,
 };
 use bulkhead_simulator::Simulation;
@@ -57,8 +57,14 @@ async fn set_reserves(exchange: &Exchange, reserve: u32) {
 }
 
 /// The tree of a shard that has only the results in the carrier's excerpt.
-fn tree_of(excerpt: &Excerpt) -> merkle::Tree {
-    merkle::Tree::new(excerpt.results.iter().map(|result| result.digest(CARRIER).unwrap()).collect())
+fn tree_of(excerpt: &ProvedResults) -> merkle::Tree {
+    merkle::Tree::new(
+        excerpt
+            .results
+            .iter()
+            .map(|result| result.digest(CARRIER).unwrap())
+            .collect(),
+    )
 }
 
 fn deaf_to_receipts() -> Lie {
@@ -69,14 +75,27 @@ fn deaf_to_receipts() -> Lie {
 fn amending_and_withdrawing_work_with_two_operators_dead() {
     test(|exchange| async move {
         (0..3).for_each(|number| {
-            [1, 4].into_iter().for_each(|operator| exchange.node(operator, number).crash())
+            [1, 4]
+                .into_iter()
+                .for_each(|operator| exchange.node(operator, number).crash())
         });
         set_reserves(&exchange, 500).await;
         let carrier = exchange.client(CARRIER).await;
-        for order in [offer(0, 900), offer(0, 400), offer(1, 400), Order { value: None, ..offer(1, 0) }] {
+        for order in [
+            offer(0, 900),
+            offer(0, 400),
+            offer(1, 400),
+            Order {
+                value: None,
+                ..offer(1, 0)
+            },
+        ] {
             assert_eq!(send(&carrier, order).await, Fate::Saved);
         }
-        assert_eq!(exchange.results(&carrier).await, [(0, won(500)), (1, json!([{"winner": null}, null]))]);
+        assert_eq!(
+            exchange.results(&carrier).await,
+            [(0, won(500)), (1, json!([{"winner": null}, null]))]
+        );
     });
 }
 
@@ -84,16 +103,27 @@ fn amending_and_withdrawing_work_with_two_operators_dead() {
 fn a_bidder_that_crashes_sends_the_same_sheet_again() {
     test(|exchange| async move {
         set_reserves(&exchange, 500).await;
-        let order = Order { version: Some(1), ..offer(0, 400) };
+        let order = Order {
+            version: Some(1),
+            ..offer(0, 400)
+        };
         let before = exchange.client_hearing(CARRIER, deaf_to_receipts()).await;
-        let first = before.submit(WINDOW, vec![order.clone()]).await.unwrap().remove(0).sheet;
+        let first = before
+            .submit(WINDOW, vec![order.clone()])
+            .await
+            .unwrap()
+            .remove(0)
+            .sheet;
         exchange.world.sleep(A_WHILE).await;
         exchange.machine(CARRIER).crash();
         drop(before);
 
         let after = exchange.client(CARRIER).await;
         let again = after.submit(WINDOW, vec![order]).await.unwrap().remove(0);
-        assert_eq!((again.sheet, again.verdict().await.unwrap().fate), (first, Fate::Saved));
+        assert_eq!(
+            (again.sheet, again.verdict().await.unwrap().fate),
+            (first, Fate::Saved)
+        );
         assert_eq!(exchange.results(&after).await, [(0, won(500))]);
     });
 }
@@ -105,7 +135,11 @@ fn nothing_is_sent_that_is_not_on_disk() {
         carrier.get_ready(0, &[0]).await;
         carrier.flush().await.unwrap();
         exchange.machine(CARRIER).set_disk_full(true);
-        let ticket = carrier.submit(WINDOW, vec![offer(0, 400)]).await.unwrap().remove(0);
+        let ticket = carrier
+            .submit(WINDOW, vec![offer(0, 400)])
+            .await
+            .unwrap()
+            .remove(0);
         assert!(matches!(ticket.verdict().await, Err(Error::Stopped)));
         exchange.world.sleep(A_WHILE).await;
         assert_eq!(exchange.results(&carrier).await, []);
@@ -117,7 +151,17 @@ fn after_a_lost_disk_an_amendment_replaces_the_forgotten_bid() {
     test(|exchange| async move {
         set_reserves(&exchange, 500).await;
         let before = exchange.client(CARRIER).await;
-        assert_eq!(send(&before, Order { version: Some(1 << 60), ..offer(0, 900) }).await, Fate::Saved);
+        assert_eq!(
+            send(
+                &before,
+                Order {
+                    version: Some(1 << 60),
+                    ..offer(0, 900)
+                }
+            )
+            .await,
+            Fate::Saved
+        );
         exchange.machine(CARRIER).wipe();
         drop(before);
 
@@ -133,29 +177,38 @@ fn a_hidden_sheet_does_not_make_an_equivocator_of_a_bidder_that_lost_its_disk() 
         set_reserves(&exchange, 500).await;
         for _ in 0..2 {
             let hide: Lie = Arc::new(|_, reply| match reply {
-                Reply::MySheets { shard, after, .. } => {
-                    Some(Reply::MySheets { shard, after, sheets: Vec::new(), is_last: true })
-                }
+                Reply::MySheets { shard, after, .. } => Some(Reply::MySheets {
+                    shard,
+                    after,
+                    sheets: Vec::new(),
+                    is_last: true,
+                }),
                 reply => Some(reply),
             });
             let carrier = exchange.client_hearing(CARRIER, hide).await;
             assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
             exchange.machine(CARRIER).wipe();
         }
-        assert_eq!(exchange.results(&exchange.client(CARRIER).await).await, [(0, won(500))]);
+        assert_eq!(
+            exchange.results(&exchange.client(CARRIER).await).await,
+            [(0, won(500))]
+        );
     });
 }
 
-/// Each life is shown none of the sheets before it, and they all end up in the agreed set.
+/// Each incarnation is shown none of the sheets before it, and they all end up in the agreed set.
 #[test]
 fn nor_does_a_hidden_sheet_outrank_a_later_one() {
     test(|exchange| async move {
         set_reserves(&exchange, 500).await;
         for price in [900; 11].into_iter().chain([400]) {
             let hide: Lie = Arc::new(|_, reply| match reply {
-                Reply::MySheets { shard, after, .. } => {
-                    Some(Reply::MySheets { shard, after, sheets: Vec::new(), is_last: true })
-                }
+                Reply::MySheets { shard, after, .. } => Some(Reply::MySheets {
+                    shard,
+                    after,
+                    sheets: Vec::new(),
+                    is_last: true,
+                }),
                 reply => Some(reply),
             });
             let carrier = exchange.client_hearing(CARRIER, hide).await;
@@ -163,7 +216,10 @@ fn nor_does_a_hidden_sheet_outrank_a_later_one() {
             exchange.machine(CARRIER).wipe();
             exchange.world.sleep(Duration::from_secs(2)).await;
         }
-        assert_eq!(exchange.results(&exchange.client(CARRIER).await).await, [(0, won(500))]);
+        assert_eq!(
+            exchange.results(&exchange.client(CARRIER).await).await,
+            [(0, won(500))]
+        );
     });
 }
 
@@ -171,34 +227,61 @@ fn nor_does_a_hidden_sheet_outrank_a_later_one() {
 fn two_operators_that_lie_about_everything_and_answer_first_change_nothing() {
     test(|exchange| async move {
         set_reserves(&exchange, 500).await;
-        let (world, heard) =
-            (exchange.world.clone(), parking_lot::Mutex::new(std::collections::BTreeMap::new()));
+        let (world, heard) = (
+            exchange.world.clone(),
+            parking_lot::Mutex::new(std::collections::BTreeMap::new()),
+        );
         let lie: Lie = Arc::new(move |operator, mut reply| {
             if operator.0 >= 2 {
-                // The honest ones' first answers of each kind are lost, so the liars are always ahead.
-                let first = *heard.lock().entry(codec::encode(&reply)[0]).or_insert(world.now());
+                // The honest ones' first answers of each kind are lost, so the liars are always
+                // ahead.
+                let first = *heard
+                    .lock()
+                    .entry(codec::encode(&reply)[0])
+                    .or_insert(world.now());
                 return (world.now() > first + Duration::from_millis(200)).then_some(reply);
             }
             match &mut reply {
                 Reply::Welcome(welcome) => welcome.party = SHIPPER,
-                Reply::Auctions { epoch, auctions, .. } => {
+                Reply::Auctions {
+                    epoch, auctions, ..
+                } => {
                     *epoch += 1;
-                    auctions.iter_mut().for_each(|(_, parameters)| parameters[1] = 60_000);
+                    auctions
+                        .iter_mut()
+                        .for_each(|(_, parameters)| parameters[1] = 60_000);
                 }
-                Reply::PadKeys { keys, .. } => *keys = [&keys[..keys.len() - 1], &[0]].concat().into(),
+                Reply::PadKeys { keys, .. } => {
+                    *keys = [&keys[..keys.len() - 1], &[0]].concat().into()
+                }
                 Reply::Receipt(receipt) => {
                     let sheets = receipt.sheets.iter().map(|(_, id)| *id).collect();
-                    return Some(Reply::Refused { sheets, reason: Refusal::Late });
+                    return Some(Reply::Refused {
+                        sheets,
+                        reason: Refusal::Late,
+                    });
                 }
                 Reply::Results(excerpt) if operator.0 == 0 => excerpt.results.clear(),
-                Reply::Results(excerpt) => excerpt.results[0].outcome = Outcome::Abort { guilty: CARRIER },
+                Reply::Results(excerpt) => {
+                    excerpt.results[0].outcome = Outcome::Abort { guilty: CARRIER }
+                }
                 _ => {}
             }
             Some(reply)
         });
         let carrier = exchange.client_hearing(CARRIER, lie).await;
         let with_fuel = Some(json!({"linehaul": 300, "fuel": 1, "transit": 1}));
-        assert_eq!(send(&carrier, Order { value: with_fuel, ..offer(2, 0) }).await, Fate::Saved);
+        assert_eq!(
+            send(
+                &carrier,
+                Order {
+                    value: with_fuel,
+                    ..offer(2, 0)
+                }
+            )
+            .await,
+            Fate::Saved
+        );
         assert_eq!(exchange.results(&carrier).await, [(2, won(500))]);
     });
 }
@@ -217,7 +300,13 @@ fn true_results_that_were_not_asked_for_are_left_out() {
             }
             Some(reply)
         });
-        assert_eq!(exchange.results(&exchange.client_hearing(SHIPPER, keep).await).await.len(), AUCTIONS);
+        assert_eq!(
+            exchange
+                .results(&exchange.client_hearing(SHIPPER, keep).await)
+                .await
+                .len(),
+            AUCTIONS
+        );
 
         let swaps = Arc::new(parking_lot::Mutex::new(0));
         let counted = swaps.clone();
@@ -229,7 +318,12 @@ fn true_results_that_were_not_asked_for_are_left_out() {
             Reply::Results(_) if *counted.lock() < 2 => None,
             reply => Some(reply),
         });
-        assert_eq!(exchange.results(&exchange.client_hearing(CARRIER, swap).await).await, [(0, won(500))]);
+        assert_eq!(
+            exchange
+                .results(&exchange.client_hearing(CARRIER, swap).await)
+                .await,
+            [(0, won(500))]
+        );
         assert!(*swaps.lock() >= 2);
     });
 }
@@ -241,7 +335,9 @@ fn results_that_fit_a_head_which_five_did_not_sign_are_not_believed() {
         let forgeries = Arc::new(parking_lot::Mutex::new(0));
         let counted = forgeries.clone();
         let lie: Lie = Arc::new(move |operator, mut reply| {
-            let Reply::Results(excerpt) = &mut reply else { return Some(reply) };
+            let Reply::Results(excerpt) = &mut reply else {
+                return Some(reply);
+            };
             if operator.0 >= 2 {
                 return (*counted.lock() >= 2).then_some(reply);
             }
@@ -249,7 +345,8 @@ fn results_that_fit_a_head_which_five_did_not_sign_are_not_believed() {
             let tree = tree_of(excerpt);
             let publication = &mut excerpt.attestation;
             (publication.cleared.results, excerpt.proof) = (tree.root(), tree.prove([0]));
-            publication.head.statement.shards = merkle::Tree::new(vec![publication.cleared.leaf()]).root();
+            publication.head.statement.shards =
+                merkle::Tree::new(vec![publication.cleared.leaf()]).root();
             assert!(excerpt.is_covered(1, CARRIER));
             *counted.lock() += 1;
             Some(reply)
@@ -277,7 +374,11 @@ fn a_damaged_disk_may_stop_a_bidder_but_never_makes_it_panic() {
                 carrier.sheets(0).await?;
                 carrier.submit(WINDOW, vec![offer(0, 300)]).await
             };
-            let outcome = exchange.world.host().timeout(Duration::from_secs(1), go_on).await;
+            let outcome = exchange
+                .world
+                .host()
+                .timeout(Duration::from_secs(1), go_on)
+                .await;
             refusals += usize::from(matches!(outcome, Some(Err(_))));
         }
         assert!((30..270).contains(&refusals), "{refusals}");
@@ -287,27 +388,56 @@ fn a_damaged_disk_may_stop_a_bidder_but_never_makes_it_panic() {
 #[test]
 fn a_forged_receipt_and_a_superseded_one_do_not_count() {
     test(|exchange| async move {
-        let (carrier, renewed) = (exchange.client(CARRIER).await, Arc::new(AtomicBool::new(false)));
+        let (carrier, renewed) = (
+            exchange.client(CARRIER).await,
+            Arc::new(AtomicBool::new(false)),
+        );
         let (roster, is_renewed) = (carrier.roster().clone(), renewed.clone());
         exchange.machine(CARRIER).crash();
         drop(carrier);
-        // Operators 0 to 4 promise, but all know that operator 0 has restarted since. 5 and 6 cannot sign.
+        // Operators 0 to 4 promise, but all know that operator 0 has restarted since. 5 and 6
+        // cannot sign.
         let lie: Lie = Arc::new(move |operator, mut reply| {
-            let Reply::Receipt(receipt) = &mut reply else { return Some(reply) };
-            let (mut promise, restarted) = (receipt.promise.statement.clone(), OperatorId(0));
-            let restart =
-                Incarnation { scope: Scope::of(promise.shard), life: 1, nonce: [0; 16], folder: None };
-            let seen = vec![Signed::new(restart, &roster, restarted, &operator_key(restarted))];
-            promise.basis = match operator == restarted {
-                true => Basis::Book { life: is_renewed.load(Relaxed).into(), seen: Vec::new() },
-                false => Basis::Book { life: 0, seen },
+            let Reply::Receipt(receipt) = &mut reply else {
+                return Some(reply);
             };
-            let key = if operator.0 < 5 { operator_key(operator) } else { SecretKey::from_seed(&[77; 32]) };
+            let (mut promise, restarted) = (receipt.promise.statement.clone(), OperatorId(0));
+            let restart = NewIncarnation {
+                scope: Scope::of(promise.shard),
+                incarnation: 1,
+                nonce: [0; 16],
+                folder: None,
+            };
+            let seen = vec![Signed::new(
+                restart,
+                &roster,
+                restarted,
+                &operator_key(restarted),
+            )];
+            promise.basis = match operator == restarted {
+                true => Basis::Book {
+                    incarnation: is_renewed.load(Relaxed).into(),
+                    seen: Vec::new(),
+                },
+                false => Basis::Book {
+                    incarnation: 0,
+                    seen,
+                },
+            };
+            let key = if operator.0 < 5 {
+                operator_key(operator)
+            } else {
+                SecretKey::from_seed(&[77; 32])
+            };
             receipt.promise = Signed::new(promise, &roster, operator, &key);
             Some(reply)
         });
         let carrier = exchange.client_hearing(CARRIER, lie).await;
-        let ticket = carrier.submit(WINDOW, vec![offer(0, 400)]).await.unwrap().remove(0);
+        let ticket = carrier
+            .submit(WINDOW, vec![offer(0, 400)])
+            .await
+            .unwrap()
+            .remove(0);
         exchange.world.sleep(A_WHILE).await;
         let progress = carrier.sheets(0).await.unwrap().remove(0);
         assert_eq!((progress.receipts, progress.fate), (4, None));
@@ -322,9 +452,13 @@ fn a_bidder_moves_to_another_gateway_when_one_falls_silent() {
         let carrier = exchange.client(CARRIER).await;
         exchange.world.sleep(Duration::from_secs(1)).await;
         for number in [1, 2] {
-            let gateways: Vec<_> = (0..7).map(|operator| exchange.node(operator, number)).collect();
+            let gateways: Vec<_> = (0..7)
+                .map(|operator| exchange.node(operator, number))
+                .collect();
             let cut = |change: fn(&_, &_, &_)| {
-                gateways.iter().for_each(|it| change(&exchange.world, it, &exchange.machine(CARRIER)))
+                gateways
+                    .iter()
+                    .for_each(|it| change(&exchange.world, it, &exchange.machine(CARRIER)))
             };
             cut(bulkhead_simulator::World::cut);
             assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
@@ -344,10 +478,23 @@ fn a_late_sheet_is_told_so_and_one_in_the_agreed_set_gets_its_receipts() {
         drop(before);
 
         let after = exchange.client(CARRIER).await;
-        assert_eq!(send(&after, offer(1, 400)).await, Fate::Refused(Refusal::Late));
+        assert_eq!(
+            send(&after, offer(1, 400)).await,
+            Fate::Refused(Refusal::Late)
+        );
         exchange.world.sleep(A_WHILE).await;
-        let saved = after.sheets(0).await.unwrap().into_iter().filter(|it| it.fate == Some(Fate::Saved));
-        assert_eq!(saved.map(|it| it.sheet.sheet.header.bids[0].auction).collect::<Vec<_>>(), [0]);
+        let saved = after
+            .sheets(0)
+            .await
+            .unwrap()
+            .into_iter()
+            .filter(|it| it.fate == Some(Fate::Saved));
+        assert_eq!(
+            saved
+                .map(|it| it.sheet.sheet.header.bids[0].auction)
+                .collect::<Vec<_>>(),
+            [0]
+        );
     });
 }
 
@@ -361,23 +508,45 @@ fn a_restart_goes_on_from_the_last_window_that_was_read() {
         before.mark_read(&published.head.statement).await.unwrap();
         exchange.machine(CARRIER).crash();
         drop(before);
-        assert_eq!(exchange.client(CARRIER).await.first_unread(), Some(WINDOW.next(1)));
+        assert_eq!(
+            exchange.client(CARRIER).await.first_unread(),
+            Some(WINDOW.next(1))
+        );
     });
 }
 
 #[test]
 fn a_stranger_and_a_bad_order_get_their_reasons() {
     test(|exchange| async move {
-        let stranger = Config { key: SecretKey::from_seed(&[55; 32]), ..exchange.config(CARRIER) };
-        assert!(matches!(Client::start(exchange.world.host(), stranger).await, Err(Error::Unknown)));
+        let stranger = Config {
+            key: SecretKey::from_seed(&[55; 32]),
+            ..exchange.config(CARRIER)
+        };
+        assert!(matches!(
+            Client::start(exchange.world.host(), stranger).await,
+            Err(Error::Unknown)
+        ));
 
         let carrier = exchange.client(CARRIER).await;
-        let orders =
-            vec![offer(0, 1), terms(0, 1), offer(9, 1), Order { value: Some(json!(1)), ..offer(1, 0) }];
+        let orders = vec![
+            offer(0, 1),
+            terms(0, 1),
+            offer(9, 1),
+            Order {
+                value: Some(json!(1)),
+                ..offer(1, 0)
+            },
+        ];
         let Err(Error::Orders(complaints)) = carrier.submit(WINDOW, orders).await else {
             panic!("it was sent")
         };
-        assert_eq!(complaints.iter().map(|(place, _)| *place).collect::<Vec<_>>(), [1, 2, 3]);
+        assert_eq!(
+            complaints
+                .iter()
+                .map(|(place, _)| *place)
+                .collect::<Vec<_>>(),
+            [1, 2, 3]
+        );
         assert!(carrier.sheets(0).await.unwrap().is_empty());
     });
 }
@@ -386,12 +555,17 @@ fn a_stranger_and_a_bad_order_get_their_reasons() {
 fn a_large_excerpt_is_fetched_from_another_operator_if_one_holds_it_back() {
     test(|exchange| async move {
         set_reserves(&exchange, 500).await;
-        // Every operator first sends only contents. Operators 0 and 1 never send more, and 1 makes up an auction.
+        // Every operator first sends only contents. Operators 0 and 1 never send more, and 1 makes
+        // up an auction.
         let lie: Lie = Arc::new(move |operator, reply| match reply {
             Reply::Results(excerpt) => {
-                let mut auctions = vec![(excerpt.results[0].auction, excerpt.results[0].size_bytes())];
+                let mut auctions =
+                    vec![(excerpt.results[0].auction, excerpt.results[0].size_bytes())];
                 auctions.extend((operator.0 == 1).then_some((2, 100)));
-                Some(Reply::Contents { attestation: Box::new(excerpt.attestation), auctions })
+                Some(Reply::Contents {
+                    attestation: Box::new(excerpt.attestation),
+                    auctions,
+                })
             }
             Reply::Page { .. } if operator.0 < 2 => None,
             reply => Some(reply),
@@ -406,34 +580,70 @@ fn a_large_excerpt_is_fetched_from_another_operator_if_one_holds_it_back() {
 fn a_revoked_bidder_hears_the_objection_at_once_and_the_verdict_only_after_the_close() {
     test(|exchange| async move {
         let carrier = exchange.client(CARRIER).await;
-        exchange.admin.change(Change::Revoke { deployment: 0, party: CARRIER }).await.unwrap();
+        exchange
+            .admin
+            .change(Change::Revoke {
+                deployment: 0,
+                party: CARRIER,
+            })
+            .await
+            .unwrap();
         exchange.world.sleep(Duration::from_secs(1)).await;
-        let ticket = carrier.submit(WINDOW, vec![offer(0, 400)]).await.unwrap().remove(0);
+        let ticket = carrier
+            .submit(WINDOW, vec![offer(0, 400)])
+            .await
+            .unwrap()
+            .remove(0);
         exchange.world.sleep(A_WHILE).await;
         let progress = carrier.sheets(0).await.unwrap().remove(0);
-        assert_eq!((progress.objection, progress.fate), (Some(Refusal::NoMoreReceipts), None));
+        assert_eq!(
+            (progress.objection, progress.fate),
+            (Some(Refusal::NoMoreReceipts), None)
+        );
         assert_eq!(exchange.results(&carrier).await, []);
-        assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Refused(Refusal::NoMoreReceipts));
+        assert_eq!(
+            ticket.verdict().await.unwrap().fate,
+            Fate::Refused(Refusal::NoMoreReceipts)
+        );
     });
 }
 
 #[test]
 fn a_bidder_over_its_quota_is_told_so_after_the_close_too_and_after_its_own_restart() {
-    let quota = bulkhead_protocol::limits::Quota { bids: 1, sheets: 5, slots: 1 };
-    test_with(Setup { quota, ..Setup::default() }, |exchange| async move {
-        let carrier = exchange.client(CARRIER).await;
-        assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
-        let sheet = carrier.submit(WINDOW, vec![offer(1, 400)]).await.unwrap().remove(0).sheet;
-        exchange.world.sleep(A_WHILE).await;
-        exchange.machine(CARRIER).crash();
-        exchange.admin.close(WINDOW).await;
-        exchange.world.sleep(A_WHILE).await;
+    let quota = bulkhead_protocol::limits::Quota {
+        bids: 1,
+        sheets: 5,
+        slots: 1,
+    };
+    test_with(
+        Setup {
+            quota,
+            ..Setup::default()
+        },
+        |exchange| async move {
+            let carrier = exchange.client(CARRIER).await;
+            assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+            let sheet = carrier
+                .submit(WINDOW, vec![offer(1, 400)])
+                .await
+                .unwrap()
+                .remove(0)
+                .sheet;
+            exchange.world.sleep(A_WHILE).await;
+            exchange.machine(CARRIER).crash();
+            exchange.admin.close(WINDOW).await;
+            exchange.world.sleep(A_WHILE).await;
 
-        let carrier = exchange.client(CARRIER).await;
-        carrier.sheets(0).await.unwrap();
-        exchange.world.sleep(A_WHILE).await;
-        let sheets = carrier.sheets(0).await.unwrap();
-        let fate = sheets.iter().find(|progress| progress.sheet.id == sheet).unwrap().fate;
-        assert_eq!(fate, Some(Fate::Refused(Refusal::OverBidQuota(1))));
-    });
+            let carrier = exchange.client(CARRIER).await;
+            carrier.sheets(0).await.unwrap();
+            exchange.world.sleep(A_WHILE).await;
+            let sheets = carrier.sheets(0).await.unwrap();
+            let fate = sheets
+                .iter()
+                .find(|progress| progress.sheet.id == sheet)
+                .unwrap()
+                .fate;
+            assert_eq!(fate, Some(Fate::Refused(Refusal::OverBidQuota(1))));
+        },
+    );
 }

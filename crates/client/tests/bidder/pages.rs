@@ -7,7 +7,7 @@ use bulkhead_protocol::{
     bidder::{Interest, Reply},
     page,
 };
-use bulkhead_simulator::Weather;
+use bulkhead_simulator::LinkConditions;
 use serde_json::{Value as Json, json};
 use std::{
     sync::{
@@ -34,7 +34,11 @@ const NOTICE_BOARD: &str = "
 
 fn notice_board() -> Setup {
     let auctions = vec![vec![SHIPPER.to_word(), 100]; 8];
-    Setup { source: NOTICE_BOARD, auctions, ..Setup::default() }
+    Setup {
+        source: NOTICE_BOARD,
+        auctions,
+        ..Setup::default()
+    }
 }
 
 fn small_frames_only() -> Lie {
@@ -43,7 +47,13 @@ fn small_frames_only() -> Lie {
 
 async fn pin_up(client: &Client, auction: u32, notices: usize) {
     let value = Some(json!(vec![u64::MAX; WORDS]));
-    let order = |slot| Order { auction, input: 0, slot, version: None, value: value.clone() };
+    let order = |slot| Order {
+        auction,
+        input: 0,
+        slot,
+        version: None,
+        value: value.clone(),
+    };
     let orders = (0..=u8::MAX).take(notices).map(order).collect();
     for ticket in client.submit(WINDOW, orders).await.unwrap() {
         assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
@@ -55,9 +65,17 @@ async fn notices(exchange: &Exchange, client: &Client) -> Vec<usize> {
     let results = exchange.results(client).await;
     let notice = json!(vec![u64::MAX; WORDS]);
     let count = |board: &Json| {
-        board.as_array().unwrap().iter().filter(|it| **it == notice || it["value"] == notice).count()
+        board
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|it| **it == notice || it["value"] == notice)
+            .count()
     };
-    results.iter().map(|(_, outputs)| count(&outputs[0]["board"])).collect()
+    results
+        .iter()
+        .map(|(_, outputs)| count(&outputs[0]["board"]))
+        .collect()
 }
 
 #[test]
@@ -94,22 +112,38 @@ fn one_huge_auction_comes_in_pieces_though_two_operators_spoil_theirs() {
         });
         let shipper = exchange.client_hearing(SHIPPER, spoil).await;
         pin_up(&shipper, 1, 200).await;
-        assert_eq!(notices(&exchange, &shipper).await, [0, 456, 0, 0, 0, 0, 0, 0]);
+        assert_eq!(
+            notices(&exchange, &shipper).await,
+            [0, 456, 0, 0, 0, 0, 0, 0]
+        );
         assert!(spoilt.load(Relaxed) >= 8);
     });
 }
 
-/// The time from the first answer to the last result, and how many pages came. Two of the shipper's three senders sign
-/// and answer first, but send no results. The third answers last.
+/// The time from the first answer to the last result, and how many pages came. Two of the shipper's
+/// three senders sign and answer first, but send no results. The third answers last.
 async fn delivery_despite_two_liars(exchange: &Exchange) -> (Duration, usize) {
-    let is_sender =
-        |operator: &OperatorId| page::is_sender(*operator, SHIPPER, WINDOW.shard(0), Committee::Seven);
-    let liars: Vec<_> = Committee::Seven.operators().filter(is_sender).take(2).collect();
-    for operator in Committee::Seven.operators().filter(|operator| !liars.contains(operator)) {
+    let is_sender = |operator: &OperatorId| {
+        page::is_sender(*operator, SHIPPER, WINDOW.shard(0), Committee::Seven)
+    };
+    let liars: Vec<_> = Committee::Seven
+        .operators()
+        .filter(is_sender)
+        .take(2)
+        .collect();
+    for operator in Committee::Seven
+        .operators()
+        .filter(|operator| !liars.contains(operator))
+    {
         let delay = Duration::from_millis(if is_sender(&operator) { 30 } else { 5 });
-        let weather = Weather { delay: delay..delay + Duration::from_millis(1), ..Weather::CALM };
+        let weather = LinkConditions {
+            delay: delay..delay + Duration::from_millis(1),
+            ..LinkConditions::CALM
+        };
         for number in 1..3 {
-            exchange.node(operator.0, number).set_weather(Some(weather.clone()));
+            exchange
+                .node(operator.0, number)
+                .set_weather(Some(weather.clone()));
         }
     }
     let world = exchange.world.clone();
@@ -122,8 +156,15 @@ async fn delivery_despite_two_liars(exchange: &Exchange) -> (Duration, usize) {
         }
         match reply {
             Reply::Results(excerpt) if liars.contains(&operator) => {
-                let auctions = excerpt.results.iter().map(|it| (it.auction, it.size_bytes())).collect();
-                Some(Reply::Contents { attestation: Box::new(excerpt.attestation), auctions })
+                let auctions = excerpt
+                    .results
+                    .iter()
+                    .map(|it| (it.auction, it.size_bytes()))
+                    .collect();
+                Some(Reply::Contents {
+                    attestation: Box::new(excerpt.attestation),
+                    auctions,
+                })
             }
             Reply::Page { .. } if liars.contains(&operator) => None,
             Reply::Page { .. } => {
@@ -151,7 +192,10 @@ fn two_liars_cost_an_excerpt_of_two_megabytes_no_round_trip() {
     test_with(notice_board(), |exchange| async move {
         pin_up(&exchange.client(CARRIER).await, 1, 256).await;
         let (waited, pages) = delivery_despite_two_liars(&exchange).await;
-        assert!(waited < Duration::from_millis(100) && pages == 0, "{waited:?}, {pages} pages");
+        assert!(
+            waited < Duration::from_millis(100) && pages == 0,
+            "{waited:?}, {pages} pages"
+        );
     });
 }
 
@@ -163,7 +207,10 @@ fn two_liars_make_nobody_wait_for_a_timer_for_its_pages() {
             pin_up(&rival, auction, 65).await;
         }
         let (waited, pages) = delivery_despite_two_liars(&exchange).await;
-        assert!(waited < Duration::from_millis(100) && pages >= 7, "{waited:?}, {pages} pages");
+        assert!(
+            waited < Duration::from_millis(100) && pages >= 7,
+            "{waited:?}, {pages} pages"
+        );
     });
 }
 
@@ -197,11 +244,24 @@ fn a_listing_that_is_larger_than_a_frame_comes_whole() {
         }
     ";
     let parameters = [vec![SHIPPER.to_word()], vec![u64::MAX; 100]].concat();
-    let setup = Setup { source: WIDE, auctions: vec![parameters; 3_300], ..Setup::default() };
+    let setup = Setup {
+        source: WIDE,
+        auctions: vec![parameters; 3_300],
+        ..Setup::default()
+    };
     test_with(setup, |exchange| async move {
-        exchange.admin.until(7, |status| (status.deployments[0].auctions == 3_300).then_some(())).await;
+        exchange
+            .admin
+            .until(7, |status| {
+                (status.deployments[0].auctions == 3_300).then_some(())
+            })
+            .await;
         let shipper = exchange.client_hearing(SHIPPER, small_frames_only()).await;
-        for which in [Interest::These((0..3_300).collect()), Interest::NamingMe, Interest::All] {
+        for which in [
+            Interest::These((0..3_300).collect()),
+            Interest::NamingMe,
+            Interest::All,
+        ] {
             assert_eq!(shipper.auctions(0, which).await.len(), 3_300);
         }
     });

@@ -12,8 +12,13 @@ use std::{
     time::Duration,
 };
 
-/// How long after the first operator had the result a bidder has it, which waited through the outage.
-async fn lag_behind_the_cluster(mut exchange: Exchange, waited: Duration, outage: Duration) -> Duration {
+/// How long after the first operator had the result a bidder has it, which waited through the
+/// outage.
+async fn lag_behind_the_cluster(
+    mut exchange: Exchange,
+    waited: Duration,
+    outage: Duration,
+) -> Duration {
     let world = exchange.world.clone();
     set_reserves(&exchange, 500).await;
     let carrier = exchange.client(CARRIER).await;
@@ -31,9 +36,15 @@ async fn lag_behind_the_cluster(mut exchange: Exchange, waited: Duration, outage
         }
         world.sleep(outage).await;
         exchange.restart();
-        exchange.admin.until(5, |status| (status.phase == Phase::Ready).then_some(())).await;
+        exchange
+            .admin
+            .until(5, |status| (status.phase == Phase::Ready).then_some(()))
+            .await;
         exchange.admin.close(WINDOW).await;
-        exchange.admin.until(1, |status| status.deployments[0].published).await;
+        exchange
+            .admin
+            .until(1, |status| status.deployments[0].published)
+            .await;
         world.now()
     };
     let (read_at, published_at) = futures::join!(waiting, clearing);
@@ -43,11 +54,25 @@ async fn lag_behind_the_cluster(mut exchange: Exchange, waited: Duration, outage
 
 #[test]
 fn after_a_silent_power_cut_a_waiting_bidder_has_its_result_within_three_seconds_of_the_cluster() {
-    let seconds = [(1, 0), (100, 0), (40, 1), (70, 2), (130, 4), (20, 9), (200, 25), (5, 60)];
+    let seconds = [
+        (1, 0),
+        (100, 0),
+        (40, 1),
+        (70, 2),
+        (130, 4),
+        (20, 9),
+        (200, 25),
+        (5, 60),
+    ];
     for (seed, (waited, outage)) in (0..).zip(seconds) {
         let lag = Simulation::new(seed).run(|world| async {
             let exchange = Exchange::open(world).await;
-            lag_behind_the_cluster(exchange, Duration::from_secs(waited), Duration::from_secs(outage)).await
+            lag_behind_the_cluster(
+                exchange,
+                Duration::from_secs(waited),
+                Duration::from_secs(outage),
+            )
+            .await
         });
         println!("after waiting {waited} s and an outage of {outage} s: {lag:?}");
         assert!(
@@ -64,8 +89,8 @@ fn a_bidder_whose_question_was_forgotten_asks_again_once_the_window_has_closed()
         let world = exchange.world.clone();
         let deaf_until = exchange.world.now() + Duration::from_secs(141);
         let lose_results: Lie = Arc::new(move |_, reply| {
-            let is_lost =
-                matches!(reply, Reply::Results(_) | Reply::Contents { .. }) && world.now() < deaf_until;
+            let is_lost = matches!(reply, Reply::Results(_) | Reply::Contents { .. })
+                && world.now() < deaf_until;
             (!is_lost).then_some(reply)
         });
         let shipper = exchange.client_hearing(SHIPPER, lose_results).await;
@@ -73,7 +98,9 @@ fn a_bidder_whose_question_was_forgotten_asks_again_once_the_window_has_closed()
             exchange.world.sleep(Duration::from_secs(140)).await;
             exchange.admin.close(WINDOW).await;
         };
-        futures::join!(shipper.results(WINDOW, &Focus::OWN), closing).0.unwrap();
+        futures::join!(shipper.results(WINDOW, &Focus::OWN), closing)
+            .0
+            .unwrap();
         assert!(exchange.world.now() <= deaf_until + Duration::from_secs(3));
     });
 }

@@ -29,8 +29,19 @@ fn recording() -> (Heard, Lie) {
 
 /// Gives the first close.
 async fn start_clock(exchange: &Exchange) -> Time {
-    let schedule = Schedule { round: 0, close: exchange.world.now() + PERIOD, period: PERIOD };
-    exchange.admin.change(Change::Reschedule { deployment: 0, schedule }).await.unwrap();
+    let schedule = Schedule {
+        round: 0,
+        close: exchange.world.now() + PERIOD,
+        period: PERIOD,
+    };
+    exchange
+        .admin
+        .change(Change::Reschedule {
+            deployment: 0,
+            schedule,
+        })
+        .await
+        .unwrap();
     schedule.close
 }
 
@@ -42,7 +53,10 @@ async fn cut_power_silently(exchange: &mut Exchange) {
     }
     exchange.world.sleep(Duration::from_secs(3)).await;
     exchange.restart();
-    exchange.admin.until(5, |status| (status.phase == Phase::Ready).then_some(())).await;
+    exchange
+        .admin
+        .until(5, |status| (status.phase == Phase::Ready).then_some(()))
+        .await;
 }
 
 async fn hear_of_round(client: &Client, round: u64) {
@@ -53,8 +67,13 @@ async fn hear_of_round(client: &Client, round: u64) {
 }
 
 fn many_auctions() -> Setup {
-    let auctions = (0..MANY).map(|number| vec![SHIPPER.to_word(), number.into()]).collect();
-    Setup { auctions, ..Setup::default() }
+    let auctions = (0..MANY)
+        .map(|number| vec![SHIPPER.to_word(), number.into()])
+        .collect();
+    Setup {
+        auctions,
+        ..Setup::default()
+    }
 }
 
 #[test]
@@ -62,10 +81,17 @@ fn a_new_schedule_and_a_retirement_come_unasked() {
     test(|exchange| async move {
         let carrier = exchange.client(CARRIER).await;
         let close = start_clock(&exchange).await;
-        exchange.admin.change(Change::Retire { deployment: 0 }).await.unwrap();
+        exchange
+            .admin
+            .change(Change::Retire { deployment: 0 })
+            .await
+            .unwrap();
         exchange.world.sleep(Duration::from_millis(500)).await;
         let calendar = carrier.known_calendar().unwrap();
-        assert_eq!((calendar.schedule.close, calendar.last_round), (close, Some(1)));
+        assert_eq!(
+            (calendar.schedule.close, calendar.last_round),
+            (close, Some(1))
+        );
     });
 }
 
@@ -93,27 +119,34 @@ fn far_from_the_close_an_idle_bidder_gets_one_answer_in_five_seconds_from_all_op
 #[test]
 fn a_subscription_that_died_in_silence_is_back_before_the_next_round() {
     for (seed, before_close) in [(1, 150), (2, 40), (3, 21)] {
-        Simulation::new(seed).time_limit(2 * PERIOD).run(|world| async move {
-            let mut exchange = Exchange::open(world.clone()).await;
-            let close = start_clock(&exchange).await;
-            let carrier = exchange.client(CARRIER).await;
-            let waiting = async {
-                hear_of_round(&carrier, 1).await;
-                world.now()
-            };
-            let failing = async {
-                world.sleep(close.since(world.now()) - Duration::from_secs(before_close)).await;
-                cut_power_silently(&mut exchange).await;
-                exchange.admin.until(1, |status| status.deployments[0].published).await;
-                world.now()
-            };
-            let (heard_at, published_at) = futures::join!(waiting, failing);
-            assert!(
-                heard_at <= published_at + Duration::from_secs(1),
-                "{:?} late",
-                heard_at.since(published_at)
-            );
-        });
+        Simulation::new(seed)
+            .time_limit(2 * PERIOD)
+            .run(|world| async move {
+                let mut exchange = Exchange::open(world.clone()).await;
+                let close = start_clock(&exchange).await;
+                let carrier = exchange.client(CARRIER).await;
+                let waiting = async {
+                    hear_of_round(&carrier, 1).await;
+                    world.now()
+                };
+                let failing = async {
+                    world
+                        .sleep(close.since(world.now()) - Duration::from_secs(before_close))
+                        .await;
+                    cut_power_silently(&mut exchange).await;
+                    exchange
+                        .admin
+                        .until(1, |status| status.deployments[0].published)
+                        .await;
+                    world.now()
+                };
+                let (heard_at, published_at) = futures::join!(waiting, failing);
+                assert!(
+                    heard_at <= published_at + Duration::from_secs(1),
+                    "{:?} late",
+                    heard_at.since(published_at)
+                );
+            });
     }
 }
 
@@ -133,7 +166,10 @@ fn a_bidder_with_a_bid_hears_at_once_of_an_early_close_after_a_silent_power_cut(
                 world.sleep(Duration::from_secs(waited)).await;
                 cut_power_silently(&mut exchange).await;
                 exchange.admin.close(WINDOW).await;
-                exchange.admin.until(1, |status| status.deployments[0].published).await;
+                exchange
+                    .admin
+                    .until(1, |status| status.deployments[0].published)
+                    .await;
                 world.now()
             };
             let (read_at, published_at) = futures::join!(waiting, failing);
@@ -149,7 +185,10 @@ fn a_listing_comes_from_one_operator_and_only_once() {
         let carrier = exchange.client_hearing(CARRIER, lie).await;
         heard.lock().clear();
         for _ in 0..3 {
-            assert_eq!(carrier.auctions(0, Interest::All).await.len(), MANY as usize);
+            assert_eq!(
+                carrier.auctions(0, Interest::All).await.len(),
+                MANY as usize
+            );
         }
         let is_bulky = |reply: &&Reply| {
             codec::encode(*reply).len() > MANY as usize && !matches!(reply, Reply::Welcome(_))
@@ -170,9 +209,12 @@ fn two_cheaters_can_neither_hide_nor_forge_nor_hold_up_an_auction() {
         test_with(many_auctions(), |exchange| async move {
             exchange
                 .admin
-                .until(7, |status| (status.deployments[0].auctions == u64::from(MANY)).then_some(()))
+                .until(7, |status| {
+                    (status.deployments[0].auctions == u64::from(MANY)).then_some(())
+                })
                 .await;
-            // The cheaters are whoever is asked for the page first. Once they are, they vouch for their own.
+            // The cheaters are whoever is asked for the page first. Once they are, they vouch for
+            // their own.
             let cheaters = Arc::new(Mutex::new(Vec::new()));
             let turned = cheaters.clone();
             let lie: Lie = Arc::new(move |operator, reply| {
@@ -187,19 +229,26 @@ fn two_cheaters_can_neither_hide_nor_forge_nor_hold_up_an_auction() {
                     return Some(reply);
                 }
                 match reply {
-                    Reply::Selection { name, .. } => {
-                        Some(Reply::Selection { name, auctions: false_page.clone()? })
-                    }
-                    Reply::SelectionDigest { name, .. } => {
-                        Some(Reply::SelectionDigest { name, digest: selection_digest(false_page.as_ref()?) })
-                    }
+                    Reply::Selection { name, .. } => Some(Reply::Selection {
+                        name,
+                        auctions: false_page.clone()?,
+                    }),
+                    Reply::SelectionDigest { name, .. } => Some(Reply::SelectionDigest {
+                        name,
+                        digest: selection_digest(false_page.as_ref()?),
+                    }),
                     reply => Some(reply),
                 }
             });
             let carrier = exchange.client_hearing(CARRIER, lie).await;
             let start = exchange.world.now();
             let listing = carrier.auctions(0, Interest::All).await;
-            assert!(listing.into_iter().map(|(auction, words)| (auction, words.to_vec())).eq(honest));
+            assert!(
+                listing
+                    .into_iter()
+                    .map(|(auction, words)| (auction, words.to_vec()))
+                    .eq(honest)
+            );
             assert!(exchange.world.now().since(start) < Duration::from_secs(2));
             assert_eq!(cheaters.lock().len(), 2);
         });
@@ -211,7 +260,9 @@ fn two_cheaters_that_answer_first_cannot_cut_a_listing_short() {
     test_with(many_auctions(), |exchange| async move {
         exchange
             .admin
-            .until(7, |status| (status.deployments[0].auctions == u64::from(MANY)).then_some(()))
+            .until(7, |status| {
+                (status.deployments[0].auctions == u64::from(MANY)).then_some(())
+            })
             .await;
         let world = exchange.world.clone();
         let slow_until = world.now() + Duration::from_secs(5);
@@ -226,7 +277,10 @@ fn two_cheaters_that_answer_first_cannot_cut_a_listing_short() {
             Some(reply)
         });
         let carrier = exchange.client_hearing(CARRIER, lie).await;
-        assert_eq!(carrier.auctions(0, Interest::All).await.len(), MANY as usize);
+        assert_eq!(
+            carrier.auctions(0, Interest::All).await.len(),
+            MANY as usize
+        );
     });
 }
 
@@ -239,7 +293,10 @@ fn own_sheets_are_asked_for_only_in_the_rounds_that_were_open_at_the_start() {
             let window = Window { round, ..WINDOW };
             heard.lock().clear();
             carrier.take_stock(window).await;
-            let has_asked = heard.lock().iter().any(|reply| matches!(reply, Reply::MySheets { .. }));
+            let has_asked = heard
+                .lock()
+                .iter()
+                .any(|reply| matches!(reply, Reply::MySheets { .. }));
             assert_eq!(has_asked, round < 2, "in round {round}");
             exchange.admin.close(window).await;
             hear_of_round(&carrier, round + 1).await;

@@ -1,11 +1,12 @@
-//! The values that are taken at a bidder's word: those `claimed` ones that a sender really computes.
+//! The values that are taken at a bidder's word: those `claimed` ones that a sender really
+//! computes.
 
 use super::{
     Lines,
     prose::{self, listed},
     secrets::field_name,
 };
-use crate::{Compiled, choreography::givers_name, rewrite};
+use crate::{Compiled, choreography::senders_name, rewrite};
 use bulkhead_language::{
     Source, Span,
     ir::{Block, Op, Program, Var},
@@ -42,7 +43,7 @@ pub fn report(compiled: &Compiled, source: Source) -> Vec<Claim> {
     let interface = compiled.interface();
     let lines = Lines::of(source);
     let mut claims = Vec::new();
-    for (input, sender) in compiled.givers.iter().enumerate() {
+    for (input, sender) in compiled.senders.iter().enumerate() {
         let name = &interface.inputs[input].name;
         for (spans, values) in claimed_values(&compiled.program, sender) {
             let expression = prose::on_one_line(source.excerpt(spans[0]));
@@ -50,12 +51,19 @@ pub fn report(compiled: &Compiled, source: Source) -> Vec<Claim> {
             let text = format!(
                 "`{expression}` is taken at the word of whoever sends `{name}` ({}). It stands for {}. Nobody \
                  checks how it was worked out, so a dishonest sender can put any value of its type in its place.{}",
-                givers_name(interface, input),
+                senders_name(interface, input),
                 in_words(&values),
                 prose::reached_by(&calls),
             );
             let line = lines.line(spans[spans.len() - 1]);
-            claims.push(Claim { line, calls, input: name.clone(), expression, values, text });
+            claims.push(Claim {
+                line,
+                calls,
+                input: name.clone(),
+                expression,
+                values,
+                text,
+            });
         }
     }
     claims.sort_by_key(|claim| claim.line);
@@ -66,23 +74,43 @@ pub fn report(compiled: &Compiled, source: Source) -> Vec<Claim> {
 fn claimed_values(program: &Program, sender: &Block) -> BTreeMap<Vec<Span>, Vec<ClaimedValue>> {
     // For each variable, the first column of each field that it follows from.
     let mut sources: BTreeMap<Var, BTreeSet<Var>> = BTreeMap::new();
-    for columns in sender.parameters[2..].chunk_by(|&a, &b| field_name(program, a) == field_name(program, b))
+    for columns in
+        sender.parameters[2..].chunk_by(|&a, &b| field_name(program, a) == field_name(program, b))
     {
-        sources.extend(columns.iter().map(|&column| (column, BTreeSet::from([columns[0]]))));
+        sources.extend(
+            columns
+                .iter()
+                .map(|&column| (column, BTreeSet::from([columns[0]]))),
+        );
     }
     let mut claimed: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for statement in &sender.statements {
         let reads = rewrite::reads(statement);
-        let fields: BTreeSet<Var> =
-            reads.iter().filter_map(|var| sources.get(var)).flatten().copied().collect();
+        let fields: BTreeSet<Var> = reads
+            .iter()
+            .filter_map(|var| sources.get(var))
+            .flatten()
+            .copied()
+            .collect();
         // A claim in a body has no effect: only what the whole body gives is sent.
         if let Op::Claim(value) = statement.op {
-            claimed.entry(prose::authored_spans(program, statement.site)).or_default().push(ClaimedValue {
-                ty: program[value].ty.scalar.to_string(),
-                fields: fields.iter().map(|&column| field_name(program, column)).collect(),
-            });
+            claimed
+                .entry(prose::authored_spans(program, statement.site))
+                .or_default()
+                .push(ClaimedValue {
+                    ty: program[value].ty.scalar.to_string(),
+                    fields: fields
+                        .iter()
+                        .map(|&column| field_name(program, column))
+                        .collect(),
+                });
         }
-        sources.extend(statement.results.iter().map(|&result| (result, fields.clone())));
+        sources.extend(
+            statement
+                .results
+                .iter()
+                .map(|&result| (result, fields.clone())),
+        );
     }
     claimed
 }
@@ -92,7 +120,11 @@ fn in_words(values: &[ClaimedValue]) -> String {
     for alike in values.chunk_by(|one, next| one == next) {
         let ClaimedValue { ty, fields } = &alike[0];
         let fields: Vec<_> = fields.iter().map(|field| format!("`{field}`")).collect();
-        let from = if fields.is_empty() { "the parameters".into() } else { listed(&fields) };
+        let from = if fields.is_empty() {
+            "the parameters".into()
+        } else {
+            listed(&fields)
+        };
         parts.push(match alike.len() {
             1 => format!("a `{ty}` from {from}"),
             count => format!("{count} values of type `{ty}` from {from}"),

@@ -1,6 +1,7 @@
 //! What exactly a release hands over: its type, its size, and the expression that the author wrote.
 //!
-//! An author chooses the names, and can call eight bids `winner`. These three come from the compiler.
+//! An author chooses the names, and can call eight bids `winner`. These three come from the
+//! compiler.
 
 use bulkhead_language::{
     interface::Shape,
@@ -13,7 +14,8 @@ use std::fmt;
 pub struct Content {
     #[serde(rename = "type")]
     pub ty: String,
-    /// How many values of that type. A loop over an array, or a function that is called twice, releases several.
+    /// How many values of that type. A loop over an array, or a function that is called twice,
+    /// releases several.
     pub values: usize,
     /// Of all those values together.
     pub size: Size,
@@ -36,7 +38,12 @@ impl Content {
         for column in shape.columns() {
             size.add(column, column.depth > 0);
         }
-        Self { ty: type_of(shape), values: 1, size, expression }
+        Self {
+            ty: type_of(shape),
+            values: 1,
+            size,
+            expression,
+        }
     }
 
     /// Of the `Declassify` statements with these results. `is_repeated` says which stand in a body.
@@ -55,20 +62,35 @@ impl Content {
         let values = types.len();
         types.sort_unstable();
         types.dedup();
-        Self { ty: types.join(" or "), values, size, expression: Some(expression) }
+        Self {
+            ty: types.join(" or "),
+            values,
+            size,
+            expression: Some(expression),
+        }
     }
 }
 
 impl Size {
     fn add(&mut self, ty: Type, for_each_row: bool) {
-        let total = if for_each_row { &mut self.bits_per_row } else { &mut self.bits };
+        let total = if for_each_row {
+            &mut self.bits_per_row
+        } else {
+            &mut self.bits
+        };
         *total += u64::from(ty.scalar.bits());
     }
 }
 
 impl fmt::Display for Size {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let bits = |count| if count == 1 { "1 bit".to_owned() } else { format!("{count} bits") };
+        let bits = |count| {
+            if count == 1 {
+                "1 bit".to_owned()
+            } else {
+                format!("{count} bits")
+            }
+        };
         let each = "for each row of a list or turn of a loop";
         match (self.bits, self.bits_per_row) {
             (fixed, 0) => write!(f, "up to {}", bits(fixed)),
@@ -80,7 +102,12 @@ impl fmt::Display for Size {
 
 impl fmt::Display for Content {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { ty, values, size, expression } = self;
+        let Self {
+            ty,
+            values,
+            size,
+            expression,
+        } = self;
         match expression {
             Some(expression) => write!(f, "It is `{expression}`: ")?,
             None => f.write_str("Each bid is ")?,
@@ -98,9 +125,14 @@ fn type_of(shape: &Shape) -> String {
         Shape::Scalar(scalar) => scalar.to_string(),
         Shape::Member(_) => "party".into(),
         Shape::Optional(value) => format!("{}?", type_of(value)),
-        Shape::Tuple(parts) => format!("({})", parts.iter().map(type_of).collect::<Vec<_>>().join(", ")),
+        Shape::Tuple(parts) => format!(
+            "({})",
+            parts.iter().map(type_of).collect::<Vec<_>>().join(", ")
+        ),
         Shape::Record(fields) => {
-            let fields = fields.iter().map(|field| format!("{}: {}", field.name, type_of(&field.shape)));
+            let fields = fields
+                .iter()
+                .map(|field| format!("{}: {}", field.name, type_of(&field.shape)));
             format!("{{ {} }}", fields.collect::<Vec<_>>().join(", "))
         }
         Shape::Array(item, length) => format!("[{}; {length}]", type_of(item)),

@@ -1,16 +1,17 @@
 //! What each value depends on, whatever the labels say.
 //!
-//! Labels cannot tell who sways a result. `endorse` erases it, and they take who bid, and in which slot, as trusted.
-//! So this is a plain dependence graph of the source, which follows both. It errs one way only: it may hold a
-//! dependence that no run shows, and it misses none. `tests/random_programs/sway.rs` holds it to that.
+//! Labels cannot tell who sways a result. `endorse` erases it, and they take who bid, and in which
+//! slot, as trusted. So this is a plain dependence graph of the source, which follows both. It errs
+//! one way only: it may hold a dependence that no run shows, and it misses none.
+//! `tests/random_programs/sway.rs` holds it to that.
 
 use bulkhead_language::{
-    interface::Giver,
+    interface::SenderRole,
     ir::{Block, Op, Program, Statement, Var},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Something from outside the program. An input is known by its place in the interface.
+/// Something from outside the program. An input is known by its index in the interface.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cause {
     /// What bids hold in this column.
@@ -44,7 +45,7 @@ enum Node {
     Order(Var),
     /// Whether the auction gets past so many aborts.
     Survives(usize),
-    /// A scalar of lasting state, as earlier rounds left it.
+    /// A scalar of persistent state, as earlier rounds left it.
     State(usize),
     Cause(Cause),
 }
@@ -52,7 +53,7 @@ enum Node {
 #[derive(Debug, Default)]
 pub struct Causes {
     pub this_round: BTreeSet<Cause>,
-    /// By way of lasting state.
+    /// By way of persistent state.
     pub earlier_rounds: BTreeSet<Cause>,
 }
 
@@ -65,7 +66,11 @@ pub struct Influence<'a> {
 
 impl<'a> Influence<'a> {
     pub fn of(program: &'a Program) -> Self {
-        let mut influence = Self { program, sources: BTreeMap::new(), aborts: 0 };
+        let mut influence = Self {
+            program,
+            sources: BTreeMap::new(),
+            aborts: 0,
+        };
         let equivocators = &program.interface.equivocation_aborts;
         if !equivocators.is_empty() {
             influence.add(Node::Survives(0), Node::Cause(Cause::Equivocation));
@@ -79,20 +84,37 @@ impl<'a> Influence<'a> {
         influence
     }
 
-    /// What can change these variables, or keep the auction from getting past its first `aborts` aborts.
+    /// What can change these variables, or keep the auction from getting past its first `aborts`
+    /// aborts.
     pub fn behind(&self, vars: &[Var], aborts: usize) -> Causes {
-        let start = vars.iter().map(|&var| Node::Value(var)).chain([Node::Survives(aborts)]);
+        let start = vars
+            .iter()
+            .map(|&var| Node::Value(var))
+            .chain([Node::Survives(aborts)]);
         let this_round = self.reach(start.collect(), |node| !matches!(node, Node::State(_)));
-        let state = this_round.iter().copied().filter(|node| matches!(node, Node::State(_)));
+        let state = this_round
+            .iter()
+            .copied()
+            .filter(|node| matches!(node, Node::State(_)));
         let earlier_rounds = self.reach(state.collect(), |_| true);
-        Causes { this_round: causes_among(&this_round), earlier_rounds: causes_among(&earlier_rounds) }
+        Causes {
+            this_round: causes_among(&this_round),
+            earlier_rounds: causes_among(&earlier_rounds),
+        }
     }
 
     /// Every cause that the program has, for when there is no time to search.
     pub fn everything(&self) -> Causes {
         let all = causes_among(self.sources.values().flatten());
-        let earlier_rounds = if self.program.state.is_empty() { BTreeSet::new() } else { all.clone() };
-        Causes { this_round: all, earlier_rounds }
+        let earlier_rounds = if self.program.state.is_empty() {
+            BTreeSet::new()
+        } else {
+            all.clone()
+        };
+        Causes {
+            this_round: all,
+            earlier_rounds,
+        }
     }
 
     fn reach(&self, mut pending: Vec<Node>, goes_through: impl Fn(Node) -> bool) -> BTreeSet<Node> {
@@ -131,10 +153,10 @@ impl<'a> Influence<'a> {
         }
     }
 
-    /// Who these givers are depends on the parameters that name them.
-    fn listed(&mut self, node: Node, givers: &[Giver]) {
-        for giver in givers {
-            if let Giver::Parameter(word) = giver {
+    /// Who these senders are depends on the parameters that name them.
+    fn listed(&mut self, node: Node, senders: &[SenderRole]) {
+        for sender in senders {
+            if let SenderRole::Parameter(word) = sender {
                 self.add(node, Node::Cause(Cause::Parameter(*word)));
             }
         }
@@ -177,7 +199,11 @@ impl<'a> Influence<'a> {
                 self.copy_each(results, &body.yields);
                 self.copy_each(&body.parameters, &results.repeat(2));
             }
-            Op::Loop { lists, initial, body } => self.repeat(lists, initial, body, results),
+            Op::Loop {
+                lists,
+                initial,
+                body,
+            } => self.repeat(lists, initial, body, results),
             Op::Sort { keys, lists } => {
                 let order = self.reorder(keys, lists, results);
                 for &result in results {
@@ -189,7 +215,10 @@ impl<'a> Influence<'a> {
                 self.shape(results, order);
             }
             Op::Random => self.add(Node::Value(results[0]), Node::Cause(Cause::Chance)),
-            Op::Parameter(word) => self.add(Node::Value(results[0]), Node::Cause(Cause::Parameter(*word))),
+            Op::Parameter(word) => self.add(
+                Node::Value(results[0]),
+                Node::Cause(Cause::Parameter(*word)),
+            ),
             Op::Auction => self.add(Node::Value(results[0]), Node::Cause(Cause::AuctionNumber)),
             Op::Input { input, .. } => self.input(*input, results),
             Op::Recall(state) => self.recall(*state, results[0]),
@@ -238,10 +267,10 @@ impl<'a> Influence<'a> {
         let program = self.program;
         let declared = &program.interface.inputs[input];
         let presence = Node::Cause(Cause::Presence { input });
-        self.listed(presence, &declared.givers);
+        self.listed(presence, &declared.senders);
         if program.interface.is_single(declared) {
             // The first result is the one party that may give it, whether or not it did.
-            self.listed(Node::Value(results[0]), &declared.givers);
+            self.listed(Node::Value(results[0]), &declared.senders);
             self.shape(&results[1..], presence);
         } else {
             self.shape(results, presence);
@@ -252,7 +281,10 @@ impl<'a> Influence<'a> {
             }
         }
         for &column in &results[2..] {
-            self.add(Node::Value(column), Node::Cause(Cause::Column { input, column }));
+            self.add(
+                Node::Value(column),
+                Node::Cause(Cause::Column { input, column }),
+            );
         }
     }
 

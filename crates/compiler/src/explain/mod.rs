@@ -1,4 +1,5 @@
-//! What the compiler found, for people: who learns what, who can sway it, what travels how, and each variable's label.
+//! What the compiler found, for people: who learns what, who can sway it, what travels how, and
+//! each variable's label.
 
 mod claims;
 mod content;
@@ -20,7 +21,7 @@ pub use sway::{Means, Sway};
 
 use crate::{
     Compiled, Mechanism, Split,
-    choreography::{Action, givers_name},
+    choreography::{Action, senders_name},
     labels::Words,
 };
 use bulkhead_language::{
@@ -75,8 +76,10 @@ pub struct Sent {
     pub name: String,
     pub bits: u32,
     pub mechanism: Mechanism,
-    /// Whether its giver computes it. Unless it follows from a [`Claim`], an honest bid could make it any value.
-    pub computed_by_giver: bool,
+    /// Whether its sender computes it. Unless it follows from a [`Claim`], an honest bid could make
+    /// it any value.
+    #[serde(rename = "computed_by_giver")]
+    pub computed_by_sender: bool,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -106,7 +109,7 @@ pub struct Cost {
     pub auctions: usize,
     /// In each auction and stage.
     pub bids: usize,
-    /// Prepared products. An AND takes one, and a wide gate several.
+    /// Triples. An AND takes one, and a wide gate several.
     pub and_gates: u64,
     /// After the close.
     pub opened_bits: u64,
@@ -114,7 +117,7 @@ pub struct Cost {
     pub depth: u64,
     /// By each operator, to compute.
     pub sent_bytes: u64,
-    /// In which each operator computes, apart from the bids themselves and the prepared products.
+    /// In which each operator computes, apart from the bids themselves and the triples.
     pub memory_bytes: u64,
     /// Of the stage that takes longest.
     pub wait: Wait,
@@ -150,8 +153,9 @@ impl Split {
     pub fn explain(&self, source: Source) -> Explanation {
         let (compiled, interface) = (self.project(), &self.central.interface);
         let releases = releases::report(self, source);
-        let stages: Vec<_> =
-            (0..interface.stages.len()).map(|stage| summarise(&compiled, stage, &releases)).collect();
+        let stages: Vec<_> = (0..interface.stages.len())
+            .map(|stage| summarise(&compiled, stage, &releases))
+            .collect();
         let (size, faults) = (interface.committee.size(), interface.committee.faults());
         Explanation {
             program: interface.name.clone(),
@@ -174,20 +178,25 @@ impl Split {
     pub fn variables(&self, source: Source) -> Vec<Variable> {
         let (words, running) = (Words::new(&self.central, &self.labels), self.running());
         let lines = Lines::of(source);
-        let described = self.central.variables.iter().zip((0..).map(Var)).filter_map(|(variable, var)| {
-            let mut label = words.label(&self.labels, self.labels.of(var));
-            if let Some(count) = self.labels.hardening(var).and_then(|clause| clause.despite) {
-                label.insert_str(label.len() - 1, &format!(" despite {count} operators"));
-            }
-            Some(Variable {
-                name: variable.name.clone()?,
-                line: lines.of_variable(&self.central, var),
-                ty: variable.ty.to_string(),
-                label,
-                mechanism: self.fate(var, &running),
-                mentions: variable.mentions.clone(),
-            })
-        });
+        let described = self
+            .central
+            .variables
+            .iter()
+            .zip((0..).map(Var))
+            .filter_map(|(variable, var)| {
+                let mut label = words.label(&self.labels, self.labels.of(var));
+                if let Some(count) = self.labels.hardening(var).and_then(|clause| clause.despite) {
+                    label.insert_str(label.len() - 1, &format!(" despite {count} operators"));
+                }
+                Some(Variable {
+                    name: variable.name.clone()?,
+                    line: lines.of_variable(&self.central, var),
+                    ty: variable.ty.to_string(),
+                    label,
+                    mechanism: self.fate(var, &running),
+                    mentions: variable.mentions.clone(),
+                })
+            });
         let mut variables: Vec<_> = described.collect();
         variables.sort_by_key(|variable| variable.line);
         variables
@@ -200,10 +209,13 @@ impl Split {
             if let Action::Run(statement) = &step.action {
                 statement.visit(&mut |inner| {
                     running.extend(
-                        inner
-                            .results
-                            .iter()
-                            .chain(inner.op.body().into_iter().flat_map(|body| &body.parameters)),
+                        inner.results.iter().chain(
+                            inner
+                                .op
+                                .body()
+                                .into_iter()
+                                .flat_map(|body| &body.parameters),
+                        ),
                     );
                 });
             }
@@ -211,18 +223,33 @@ impl Split {
         running
     }
 
-    /// A value that its giver computes is local under the names that the giver may corrupt, and under an
-    /// endorsed name is whatever carries it to the committee.
+    /// A value that its sender computes is local under the names that the sender may corrupt, and
+    /// under an endorsed name is whatever carries it to the committee.
     fn fate(&self, var: Var, running: &BTreeSet<Var>) -> Option<Mechanism> {
         let held = Some(self.fates.aliases.resolve(var)).filter(|held| running.contains(held));
         let held = held.map(|held| self.choreography.mechanism(held));
-        let origin = self.fates.aliases.chain(var).find(|alias| self.fates.local.contains(alias));
-        let computed = self.fates.computed.contains(&self.fates.aliases.resolve(var));
-        let unvouched = self.labels.of(var).corrupters.coalitions().iter().any(|least| least.operators == 0);
+        let origin = self
+            .fates
+            .aliases
+            .chain(var)
+            .find(|alias| self.fates.local.contains(alias));
+        let computed = self
+            .fates
+            .computed
+            .contains(&self.fates.aliases.resolve(var));
+        let unvouched = self
+            .labels
+            .of(var)
+            .corrupters
+            .coalitions()
+            .iter()
+            .any(|least| least.operators == 0);
         match held {
             Some(_) if computed && unvouched => Some(Mechanism::Local),
             Some(held) => Some(held),
-            None if !unvouched && self.labels.of(var).is_public() => origin.map(|_| Mechanism::Replicated),
+            None if !unvouched && self.labels.of(var).is_public() => {
+                origin.map(|_| Mechanism::Replicated)
+            }
             None => origin.map(|_| Mechanism::Local),
         }
     }
@@ -238,14 +265,25 @@ fn summarise(compiled: &Compiled, stage: usize, releases: &[Release]) -> Stage {
     };
     for statement in &program.stages[stage] {
         if let Op::Input { input, .. } = statement.op {
-            let sent = sent(compiled, &compiled.givers[input], &statement.results[2..]);
+            let sent = sent(compiled, &compiled.senders[input], &statement.results[2..]);
             let name = interface.inputs[input].name.clone();
-            summary.inputs.push(Input { name, from: givers_name(interface, input), sent });
+            summary.inputs.push(Input {
+                name,
+                from: senders_name(interface, input),
+                sent,
+            });
             continue;
         }
         statement.visit(&mut |inner| {
-            let mechanism = inner.results.iter().map(|&result| compiled.mechanism(result)).max();
-            *summary.statements.entry(mechanism.unwrap_or(Mechanism::Replicated)).or_default() += 1;
+            let mechanism = inner
+                .results
+                .iter()
+                .map(|&result| compiled.mechanism(result))
+                .max();
+            *summary
+                .statements
+                .entry(mechanism.unwrap_or(Mechanism::Replicated))
+                .or_default() += 1;
         });
     }
     let outputs = interface.outputs.iter().zip(&compiled.recipients);
@@ -262,18 +300,21 @@ fn summarise(compiled: &Compiled, stage: usize, releases: &[Release]) -> Stage {
     summary
 }
 
-fn sent(compiled: &Compiled, giver: &Block, columns: &[Var]) -> Vec<Sent> {
+fn sent(compiled: &Compiled, sender: &Block, columns: &[Var]) -> Vec<Sent> {
     let describe = |(&column, yielded): (&Var, &Var)| Sent {
         name: name_of(&compiled.program, column),
         bits: compiled.program[column].ty.scalar.bits(),
         mechanism: compiled.mechanism(column),
-        computed_by_giver: !giver.parameters.contains(yielded),
+        computed_by_sender: !sender.parameters.contains(yielded),
     };
-    columns.iter().zip(&giver.yields).map(describe).collect()
+    columns.iter().zip(&sender.yields).map(describe).collect()
 }
 
 fn name_of(program: &Program, var: Var) -> String {
-    program[var].name.clone().unwrap_or_else(|| format!("a {}", program[var].ty.scalar))
+    program[var]
+        .name
+        .clone()
+        .unwrap_or_else(|| format!("a {}", program[var].ty.scalar))
 }
 
 /// Every result reaches bidders under the operators' signatures.
@@ -281,9 +322,18 @@ fn mechanisms_used(stages: &[Stage]) -> Vec<Mechanism> {
     let mut used = BTreeSet::from([Mechanism::Signed]);
     for stage in stages {
         let sent = || stage.inputs.iter().flat_map(|input| &input.sent);
-        used.extend(stage.statements.keys().copied().chain(sent().map(|sent| sent.mechanism)));
-        let local = sent().any(|sent| sent.computed_by_giver)
-            || stage.outputs.iter().any(|output| output.finished_by_recipient);
+        used.extend(
+            stage
+                .statements
+                .keys()
+                .copied()
+                .chain(sent().map(|sent| sent.mechanism)),
+        );
+        let local = sent().any(|sent| sent.computed_by_sender)
+            || stage
+                .outputs
+                .iter()
+                .any(|output| output.finished_by_recipient);
         used.extend(local.then_some(Mechanism::Local));
     }
     used.into_iter().collect()
@@ -294,18 +344,26 @@ struct Lines(Vec<usize>);
 
 impl Lines {
     fn of(source: Source) -> Self {
-        Self([0].into_iter().chain(source.text.match_indices('\n').map(|(place, _)| place + 1)).collect())
+        Self(
+            [0].into_iter()
+                .chain(source.text.match_indices('\n').map(|(index, _)| index + 1))
+                .collect(),
+        )
     }
 
     fn line(&self, span: Span) -> usize {
-        self.0.partition_point(|&start| start <= span.start as usize)
+        self.0
+            .partition_point(|&start| start <= span.start as usize)
     }
 
     /// Where the source binds it, or else works it out.
     fn of_variable(&self, program: &Program, var: Var) -> usize {
         let site = program.authored(program[var].site);
-        let binding =
-            program[var].mentions.iter().copied().min_by_key(|span| span.start.abs_diff(site.start));
+        let binding = program[var]
+            .mentions
+            .iter()
+            .copied()
+            .min_by_key(|span| span.start.abs_diff(site.start));
         self.line(binding.unwrap_or(site))
     }
 }

@@ -7,12 +7,22 @@ use bulkhead_language::{
 
 /// A site in the author's file, and then the author's calls that lead there, the innermost first.
 pub fn authored_spans(program: &Program, site: SiteId) -> Vec<Span> {
-    let spans: Vec<_> = program.call_chain(site).filter(|span| span.is_authored()).collect();
-    if spans.is_empty() { vec![program[site].span] } else { spans }
+    let spans: Vec<_> = program
+        .call_chain(site)
+        .filter(|span| span.is_authored())
+        .collect();
+    if spans.is_empty() {
+        vec![program[site].span]
+    } else {
+        spans
+    }
 }
 
 pub fn calls(source: Source, spans: &[Span]) -> Vec<String> {
-    spans.iter().map(|&span| shortened(&on_one_line(source.excerpt(span)))).collect()
+    spans
+        .iter()
+        .map(|&span| shortened(&on_one_line(source.excerpt(span))))
+        .collect()
 }
 
 /// A sentence after a space, or nothing if there are no calls.
@@ -36,33 +46,50 @@ pub fn without_comment(line: &str) -> &str {
 
 /// Comments are left out: on one line, a comment could pass for the code that follows it.
 pub fn on_one_line(source: &str) -> String {
-    let words: Vec<&str> = source.lines().flat_map(|line| without_comment(line).split_whitespace()).collect();
+    let words: Vec<&str> = source
+        .lines()
+        .flat_map(|line| without_comment(line).split_whitespace())
+        .collect();
     words.join(" ").trim_end_matches([';', ' ']).to_owned()
 }
 
 /// What stands between `declassify` and its label, whose braces are the last.
 pub fn declassified(expression: &str) -> String {
     let text = on_one_line(expression);
-    let start = text.find("declassify").map_or(0, |place| place + "declassify".len());
-    let operand = text[start..].rsplit_once('{').map_or(&text[start..], |(operand, _)| operand).trim();
-    operand.strip_suffix("to").unwrap_or(operand).trim_end().to_owned()
+    let start = text
+        .find("declassify")
+        .map_or(0, |index| index + "declassify".len());
+    let operand = text[start..]
+        .rsplit_once('{')
+        .map_or(&text[start..], |(operand, _)| operand)
+        .trim();
+    operand
+        .strip_suffix("to")
+        .unwrap_or(operand)
+        .trim_end()
+        .to_owned()
 }
 
 /// What follows the `=` of an `output`, if it has one.
 pub fn output_value(statement: &str) -> Option<String> {
-    on_one_line(statement).split_once('=').map(|(_, value)| value.trim().to_owned())
+    on_one_line(statement)
+        .split_once('=')
+        .map(|(_, value)| value.trim().to_owned())
 }
 
 /// What follows `abort`.
 pub fn blamed(statement: &str) -> String {
     let text = on_one_line(statement);
-    text.strip_prefix("abort").unwrap_or(&text).trim().to_owned()
+    text.strip_prefix("abort")
+        .unwrap_or(&text)
+        .trim()
+        .to_owned()
 }
 
 /// Short enough to serve as a name.
 pub fn shortened(text: &str) -> String {
-    const MAX_CHARACTERS: usize = 60;
-    match text.char_indices().nth(MAX_CHARACTERS) {
+    const CHARACTERS_MAX: usize = 60;
+    match text.char_indices().nth(CHARACTERS_MAX) {
         Some((cut, _)) => format!("{}...", &text[..cut]),
         None => text.to_owned(),
     }

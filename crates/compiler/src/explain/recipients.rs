@@ -1,7 +1,7 @@
 //! To whom a release goes.
 //!
-//! The author chooses the names, and can call a broker `winner`. So two parties are one only if the checker knows that
-//! they are, and each is described by where it comes from.
+//! The author chooses the names, and can call a broker `winner`. So two parties are one only if the
+//! checker knows that they are, and each is described by where it comes from.
 
 use super::{Lines, prose::listed};
 use crate::labels::{
@@ -9,14 +9,15 @@ use crate::labels::{
     formula::{Coalition, Member, Principal},
 };
 use bulkhead_language::{
-    interface::{Giver, Shape},
+    interface::{SenderRole, Shape},
     ir::{Op, Program, Var},
 };
 use bulkhead_primitives::Party;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Parties and operators who get something only all together. Most have one party and no operators, and everyone has neither.
+/// Parties and operators who get something only all together. Most have one party and no operators,
+/// and everyone has neither.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Recipient {
     pub parties: Vec<Who>,
@@ -85,17 +86,30 @@ impl<'a> Resolver<'a> {
         let mut senders = BTreeMap::new();
         program.visit(|statement| match statement.op {
             Op::Parameter(word) => {
-                parameters.extend(program[statement.results[0]].name.as_deref().map(|name| (word, name)));
+                parameters.extend(
+                    program[statement.results[0]]
+                        .name
+                        .as_deref()
+                        .map(|name| (word, name)),
+                );
             }
             Op::Input { input, .. } => {
                 senders.insert(statement.results[0], input);
             }
             _ => {}
         });
-        Self { program, labels, lines, named, parameters, senders }
+        Self {
+            program,
+            labels,
+            lines,
+            named,
+            parameters,
+            senders,
+        }
     }
 
-    /// Each recipient, with the checker's names for its parties. More operators than the program tolerates are left out.
+    /// Each recipient, with the checker's names for its parties. More operators than the program
+    /// tolerates are left out.
     pub fn recipients(
         &self,
         audience: &[Coalition],
@@ -118,17 +132,27 @@ impl<'a> Resolver<'a> {
                     }
                     Member::Any(role) => {
                         families.push(member);
-                        parties.push(Who::AnyMember { role: self.role(role) });
+                        parties.push(Who::AnyMember {
+                            role: self.role(role),
+                        });
                     }
                     Member::Every(role) => {
                         families.push(member);
-                        parties.push(Who::AllMembers { role: self.role(role) });
+                        parties.push(Who::AllMembers {
+                            role: self.role(role),
+                        });
                     }
                 }
             }
             // One party under two conditions is two principals.
             if seen.insert((coalition.operators, families, names.clone())) {
-                recipients.push((Recipient { parties, operators: coalition.operators }, names));
+                recipients.push((
+                    Recipient {
+                        parties,
+                        operators: coalition.operators,
+                    },
+                    names,
+                ));
             }
         }
         recipients
@@ -142,7 +166,9 @@ impl<'a> Resolver<'a> {
             Meaning::Row(..) => unreachable!("the holder of a row is its list"),
         };
         if let Some(&input) = self.senders.get(&var) {
-            return Who::Sender { input: self.program.interface.inputs[input].name.clone() };
+            return Who::Sender {
+                input: self.program.interface.inputs[input].name.clone(),
+            };
         }
         let named = self.named.get(&var).copied().unwrap_or(var);
         let can_be = match provenance.originals(self.labels, var) {
@@ -169,21 +195,27 @@ impl<'a> Resolver<'a> {
                 Original::Parameter(word) => parameters.extend([word]),
                 Original::Constant(word) => constants.extend([word]),
                 Original::Senders(input) => {
-                    for &giver in &interface.inputs[input].givers {
-                        match giver {
-                            Giver::Parameter(word) => parameters.extend([word]),
-                            Giver::Role(role) if interface.roles[usize::from(role)].family => {
+                    for &sender in &interface.inputs[input].senders {
+                        match sender {
+                            SenderRole::Parameter(word) => parameters.extend([word]),
+                            SenderRole::Role(role) if interface.roles[usize::from(role)].family => {
                                 families.extend([role])
                             }
-                            Giver::Role(role) => constants.extend([Party { role, number: 0 }.to_word()]),
+                            SenderRole::Role(role) => {
+                                constants.extend([Party { role, number: 0 }.to_word()])
+                            }
                         }
                     }
                 }
             }
         }
         constants.retain(|&word| !families.contains(&Party::from_word(word).role));
-        let mut candidates: Vec<_> =
-            families.iter().map(|&role| Who::AnyMember { role: self.role(role) }).collect();
+        let mut candidates: Vec<_> = families
+            .iter()
+            .map(|&role| Who::AnyMember {
+                role: self.role(role),
+            })
+            .collect();
         candidates.extend(parameters.into_iter().map(|word| self.parameter(word)));
         candidates.extend(constants.into_iter().map(|word| self.constant(word)));
         candidates
@@ -200,13 +232,22 @@ impl<'a> Resolver<'a> {
 
     fn parameter(&self, word: usize) -> Who {
         let mut declared = self.program.interface.parameter_words();
-        let field = declared.find(|(_, words)| words.contains(&word)).map(|(field, _)| field);
+        let field = declared
+            .find(|(_, words)| words.contains(&word))
+            .map(|(field, _)| field);
         let role = match field.map(|field| &field.shape) {
             Some(&Shape::Member(role)) => Some(self.role(role)),
             _ => None,
         };
-        let name = self.parameters.get(&word).copied().or(field.map(|field| field.name.as_str()));
-        Who::Parameter { name: name.unwrap_or_default().to_owned(), role }
+        let name = self
+            .parameters
+            .get(&word)
+            .copied()
+            .or(field.map(|field| field.name.as_str()));
+        Who::Parameter {
+            name: name.unwrap_or_default().to_owned(),
+            role,
+        }
     }
 
     fn role(&self, role: u8) -> String {
@@ -221,7 +262,12 @@ impl Recipient {
 
     /// Whether it differs from row to row.
     pub fn is_per_row(&self) -> bool {
-        self.parties.iter().any(|who| matches!(who, Who::Sender { .. } | Who::Computed { per_row: true, .. }))
+        self.parties.iter().any(|who| {
+            matches!(
+                who,
+                Who::Sender { .. } | Who::Computed { per_row: true, .. }
+            )
+        })
     }
 
     fn in_words(&self, of_party: fn(&Who) -> String) -> String {
@@ -244,20 +290,34 @@ impl Who {
             Self::AllMembers { role } => format!("every {role} together"),
             Self::Constant { party } => format!("the party `{party}`"),
             Self::Parameter { name, role } => {
-                format!("the {} listed as `{name}`", role.as_deref().unwrap_or("party"))
+                format!(
+                    "the {} listed as `{name}`",
+                    role.as_deref().unwrap_or("party")
+                )
             }
             Self::Sender { input } => format!("the sender of that row of `{input}`"),
             Self::Computed { per_row: true, .. } => "the party of that row".into(),
-            Self::Computed { name: Some(name), .. } => format!("`{name}`"),
+            Self::Computed {
+                name: Some(name), ..
+            } => format!("`{name}`"),
             Self::Computed { name: None, .. } => "one party".into(),
         }
     }
 
     pub fn in_full(&self) -> String {
-        let Self::Computed { line, can_be, .. } = self else { return self.briefly() };
+        let Self::Computed { line, can_be, .. } = self else {
+            return self.briefly();
+        };
         let candidates: Vec<_> = can_be.iter().map(Self::briefly).collect();
-        let candidates = if candidates.is_empty() { "nobody".into() } else { candidates.join(" or ") };
-        format!("{} (worked out on line {line}; can be {candidates})", self.briefly())
+        let candidates = if candidates.is_empty() {
+            "nobody".into()
+        } else {
+            candidates.join(" or ")
+        };
+        format!(
+            "{} (worked out on line {line}; can be {candidates})",
+            self.briefly()
+        )
     }
 }
 
@@ -280,7 +340,9 @@ pub fn each_in_words(recipients: &[Recipient], of_party: fn(&Who) -> String) -> 
 
 pub fn in_words(recipients: &[Recipient]) -> String {
     let all = each_in_words(recipients, Who::in_full);
-    let has_groups = recipients.iter().any(|it| it.parties.len() + usize::from(it.operators > 0) > 1);
+    let has_groups = recipients
+        .iter()
+        .any(|it| it.parties.len() + usize::from(it.operators > 0) > 1);
     if all.is_empty() {
         "nobody".into()
     } else if has_groups {

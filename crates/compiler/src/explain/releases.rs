@@ -1,8 +1,10 @@
-//! Who learns what: each release as data, which says what it is, whose secrets it follows from, and to whom it goes.
+//! Who learns what: each release as data, which says what it is, whose secrets it follows from, and
+//! to whom it goes.
 //!
-//! The checker accepts a program that endorses every bid and then declassifies it. So this report, and not the
-//! absence of errors, is what tells a bidder whether a rule is fair. Every sentence is made from a [`Release`] alone,
-//! and `tests/random_programs/releases.rs` holds that against the interpreter.
+//! The checker accepts a program that endorses every bid and then declassifies it. So this report,
+//! and not the absence of errors, is what tells a bidder whether a rule is fair. Every sentence is
+//! made from a [`Release`] alone, and `tests/random_programs/releases.rs` holds that against the
+//! interpreter.
 
 use super::{
     Lines,
@@ -10,12 +12,12 @@ use super::{
     influence::{Causes, Influence},
     prose::{self, capitalised, listed},
     recipients::{self, Recipient, Resolver},
-    secrets::{self, Handover, Secret, Secrets},
+    secrets::{self, Released, Secret, Secrets},
     sway::{self, Sway},
 };
 use crate::{
     Split,
-    choreography::givers_name,
+    choreography::senders_name,
     labels::{
         Labels, Provenance,
         formula::{Coalition, Formula},
@@ -57,9 +59,11 @@ pub struct Release {
     pub conditional: bool,
     /// What it is worked out from. It may list a secret that has no effect, and it misses none.
     pub secrets: Vec<Secret>,
-    /// For each part of it that only ever holds a bid's own bits or zero, the fields that it picks from.
+    /// For each part of it that only ever holds a bid's own bits or zero, the fields that it picks
+    /// from.
     pub as_sent: Vec<Vec<String>>,
-    /// All who can change it, or whether it happens. It may list a means that has no effect, and it misses none.
+    /// All who can change it, or whether it happens. It may list a means that has no effect, and it
+    /// misses none.
     pub swayed_by: Vec<Sway>,
     /// The results of the `Declassify` statements that it stands for, in [`Split::central`].
     #[serde(skip)]
@@ -77,7 +81,8 @@ pub struct Release {
 }
 
 impl Release {
-    /// What stands above [`Self::sway_sentences`]. `None` for an input, which is whatever its sender likes.
+    /// What stands above [`Self::sway_sentences`]. `None` for an input, which is whatever its
+    /// sender likes.
     pub fn sway_heading(&self) -> Option<&'static str> {
         match self.kind {
             ReleaseKind::Input => None,
@@ -88,17 +93,27 @@ impl Release {
         }
     }
 
-    /// Fills in the fields that say the others in words. `only_if` begins the sentence of a conditional release.
+    /// Fills in the fields that say the others in words. `only_if` begins the sentence of a
+    /// conditional release.
     fn put_into_words(&mut self, interface: &Interface, only_if: &str) {
         let what = &self.what;
         let to = recipients::in_words(&self.recipients);
         let per_row = self.recipients.iter().any(Recipient::is_per_row);
         let mut text = capitalised(match self.kind {
             ReleaseKind::Input => {
-                let input = interface.inputs.iter().position(|input| input.name == *what).unwrap_or_default();
-                format!("`{what}`, from {}, may be read by {to}.", givers_name(interface, input))
+                let input = interface
+                    .inputs
+                    .iter()
+                    .position(|input| input.name == *what)
+                    .unwrap_or_default();
+                format!(
+                    "`{what}`, from {}, may be read by {to}.",
+                    senders_name(interface, input)
+                )
             }
-            ReleaseKind::Declassify if per_row => format!("each row of `{what}` may be learnt by {to}."),
+            ReleaseKind::Declassify if per_row => {
+                format!("each row of `{what}` may be learnt by {to}.")
+            }
             ReleaseKind::Declassify => format!("{only_if}{to} may learn `{what}`."),
             ReleaseKind::Output if per_row => format!("each row of `{what}` is sent to {to}."),
             ReleaseKind::Output => format!("{only_if}`{what}` is sent to {to}."),
@@ -110,28 +125,39 @@ impl Release {
             text += " It travels in the clear, so operators can read it before the close.";
         }
         if !self.secrets.is_empty() {
-            text +=
-                &format!(" That is worked out from {}.", secrets::in_words(&self.secrets, &self.recipients));
+            text += &format!(
+                " That is worked out from {}.",
+                secrets::in_words(&self.secrets, &self.recipients)
+            );
         } else if self.kind == ReleaseKind::Declassify {
             text += " It follows from what is public already.";
         }
         if !self.as_sent.is_empty() {
-            let parts: Vec<_> =
-                self.as_sent.iter().map(|fields| format!("`{}`", fields.join("` or `"))).collect();
-            text += &format!(" It holds values of {} exactly as they were sent.", parts.join(", and of "));
+            let parts: Vec<_> = self
+                .as_sent
+                .iter()
+                .map(|fields| format!("`{}`", fields.join("` or `")))
+                .collect();
+            text += &format!(
+                " It holds values of {} exactly as they were sent.",
+                parts.join(", and of ")
+            );
         }
         text += &prose::reached_by(&self.calls);
         self.text = text;
         self.to = to.replace('`', "");
         let mut seen = BTreeSet::new();
-        let names = self.secrets.iter().map(|secret| secret.name().replace('`', ""));
+        let names = self
+            .secrets
+            .iter()
+            .map(|secret| secret.name().replace('`', ""));
         self.depends_on = names.filter(|name| seen.insert(name.clone())).collect();
         self.sway_sentences = sway::sentences(interface, &self.swayed_by);
     }
 }
 
-/// Finding who can sway a release may search the whole program. Any further release is swayed by everything, and is
-/// listed together with the others that its call from the program's body makes.
+/// Finding who can sway a release may search the whole program. Any further release is swayed by
+/// everything, and is listed together with the others that its call from the program's body makes.
 const TRACED_MAX: usize = 500;
 
 /// The statements that one piece of source became, by one chain of calls.
@@ -142,7 +168,7 @@ struct Gathered {
     /// The index of its input or output in the interface.
     index: usize,
     audience: BTreeSet<Coalition>,
-    handovers: Vec<Handover>,
+    handovers: Vec<Released>,
     results: Vec<Var>,
     /// All that has a say in it: values, conditions, and the parties that get it.
     deciders: Vec<Var>,
@@ -179,7 +205,10 @@ pub fn report(split: &Split, source: Source) -> Vec<Release> {
         gatherer.stage(stage);
     }
     let mut provenance = Provenance::new(program, &gatherer.labels);
-    let handovers = gatherer.gathered.iter().flat_map(|gathered| &gathered.handovers);
+    let handovers = gatherer
+        .gathered
+        .iter()
+        .flat_map(|gathered| &gathered.handovers);
     let secrets = Secrets::trace(program, &mut gatherer.labels, &mut provenance, handovers);
     let influence = Influence::of(program);
     let lines = Lines::of(source);
@@ -195,8 +224,10 @@ pub fn report(split: &Split, source: Source) -> Vec<Release> {
             influence.everything()
         };
         let audience = Formula::of(gathered.audience.iter().cloned().collect());
-        let (recipients, names): (Vec<_>, Vec<_>) =
-            resolver.recipients(audience.coalitions(), &mut provenance).into_iter().unzip();
+        let (recipients, names): (Vec<_>, Vec<_>) = resolver
+            .recipients(audience.coalitions(), &mut provenance)
+            .into_iter()
+            .unzip();
         let excerpt = source.excerpt(gathered.spans[0]);
         let mut release = Release {
             kind: gathered.kind,
@@ -205,13 +236,21 @@ pub fn report(split: &Split, source: Source) -> Vec<Release> {
             what: gatherer.what(gathered, excerpt),
             content: gatherer.content(gathered, excerpt),
             recipients,
-            conditional: gathered.handovers.iter().all(|handover| handover.when.is_some()),
+            conditional: gathered
+                .handovers
+                .iter()
+                .all(|handover| handover.when.is_some()),
             secrets: if gathered.kind == ReleaseKind::Input {
                 Vec::new()
             } else {
                 secrets.behind(&gathered.handovers, &names)
             },
-            as_sent: secrets::as_sent(program, &gatherer.labels, &mut provenance, &gathered.handovers),
+            as_sent: secrets::as_sent(
+                program,
+                &gatherer.labels,
+                &mut provenance,
+                &gathered.handovers,
+            ),
             swayed_by: sway::sways(program, &causes),
             results: if gathered.kind == ReleaseKind::Declassify {
                 gathered.results.clone()
@@ -223,7 +262,11 @@ pub fn report(split: &Split, source: Source) -> Vec<Release> {
             text: String::new(),
             sway_sentences: Vec::new(),
         };
-        let only_if = if release.conditional { gatherer.condition(gathered, &lines) } else { String::new() };
+        let only_if = if release.conditional {
+            gatherer.condition(gathered, &lines)
+        } else {
+            String::new()
+        };
         release.put_into_words(&program.interface, &only_if);
         releases.push(release);
     }
@@ -238,20 +281,29 @@ fn equivocation(program: &Program, influence: &Influence, source: Source) -> Opt
     }
     let who = sway::parties(interface, &interface.equivocation_aborts);
     let swayed_by = sway::sways(program, &influence.behind(&[], 0));
-    let declares_it = |line| prose::without_comment(line).replace(' ', "").contains("equivocates;");
+    let declares_it = |line| {
+        prose::without_comment(line)
+            .replace(' ', "")
+            .contains("equivocates;")
+    };
     let line = source.text.lines().position(declares_it);
     Some(Release {
         kind: ReleaseKind::Abort,
         line: line.unwrap_or(0) + 1,
         calls: Vec::new(),
-        recipients: vec![Recipient { parties: Vec::new(), operators: 0 }],
+        recipients: vec![Recipient {
+            parties: Vec::new(),
+            operators: 0,
+        }],
         conditional: true,
         secrets: Vec::new(),
         as_sent: Vec::new(),
         results: Vec::new(),
         to: "everyone".into(),
         depends_on: Vec::new(),
-        text: format!("If {who} signs two versions of one bid, the auction aborts and blames that party."),
+        text: format!(
+            "If {who} signs two versions of one bid, the auction aborts and blames that party."
+        ),
         content: Content::of_shape(&Shape::Scalar(Scalar::Party), Some(who.clone())),
         what: who,
         sway_sentences: sway::sentences(interface, &swayed_by),
@@ -278,41 +330,75 @@ impl Gatherer<'_> {
         let Statement { results, op, .. } = statement;
         match op {
             Op::Input { input, .. } => self.input(statement, *input),
-            Op::Map { body, .. } => {
-                self.collected.extend(body.yields.iter().copied().zip(results.iter().copied()))
-            }
+            Op::Map { body, .. } => self
+                .collected
+                .extend(body.yields.iter().copied().zip(results.iter().copied())),
             Op::Declassify { value, to, when } => {
                 let Some(clause) = &to.read else { return };
                 let audience = self.labels.audience(self.program, clause);
-                let names = audience.principals().map(|party| self.labels.name_of(party));
+                let names = audience
+                    .principals()
+                    .map(|party| self.labels.name_of(party));
                 let aliases = names.map(|name| (name, name)).collect();
-                let handover = Handover { values: vec![*value], when: *when, aliases };
+                let handover = Released {
+                    values: vec![*value],
+                    when: *when,
+                    aliases,
+                };
                 self.gather(ReleaseKind::Declassify, statement, 0, &audience, handover);
             }
-            Op::Output { output, to, when, values, .. } => {
+            Op::Output {
+                output,
+                to,
+                when,
+                values,
+                ..
+            } => {
                 let mut audience = Formula::anyone();
                 let mut aliases = Vec::new();
                 if let Some(to) = *to {
                     audience = self.labels.party(to, None);
                     let known_as = self.labels.party(to, *when);
-                    // A table's parties are zeroed in the rows that go to nobody. Look at them from before that.
-                    if let Some(earliest) =
-                        known_as.principals().min_by_key(|&party| self.labels.holder(party))
+                    // A table's parties are zeroed in the rows that go to nobody. Look at them from
+                    // before that.
+                    if let Some(earliest) = known_as
+                        .principals()
+                        .min_by_key(|&party| self.labels.holder(party))
                         && !self.labels.is_fixed(earliest)
                     {
                         audience = Formula::party(earliest);
                     }
-                    for listed in audience.principals().map(|party| self.labels.name_of(party)) {
-                        aliases
-                            .extend(known_as.principals().map(|alias| (self.labels.name_of(alias), listed)));
+                    for listed in audience
+                        .principals()
+                        .map(|party| self.labels.name_of(party))
+                    {
+                        aliases.extend(
+                            known_as
+                                .principals()
+                                .map(|alias| (self.labels.name_of(alias), listed)),
+                        );
                     }
                 }
-                let handover = Handover { values: values.clone(), when: *when, aliases };
+                let handover = Released {
+                    values: values.clone(),
+                    when: *when,
+                    aliases,
+                };
                 self.gather(ReleaseKind::Output, statement, *output, &audience, handover);
             }
             Op::Abort { guilty, when } => {
-                let handover = Handover { values: vec![*guilty], when: *when, aliases: Vec::new() };
-                self.gather(ReleaseKind::Abort, statement, 0, &Formula::anyone(), handover);
+                let handover = Released {
+                    values: vec![*guilty],
+                    when: *when,
+                    aliases: Vec::new(),
+                };
+                self.gather(
+                    ReleaseKind::Abort,
+                    statement,
+                    0,
+                    &Formula::anyone(),
+                    handover,
+                );
                 self.aborts += 1;
             }
             _ => {}
@@ -330,14 +416,32 @@ impl Gatherer<'_> {
             }
         }
         if !others.is_empty() {
-            let handover = Handover { values: Vec::new(), when: None, aliases: Vec::new() };
-            self.gather(ReleaseKind::Input, statement, input, &Formula::of(others), handover);
+            let handover = Released {
+                values: Vec::new(),
+                when: None,
+                aliases: Vec::new(),
+            };
+            self.gather(
+                ReleaseKind::Input,
+                statement,
+                input,
+                &Formula::of(others),
+                handover,
+            );
         }
     }
 
-    fn gather(&mut self, kind: ReleaseKind, at: &Statement, index: usize, to: &Formula, handover: Handover) {
+    fn gather(
+        &mut self,
+        kind: ReleaseKind,
+        at: &Statement,
+        index: usize,
+        to: &Formula,
+        handover: Released,
+    ) {
         let mut key = (kind, prose::authored_spans(self.program, at.site), index);
-        if self.gathered.len() >= TRACED_MAX && key.1.len() > 2 && !self.indices.contains_key(&key) {
+        if self.gathered.len() >= TRACED_MAX && key.1.len() > 2 && !self.indices.contains_key(&key)
+        {
             key.1.drain(1..key.1.len() - 1);
         }
         let gathered = *self.indices.entry(key).or_insert_with_key(|(_, spans, _)| {
@@ -359,7 +463,13 @@ impl Gatherer<'_> {
         gathered.results.extend(&at.results);
         gathered.deciders.extend(&at.results);
         gathered.deciders.extend(at.op.operands());
-        gathered.deciders.extend(at.op.clone().named_in_labels_mut().into_iter().map(|party| *party));
+        gathered.deciders.extend(
+            at.op
+                .clone()
+                .named_in_labels_mut()
+                .into_iter()
+                .map(|party| *party),
+        );
         gathered.aborts = self.aborts;
     }
 
@@ -368,9 +478,9 @@ impl Gatherer<'_> {
         match gathered.kind {
             ReleaseKind::Input => interface.inputs[gathered.index].name.clone(),
             ReleaseKind::Output => interface.outputs[gathered.index].name.clone(),
-            ReleaseKind::Declassify => {
-                self.name(gathered).unwrap_or_else(|| prose::shortened(&prose::declassified(excerpt)))
-            }
+            ReleaseKind::Declassify => self
+                .name(gathered)
+                .unwrap_or_else(|| prose::shortened(&prose::declassified(excerpt))),
             ReleaseKind::Abort => prose::shortened(&prose::blamed(excerpt)),
         }
     }
@@ -390,7 +500,8 @@ impl Gatherer<'_> {
             }
             ReleaseKind::Output => {
                 let output = &interface.outputs[gathered.index];
-                let expression = prose::output_value(excerpt).unwrap_or_else(|| output.name.clone());
+                let expression =
+                    prose::output_value(excerpt).unwrap_or_else(|| output.name.clone());
                 Content::of_shape(&output.shape, Some(expression))
             }
             ReleaseKind::Abort => {
@@ -400,9 +511,16 @@ impl Gatherer<'_> {
     }
 
     fn condition(&self, gathered: &Gathered, lines: &Lines) -> String {
-        let Some(when) = gathered.handovers[0].when else { return String::new() };
-        let alike = gathered.handovers.iter().all(|handover| handover.when == Some(when));
-        let (true, Some(name)) = (alike, &self.program[when].name) else { return "in some cases, ".into() };
+        let Some(when) = gathered.handovers[0].when else {
+            return String::new();
+        };
+        let alike = gathered
+            .handovers
+            .iter()
+            .all(|handover| handover.when == Some(when));
+        let (true, Some(name)) = (alike, &self.program[when].name) else {
+            return "in some cases, ".into();
+        };
         // Several variables may have one name.
         let line = lines.of_variable(self.program, when);
         match name.strip_suffix('?') {
@@ -411,15 +529,19 @@ impl Gatherer<'_> {
         }
     }
 
-    /// The names of the results, without their fields. `None` if one has no name: the rest must not pass for the whole.
+    /// The names of the results, without their fields. `None` if one has no name: the rest must not
+    /// pass for the whole.
     fn name(&self, gathered: &Gathered) -> Option<String> {
         let mut paths = BTreeSet::new();
         for &result in &gathered.results {
-            let mut lists = std::iter::successors(Some(result), |var| self.collected.get(var).copied());
+            let mut lists =
+                std::iter::successors(Some(result), |var| self.collected.get(var).copied());
             paths.insert(lists.find_map(|var| self.program[var].name.as_deref())?);
         }
-        let roots: BTreeSet<&str> =
-            paths.iter().filter_map(|path| path.split(['.', '[', '?']).next()).collect();
+        let roots: BTreeSet<&str> = paths
+            .iter()
+            .filter_map(|path| path.split(['.', '[', '?']).next())
+            .collect();
         Some(Vec::from_iter(if paths.len() == 1 { paths } else { roots }).join(", "))
     }
 }
@@ -432,7 +554,11 @@ pub fn public_anyway(interface: &Interface) -> Vec<String> {
         "Who signed two versions of one bid.".to_owned(),
         "Whatever follows from these and from what is released above.".to_owned(),
     ];
-    let parameters: Vec<_> = interface.parameters.iter().map(|field| format!("`{}`", field.name)).collect();
+    let parameters: Vec<_> = interface
+        .parameters
+        .iter()
+        .map(|field| format!("`{}`", field.name))
+        .collect();
     if !parameters.is_empty() {
         facts.insert(0, format!("Each auction's {}.", listed(&parameters)));
     }

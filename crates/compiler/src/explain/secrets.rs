@@ -21,9 +21,10 @@ pub enum Secret {
         senders: String,
         /// Whether those are more than one party.
         many_senders: bool,
-        /// Whether it was sent in an earlier round, and comes by way of lasting state.
+        /// Whether it was sent in an earlier round, and comes by way of persistent state.
         in_earlier_rounds: bool,
-        /// If each row follows only from the bids of one of its recipients: that one's index among the recipients.
+        /// If each row follows only from the bids of one of its recipients: that one's index among
+        /// the recipients.
         only_of_recipient: Option<usize>,
     },
     State {
@@ -35,7 +36,7 @@ pub enum Secret {
 }
 
 /// What one statement hands over.
-pub struct Handover {
+pub struct Released {
     pub values: Vec<Var>,
     pub when: Option<Var>,
     /// Each name that one of its recipients is known by, with the name under which it is listed.
@@ -45,7 +46,11 @@ pub struct Handover {
 /// A secret where it enters the program.
 #[derive(PartialEq)]
 enum Entry {
-    Field { input: usize, name: String, senders: Var },
+    Field {
+        input: usize,
+        name: String,
+        senders: Var,
+    },
     State(String),
     Random,
 }
@@ -64,11 +69,17 @@ impl<'a> Secrets<'a> {
         program: &'a Program,
         labels: &mut Labels,
         provenance: &mut Provenance,
-        handovers: impl Iterator<Item = &'h Handover>,
+        handovers: impl Iterator<Item = &'h Released>,
     ) -> Self {
-        let handed_over = handovers.flat_map(|handover| handover.values.iter().chain(&handover.when));
+        let handed_over =
+            handovers.flat_map(|handover| handover.values.iter().chain(&handover.when));
         let arrivals = handed_over.map(|&var| (var, Vec::new())).collect();
-        let mut secrets = Self { program, entries: Vec::new(), arrivals, untraced: Vec::new() };
+        let mut secrets = Self {
+            program,
+            entries: Vec::new(),
+            arrivals,
+            untraced: Vec::new(),
+        };
         for (index, (entry, vars)) in entries(program).into_iter().enumerate() {
             let senders = match entry {
                 Entry::Field { senders, .. } => Some(senders),
@@ -89,14 +100,19 @@ impl<'a> Secrets<'a> {
     }
 
     /// Those of this round first. `recipients` has the names of each recipient's parties.
-    pub fn behind(&self, handovers: &[Handover], recipients: &[Vec<Name>]) -> Vec<Secret> {
+    pub fn behind(&self, handovers: &[Released], recipients: &[Vec<Name>]) -> Vec<Secret> {
         let mut owners: BTreeMap<(bool, usize), Option<Name>> = BTreeMap::new();
         for handover in handovers {
             for var in handover.values.iter().chain(&handover.when) {
                 for &(index, arrival) in &self.arrivals[var] {
-                    let alias = handover.aliases.iter().find(|(alias, _)| Some(*alias) == arrival.owner);
+                    let alias = handover
+                        .aliases
+                        .iter()
+                        .find(|(alias, _)| Some(*alias) == arrival.owner);
                     let owner = alias.map(|&(_, listed)| listed);
-                    let known = owners.entry((arrival.from_earlier_round, index)).or_insert(owner);
+                    let known = owners
+                        .entry((arrival.from_earlier_round, index))
+                        .or_insert(owner);
                     if *known != owner {
                         *known = None;
                     }
@@ -122,16 +138,21 @@ impl<'a> Secrets<'a> {
         secrets
     }
 
-    fn secret(&self, index: usize, in_earlier_rounds: bool, only_of_recipient: Option<usize>) -> Secret {
+    fn secret(
+        &self,
+        index: usize,
+        in_earlier_rounds: bool,
+        only_of_recipient: Option<usize>,
+    ) -> Secret {
         let interface = &self.program.interface;
         match &self.entries[index] {
             Entry::Field { input, name, .. } => {
-                let givers = &interface.inputs[*input].givers;
-                let many_senders = !sway::is_one_party(interface, givers);
+                let roles = &interface.inputs[*input].senders;
+                let many_senders = !sway::is_one_party(interface, roles);
                 let senders = if in_earlier_rounds {
-                    sway::earlier_parties(interface, givers)
+                    sway::earlier_parties(interface, roles)
                 } else {
-                    sway::parties(interface, givers)
+                    sway::parties(interface, roles)
                 };
                 Secret::Bid {
                     field: name.clone(),
@@ -142,15 +163,22 @@ impl<'a> Secrets<'a> {
                 }
             }
             Entry::State(name) => {
-                let key = interface.state_key_parameters().map(|(field, _)| field.name.clone()).collect();
-                Secret::State { name: name.clone(), key }
+                let key = interface
+                    .state_key_parameters()
+                    .map(|(field, _)| field.name.clone())
+                    .collect();
+                Secret::State {
+                    name: name.clone(),
+                    key,
+                }
             }
             Entry::Random => Secret::Random,
         }
     }
 }
 
-/// Each with the variables that first hold it. The items of an array are one secret, and so are all random values.
+/// Each with the variables that first hold it. The items of an array are one secret, and so are all
+/// random values.
 fn entries(program: &Program) -> Vec<(Entry, Vec<Var>)> {
     let mut entries: Vec<(Entry, Vec<Var>)> = Vec::new();
     let mut add = |entry: Entry, var: Var| match entries.last_mut() {
@@ -162,12 +190,20 @@ fn entries(program: &Program) -> Vec<(Entry, Vec<Var>)> {
         Op::Input { input, .. } => {
             for &column in &statement.results[2..] {
                 let name = field_name(program, column);
-                add(Entry::Field { input, name, senders: statement.results[0] }, column);
+                add(
+                    Entry::Field {
+                        input,
+                        name,
+                        senders: statement.results[0],
+                    },
+                    column,
+                );
             }
         }
-        Op::Recall(state) => {
-            add(Entry::State(whole(&program.state[state].name).to_owned()), statement.results[0])
-        }
+        Op::Recall(state) => add(
+            Entry::State(whole(&program.state[state].name).to_owned()),
+            statement.results[0],
+        ),
         Op::Random => random.push(statement.results[0]),
         _ => {}
     });
@@ -182,17 +218,23 @@ pub fn field_name(program: &Program, column: Var) -> String {
     whole(program[column].name.as_deref().unwrap_or_default()).to_owned()
 }
 
-/// For each part of these values that only ever holds a bid's own bits or zero, the fields that it picks from.
+/// For each part of these values that only ever holds a bid's own bits or zero, the fields that it
+/// picks from.
 pub fn as_sent(
     program: &Program,
     labels: &Labels,
     provenance: &mut Provenance,
-    handovers: &[Handover],
+    handovers: &[Released],
 ) -> Vec<Vec<String>> {
-    let values: BTreeSet<Var> = handovers.iter().flat_map(|handover| handover.values.clone()).collect();
+    let values: BTreeSet<Var> = handovers
+        .iter()
+        .flat_map(|handover| handover.values.clone())
+        .collect();
     let mut parts = BTreeSet::new();
     for value in values {
-        let Some(originals) = provenance.originals(labels, value) else { continue };
+        let Some(originals) = provenance.originals(labels, value) else {
+            continue;
+        };
         let mut fields = BTreeSet::new();
         let mut holds_other_things = false;
         for original in originals {
@@ -220,7 +262,10 @@ impl Secret {
                 format!("`{name}` as all earlier auctions left it")
             }
             Self::State { name, key } => {
-                format!("`{name}` as earlier auctions with the same `{}` left it", key.join("` and `"))
+                format!(
+                    "`{name}` as earlier auctions with the same `{}` left it",
+                    key.join("` and `")
+                )
             }
             Self::Random => "a random value".into(),
         }
@@ -228,17 +273,33 @@ impl Secret {
 
     /// The words before and after its name that say whose it is.
     fn whose(&self, recipients: &[Recipient]) -> (&'static str, String) {
-        let Self::Bid { senders, many_senders, in_earlier_rounds, only_of_recipient, .. } = self else {
+        let Self::Bid {
+            senders,
+            many_senders,
+            in_earlier_rounds,
+            only_of_recipient,
+            ..
+        } = self
+        else {
             return ("", String::new());
         };
-        let when = if *in_earlier_rounds { ", from earlier rounds" } else { "" };
+        let when = if *in_earlier_rounds {
+            ", from earlier rounds"
+        } else {
+            ""
+        };
         let remark = match *only_of_recipient {
             _ if !many_senders => String::new(),
             Some(_) if recipients.len() == 1 => return ("the recipient's own ", when.into()),
             Some(index) => {
-                format!(" ({} gets only its own)", recipients::each_in_words(recipients, Who::briefly)[index])
+                format!(
+                    " ({} gets only its own)",
+                    recipients::each_in_words(recipients, Who::briefly)[index]
+                )
             }
-            None if recipients.iter().any(Recipient::is_per_row) => ", not only the recipient's own".into(),
+            None if recipients.iter().any(Recipient::is_per_row) => {
+                ", not only the recipient's own".into()
+            }
             None => String::new(),
         };
         ("", format!(" of {senders}{when}{remark}"))
@@ -247,7 +308,10 @@ impl Secret {
 
 /// "`terms.reserve` of shipper; and from `offers.price` and `offers.transit` of any Carrier".
 pub fn in_words(secrets: &[Secret], recipients: &[Recipient]) -> String {
-    let described: Vec<_> = secrets.iter().map(|secret| (secret.whose(recipients), secret.name())).collect();
+    let described: Vec<_> = secrets
+        .iter()
+        .map(|secret| (secret.whose(recipients), secret.name()))
+        .collect();
     let mut groups = Vec::new();
     for group in described.chunk_by(|one, next| one.0 == next.0) {
         let (before, after) = &group[0].0;
@@ -255,7 +319,9 @@ pub fn in_words(secrets: &[Secret], recipients: &[Recipient]) -> String {
         groups.push(format!("{before}{}{after}", listed(&names)));
     }
     match &groups[..] {
-        [most @ .., last] if !most.is_empty() => format!("{}; and from {last}", most.join("; from ")),
+        [most @ .., last] if !most.is_empty() => {
+            format!("{}; and from {last}", most.join("; from "))
+        }
         _ => groups.concat(),
     }
 }

@@ -1,11 +1,12 @@
-//! Who can sway a release, an output or an abort, and by what means: [`Influence`](super::influence) in words.
+//! Who can sway a release, an output or an abort, and by what means:
+//! [`Influence`](super::influence) in words.
 
 use super::{
     influence::{Cause, Causes},
     prose::{listed, whole},
 };
 use bulkhead_language::{
-    interface::{Giver, Interface},
+    interface::{Interface, SenderRole},
     ir::Program,
 };
 use serde::Serialize;
@@ -18,9 +19,10 @@ pub struct Sway {
     pub through: Means,
     /// For a value, a slot or presence.
     pub input: Option<String>,
-    /// For a value, the input's fields. For the listing, the parameters, and `auction` for the auction's number.
+    /// For a value, the input's fields. For the listing, the parameters, and `auction` for the
+    /// auction's number.
     pub fields: Vec<String>,
-    /// Whether it is by what it did in an earlier round, which lasting state carries on.
+    /// Whether it is by what it did in an earlier round, which persistent state carries on.
     pub in_earlier_rounds: bool,
 }
 
@@ -48,14 +50,21 @@ pub fn sways(program: &Program, causes: &Causes) -> Vec<Sway> {
 
 fn of_round(program: &Program, causes: &BTreeSet<Cause>, in_earlier_rounds: bool) -> Vec<Sway> {
     let interface = &program.interface;
-    let named = |givers: &[Giver]| {
-        if in_earlier_rounds { earlier_parties(interface, givers) } else { parties(interface, givers) }
+    let named = |senders: &[SenderRole]| {
+        if in_earlier_rounds {
+            earlier_parties(interface, senders)
+        } else {
+            parties(interface, senders)
+        }
     };
     let mut found: Vec<(usize, Sway)> = Vec::new();
     for &cause in causes {
         let (through, input, field) = match cause {
             Cause::Column { input, column } => {
-                let path = program[column].name.as_ref().unwrap_or(&interface.inputs[input].name);
+                let path = program[column]
+                    .name
+                    .as_ref()
+                    .unwrap_or(&interface.inputs[input].name);
                 (Means::Value, Some(input), Some(whole(path)))
             }
             Cause::Slot { input } => (Means::Slot, Some(input), None),
@@ -67,15 +76,27 @@ fn of_round(program: &Program, causes: &BTreeSet<Cause>, in_earlier_rounds: bool
         };
         let rank = input.unwrap_or(interface.inputs.len());
         // Causes are sorted, so those of one input and one means are neighbours.
-        if found.last().is_none_or(|(last_rank, last)| (*last_rank, last.through) != (rank, through)) {
+        if found
+            .last()
+            .is_none_or(|(last_rank, last)| (*last_rank, last.through) != (rank, through))
+        {
             let who = match (through, input) {
-                (_, Some(input)) => named(&interface.inputs[input].givers),
+                (_, Some(input)) => named(&interface.inputs[input].senders),
                 (Means::Equivocation, _) => named(&interface.equivocation_aborts),
                 (Means::Listing, _) => "whoever lists the auction".into(),
                 _ => "chance".into(),
             };
             let input = input.map(|input| interface.inputs[input].name.clone());
-            found.push((rank, Sway { who, through, input, fields: Vec::new(), in_earlier_rounds }));
+            found.push((
+                rank,
+                Sway {
+                    who,
+                    through,
+                    input,
+                    fields: Vec::new(),
+                    in_earlier_rounds,
+                },
+            ));
         }
         if let (Some(field), Some((_, sway))) = (field, found.last_mut())
             && sway.fields.last().is_none_or(|last| last != field)
@@ -90,12 +111,18 @@ fn of_round(program: &Program, causes: &BTreeSet<Cause>, in_earlier_rounds: bool
 /// One sentence for each input, and one for each other means.
 pub fn sentences(interface: &Interface, sways: &[Sway]) -> Vec<String> {
     let together = |one: &Sway, next: &Sway| {
-        one.input.is_some() && one.input == next.input && one.in_earlier_rounds == next.in_earlier_rounds
+        one.input.is_some()
+            && one.input == next.input
+            && one.in_earlier_rounds == next.in_earlier_rounds
     };
     let mut sentences = Vec::new();
     for sways in sways.chunk_by(together) {
         let means: Vec<String> = sways.iter().map(|sway| means(interface, sway)).collect();
-        let when = if sways[0].in_earlier_rounds { ", in earlier rounds" } else { "" };
+        let when = if sways[0].in_earlier_rounds {
+            ", in earlier rounds"
+        } else {
+            ""
+        };
         sentences.push(format!("{}{when}: {}.", sways[0].who, means.join("; ")));
     }
     sentences
@@ -103,9 +130,15 @@ pub fn sentences(interface: &Interface, sways: &[Sway]) -> Vec<String> {
 
 fn means(interface: &Interface, sway: &Sway) -> String {
     let input = sway.input.as_deref().unwrap_or_default();
-    let has_slots = interface.inputs.iter().any(|declared| declared.name == input && declared.slots > 1);
+    let has_slots = interface
+        .inputs
+        .iter()
+        .any(|declared| declared.name == input && declared.slots > 1);
     // A parameter called `auction` hides the number.
-    let is_hidden = interface.parameters.iter().any(|parameter| parameter.name == "auction");
+    let is_hidden = interface
+        .parameters
+        .iter()
+        .any(|parameter| parameter.name == "auction");
     let quoted = |field: &String| match (sway.through, field.as_str()) {
         (Means::Listing, "auction") if !is_hidden => "the auction's number".to_owned(),
         _ => format!("`{field}`"),
@@ -114,46 +147,55 @@ fn means(interface: &Interface, sway: &Sway) -> String {
     match sway.through {
         Means::Value => format!("by what it puts in {fields}"),
         Means::Slot => format!("by the slots in which it sends `{input}`"),
-        Means::Presence if has_slots => format!("by whether it sends `{input}` at all, and how many"),
+        Means::Presence if has_slots => {
+            format!("by whether it sends `{input}` at all, and how many")
+        }
         Means::Presence => format!("by whether it sends `{input}` at all"),
-        Means::Equivocation => "by signing two versions of one bid, which aborts the auction".into(),
+        Means::Equivocation => {
+            "by signing two versions of one bid, which aborts the auction".into()
+        }
         Means::Listing => format!("by {fields}"),
         Means::Chance => "by a random value, which nobody can bias".into(),
     }
 }
 
 /// `any Carrier or shipper`.
-pub fn parties(interface: &Interface, givers: &[Giver]) -> String {
-    let name = |giver: &Giver| match *giver {
-        Giver::Role(role) => match &interface.roles[usize::from(role)] {
+pub fn parties(interface: &Interface, senders: &[SenderRole]) -> String {
+    let name = |sender: &SenderRole| match *sender {
+        SenderRole::Role(role) => match &interface.roles[usize::from(role)] {
             family if family.family => format!("any {}", family.name),
             party => party.name.clone(),
         },
-        Giver::Parameter(word) => parameter_name(interface, word).to_owned(),
+        SenderRole::Parameter(word) => parameter_name(interface, word).to_owned(),
     };
-    givers.iter().map(name).collect::<Vec<_>>().join(" or ")
+    senders.iter().map(name).collect::<Vec<_>>().join(" or ")
 }
 
-pub fn is_one_party(interface: &Interface, givers: &[Giver]) -> bool {
-    match *givers {
-        [Giver::Parameter(_)] => true,
-        [Giver::Role(role)] => !interface.roles[usize::from(role)].family,
+pub fn is_one_party(interface: &Interface, senders: &[SenderRole]) -> bool {
+    match *senders {
+        [SenderRole::Parameter(_)] => true,
+        [SenderRole::Role(role)] => !interface.roles[usize::from(role)].family,
         _ => false,
     }
 }
 
-/// A parameter outside the key of lasting state may have been another party in an earlier round.
-pub fn earlier_parties(interface: &Interface, givers: &[Giver]) -> String {
-    let name = |giver: &Giver| match *giver {
-        Giver::Parameter(word) if !interface.is_in_state_key(word) => {
-            format!("whichever party was {} then", parameter_name(interface, word))
+/// A parameter outside the key of persistent state may have been another party in an earlier round.
+pub fn earlier_parties(interface: &Interface, senders: &[SenderRole]) -> String {
+    let name = |sender: &SenderRole| match *sender {
+        SenderRole::Parameter(word) if !interface.is_in_state_key(word) => {
+            format!(
+                "whichever party was {} then",
+                parameter_name(interface, word)
+            )
         }
-        _ => parties(interface, &[*giver]),
+        _ => parties(interface, &[*sender]),
     };
-    givers.iter().map(name).collect::<Vec<_>>().join(" or ")
+    senders.iter().map(name).collect::<Vec<_>>().join(" or ")
 }
 
 fn parameter_name(interface: &Interface, word: usize) -> &str {
-    let parameter = interface.parameter_words().find(|(_, words)| words.contains(&word));
+    let parameter = interface
+        .parameter_words()
+        .find(|(_, words)| words.contains(&word));
     parameter.map_or("a parameter", |(field, _)| &field.name)
 }

@@ -11,10 +11,17 @@ impl Explanation {
             report += &format!("  line {}: {}\n", claim.line, claim.text);
         }
         report += "\nWho learns what\n";
-        for (place, release) in self.releases.iter().enumerate() {
-            report += &format!("  line {}: {}\n    {}\n", release.line, release.text, release.content);
-            let Some(heading) = release.sway_heading() else { continue };
-            let alike = self.releases[..place].iter().find(|earlier| earlier.swayed_by == release.swayed_by);
+        for (index, release) in self.releases.iter().enumerate() {
+            report += &format!(
+                "  line {}: {}\n    {}\n",
+                release.line, release.text, release.content
+            );
+            let Some(heading) = release.sway_heading() else {
+                continue;
+            };
+            let alike = self.releases[..index]
+                .iter()
+                .find(|earlier| earlier.swayed_by == release.swayed_by);
             // A line number must not be ambiguous, and "nobody" is shorter than a reference.
             if let Some(earlier) = alike
                 && !release.swayed_by.is_empty()
@@ -32,11 +39,14 @@ impl Explanation {
             }
         }
         report += "\nWhat is public in any case\n";
-        self.public_anyway.iter().for_each(|fact| report += &format!("  {fact}\n"));
+        self.public_anyway
+            .iter()
+            .for_each(|fact| report += &format!("  {fact}\n"));
         report
     }
 
-    /// One of each set of variables that look alike, as those of a function that is called twice may.
+    /// One of each set of variables that look alike, as those of a function that is called twice
+    /// may.
     pub(super) fn distinct_variables(&self) -> impl Iterator<Item = &Variable> {
         let mut seen = BTreeSet::new();
         self.variables
@@ -47,31 +57,61 @@ impl Explanation {
 
 impl fmt::Display for Explanation {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        writeln!(f, "Program {}, hash {}\n\n{}", self.program, self.hash, self.release_report())?;
+        writeln!(
+            f,
+            "Program {}, hash {}\n\n{}",
+            self.program,
+            self.hash,
+            self.release_report()
+        )?;
         writeln!(f, "What a bidder sends")?;
         for input in self.stages.iter().flat_map(|stage| &stage.inputs) {
             writeln!(f, "  {}, from {}", input.name, input.from)?;
-            input.sent.iter().try_for_each(|sent| writeln!(f, "    {sent}"))?;
+            input
+                .sent
+                .iter()
+                .try_for_each(|sent| writeln!(f, "    {sent}"))?;
         }
         writeln!(f, "\nMechanisms")?;
         for mechanism in &self.mechanisms {
-            writeln!(f, "  {mechanism:<11} {}", mechanism.describe(self.committee))?;
+            writeln!(
+                f,
+                "  {mechanism:<11} {}",
+                mechanism.describe(self.committee)
+            )?;
         }
         writeln!(f, "\nVariables")?;
-        let width = |of: fn(&Variable) -> usize| self.variables.iter().map(of).max().unwrap_or(0).min(40);
-        let (names, types) = (width(|variable| variable.name.len()), width(|variable| variable.ty.len()));
-        for Variable { name, line, ty, label, mechanism, .. } in self.distinct_variables() {
+        let width =
+            |of: fn(&Variable) -> usize| self.variables.iter().map(of).max().unwrap_or(0).min(40);
+        let (names, types) = (
+            width(|variable| variable.name.len()),
+            width(|variable| variable.ty.len()),
+        );
+        for Variable {
+            name,
+            line,
+            ty,
+            label,
+            mechanism,
+            ..
+        } in self.distinct_variables()
+        {
             let mechanism = mechanism.map_or("unused".into(), |mechanism| mechanism.to_string());
-            writeln!(f, "  {line:>4}  {name:<names$}  {ty:<types$}  {mechanism:<10}  {label}")?;
+            writeln!(
+                f,
+                "  {line:>4}  {name:<names$}  {ty:<types$}  {mechanism:<10}  {label}"
+            )?;
         }
-        self.cost.iter().try_for_each(|cost| writeln!(f, "\nEstimated cost\n  {cost}"))
+        self.cost
+            .iter()
+            .try_for_each(|cost| writeln!(f, "\nEstimated cost\n  {cost}"))
     }
 }
 
 impl fmt::Display for Sent {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}: {} bits, {}", self.name, self.bits, self.mechanism)?;
-        if self.computed_by_giver {
+        if self.computed_by_sender {
             f.write_str("; computed by its sender, who can make it any value")?;
         }
         Ok(())
@@ -80,21 +120,44 @@ impl fmt::Display for Sent {
 
 impl fmt::Display for Cost {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { auctions, bids, and_gates, depth, wait, full_slots, .. } = *self;
+        let Self {
+            auctions,
+            bids,
+            and_gates,
+            depth,
+            wait,
+            full_slots,
+            ..
+        } = *self;
         let sent_mb = self.sent_bytes as f64 / 1e6;
         let memory_mb = self.memory_bytes as f64 / 1e6;
         if self.is_upper_bound {
             f.write_str("This program is too large to try, so these figures are upper bounds. ")?;
         }
-        write!(f, "For {auctions} auctions of {bids} bids: {and_gates} AND gates, in {depth} exchanges ")?;
-        write!(f, "among the operators. Each operator sends {sent_mb:.1} MB in all, ")?;
-        write!(f, "and computes in {memory_mb:.1} MB of memory. {wait}\n  {full_slots}")
+        write!(
+            f,
+            "For {auctions} auctions of {bids} bids: {and_gates} AND gates, in {depth} exchanges "
+        )?;
+        write!(
+            f,
+            "among the operators. Each operator sends {sent_mb:.1} MB in all, "
+        )?;
+        write!(
+            f,
+            "and computes in {memory_mb:.1} MB of memory. {wait}\n  {full_slots}"
+        )
     }
 }
 
 impl fmt::Display for FullSlots {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { members, bids, depth, memory_bytes, total_s } = *self;
+        let Self {
+            members,
+            bids,
+            depth,
+            memory_bytes,
+            total_s,
+        } = *self;
         write!(
             f,
             "If {members} members of each family fill every slot, an input has {bids} bids in one auction. "
@@ -112,10 +175,26 @@ impl fmt::Display for FullSlots {
 
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { network, total_s, hops_s, computing_s, delivery_s } = *self;
+        let Self {
+            network,
+            total_s,
+            hops_s,
+            computing_s,
+            delivery_s,
+        } = *self;
         let round_trip_ms = f64::from(network.round_trip_micros) / 1e3;
-        write!(f, "With round trips of {round_trip_ms} ms at {} Mbit/s, ", network.megabits_per_second)?;
-        write!(f, "results come about {total_s:.2} s after the close: {hops_s:.2} s of hops, ")?;
-        write!(f, "{computing_s:.2} s to send and compute on shares, and {delivery_s:.2} s to deliver.")
+        write!(
+            f,
+            "With round trips of {round_trip_ms} ms at {} Mbit/s, ",
+            network.megabits_per_second
+        )?;
+        write!(
+            f,
+            "results come about {total_s:.2} s after the close: {hops_s:.2} s of hops, "
+        )?;
+        write!(
+            f,
+            "{computing_s:.2} s to send and compute on shares, and {delivery_s:.2} s to deliver."
+        )
     }
 }

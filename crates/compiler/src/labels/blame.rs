@@ -1,4 +1,5 @@
-//! Why a value is too secret or too little trusted: the shortest chain of flows from where that began.
+//! Why a value is too secret or too little trusted: the shortest chain of flows from where that
+//! began.
 
 use super::{
     Label, Labels,
@@ -15,7 +16,7 @@ use bulkhead_language::{
 use std::collections::{BTreeMap, VecDeque};
 
 /// A longer chain is shown with its middle left out.
-const MAX_NAMES: usize = 8;
+const NAMES_MAX: usize = 8;
 
 /// Nodes in the order of the flow, from the source to the value that failed.
 pub struct Chain {
@@ -41,7 +42,11 @@ impl Chain {
         let mut source = value.index();
         while let Some((node, bound)) = queue.pop_front() {
             source = node;
-            if labels.own.get(&node).is_some_and(|own| violates(own, half, &bound)) {
+            if labels
+                .own
+                .get(&node)
+                .is_some_and(|own| violates(own, half, &bound))
+            {
                 break;
             }
             for flow in labels.incoming[node].clone() {
@@ -52,8 +57,13 @@ impl Chain {
                 }
             }
         }
-        let steps = std::iter::successors(Some((source, false)), |(node, _)| onward[node]).collect();
-        Self { half, for_bidder: half == Half::Read && bound.principals().next().is_some(), steps }
+        let steps =
+            std::iter::successors(Some((source, false)), |(node, _)| onward[node]).collect();
+        Self {
+            half,
+            for_bidder: half == Half::Read && bound.principals().next().is_some(),
+            steps,
+        }
     }
 
     /// Whether the source only picks among values, by a condition that the author wrote.
@@ -66,25 +76,40 @@ impl Chain {
             Some(program[program.variables.get(node)?.site].span).filter(|span| span.is_authored())
         };
         let mut choices = self.steps.windows(2).filter(|pair| pair[1].1);
-        choices.find_map(|pair| written(pair[1].0).map(|choice| written(pair[0].0).unwrap_or(choice)))
+        choices
+            .find_map(|pair| written(pair[1].0).map(|choice| written(pair[0].0).unwrap_or(choice)))
     }
 
     /// The first call on the way of a function that the author wrote.
     fn call(&self, program: &Program) -> Option<Span> {
-        let sites = self.steps.iter().filter_map(|&(node, _)| Some(program.variables.get(node)?.site));
-        let mut calls = sites
-            .filter_map(|site| program.call_chain(site).filter(|span| span.is_authored()).skip(1).last());
+        let sites = self
+            .steps
+            .iter()
+            .filter_map(|&(node, _)| Some(program.variables.get(node)?.site));
+        let mut calls = sites.filter_map(|site| {
+            program
+                .call_chain(site)
+                .filter(|span| span.is_authored())
+                .skip(1)
+                .last()
+        });
         calls.next()
     }
 
     /// What to call the source.
     pub fn source(&self, program: &Program) -> String {
-        let first = self.steps.first().and_then(|&(node, _)| name(program, node));
+        let first = self
+            .steps
+            .first()
+            .and_then(|&(node, _)| name(program, node));
         let mut random = false;
         program.visit(|statement| {
             random |= statement.op == Op::Random && statement.results[0].index() == self.steps[0].0
         });
-        first.map_or(if random { "a random value" } else { "a value" }.into(), |name| format!("`{name}`"))
+        first.map_or(
+            if random { "a random value" } else { "a value" }.into(),
+            |name| format!("`{name}`"),
+        )
     }
 
     /// Marks where the chain starts and where it turns implicit, and lists the names along it.
@@ -97,16 +122,25 @@ impl Chain {
                     "nobody" => format!("nobody may read {subject}"),
                     readers => format!("only {readers} may read {subject}"),
                 },
-                Half::Trust => format!("{} can choose {subject}", words.who(labels, &label.corrupters, "or")),
+                Half::Trust => format!(
+                    "{} can choose {subject}",
+                    words.who(labels, &label.corrupters, "or")
+                ),
             };
             error = error.related(program.authored(variable.site), text);
         }
         let decision = self.decision(program);
-        for (span, text) in
-            [(decision, "it decides this choice"), (self.call(program), "it passes through this call")]
-        {
-            let is_new =
-                |span: &Span| error.related.iter().chain([&error.primary]).all(|mark| mark.span != *span);
+        for (span, text) in [
+            (decision, "it decides this choice"),
+            (self.call(program), "it passes through this call"),
+        ] {
+            let is_new = |span: &Span| {
+                error
+                    .related
+                    .iter()
+                    .chain([&error.primary])
+                    .all(|mark| mark.span != *span)
+            };
             if let Some(span) = span.filter(is_new) {
                 error = error.related(span, text);
             }
@@ -122,11 +156,18 @@ impl Chain {
 
     /// Why a party may not read what seems to be its own.
     fn surprise(&self, program: &Program, labels: &Labels) -> Option<&'static str> {
-        let owner =
-            labels.solution[self.steps[0].0].readers.principals().next().filter(|_| self.for_bidder)?;
-        if self.steps.iter().any(|&(node, _)| node >= program.variables.len()) {
+        let owner = labels.solution[self.steps[0].0]
+            .readers
+            .principals()
+            .next()
+            .filter(|_| self.for_bidder)?;
+        if self
+            .steps
+            .iter()
+            .any(|&(node, _)| node >= program.variables.len())
+        {
             return Some(
-                "lasting state goes to the next auction with the same key, whose other parties may differ",
+                "persistent state goes to the next auction with the same key, whose other parties may differ",
             );
         }
         (!labels.parties.is_fixed(owner))
@@ -139,8 +180,11 @@ impl Chain {
             let shown = name(program, node).map(|name| format!("`{name}`"));
             names.extend(shown.filter(|shown| names.last() != Some(shown)));
         }
-        if names.len() > MAX_NAMES {
-            names.splice(MAX_NAMES / 2..names.len() - MAX_NAMES / 2, ["...".to_owned()]);
+        if names.len() > NAMES_MAX {
+            names.splice(
+                NAMES_MAX / 2..names.len() - NAMES_MAX / 2,
+                ["...".to_owned()],
+            );
         }
         names
     }
@@ -149,20 +193,31 @@ impl Chain {
 fn name(program: &Program, node: Node) -> Option<&str> {
     match program.variables.get(node) {
         Some(variable) => variable.name.as_deref(),
-        None => program.state.get(node - program.variables.len()).map(|state| state.name.as_str()),
+        None => program
+            .state
+            .get(node - program.variables.len())
+            .map(|state| state.name.as_str()),
     }
 }
 
 /// The same bound, in the names that hold where a flow starts.
 fn bound_before(labels: &mut Labels, flow: usize, half: Half, bound: &Formula) -> Formula {
-    let Change::Cross(crossing) = labels.flows[flow].change else { return bound.clone() };
-    let Label { readers, corrupters } = labels.solution[labels.flows[flow].from].clone();
+    let Change::Cross(crossing) = labels.flows[flow].change else {
+        return bound.clone();
+    };
+    let Label {
+        readers,
+        corrupters,
+    } = labels.solution[labels.flows[flow].from].clone();
     let named = readers.principals().chain(corrupters.principals());
-    let before: BTreeMap<Principal, Principal> =
-        named.filter_map(|party| Some((labels.parties.cross(party, crossing)?, party))).collect();
+    let before: BTreeMap<Principal, Principal> = named
+        .filter_map(|party| Some((labels.parties.cross(party, crossing)?, party)))
+        .collect();
     bound.substitute(|party| match (before.get(&party), half) {
         (Some(&earlier), _) => Formula::party(earlier),
-        (None, _) if crossing != Crossing::Persist && labels.parties.is_fixed(party) => Formula::party(party),
+        (None, _) if crossing != Crossing::Persist && labels.parties.is_fixed(party) => {
+            Formula::party(party)
+        }
         (None, Half::Read) => party.role.map_or_else(Formula::anyone, Formula::any),
         (None, Half::Trust) => Formula::no_one(),
     })

@@ -1,7 +1,8 @@
 //! A limit on the checker's work, so that no program can make it hang.
 //!
-//! Lowering limits the number of variables. What can still blow up is counted here: long labels, which cost
-//! about the square of their product to join, and wide sorts, in which every key flows into every column.
+//! Lowering limits the number of variables. What can still blow up is counted here: long labels,
+//! which cost about the square of their product to join, and wide sorts, in which every key flows
+//! into every column.
 
 use super::Label;
 use bulkhead_language::{
@@ -10,15 +11,15 @@ use bulkhead_language::{
 };
 
 /// In comparisons of one member of a coalition with another, or so.
-const MAX_EFFORT: u64 = 1 << 31;
-const MAX_SORT_FLOWS: usize = 1 << 20;
+const EFFORT_MAX: u64 = 1 << 31;
+const SORT_FLOWS_MAX: usize = 1 << 20;
 
 #[derive(Debug, Clone, Default)]
 pub struct Effort(u64);
 
 impl Effort {
     pub fn is_exhausted(&self) -> bool {
-        self.0 > MAX_EFFORT
+        self.0 > EFFORT_MAX
     }
 
     pub fn compare(&mut self, one: &Label, other: &Label) {
@@ -39,8 +40,14 @@ impl Effort {
 }
 
 fn length(label: &Label) -> usize {
-    let coalitions = label.readers.coalitions().iter().chain(label.corrupters.coalitions());
-    coalitions.map(|coalition| 1 + coalition.members.len()).sum()
+    let coalitions = label
+        .readers
+        .coalitions()
+        .iter()
+        .chain(label.corrupters.coalitions());
+    coalitions
+        .map(|coalition| 1 + coalition.members.len())
+        .sum()
 }
 
 fn leaves(who: &Principal) -> usize {
@@ -51,8 +58,12 @@ fn leaves(who: &Principal) -> usize {
 }
 
 pub fn exhausted() -> Diagnostic {
-    Diagnostic::new("too-large", Span::default(), "the labels of this program are too long to check")
-        .help("name a role in place of many single parties")
+    Diagnostic::new(
+        "too-large",
+        Span::default(),
+        "the labels of this program are too long to check",
+    )
+    .help("name a role in place of many single parties")
 }
 
 pub fn check_sorts(program: &Program) -> Result<(), Vec<Diagnostic>> {
@@ -60,7 +71,7 @@ pub fn check_sorts(program: &Program) -> Result<(), Vec<Diagnostic>> {
     program.visit(|statement| {
         if let Op::Sort { keys, lists } | Op::Group { keys, lists } = &statement.op {
             flows += keys.len() * lists.len();
-            last = last.or((flows > MAX_SORT_FLOWS).then_some(statement.site));
+            last = last.or((flows > SORT_FLOWS_MAX).then_some(statement.site));
         }
     });
     last.map_or(Ok(()), |site| {

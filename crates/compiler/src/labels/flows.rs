@@ -1,8 +1,9 @@
 //! The graph of flows between variables, and its least solution.
 //!
-//! A node is a variable or a scalar of lasting state. Its label is the join of a label of its own with what
-//! arrives along each flow. Labels only ever rise, so a worklist reaches the least solution, loops and rounds
-//! included. A written label replaces what arrives; that it is no weaker is for the rules to check.
+//! A node is a variable or a scalar of persistent state. Its label is the join of a label of its
+//! own with what arrives along each flow. Labels only ever rise, so a worklist reaches the least
+//! solution, loops and rounds included. A written label replaces what arrives; that it is no weaker
+//! is for the rules to check.
 
 use super::{
     Label,
@@ -46,7 +47,8 @@ pub struct Labels {
     pub(super) solution: Vec<Label>,
     /// The label of a constant: public, and trusted as far as the committee is.
     pub(super) least: Label,
-    /// Input columns that must withstand more operators than the program tolerates, and the clause that says so.
+    /// Input columns that must withstand more operators than the program tolerates, and the clause
+    /// that says so.
     pub(super) hardened: BTreeMap<Var, Clause>,
     pub(super) effort: Effort,
     first_state: Node,
@@ -54,7 +56,10 @@ pub struct Labels {
 
 impl Labels {
     pub(super) fn infer(program: &Program) -> Self {
-        let least = Label { readers: Formula::anyone(), corrupters: written::concession(&program.interface) };
+        let least = Label {
+            readers: Formula::anyone(),
+            corrupters: written::concession(&program.interface),
+        };
         let nodes = program.variables.len() + program.state.len();
         let mut labels = Self {
             parties: Parties::of(program),
@@ -69,7 +74,12 @@ impl Labels {
         };
         program.visit(|statement| labels.statement(program, statement));
         labels.solve();
-        let Self { parties, solution, least, .. } = &mut labels;
+        let Self {
+            parties,
+            solution,
+            least,
+            ..
+        } = &mut labels;
         parties.doubt(|var| {
             let label = &solution[var.index()];
             !label.is_public() && !label.corrupters.implies(&least.corrupters)
@@ -106,33 +116,52 @@ impl Labels {
         self.hardened.get(&column)
     }
 
-    /// The party in a variable, or in each row of it, under all the names that it has wherever `when` holds.
+    /// The party in a variable, or in each row of it, under all the names that it has wherever
+    /// `when` holds.
     pub fn party(&mut self, party: Var, when: Option<Var>) -> Formula {
-        let identities =
-            self.parties.identities(self.parties.name(party), when.map(|when| self.parties.name(when)));
+        let identities = self.parties.identities(
+            self.parties.name(party),
+            when.map(|when| self.parties.name(when)),
+        );
         Formula::coalition(identities.into_iter().map(Member::This).collect())
     }
 
     /// Whoever is that party under any of its names.
     pub(super) fn any_alias(&mut self, party: Var, when: Option<Var>) -> Formula {
-        let identities =
-            self.parties.identities(self.parties.name(party), when.map(|when| self.parties.name(when)));
-        identities.into_iter().fold(Formula::no_one(), |so_far, alias| so_far.or(&Formula::party(alias)))
+        let identities = self.parties.identities(
+            self.parties.name(party),
+            when.map(|when| self.parties.name(when)),
+        );
+        identities
+            .into_iter()
+            .fold(Formula::no_one(), |so_far, alias| {
+                so_far.or(&Formula::party(alias))
+            })
     }
 
-    /// The party in the row of `parties` that a body is running on. The body is known by any of its parameters.
+    /// The party in the row of `parties` that a body is running on. The body is known by any of its
+    /// parameters.
     pub fn row_party(&mut self, parties: Var, parameter: Var) -> Formula {
         let listed = self.parties.principal(self.parties.name(parties), None);
-        let row = self.parties.cross(listed, Crossing::Enter(self.parties.body_of(parameter)));
+        let row = self
+            .parties
+            .cross(listed, Crossing::Enter(self.parties.body_of(parameter)));
         row.map_or_else(Formula::anyone, Formula::party)
     }
 
     pub(super) fn clause(&mut self, program: &Program, clause: &Clause, half: Half) -> Formula {
-        // The rules refuse a clause that is too long, so what stands in for it here does not matter.
-        self.meaning(program, clause, half).unwrap_or_else(|| self.least.corrupters.clone())
+        // The rules refuse a clause that is too long, so what stands in for it here does not
+        // matter.
+        self.meaning(program, clause, half)
+            .unwrap_or_else(|| self.least.corrupters.clone())
     }
 
-    pub(super) fn meaning(&mut self, program: &Program, clause: &Clause, half: Half) -> Option<Formula> {
+    pub(super) fn meaning(
+        &mut self,
+        program: &Program,
+        clause: &Clause,
+        half: Half,
+    ) -> Option<Formula> {
         self.effort.read(&clause.who);
         let affordable = !self.effort.is_exhausted();
         affordable.then(|| written::meaning(&mut self.parties, &program.interface, clause, half))?
@@ -152,11 +181,21 @@ impl Labels {
         }
     }
 
-    /// A party that loses its name might be any of its family. So it takes them all to read, and one to corrupt.
+    /// A party that loses its name might be any of its family. So it takes them all to read, and
+    /// one to corrupt.
     fn cross(&mut self, label: &Label, crossing: Crossing) -> Label {
-        let named = label.readers.principals().chain(label.corrupters.principals());
-        let renamed: BTreeMap<Principal, Option<Formula>> =
-            named.map(|party| (party, self.parties.cross(party, crossing).map(Formula::party))).collect();
+        let named = label
+            .readers
+            .principals()
+            .chain(label.corrupters.principals());
+        let renamed: BTreeMap<Principal, Option<Formula>> = named
+            .map(|party| {
+                (
+                    party,
+                    self.parties.cross(party, crossing).map(Formula::party),
+                )
+            })
+            .collect();
         let reader = |party: Principal| party.role.map_or_else(Formula::no_one, Formula::every);
         let corrupter = |party: Principal| party.role.map_or_else(Formula::anyone, Formula::any);
         Label {
@@ -171,7 +210,10 @@ impl Labels {
 
     fn solve(&mut self) {
         let mut outgoing = vec![Vec::new(); self.solution.len()];
-        self.flows.iter().enumerate().for_each(|(index, flow)| outgoing[flow.from].push(index));
+        self.flows
+            .iter()
+            .enumerate()
+            .for_each(|(index, flow)| outgoing[flow.from].push(index));
         let mut risen: BTreeSet<Node> = self.own.keys().copied().collect();
         while let Some(node) = risen.pop_first() {
             for &flow in &outgoing[node] {
@@ -191,7 +233,12 @@ impl Labels {
 
     fn add(&mut self, from: Node, to: Node, change: Change, implicit: bool) {
         self.incoming[to].push(self.flows.len());
-        self.flows.push(Flow { from, to, change, implicit });
+        self.flows.push(Flow {
+            from,
+            to,
+            change,
+            implicit,
+        });
     }
 
     fn flow(&mut self, from: Var, to: Var) {
@@ -220,21 +267,33 @@ impl Labels {
             Op::Constant(_) | Op::Parameter(_) | Op::Auction | Op::Length(_) | Op::Range(_) => {}
             Op::Output { .. } | Op::Abort { .. } => {}
             op @ (Op::Not(_) | Op::Binary(..) | Op::Cast(_) | Op::Equal(..) | Op::Less(_)) => {
-                op.operands().into_iter().for_each(|operand| self.flow(operand, results[0]));
+                op.operands()
+                    .into_iter()
+                    .for_each(|operand| self.flow(operand, results[0]));
             }
             Op::Claim(value) => self.flow(*value, results[0]),
-            Op::Select { condition, then, otherwise } => {
+            Op::Select {
+                condition,
+                then,
+                otherwise,
+            } => {
                 self.flow(*then, results[0]);
                 self.flow(*otherwise, results[0]);
                 self.decide(*condition, results[0]);
             }
-            Op::List(rows) => rows.iter().for_each(|row| self.pass(&[*row], results, Crossing::Mix)),
+            Op::List(rows) => rows
+                .iter()
+                .for_each(|row| self.pass(&[*row], results, Crossing::Mix)),
             Op::Flatten(list) => self.pass(&[*list], results, Crossing::Mix),
             Op::Index { list, index } => {
                 self.pass(&[*list], results, Crossing::Mix);
                 self.decide(*index, results[0]);
             }
-            Op::Reach { keys, amounts, wanted } => {
+            Op::Reach {
+                keys,
+                amounts,
+                wanted,
+            } => {
                 self.pass(&[*keys], results, Crossing::Mix);
                 self.pass(&[*amounts], results, Crossing::Mix);
                 self.flow(*wanted, results[0]);
@@ -243,29 +302,63 @@ impl Labels {
                 self.pass(lists, &body.parameters, Crossing::Enter(scope_of(body)));
                 self.pass(&body.yields, results, Crossing::Collect(scope_of(body)));
             }
-            Op::Reduce { lists, body } | Op::Scan { lists, body } => self.combine(lists, body, results),
-            Op::Loop { lists, initial, body } => {
+            Op::Reduce { lists, body } | Op::Scan { lists, body } => {
+                self.combine(lists, body, results)
+            }
+            Op::Loop {
+                lists,
+                initial,
+                body,
+            } => {
                 let (carried, rows) = body.parameters.split_at(initial.len());
                 self.pass(lists, rows, Crossing::Enter(scope_of(body)));
                 self.pass(&body.yields, carried, Crossing::Carry(scope_of(body)));
-                initial.iter().zip(carried).for_each(|(&first, &carried)| self.flow(first, carried));
-                carried.iter().zip(results).for_each(|(&carried, &last)| self.flow(carried, last));
+                initial
+                    .iter()
+                    .zip(carried)
+                    .for_each(|(&first, &carried)| self.flow(first, carried));
+                carried
+                    .iter()
+                    .zip(results)
+                    .for_each(|(&carried, &last)| self.flow(carried, last));
             }
-            Op::Sort { keys, lists } | Op::Group { keys, lists } => self.reorder(keys, lists, results),
+            Op::Sort { keys, lists } | Op::Group { keys, lists } => {
+                self.reorder(keys, lists, results)
+            }
             Op::Annotate { value, label } => self.relabel(program, *value, results[0], label, None),
             Op::Endorse { value, to, when } | Op::Declassify { value, to, when } => {
-                let half = if matches!(statement.op, Op::Endorse { .. }) { Half::Trust } else { Half::Read };
+                let half = if matches!(statement.op, Op::Endorse { .. }) {
+                    Half::Trust
+                } else {
+                    Half::Read
+                };
                 self.relabel(program, *value, results[0], to, Some(half));
                 when.iter().for_each(|&when| self.decide(when, results[0]));
             }
             Op::Random => {
                 let nobody = self.least.corrupters.clone();
-                self.set_own(results[0], Label { readers: nobody.clone(), corrupters: nobody });
+                self.set_own(
+                    results[0],
+                    Label {
+                        readers: nobody.clone(),
+                        corrupters: nobody,
+                    },
+                );
             }
             Op::Input { label, .. } => self.input(program, label, results),
-            Op::Recall(state) => self.add(self.first_state + state, results[0].index(), Change::None, false),
+            Op::Recall(state) => self.add(
+                self.first_state + state,
+                results[0].index(),
+                Change::None,
+                false,
+            ),
             Op::Keep { state, value } => {
-                self.add(value.index(), self.first_state + state, Change::Cross(Crossing::Persist), false);
+                self.add(
+                    value.index(),
+                    self.first_state + state,
+                    Change::Cross(Crossing::Persist),
+                    false,
+                );
             }
         }
     }
@@ -273,23 +366,44 @@ impl Labels {
     fn combine(&mut self, lists: &[Var], body: &Block, results: &[Var]) {
         self.pass(lists, results, Crossing::Mix);
         self.pass(&body.yields, results, Crossing::Carry(scope_of(body)));
-        results.iter().cycle().zip(&body.parameters).for_each(|(&result, &row)| self.flow(result, row));
+        results
+            .iter()
+            .cycle()
+            .zip(&body.parameters)
+            .for_each(|(&result, &row)| self.flow(result, row));
     }
 
     /// Every row's key has a say in what ends up in each row.
     fn reorder(&mut self, keys: &[Var], lists: &[Var], results: &[Var]) {
         for (list, result) in lists.iter().zip(results) {
             self.pass(&[*list], &[*result], Crossing::Reorder(results[0]));
-            keys.iter()
-                .for_each(|key| self.add(key.index(), result.index(), Change::Cross(Crossing::Mix), true));
+            keys.iter().for_each(|key| {
+                self.add(
+                    key.index(),
+                    result.index(),
+                    Change::Cross(Crossing::Mix),
+                    true,
+                )
+            });
         }
     }
 
-    /// A written clause replaces its half of the label, except for the half that is being lowered: there it
-    /// only takes away. So one `declassify` of a whole record leaves the record's public fields public.
-    fn relabel(&mut self, program: &Program, value: Var, result: Var, to: &ir::Label, lowered: Option<Half>) {
+    /// A written clause replaces its half of the label, except for the half that is being lowered:
+    /// there it only takes away. So one `declassify` of a whole record leaves the record's public
+    /// fields public.
+    fn relabel(
+        &mut self,
+        program: &Program,
+        value: Var,
+        result: Var,
+        to: &ir::Label,
+        lowered: Option<Half>,
+    ) {
         let mut own = self.least.clone();
-        let mut by = Label { readers: Formula::no_one(), corrupters: Formula::anyone() };
+        let mut by = Label {
+            readers: Formula::no_one(),
+            corrupters: Formula::anyone(),
+        };
         if let Some(clause) = &to.read {
             by.readers = self.clause(program, clause, Half::Read);
             if lowered != Some(Half::Read) {
@@ -303,16 +417,28 @@ impl Labels {
             }
         }
         self.set_own(result, own);
-        self.add(value.index(), result.index(), Change::Downgrade(Box::new(by)), false);
+        self.add(
+            value.index(),
+            result.index(),
+            Change::Downgrade(Box::new(by)),
+            false,
+        );
     }
 
     fn input(&mut self, program: &Program, written: &ir::Label, results: &[Var]) {
         let sender = self.party(results[0], None).or(&self.least.corrupters);
         let mut half = |clause: &Option<Clause>, half| {
-            clause.as_ref().map_or_else(|| sender.clone(), |clause| self.clause(program, clause, half))
+            clause.as_ref().map_or_else(
+                || sender.clone(),
+                |clause| self.clause(program, clause, half),
+            )
         };
-        let label =
-            Label { readers: half(&written.read, Half::Read), corrupters: half(&written.trust, Half::Trust) };
-        results[2..].iter().for_each(|&column| self.set_own(column, label.clone()));
+        let label = Label {
+            readers: half(&written.read, Half::Read),
+            corrupters: half(&written.trust, Half::Trust),
+        };
+        results[2..]
+            .iter()
+            .for_each(|&column| self.set_own(column, label.clone()));
     }
 }

@@ -1,17 +1,21 @@
 //! Monotone formulas over principals: the sets of coalitions that labels are made of.
 //!
-//! A formula is kept as its least coalitions, none containing another. Two things keep that short. A
-//! coalition counts its operators instead of naming them, so "3 of 7" is one coalition and not 35. And a
-//! family is never listed: a coalition holds *this* member, *some* member or *every* member.
+//! A formula is kept as its least coalitions, none containing another. Two things keep that short.
+//! A coalition counts its operators instead of naming them, so "3 of 7" is one coalition and
+//! not 35. And a family is never listed: a coalition holds *this* member, *some* member or *every*
+//! member.
 //!
-//! Distinct principals may turn out to be one party at run time. That only makes more formulas true, on
-//! both sides of an implication, so what is proved here for distinct parties holds for equal ones.
+//! Distinct principals may turn out to be one party at run time. That only makes more formulas
+//! true, on both sides of an implication, so what is proved here for distinct parties holds for
+//! equal ones.
 
-/// A formula with more least coalitions, or a coalition with more members, is approximated or refused.
-const MAX_COALITIONS: usize = 24;
-const MAX_MEMBERS: usize = 12;
+/// A formula with more least coalitions, or a coalition with more members, is approximated or
+/// refused.
+const COALITIONS_MAX: usize = 24;
+const MEMBERS_MAX: usize = 12;
 
-/// A party that is known by the value that holds it: a parameter, a bid's sender, a released winner.
+/// A party that is known by the value that holds it: a parameter, a bid's sender, a released
+/// winner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Principal {
     pub id: u32,
@@ -50,18 +54,30 @@ pub struct Coalition {
 impl Coalition {
     fn includes(&self, other: &Self) -> bool {
         self.operators >= other.operators
-            && other.members.iter().all(|&wanted| self.members.iter().any(|held| held.includes(wanted)))
+            && other
+                .members
+                .iter()
+                .all(|&wanted| self.members.iter().any(|held| held.includes(wanted)))
     }
 
     fn new(operators: u8, mut all: Vec<Member>) -> Self {
         all.sort();
         all.dedup();
-        let needed = |member: &Member| !all.iter().any(|other| other != member && other.includes(*member));
-        Self { operators, members: all.iter().copied().filter(needed).collect() }
+        let needed = |member: &Member| {
+            !all.iter()
+                .any(|other| other != member && other.includes(*member))
+        };
+        Self {
+            operators,
+            members: all.iter().copied().filter(needed).collect(),
+        }
     }
 
     fn union(&self, other: &Self) -> Self {
-        Self::new(self.operators.max(other.operators), [&self.members[..], &other.members[..]].concat())
+        Self::new(
+            self.operators.max(other.operators),
+            [&self.members[..], &other.members[..]].concat(),
+        )
     }
 }
 
@@ -74,7 +90,9 @@ pub struct Formula {
 impl Formula {
     /// Every coalition, the empty one too: a passer-by.
     pub fn anyone() -> Self {
-        Self { least: vec![Coalition::default()] }
+        Self {
+            least: vec![Coalition::default()],
+        }
     }
 
     pub fn no_one() -> Self {
@@ -82,11 +100,18 @@ impl Formula {
     }
 
     pub fn operators(count: u8) -> Self {
-        Self { least: vec![Coalition { operators: count, members: Vec::new() }] }
+        Self {
+            least: vec![Coalition {
+                operators: count,
+                members: Vec::new(),
+            }],
+        }
     }
 
     pub fn coalition(members: Vec<Member>) -> Self {
-        Self { least: vec![Coalition::new(0, members)] }
+        Self {
+            least: vec![Coalition::new(0, members)],
+        }
     }
 
     pub fn party(principal: Principal) -> Self {
@@ -104,8 +129,13 @@ impl Formula {
     pub fn of(mut all: Vec<Coalition>) -> Self {
         all.sort();
         all.dedup();
-        let least = |this: &Coalition| !all.iter().any(|other| other != this && this.includes(other));
-        Self { least: all.iter().filter(|this| least(this)).cloned().collect() }
+        let least = |this: &Coalition| {
+            !all.iter()
+                .any(|other| other != this && this.includes(other))
+        };
+        Self {
+            least: all.iter().filter(|this| least(this)).cloned().collect(),
+        }
     }
 
     pub fn coalitions(&self) -> &[Coalition] {
@@ -125,7 +155,12 @@ impl Formula {
     }
 
     pub fn and(&self, other: &Self) -> Self {
-        Self::of(self.least.iter().flat_map(|a| other.least.iter().map(|b| a.union(b))).collect())
+        Self::of(
+            self.least
+                .iter()
+                .flat_map(|a| other.least.iter().map(|b| a.union(b)))
+                .collect(),
+        )
     }
 
     pub fn implies(&self, other: &Self) -> bool {
@@ -138,14 +173,21 @@ impl Formula {
     }
 
     pub fn is_too_large(&self) -> bool {
-        self.least.len() > MAX_COALITIONS || self.least.iter().any(|least| least.members.len() > MAX_MEMBERS)
+        self.least.len() > COALITIONS_MAX
+            || self
+                .least
+                .iter()
+                .any(|least| least.members.len() > MEMBERS_MAX)
     }
 
     pub fn principals(&self) -> impl Iterator<Item = Principal> + '_ {
-        self.least.iter().flat_map(|least| &least.members).filter_map(|member| match member {
-            Member::This(principal) => Some(*principal),
-            Member::Any(_) | Member::Every(_) => None,
-        })
+        self.least
+            .iter()
+            .flat_map(|least| &least.members)
+            .filter_map(|member| match member {
+                Member::This(principal) => Some(*principal),
+                Member::Any(_) | Member::Every(_) => None,
+            })
     }
 
     /// Puts a formula in the place of each principal.
@@ -155,14 +197,22 @@ impl Formula {
                 Member::This(principal) => replace(principal),
                 Member::Any(_) | Member::Every(_) => Self::coalition(vec![member]),
             });
-            replaced.fold(Self::operators(least.operators), |all, next| all.and(&next)).least
+            replaced
+                .fold(Self::operators(least.operators), |all, next| all.and(&next))
+                .least
         });
         Self::of(coalitions.collect())
     }
 
     /// The part of the formula that names no bidder. It implies the formula, and is always small.
     pub fn without_bidders(&self) -> Self {
-        Self::of(self.least.iter().filter(|least| least.members.is_empty()).cloned().collect())
+        Self::of(
+            self.least
+                .iter()
+                .filter(|least| least.members.is_empty())
+                .cloned()
+                .collect(),
+        )
     }
 }
 
@@ -185,12 +235,19 @@ mod tests {
 
     #[test]
     fn a_threshold_is_one_coalition() {
-        assert_eq!(Formula::operators(3).or(&Formula::operators(5)), Formula::operators(3));
-        assert_eq!(Formula::operators(3).and(&Formula::operators(5)), Formula::operators(5));
+        assert_eq!(
+            Formula::operators(3).or(&Formula::operators(5)),
+            Formula::operators(3)
+        );
+        assert_eq!(
+            Formula::operators(3).and(&Formula::operators(5)),
+            Formula::operators(5)
+        );
     }
 
-    /// A world with one family of four, of whom the principals are the first two, and four operators.
-    /// A formula's meaning is the set of corruptions that satisfy it: 16 sets of bidders by 5 counts.
+    /// A world with one family of four, of whom the principals are the first two, and four
+    /// operators. A formula's meaning is the set of corruptions that satisfy it: 16 sets of bidders
+    /// by 5 counts.
     fn formula_and_meaning() -> impl Strategy<Value = (Formula, u128)> {
         let meaning = |holds: &dyn Fn(u32, u8) -> bool| {
             (0..80)
@@ -203,8 +260,14 @@ mod tests {
             (Formula::any(0), meaning(&|bidders, _| bidders != 0)),
             (Formula::every(0), meaning(&|bidders, _| bidders == 15)),
         ];
-        leaves.extend((0..2).map(|id| (carrier(id), meaning(&|bidders, _| bidders >> id & 1 == 1))));
-        leaves.extend((0..4).map(|k| (Formula::operators(k), meaning(&|_, operators| operators >= k))));
+        leaves
+            .extend((0..2).map(|id| (carrier(id), meaning(&|bidders, _| bidders >> id & 1 == 1))));
+        leaves.extend((0..4).map(|k| {
+            (
+                Formula::operators(k),
+                meaning(&|_, operators| operators >= k),
+            )
+        }));
         prop::sample::select(leaves).prop_recursive(4, 16, 2, |inner| {
             (inner.clone(), inner, any::<bool>()).prop_map(|((a, x), (b, y), both)| match both {
                 true => (a.and(&b), x & y),

@@ -1,8 +1,8 @@
 //! Label inference and checking. `docs/labels.md` states the rules for authors.
 //!
-//! Every variable gets the tightest label that what flows into it allows. [`flows`] draws the graph of flows
-//! and solves it, [`rules`] checks the solution wherever the program demands something of it, and [`blame`]
-//! walks the graph backwards to say why a demand fails.
+//! Every variable gets the tightest label that what flows into it allows. [`flows`] draws the graph
+//! of flows and solves it, [`rules`] checks the solution wherever the program demands something of
+//! it, and [`blame`] walks the graph backwards to say why a demand fails.
 
 mod blame;
 mod claims;
@@ -29,8 +29,8 @@ use formula::Formula;
 
 /// Who may read a value, and who may have corrupted it.
 ///
-/// Authors write who must be able to *trust* a value. That is the dual: if each of two parties trusts it, only
-/// both together may corrupt it.
+/// Authors write who must be able to *trust* a value. That is the dual: if each of two parties
+/// trusts it, only both together may corrupt it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Label {
     pub readers: Formula,
@@ -48,10 +48,21 @@ impl Label {
 
     /// The label of something computed from both. If that is too long to keep, a stricter one.
     fn join(&self, other: &Self) -> Self {
-        let (readers, corrupters) = (self.readers.and(&other.readers), self.corrupters.or(&other.corrupters));
+        let (readers, corrupters) = (
+            self.readers.and(&other.readers),
+            self.corrupters.or(&other.corrupters),
+        );
         Self {
-            readers: if readers.is_too_large() { readers.without_bidders() } else { readers },
-            corrupters: if corrupters.is_too_large() { Formula::anyone() } else { corrupters },
+            readers: if readers.is_too_large() {
+                readers.without_bidders()
+            } else {
+                readers
+            },
+            corrupters: if corrupters.is_too_large() {
+                Formula::anyone()
+            } else {
+                corrupters
+            },
         }
     }
 }
@@ -66,5 +77,9 @@ pub fn check(program: &Program) -> Result<Labels, Vec<Diagnostic>> {
     }
     errors.extend(claims::check(program));
     errors.extend(open_bids::check(program, &labels));
-    if errors.is_empty() { Ok(labels) } else { Err(errors) }
+    if errors.is_empty() {
+        Ok(labels)
+    } else {
+        Err(errors)
+    }
 }

@@ -1,17 +1,20 @@
-//! An input that all may read is *open*: it travels in the clear, and operators see it before the close.
+//! An input that all may read is *open*: it travels in plaintext, and operators see it before the
+//! close.
 //!
-//! The central program takes a stage's bids at one stroke, as if all were sealed. With open bids, an operator's
-//! friend can send last, and fit its bid to the others: undercut the best by a cent, or decide a sum that was meant
-//! as a lot. So a plain `endorse` is refused for open bids that *meet* another party's open bids of the same stage
-//! in one value. The author seals them, or accepts them as open with `endorse .. to {read: all, trust: all}`.
+//! The central program takes a stage's bids at one stroke, as if all were sealed. With open bids,
+//! an operator's friend can send last, and fit its bid to the others: undercut the best by a cent,
+//! or decide a sum that was meant as a lot. So a plain `endorse` is refused for open bids that
+//! *meet* another party's open bids of the same stage in one value. The author seals them, or
+//! accepts them as open with `endorse .. to {read: all, trust: all}`.
 //!
-//! One party's open input beside sealed bids meets no rival. It is an announcement, which the others may see.
+//! One party's open input beside sealed bids meets no rival. It is an announcement, which the
+//! others may see.
 
 use super::{Labels, reach::Reach};
 use crate::rewrite;
 use bulkhead_language::{
     Diagnostic, Span,
-    interface::{Giver, Interface},
+    interface::{Interface, SenderRole},
     ir::{Block, Op, Program, Statement, Var},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +28,11 @@ struct OpenInput<'a> {
 
 /// One error for each open input that is endorsed as if it were sealed.
 pub fn check(program: &Program, labels: &Labels) -> Vec<Diagnostic> {
-    let inputs = program.stages.iter().flatten().filter(|statement| is_open(labels, statement));
+    let inputs = program
+        .stages
+        .iter()
+        .flatten()
+        .filter(|statement| is_open(labels, statement));
     let inputs: Vec<&Statement> = inputs.collect();
     if inputs.is_empty() {
         return Vec::new();
@@ -33,9 +40,15 @@ pub fn check(program: &Program, labels: &Labels) -> Vec<Diagnostic> {
     let reach = foreseeable(program, labels, &inputs);
     let mut open = Vec::new();
     for statement in inputs {
-        let Op::Input { input, .. } = statement.op else { continue };
+        let Op::Input { input, .. } = statement.op else {
+            continue;
+        };
         let reached = reach.onward(statement.results[2..].iter().copied());
-        open.push(OpenInput { input, statement, reached });
+        open.push(OpenInput {
+            input,
+            statement,
+            reached,
+        });
     }
 
     let mut errors = Vec::new();
@@ -43,14 +56,19 @@ pub fn check(program: &Program, labels: &Labels) -> Vec<Diagnostic> {
         let met = reach.onward(meetings(program, labels, own, &open));
         let mut endorsements = Vec::new();
         program.visit(|statement| {
-            let is_plain = matches!(statement.op, Op::Endorse { .. }) && !says_open(labels, statement);
+            let is_plain =
+                matches!(statement.op, Op::Endorse { .. }) && !says_open(labels, statement);
             if is_plain && own.reached.contains(&statement.results[0]) {
                 endorsements.push(statement);
             }
         });
         let endorsed = reach.onward(endorsements.iter().map(|statement| statement.results[0]));
         if !endorsed.is_disjoint(&met) {
-            errors.push(refusal(program, own, program.authored(endorsements[0].site)));
+            errors.push(refusal(
+                program,
+                own,
+                program.authored(endorsements[0].site),
+            ));
         }
     }
     errors
@@ -60,7 +78,8 @@ fn is_open(labels: &Labels, statement: &Statement) -> bool {
     matches!(statement.op, Op::Input { .. }) && labels.of(statement.results[2]).is_public()
 }
 
-/// A `read` clause cannot add readers to an `endorse`, so it says that the author knows the value to be open.
+/// A `read` clause cannot add readers to an `endorse`, so it says that the author knows the value
+/// to be open.
 fn says_open(labels: &Labels, statement: &Statement) -> bool {
     let has_readers = matches!(&statement.op, Op::Endorse { to, .. } if to.read.is_some());
     has_readers && labels.of(statement.results[0]).is_public()
@@ -68,7 +87,8 @@ fn says_open(labels: &Labels, statement: &Statement) -> bool {
 
 /// The flows along which the last sender can aim, and that the author has not accepted.
 ///
-/// They go on through secrets: a bid that is capped by a secret reserve can still be undercut by a cent.
+/// They go on through secrets: a bid that is capped by a secret reserve can still be undercut by a
+/// cent.
 fn foreseeable(program: &Program, labels: &Labels, inputs: &[&Statement]) -> Reach {
     let mut recalled = BTreeMap::new();
     program.visit(|statement| {
@@ -78,18 +98,24 @@ fn foreseeable(program: &Program, labels: &Labels, inputs: &[&Statement]) -> Rea
     });
     let value_flows = |statement: &Statement| match statement.op {
         // If a bidder can still sway it, a later `endorse` has to say again that it is open.
-        Op::Endorse { .. } if says_open(labels, statement) && is_trusted(labels, statement.results[0]) => {
+        Op::Endorse { .. }
+            if says_open(labels, statement) && is_trusted(labels, statement.results[0]) =>
+        {
             Vec::new()
         }
-        Op::Keep { state, value } => Vec::from_iter(recalled.get(&state).map(|&next| (value, next))),
+        Op::Keep { state, value } => {
+            Vec::from_iter(recalled.get(&state).map(|&next| (value, next)))
+        }
         _ => rewrite::dependencies(statement),
     };
 
-    // Where a bid decides how long a list is, it has a say in all that is done for each of its rows.
+    // Where a bid decides how long a list is, it has a say in all that is done for each of its
+    // rows.
     let columns = inputs.iter().flat_map(|input| &input.results[2..]).copied();
     let reached = Reach::of(program, value_flows).onward(columns);
-    let with_every_length =
-        Reach::of(program, |statement| [value_flows(statement), length_flows(statement)].concat());
+    let with_every_length = Reach::of(program, |statement| {
+        [value_flows(statement), length_flows(statement)].concat()
+    });
     let sized = with_every_length.onward(sized_by(program, &reached));
     Reach::of(program, |statement| {
         let mut flows = length_flows(statement);
@@ -105,8 +131,14 @@ fn is_trusted(labels: &Labels, var: Var) -> bool {
 
 /// From the list that a body runs over, to each of the results.
 fn length_flows(statement: &Statement) -> Vec<(Var, Var)> {
-    let Some((list, _)) = rewrite::rows(&statement.op).next() else { return Vec::new() };
-    statement.results.iter().map(|&result| (list, result)).collect()
+    let Some((list, _)) = rewrite::rows(&statement.op).next() else {
+        return Vec::new();
+    };
+    statement
+        .results
+        .iter()
+        .map(|&result| (list, result))
+        .collect()
 }
 
 /// The lists whose lengths one of `deciders` decides.
@@ -137,7 +169,12 @@ fn meetings(program: &Program, labels: &Labels, own: &OpenInput, open: &[OpenInp
     }
     if are_rivals(interface, own.input, own.input) {
         let apart = own.statement.results.iter().copied().collect();
-        let mut rows = Rows { labels, own, apart, meetings: Vec::new() };
+        let mut rows = Rows {
+            labels,
+            own,
+            apart,
+            meetings: Vec::new(),
+        };
         for statement in program.stages.iter().flatten() {
             rows.statement(statement);
         }
@@ -170,16 +207,28 @@ impl Rows<'_> {
             _ => false,
         };
         if is_across_rows {
-            self.meetings.extend(statement.results.iter().filter(|result| reached.contains(result)));
+            self.meetings.extend(
+                statement
+                    .results
+                    .iter()
+                    .filter(|result| reached.contains(result)),
+            );
         }
-        for inner in statement.op.body().into_iter().flat_map(|body| &body.statements) {
+        for inner in statement
+            .op
+            .body()
+            .into_iter()
+            .flat_map(|body| &body.statements)
+        {
             self.statement(inner);
         }
     }
 
     fn keeps_parties_apart(&self, op: &Op) -> bool {
         match op {
-            Op::Map { lists, body } => self.are_apart(lists) && !self.reaches_any(&read_from_outside(body)),
+            Op::Map { lists, body } => {
+                self.are_apart(lists) && !self.reaches_any(&read_from_outside(body))
+            }
             Op::Sort { keys, lists } => self.are_apart(lists) && !self.reaches_any(keys),
             Op::Group { keys, lists } => {
                 let parties = &self.labels.parties;
@@ -191,7 +240,9 @@ impl Rows<'_> {
     }
 
     fn are_apart(&self, lists: &[Var]) -> bool {
-        lists.iter().all(|list| self.apart.contains(list) || !self.own.reached.contains(list))
+        lists
+            .iter()
+            .all(|list| self.apart.contains(list) || !self.own.reached.contains(list))
     }
 
     fn reaches_any(&self, vars: &[Var]) -> bool {
@@ -215,12 +266,12 @@ fn read_from_outside(body: &Block) -> Vec<Var> {
 fn are_rivals(interface: &Interface, one: usize, other: usize) -> bool {
     let one = &interface.inputs[one];
     let other = &interface.inputs[other];
-    let is_one_party = match one.givers[..] {
-        [Giver::Parameter(_)] => true,
-        [Giver::Role(role)] => !interface.roles[usize::from(role)].family,
+    let is_one_party = match one.senders[..] {
+        [SenderRole::Parameter(_)] => true,
+        [SenderRole::Role(role)] => !interface.roles[usize::from(role)].family,
         _ => false,
     };
-    one.stage == other.stage && !(is_one_party && one.givers == other.givers)
+    one.stage == other.stage && !(is_one_party && one.senders == other.senders)
 }
 
 fn refusal(program: &Program, own: &OpenInput, at: Span) -> Diagnostic {

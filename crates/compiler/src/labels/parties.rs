@@ -1,16 +1,17 @@
 //! Which values are certain to be the same party.
 //!
-//! A label names parties by the values that hold them, so the checker gives every variable a [`Name`], and two
-//! variables have the same name only if they are equal in every run.
+//! A label names parties by the values that hold them, so the checker gives every variable a
+//! [`Name`], and two variables have the same name only if they are equal in every run.
 //!
-//! A name may be that of a list. In the label of a list it then means, for each row, the party in the same row:
-//! that is how one label says "each offer is its own sender's". Inside a body that runs on each row, the list's
-//! name becomes the name of *this* row's party, which differs from that in any other body. When rows are mixed,
-//! the name is [forgotten](Crossing::Mix), and the label falls back on the whole family.
+//! A name may be that of a list. In the label of a list it then means, for each row, the party in
+//! the same row: that is how one label says "each offer is its own sender's". Inside a body that
+//! runs on each row, the list's name becomes the name of *this* row's party, which differs from
+//! that in any other body. When rows are mixed, the name is [forgotten](Crossing::Mix), and the
+//! label falls back on the whole family.
 
 use super::formula::Principal;
 use bulkhead_language::{
-    interface::{Giver, Interface, Shape},
+    interface::{Interface, SenderRole, Shape},
     ir::{Block, Op, Program, Statement, Var},
     scalar::{Binary, Scalar},
 };
@@ -18,8 +19,8 @@ use bulkhead_primitives::Party;
 use std::collections::BTreeMap;
 
 /// How far facts are followed. Stopping early can only get a safe program refused.
-const MAX_CONJUNCTS: usize = 32;
-const MAX_EQUALS: usize = 4;
+const CONJUNCTS_MAX: usize = 32;
+const EQUALS_MAX: usize = 4;
 
 /// A body, known by its first parameter.
 pub type Scope = Var;
@@ -64,11 +65,13 @@ pub enum Crossing {
     Collect(Scope),
     /// From one turn of a `Loop` to the next.
     Carry(Scope),
-    /// Through the `Sort` or `Group` with this first result. A list of parties that moves along stays named.
+    /// Through the `Sort` or `Group` with this first result. A list of parties that moves along
+    /// stays named.
     Reorder(Var),
     /// Out of its row.
     Mix,
-    /// Into the next auction with the same key, whose other parameters and whose bidders may be others.
+    /// Into the next auction with the same key, whose other parameters and whose bidders may be
+    /// others.
     Persist,
 }
 
@@ -80,14 +83,15 @@ pub struct Parties {
     /// What a name is called after the body, `Sort` or `Group` that is known by this variable.
     successors: BTreeMap<(Var, Name), Name>,
     bodies: BTreeMap<Var, Scope>,
-    /// Each with the result of the statement that makes it true, if a giver could run that statement.
+    /// Each with the result of the statement that makes it true, if a sender could run that
+    /// statement.
     facts: BTreeMap<Name, (Fact, Option<Var>)>,
     /// The lists of groups (depth 2) and the groups (depth 1). No group is empty.
     groups: BTreeMap<Var, u8>,
     /// A principal is a party, and perhaps a condition without which it is nobody.
     principals: Vec<(Name, Option<Name>)>,
     by_names: BTreeMap<(Name, Option<Name>), u32>,
-    /// The words of the parameters that lasting state belongs to.
+    /// The words of the parameters that persistent state belongs to.
     state_key: Vec<usize>,
 }
 
@@ -98,10 +102,17 @@ pub fn scope_of(body: &Block) -> Scope {
 impl Parties {
     pub fn of(program: &Program) -> Self {
         let state_key = program.interface.state_key.clone().unwrap_or_default();
-        let mut parties = Self { state_key, ..Self::default() };
+        let mut parties = Self {
+            state_key,
+            ..Self::default()
+        };
         let zero = parties.constant(&program.interface, 0);
         parties.of_variable = vec![zero; program.variables.len()];
-        program.stages.iter().flatten().for_each(|statement| parties.statement(program, statement, None));
+        program
+            .stages
+            .iter()
+            .flatten()
+            .for_each(|statement| parties.statement(program, statement, None));
         parties
     }
 
@@ -125,7 +136,8 @@ impl Parties {
         self.principals[principal.id as usize].0
     }
 
-    /// Whether its party is certain to be of one role, as a bid's sender is and a computed party is not.
+    /// Whether its party is certain to be of one role, as a bid's sender is and a computed party is
+    /// not.
     pub fn has_known_role(&self, principal: Principal) -> bool {
         self.entry(self.party_of(principal)).role.is_some()
     }
@@ -142,7 +154,10 @@ impl Parties {
             self.principals.push((party, when));
             self.principals.len() as u32 - 1
         });
-        Principal { id, role: self.entry(party).role.filter(|_| when.is_none()) }
+        Principal {
+            id,
+            role: self.entry(party).role.filter(|_| when.is_none()),
+        }
     }
 
     /// The one member of a role that is no family.
@@ -151,20 +166,24 @@ impl Parties {
         (!interface.roles[usize::from(role)].family).then(|| self.constant(interface, word))
     }
 
-    /// Drops what is known only because some variable is computed as written, where a cheater could send other bits.
+    /// Drops what is known only because some variable is computed as written, where a cheater could
+    /// send other bits.
     pub fn doubt(&mut self, may_be_sent: impl Fn(Var) -> bool) {
-        self.facts.retain(|_, (_, ground)| !ground.is_some_and(&may_be_sent));
+        self.facts
+            .retain(|_, (_, ground)| !ground.is_some_and(&may_be_sent));
     }
 
     /// All the principals that a party is known to be wherever a condition holds.
     pub fn identities(&mut self, party: Name, when: Option<Name>) -> Vec<Principal> {
         let conditions = self.implied(when);
         let names = std::iter::successors(Some(party), |name| match self.facts.get(name) {
-            Some(&(Fact::EqualWhere(other, condition), _)) if conditions.contains(&condition) => Some(other),
+            Some(&(Fact::EqualWhere(other, condition), _)) if conditions.contains(&condition) => {
+                Some(other)
+            }
             _ => None,
         });
         let mut identities = Vec::new();
-        for name in names.take(MAX_EQUALS).collect::<Vec<_>>() {
+        for name in names.take(EQUALS_MAX).collect::<Vec<_>>() {
             let whens = conditions.iter().copied().map(Some).chain([None]);
             identities.extend(whens.map(|when| self.principal(name, when)));
         }
@@ -175,10 +194,13 @@ impl Parties {
     fn implied(&self, condition: Option<Name>) -> Vec<Name> {
         let mut implied = Vec::from_iter(condition);
         let mut next = 0;
-        while next < implied.len() && implied.len() < MAX_CONJUNCTS {
+        while next < implied.len() && implied.len() < CONJUNCTS_MAX {
             if let Some(&(Fact::Both(left, right), _)) = self.facts.get(&implied[next]) {
                 implied.extend(
-                    [left, right].into_iter().filter(|part| !implied.contains(part)).collect::<Vec<_>>(),
+                    [left, right]
+                        .into_iter()
+                        .filter(|part| !implied.contains(part))
+                        .collect::<Vec<_>>(),
                 );
             }
             next += 1;
@@ -190,12 +212,14 @@ impl Parties {
     fn pass_on_fact(&mut self, from: Name, to: Name, crossing: Crossing) -> Option<()> {
         let (fact, ground) = *self.facts.get(&from)?;
         let fact = match fact {
-            Fact::Both(left, right) => {
-                Fact::Both(self.cross_name(left, crossing)?, self.cross_name(right, crossing)?)
-            }
-            Fact::EqualWhere(other, condition) => {
-                Fact::EqualWhere(self.cross_name(other, crossing)?, self.cross_name(condition, crossing)?)
-            }
+            Fact::Both(left, right) => Fact::Both(
+                self.cross_name(left, crossing)?,
+                self.cross_name(right, crossing)?,
+            ),
+            Fact::EqualWhere(other, condition) => Fact::EqualWhere(
+                self.cross_name(other, crossing)?,
+                self.cross_name(condition, crossing)?,
+            ),
         };
         self.facts.entry(to).or_insert((fact, ground));
         Some(())
@@ -213,7 +237,12 @@ impl Parties {
     }
 
     fn cross_name(&mut self, name: Name, crossing: Crossing) -> Option<Name> {
-        let Entry { meaning, depth, scope, .. } = self.entry(name);
+        let Entry {
+            meaning,
+            depth,
+            scope,
+            ..
+        } = self.entry(name);
         let unless_listed = (depth == 0).then_some(name);
         match crossing {
             Crossing::Enter(_) if depth == 0 => Some(name),
@@ -248,22 +277,44 @@ impl Parties {
 
     fn constant(&mut self, interface: &Interface, word: u64) -> Name {
         let party = Party::from_word(word);
-        let role = interface.is_giver(Giver::Role(party.role), party, &[]).then_some(party.role);
-        self.intern(Entry { meaning: Meaning::Constant(word), depth: 0, scope: None, role })
+        let role = interface
+            .is_sender(SenderRole::Role(party.role), party, &[])
+            .then_some(party.role);
+        self.intern(Entry {
+            meaning: Meaning::Constant(word),
+            depth: 0,
+            scope: None,
+            role,
+        })
     }
 
     fn parameter(&mut self, interface: &Interface, word: usize) -> Name {
         let role = parameter_role(interface, word);
-        self.intern(Entry { meaning: Meaning::Parameter(word), depth: 0, scope: None, role })
+        self.intern(Entry {
+            meaning: Meaning::Parameter(word),
+            depth: 0,
+            scope: None,
+            role,
+        })
     }
 
     fn row(&mut self, list: Name, body: Scope) -> Name {
         let Entry { depth, role, .. } = self.entry(list);
-        self.intern(Entry { meaning: Meaning::Row(list, body), depth: depth - 1, scope: Some(body), role })
+        self.intern(Entry {
+            meaning: Meaning::Row(list, body),
+            depth: depth - 1,
+            scope: Some(body),
+            role,
+        })
     }
 
     fn variable(&mut self, var: Var, depth: u8, scope: Option<Scope>, role: Option<u8>) -> Name {
-        self.intern(Entry { meaning: Meaning::Variable(var), depth, scope, role })
+        self.intern(Entry {
+            meaning: Meaning::Variable(var),
+            depth,
+            scope,
+            role,
+        })
     }
 
     /// Gives each variable a name of its own.
@@ -280,8 +331,12 @@ impl Parties {
             Op::Parameter(word) => Some(self.parameter(&program.interface, *word)),
             Op::Annotate { value, .. }
             | Op::Endorse { value, .. }
-            | Op::Declassify { value, when: None, .. } => Some(self.name(*value)),
-            Op::Index { list, index } if self.is_first_of_group(*list, *index) => Some(self.name(*list)),
+            | Op::Declassify {
+                value, when: None, ..
+            } => Some(self.name(*value)),
+            Op::Index { list, index } if self.is_first_of_group(*list, *index) => {
+                Some(self.name(*list))
+            }
             Op::Input { input, .. } => {
                 self.own_names(program, &results[1..], scope);
                 Some(self.senders(program, *input, results[0]))
@@ -289,7 +344,8 @@ impl Parties {
             Op::Map { lists, body } => return self.map(program, lists, body, results, scope),
             Op::Sort { lists, .. } => return self.reorder(program, &[], lists, results, scope),
             Op::Group { keys, lists } => {
-                self.groups.extend(results.iter().map(|&result| (result, 2)));
+                self.groups
+                    .extend(results.iter().map(|&result| (result, 2)));
                 return self.reorder(program, keys, lists, results, scope);
             }
             Op::Loop { lists, body, .. } => {
@@ -317,10 +373,16 @@ impl Parties {
             Op::Binary(Binary::And, left, right) if program[left].ty.scalar == Scalar::Bool => {
                 Some(Fact::Both(self.name(left), self.name(right)))
             }
-            Op::Declassify { value, when: Some(condition), .. }
-            | Op::Select { condition, then: value, .. } => {
-                Some(Fact::EqualWhere(self.name(value), self.name(condition)))
+            Op::Declassify {
+                value,
+                when: Some(condition),
+                ..
             }
+            | Op::Select {
+                condition,
+                then: value,
+                ..
+            } => Some(Fact::EqualWhere(self.name(value), self.name(condition))),
             _ => None,
         }
     }
@@ -333,9 +395,9 @@ impl Parties {
 
     fn senders(&mut self, program: &Program, input: usize, senders: Var) -> Name {
         let (interface, depth) = (&program.interface, program[senders].ty.depth);
-        match interface.inputs[input].givers[..] {
-            [Giver::Parameter(word)] => self.parameter(interface, word),
-            [Giver::Role(role)] => self
+        match interface.inputs[input].senders[..] {
+            [SenderRole::Parameter(word)] => self.parameter(interface, word),
+            [SenderRole::Role(role)] => self
                 .sole_member(interface, role)
                 .unwrap_or_else(|| self.variable(senders, depth, None, Some(role))),
             _ => self.variable(senders, depth, None, None),
@@ -345,8 +407,11 @@ impl Parties {
     /// Names a body, whose last parameters are the rows of `lists`.
     fn body(&mut self, program: &Program, lists: &[Var], body: &Block) {
         let scope = scope_of(body);
-        let (others, rows) = body.parameters.split_at(body.parameters.len() - lists.len());
-        self.bodies.extend(body.parameters.iter().map(|&parameter| (parameter, scope)));
+        let (others, rows) = body
+            .parameters
+            .split_at(body.parameters.len() - lists.len());
+        self.bodies
+            .extend(body.parameters.iter().map(|&parameter| (parameter, scope)));
         self.own_names(program, others, Some(scope));
         for (&list, &row) in lists.iter().zip(rows) {
             if let Some(name) = self.cross_name(self.name(list), Crossing::Enter(scope)) {
@@ -357,10 +422,19 @@ impl Parties {
                 self.groups.insert(row, 1);
             }
         }
-        body.statements.iter().for_each(|statement| self.statement(program, statement, Some(scope)));
+        body.statements
+            .iter()
+            .for_each(|statement| self.statement(program, statement, Some(scope)));
     }
 
-    fn map(&mut self, program: &Program, lists: &[Var], body: &Block, results: &[Var], scope: Option<Scope>) {
+    fn map(
+        &mut self,
+        program: &Program,
+        lists: &[Var],
+        body: &Block,
+        results: &[Var],
+        scope: Option<Scope>,
+    ) {
         self.body(program, lists, body);
         let inner = scope_of(body);
         for (&yielded, &result) in body.yields.iter().zip(results) {
@@ -373,7 +447,11 @@ impl Parties {
             self.of_variable[result.index()] = collected;
         }
         for (&yielded, &result) in body.yields.iter().zip(results) {
-            self.pass_on_fact(self.name(yielded), self.name(result), Crossing::Collect(inner));
+            self.pass_on_fact(
+                self.name(yielded),
+                self.name(result),
+                Crossing::Collect(inner),
+            );
         }
     }
 
@@ -397,7 +475,11 @@ impl Parties {
             self.of_variable[result.index()] = moved;
         }
         for (&list, &result) in lists.iter().zip(results).filter(|_| keys.is_empty()) {
-            self.pass_on_fact(self.name(list), self.name(result), Crossing::Reorder(results[0]));
+            self.pass_on_fact(
+                self.name(list),
+                self.name(result),
+                Crossing::Reorder(results[0]),
+            );
         }
     }
 }

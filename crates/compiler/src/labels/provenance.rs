@@ -1,7 +1,9 @@
-//! Where a value comes from, for `explain`: which secrets reach it and whose they are, and what it can be a copy of.
+//! Where a value comes from, for `explain`: which secrets reach it and whose they are, and what it
+//! can be a copy of.
 //!
-//! A label joins all that flows into a value, so it cannot tell "its own loads and everyone's prices" from
-//! "everyone's loads and its own prices". These searches follow one secret or one value at a time, along the same flows.
+//! A label joins all that flows into a value, so it cannot tell "its own loads and everyone's
+//! prices" from "everyone's loads and its own prices". These searches follow one secret or one
+//! value at a time, along the same flows.
 
 use super::{
     Labels,
@@ -22,7 +24,7 @@ const STEPS_MAX: usize = 2_000_000;
 #[derive(Debug, Clone, Copy)]
 pub struct Arrival {
     pub var: Var,
-    /// Whether it comes by way of lasting state.
+    /// Whether it comes by way of persistent state.
     pub from_earlier_round: bool,
     /// The one party whose bids it comes from, row by row. `None` once rows have been mixed.
     pub owner: Option<Name>,
@@ -81,15 +83,20 @@ impl Provenance {
         }
     }
 
-    /// All that the secret in `start` reaches. `senders` holds the party that sent each row of it, if it is a bid.
+    /// All that the secret in `start` reaches. `senders` holds the party that sent each row of it,
+    /// if it is a bid.
     pub fn spread(
         &mut self,
         labels: &mut Labels,
         start: &[Var],
         senders: Option<Var>,
     ) -> Option<Vec<Arrival>> {
-        let sender = senders.map(|senders| labels.parties.principal(labels.parties.name(senders), None));
-        let mut pending: Vec<_> = start.iter().map(|var| (var.index(), false, sender)).collect();
+        let sender =
+            senders.map(|senders| labels.parties.principal(labels.parties.name(senders), None));
+        let mut pending: Vec<_> = start
+            .iter()
+            .map(|var| (var.index(), false, sender))
+            .collect();
         let mut owners: BTreeMap<(Node, bool), Option<Principal>> = BTreeMap::new();
         while let Some((node, from_earlier_round, arriving)) = pending.pop() {
             if labels.solution[node].is_public() {
@@ -109,7 +116,9 @@ impl Provenance {
             for &flow in &self.outgoing[node] {
                 let flow = &labels.flows[flow];
                 pending.push(match flow.change {
-                    Change::Cross(Crossing::Mix) if let Some(&[sort, body]) = self.fetches.get(&flow.to) => {
+                    Change::Cross(Crossing::Mix)
+                        if let Some(&[sort, body]) = self.fetches.get(&flow.to) =>
+                    {
                         let sorted = owner.and_then(|owner| labels.parties.cross(owner, sort));
                         (
                             flow.to,
@@ -119,7 +128,11 @@ impl Provenance {
                     }
                     Change::Cross(crossing) => {
                         let owner = owner.and_then(|owner| labels.parties.cross(owner, crossing));
-                        (flow.to, from_earlier_round || crossing == Crossing::Persist, owner)
+                        (
+                            flow.to,
+                            from_earlier_round || crossing == Crossing::Persist,
+                            owner,
+                        )
                     }
                     Change::None | Change::Downgrade(_) => (flow.to, from_earlier_round, owner),
                 });
@@ -127,10 +140,14 @@ impl Provenance {
         }
         let mut arrivals = Vec::new();
         for ((node, from_earlier_round), owner) in owners {
-            // The other nodes are lasting state.
+            // The other nodes are persistent state.
             if node < self.definitions.len() {
                 let owner = owner.map(|owner| labels.name_of(owner));
-                arrivals.push(Arrival { var: Var(node as u32), from_earlier_round, owner });
+                arrivals.push(Arrival {
+                    var: Var(node as u32),
+                    from_earlier_round,
+                    owner,
+                });
             }
         }
         Some(arrivals)
@@ -159,15 +176,18 @@ impl Provenance {
                 }
                 Definition::Copy => {}
             }
-            let flows = labels.incoming[node].iter().map(|&flow| &labels.flows[flow]);
+            let flows = labels.incoming[node]
+                .iter()
+                .map(|&flow| &labels.flows[flow]);
             pending.extend(flows.filter(|flow| !flow.implicit).map(|flow| flow.from));
         }
         Some(originals)
     }
 }
 
-/// A sort moves only scalars. A row's own lists are fetched afterwards, by the row's old index, which went through the
-/// sort beside it. Such an `Index` mixes no rows. For the result of each, this gives the way that its row has taken.
+/// A sort moves only scalars. A row's own lists are fetched afterwards, by the row's old index,
+/// which went through the sort beside it. Such an `Index` mixes no rows. For the result of each,
+/// this gives the way that its row has taken.
 fn fetches_after_sorts(program: &Program) -> BTreeMap<Node, [Crossing; 2]> {
     let mut ranges: BTreeSet<&Var> = BTreeSet::new();
     let mut sorted_ranges = BTreeMap::new();
@@ -200,7 +220,12 @@ fn fetches_after_sorts(program: &Program) -> BTreeMap<Node, [Crossing; 2]> {
 }
 
 /// Of the statement's result at `index`.
-fn definition(program: &Program, labels: &Labels, statement: &Statement, index: usize) -> Definition {
+fn definition(
+    program: &Program,
+    labels: &Labels,
+    statement: &Statement,
+    index: usize,
+) -> Definition {
     let result = statement.results[index];
     match statement.op {
         Op::Constant(word) => Definition::Original(Original::Constant(word)),
@@ -211,14 +236,18 @@ fn definition(program: &Program, labels: &Labels, statement: &Statement, index: 
             _ => Definition::Original(Original::Column(result)),
         },
         Op::Cast(value) => match (program[value].ty.scalar, program[result].ty.scalar) {
-            (Scalar::Unsigned(narrow), Scalar::Unsigned(wide)) if narrow <= wide => Definition::Copy,
+            (Scalar::Unsigned(narrow), Scalar::Unsigned(wide)) if narrow <= wide => {
+                Definition::Copy
+            }
             _ => Definition::Computed,
         },
         // The key of a group, which is never empty.
         Op::Index { list, .. } if labels.parties.name(list) == labels.parties.name(result) => {
             Definition::Copy
         }
-        Op::Index { .. } | Op::Reduce { .. } | Op::Declassify { when: Some(_), .. } => Definition::CopyOrZero,
+        Op::Index { .. } | Op::Reduce { .. } | Op::Declassify { when: Some(_), .. } => {
+            Definition::CopyOrZero
+        }
         Op::Select { .. }
         | Op::List(_)
         | Op::Flatten(_)
@@ -236,7 +265,8 @@ fn definition(program: &Program, labels: &Labels, statement: &Statement, index: 
 }
 
 impl Labels {
-    /// Two principals with one name are the same party in every run. Two with different names may or may not be.
+    /// Two principals with one name are the same party in every run. Two with different names may
+    /// or may not be.
     pub fn name_of(&self, party: Principal) -> Name {
         self.parties.party_of(party)
     }

@@ -17,7 +17,7 @@ use bulkhead_language::{
 use std::collections::BTreeSet;
 
 /// Each error costs a search of the flows, and nobody reads more than this many.
-const MAX_ERRORS: usize = 20;
+const ERRORS_MAX: usize = 20;
 
 pub fn check(program: &Program, labels: &mut Labels) -> Vec<Diagnostic> {
     let mut rules = Rules {
@@ -31,13 +31,16 @@ pub fn check(program: &Program, labels: &mut Labels) -> Vec<Diagnostic> {
     };
     for stage in &program.stages {
         rules.inputs_come_first(stage);
-        stage.iter().for_each(|statement| statement.visit(&mut |statement| rules.statement(statement)));
+        stage
+            .iter()
+            .for_each(|statement| statement.visit(&mut |statement| rules.statement(statement)));
     }
     rules.errors.sort_by_key(|error| error.primary.span);
-    // A wrong key comes first. It also causes leaks, whose advice to declassify would be the wrong mend.
+    // A wrong key comes first. It also causes leaks, whose advice to declassify would be the wrong
+    // mend.
     let mut errors = super::state::check(program);
     errors.append(&mut rules.errors);
-    errors.truncate(MAX_ERRORS);
+    errors.truncate(ERRORS_MAX);
     errors
 }
 
@@ -45,7 +48,8 @@ struct Rules<'a> {
     program: &'a Program,
     labels: &'a mut Labels,
     errors: Vec<Diagnostic>,
-    /// One piece of source is many statements, and is refused only once for secrecy and once for trust.
+    /// One piece of source is many statements, and is refused only once for secrecy and once for
+    /// trust.
     refused: BTreeSet<(Span, bool)>,
     /// The columns of the inputs so far, and their senders and slots.
     columns: BTreeSet<Var>,
@@ -74,7 +78,13 @@ impl Rules<'_> {
             Op::Annotate { value, label } => self.annotate(*value, label),
             Op::Endorse { value, to, when } => self.endorse(*value, to, *when),
             Op::Declassify { value, to, when } => self.declassify(*value, to, *when),
-            Op::Output { output, to, when, values, trust } => {
+            Op::Output {
+                output,
+                to,
+                when,
+                values,
+                trust,
+            } => {
                 self.output(*output, *to, *when, values, trust.as_ref());
             }
             Op::Abort { guilty, when } => self.abort(*guilty, *when),
@@ -91,8 +101,9 @@ impl Rules<'_> {
         }
     }
 
-    /// All the inputs of a stage are sealed together, before anything is released. A program that reads
-    /// otherwise promises a giver something that it will not have seen, or lets it adapt to other bids.
+    /// All the inputs of a stage are sealed together, before anything is released. A program that
+    /// reads otherwise promises a sender something that it will not have seen, or lets it adapt to
+    /// other bids.
     fn inputs_come_first(&mut self, stage: &[Statement]) {
         let mut release = None;
         for statement in stage {
@@ -106,9 +117,9 @@ impl Rules<'_> {
                 let message = format!("`{name}` is taken after a release in the same stage");
                 self.refuse(
                     Diagnostic::new("late-input", self.program.authored(statement.site), message)
-                        .here("its giver could fit this to what was released")
+                        .here("its sender could fit this to what was released")
                         .related(release, "released here")
-                        .help("take the input before the release, or begin a new stage if its giver is meant to see it"),
+                        .help("take the input before the release, or begin a new stage if its sender is meant to see it"),
                 );
             }
         }
@@ -120,7 +131,9 @@ impl Rules<'_> {
         self.headers.extend(&results[..2]);
         self.well_formed(label, Some(sender));
         let Some(clause) = &label.trust else { return };
-        columns.iter().for_each(|&column| self.harden(column, clause));
+        columns
+            .iter()
+            .for_each(|&column| self.harden(column, clause));
         let admitted = self.labels.clause(self.program, clause, Half::Trust);
         if !self.labels.party(sender, None).implies(&admitted) {
             let name = &self.program.interface.inputs[input].name;
@@ -153,13 +166,18 @@ impl Rules<'_> {
         }
     }
 
-    /// Transparent endorsement: whoever loses the power to corrupt a value could read it. Otherwise it could
-    /// pass off another's secret, or something computed from it, as a bid of its own.
+    /// Transparent endorsement: whoever loses the power to corrupt a value could read it. Otherwise
+    /// it could pass off another's secret, or something computed from it, as a bid of its own.
     fn endorse(&mut self, value: Var, to: &ir::Label, when: Option<Var>) {
         self.well_formed(to, None);
         if let Some(clause) = &to.read {
             let readers = self.labels.clause(self.program, clause, Half::Read);
-            if let Some(Failure { chain, source, culprit }) = self.unreadable(value, &readers) {
+            if let Some(Failure {
+                chain,
+                source,
+                culprit,
+            }) = self.unreadable(value, &readers)
+            {
                 let error =
                     Diagnostic::new("endorse-changes-readers", clause.span, "`endorse` cannot add readers")
                         .here(format!("{culprit} would learn {source}"))
@@ -171,13 +189,24 @@ impl Rules<'_> {
         self.harden(value, clause);
         let still = self.labels.clause(self.program, clause, Half::Trust);
         let corrupters = self.labels.of(value).corrupters.coalitions().iter();
-        let vouching =
-            Formula::of(corrupters.filter(|corrupter| !still.admits(corrupter)).cloned().collect());
+        let vouching = Formula::of(
+            corrupters
+                .filter(|corrupter| !still.admits(corrupter))
+                .cloned()
+                .collect(),
+        );
         for seen in [value].into_iter().chain(when) {
-            if let Some(Failure { chain, source, culprit }) = self.unreadable(seen, &vouching) {
+            if let Some(Failure {
+                chain,
+                source,
+                culprit,
+            }) = self.unreadable(seen, &vouching)
+            {
                 let message = format!("{culprit} would vouch for what it cannot read");
                 let error = Diagnostic::new("opaque-endorse", self.at, message)
-                    .here(format!("it has a say in this value, and may not read {source}"))
+                    .here(format!(
+                        "it has a say in this value, and may not read {source}"
+                    ))
                     .help(
                         "`endorse` each input on its own, before it meets any secret of another's. \
                          That lets its sender sway all that follows from it, releases too",
@@ -187,27 +216,39 @@ impl Rules<'_> {
         }
     }
 
-    /// Robust declassification: whoever can steer a release and then read it could read the value anyway.
+    /// Robust declassification: whoever can steer a release and then read it could read the value
+    /// anyway.
     fn declassify(&mut self, value: Var, to: &ir::Label, when: Option<Var>) {
         self.well_formed(to, None);
         if let Some(clause) = &to.trust {
             self.harden(value, clause);
             let corrupters = self.labels.clause(self.program, clause, Half::Trust);
-            if let Some(Failure { chain, source, culprit }) = self.corruptible(value, &corrupters) {
-                let error =
-                    Diagnostic::new("declassify-changes-trust", clause.span, "`declassify` cannot add trust")
-                        .here(format!("{culprit} can sway it, through {source}"))
-                        .help(format!(
-                            "leave out `trust`, and `endorse` the input before it is used. \
+            if let Some(Failure {
+                chain,
+                source,
+                culprit,
+            }) = self.corruptible(value, &corrupters)
+            {
+                let error = Diagnostic::new(
+                    "declassify-changes-trust",
+                    clause.span,
+                    "`declassify` cannot add trust",
+                )
+                .here(format!("{culprit} can sway it, through {source}"))
+                .help(format!(
+                    "leave out `trust`, and `endorse` the input before it is used. \
                             That lets {culprit} sway what is released"
-                        ));
+                ));
                 self.refuse_with(error, &chain);
             }
         }
         let Some(clause) = &to.read else { return };
         let audience = self.labels.clause(self.program, clause, Half::Read);
-        if let Some(Failure { chain, source, culprit }) =
-            when.and_then(|when| self.unreadable(when, &audience))
+        if let Some(Failure {
+            chain,
+            source,
+            culprit,
+        }) = when.and_then(|when| self.unreadable(when, &audience))
         {
             let error = Diagnostic::new(
                 "implicit-flow",
@@ -224,18 +265,32 @@ impl Rules<'_> {
         for steering in [value].into_iter().chain(when) {
             let readers = &self.labels.of(value).readers;
             let corrupters = self.labels.of(steering).corrupters.coalitions().iter();
-            let harmless = corrupters
-                .filter(|&corrupter| Formula::of(vec![corrupter.clone()]).and(&audience).implies(readers));
-            let harmless = Formula::of(harmless.cloned().collect()).or(&self.labels.least.corrupters);
-            if let Some(Failure { chain, source, culprit }) = self.corruptible(steering, &harmless) {
-                let error =
-                    Diagnostic::new("steered-release", self.at, format!("{culprit} can steer this release"))
-                        .here(format!("by its choice of {source}, it picks what is revealed of a secret"))
-                        .help(endorse_hint(
-                            &source,
-                            &culprit,
-                            "pick what is revealed, and so aim at another party's secret",
-                        ));
+            let harmless = corrupters.filter(|&corrupter| {
+                Formula::of(vec![corrupter.clone()])
+                    .and(&audience)
+                    .implies(readers)
+            });
+            let harmless =
+                Formula::of(harmless.cloned().collect()).or(&self.labels.least.corrupters);
+            if let Some(Failure {
+                chain,
+                source,
+                culprit,
+            }) = self.corruptible(steering, &harmless)
+            {
+                let error = Diagnostic::new(
+                    "steered-release",
+                    self.at,
+                    format!("{culprit} can steer this release"),
+                )
+                .here(format!(
+                    "by its choice of {source}, it picks what is revealed of a secret"
+                ))
+                .help(endorse_hint(
+                    &source,
+                    &culprit,
+                    "pick what is revealed, and so aim at another party's secret",
+                ));
                 self.refuse_with(error, &chain);
             }
         }
@@ -261,19 +316,34 @@ impl Rules<'_> {
         let audience = to.map_or_else(Formula::anyone, |to| self.labels.party(to, when));
         let corrupters = match (trust, to) {
             (Some(clause), _) => self.output_trust(clause),
-            (None, Some(to)) => self.labels.any_alias(to, when).or(&self.labels.least.corrupters),
+            (None, Some(to)) => self
+                .labels
+                .any_alias(to, when)
+                .or(&self.labels.least.corrupters),
             (None, None) => self.labels.least.corrupters.clone(),
         };
         for &value in values {
-            let Some(mut failure) = self.unreadable(value, &audience) else { continue };
-            // The audience is one recipient under all of its aliases. The author knows it by one name.
+            let Some(mut failure) = self.unreadable(value, &audience) else {
+                continue;
+            };
+            // The audience is one recipient under all of its aliases. The author knows it by one
+            // name.
             let recipient = self.as_written(to);
-            failure.culprit = Words::new(self.program, self.labels).who(self.labels, &recipient, "or");
+            failure.culprit =
+                Words::new(self.program, self.labels).who(self.labels, &recipient, "or");
             let recipients = self.recipients(output);
-            self.refuse_leak(failure, &recipients, &format!("output `{name}` hands it over"));
+            self.refuse_leak(
+                failure,
+                &recipients,
+                &format!("output `{name}` hands it over"),
+            );
         }
         for &value in values.iter().chain(&to).chain(&when) {
-            self.no_corruption(value, &corrupters, &format!("whoever gets `{name}` relies on it"));
+            self.no_corruption(
+                value,
+                &corrupters,
+                &format!("whoever gets `{name}` relies on it"),
+            );
         }
     }
 
@@ -289,7 +359,9 @@ impl Rules<'_> {
 
     fn as_written(&mut self, recipient: Option<Var>) -> Formula {
         let parties = &mut self.labels.parties;
-        recipient.map_or_else(Formula::anyone, |to| Formula::party(parties.principal(parties.name(to), None)))
+        recipient.map_or_else(Formula::anyone, |to| {
+            Formula::party(parties.principal(parties.name(to), None))
+        })
     }
 
     fn output_trust(&mut self, clause: &Clause) -> Formula {
@@ -302,7 +374,10 @@ impl Rules<'_> {
 
     /// Everyone sees an abort, and nobody but the guilty party may bring it about.
     fn abort(&mut self, guilty: Var, when: Option<Var>) {
-        let itself = self.labels.any_alias(guilty, when).or(&self.labels.least.corrupters);
+        let itself = self
+            .labels
+            .any_alias(guilty, when)
+            .or(&self.labels.least.corrupters);
         for cause in when.into_iter().chain([guilty]) {
             self.public(
                 cause,
@@ -310,7 +385,12 @@ impl Rules<'_> {
                 "whether the auction aborts, and who is named",
                 "treat a bad bid as no bid",
             );
-            if let Some(Failure { chain, source, culprit }) = self.corruptible(cause, &itself) {
+            if let Some(Failure {
+                chain,
+                source,
+                culprit,
+            }) = self.corruptible(cause, &itself)
+            {
                 let error = Diagnostic::new(
                     "false-blame",
                     self.at,
@@ -351,19 +431,31 @@ impl Rules<'_> {
     }
 
     fn well_formed(&mut self, label: &ir::Label, sender: Option<Var>) {
-        label.read.iter().for_each(|clause| self.clause_is_well_formed(clause, Half::Read, sender));
-        label.trust.iter().for_each(|clause| self.clause_is_well_formed(clause, Half::Trust, sender));
+        label
+            .read
+            .iter()
+            .for_each(|clause| self.clause_is_well_formed(clause, Half::Read, sender));
+        label
+            .trust
+            .iter()
+            .for_each(|clause| self.clause_is_well_formed(clause, Half::Trust, sender));
     }
 
     /// A label may name only a party that everyone knows and that nobody could have planted.
     fn clause_is_well_formed(&mut self, clause: &Clause, half: Half, sender: Option<Var>) {
         if self.labels.meaning(self.program, clause, half).is_none() {
-            let error =
-                Diagnostic::new("label-too-long", clause.span, "this label names too many coalitions");
+            let error = Diagnostic::new(
+                "label-too-long",
+                clause.span,
+                "this label names too many coalitions",
+            );
             self.refuse(error.help("name a role in place of its members"));
         }
         let statement = std::mem::replace(&mut self.at, clause.span);
-        for named in named_variables(&clause.who).into_iter().filter(|&named| Some(named) != sender) {
+        for named in named_variables(&clause.who)
+            .into_iter()
+            .filter(|&named| Some(named) != sender)
+        {
             self.public(
                 named,
                 "secret-recipient",
@@ -375,14 +467,19 @@ impl Rules<'_> {
         self.at = statement;
     }
 
-    /// Only an input, as its sender sent it, can be safe from more operators than the program tolerates.
+    /// Only an input, as its sender sent it, can be safe from more operators than the program
+    /// tolerates.
     fn harden(&mut self, value: Var, clause: &Clause) {
         if written::withstands(&self.program.interface, clause).is_none() {
             return;
         }
         match self.labels.original(value) {
             Some(column) if self.columns.contains(&column) => {
-                let strongest = self.labels.hardened.entry(column).or_insert_with(|| clause.clone());
+                let strongest = self
+                    .labels
+                    .hardened
+                    .entry(column)
+                    .or_insert_with(|| clause.clone());
                 if strongest.despite < clause.despite {
                     *strongest = clause.clone();
                 }
@@ -395,7 +492,7 @@ impl Rules<'_> {
     }
 
     fn too_strong(&mut self, clause: &Clause) {
-        let enough = self.program.interface.committee.witnesses();
+        let enough = self.program.interface.committee.one_honest();
         self.refuse(
             Diagnostic::new("no-mechanism", clause.span, "no mechanism is strong enough for this label")
                 .here(format!("the committee computes this, so {enough} operators could read or alter it"))
@@ -405,9 +502,21 @@ impl Rules<'_> {
         );
     }
 
-    fn refuse_leak(&mut self, Failure { chain, source, culprit }: Failure, audience: &Formula, here: &str) {
+    fn refuse_leak(
+        &mut self,
+        Failure {
+            chain,
+            source,
+            culprit,
+        }: Failure,
+        audience: &Formula,
+        here: &str,
+    ) {
         let (code, message) = match chain.is_implicit(self.program) {
-            true => ("implicit-flow", format!("{culprit} would learn of {source}")),
+            true => (
+                "implicit-flow",
+                format!("{culprit} would learn of {source}"),
+            ),
             false => ("leak", format!("{culprit} would learn {source}")),
         };
         let clause = Words::new(self.program, self.labels).read_clause(self.labels, audience);
@@ -415,20 +524,42 @@ impl Rules<'_> {
             "if that is meant, say so: `declassify` the value to {{read: {clause}}}. \
              That lets them learn the whole value, and all that it tells of {source}"
         );
-        self.refuse_with(Diagnostic::new(code, self.at, message).here(here).help(help), &chain);
+        self.refuse_with(
+            Diagnostic::new(code, self.at, message)
+                .here(here)
+                .help(help),
+            &chain,
+        );
     }
 
     fn no_corruption(&mut self, value: Var, allowed: &Formula, here: &str) {
-        let Some(Failure { chain, source, culprit }) = self.corruptible(value, allowed) else { return };
-        let error = Diagnostic::new("untrusted", self.at, format!("{culprit} can sway a trusted value"))
-            .here(here)
-            .help(endorse_hint(&source, &culprit, "sway this value, and all else that follows from it"));
+        let Some(Failure {
+            chain,
+            source,
+            culprit,
+        }) = self.corruptible(value, allowed)
+        else {
+            return;
+        };
+        let error = Diagnostic::new(
+            "untrusted",
+            self.at,
+            format!("{culprit} can sway a trusted value"),
+        )
+        .here(here)
+        .help(endorse_hint(
+            &source,
+            &culprit,
+            "sway this value, and all else that follows from it",
+        ));
         self.refuse_with(error, &chain);
     }
 
     /// `hidden` says how to do without a release.
     fn public(&mut self, value: Var, code: &str, what: &str, hidden: &str) {
-        let Some(Failure { chain, source, .. }) = self.unreadable(value, &Formula::anyone()) else { return };
+        let Some(Failure { chain, source, .. }) = self.unreadable(value, &Formula::anyone()) else {
+            return;
+        };
         let error = Diagnostic::new(code, self.at, format!("anyone would learn of {source}"))
             .here(format!("it decides {what}, which cannot be hidden"))
             .help(format!(
@@ -440,7 +571,14 @@ impl Rules<'_> {
 
     fn trusted(&mut self, value: Var, code: &str, what: &str) {
         let allowed = self.labels.least.corrupters.clone();
-        let Some(Failure { chain, source, culprit }) = self.corruptible(value, &allowed) else { return };
+        let Some(Failure {
+            chain,
+            source,
+            culprit,
+        }) = self.corruptible(value, &allowed)
+        else {
+            return;
+        };
         let error = Diagnostic::new(code, self.at, format!("{culprit} can choose {what}"))
             .here(format!("this follows from {source}"))
             .help(endorse_hint(&source, &culprit, &format!("choose {what}")));
@@ -449,7 +587,12 @@ impl Rules<'_> {
 
     fn unreadable(&mut self, value: Var, audience: &Formula) -> Option<Failure> {
         let outsider = audience.outside(&self.labels.of(value).readers)?.clone();
-        self.failure(value, Half::Read, &Formula::of(vec![outsider.clone()]), &outsider)
+        self.failure(
+            value,
+            Half::Read,
+            &Formula::of(vec![outsider.clone()]),
+            &outsider,
+        )
     }
 
     fn corruptible(&mut self, value: Var, allowed: &Formula) -> Option<Failure> {
@@ -458,13 +601,23 @@ impl Rules<'_> {
     }
 
     /// `None` if there is no call to report it, the program being refused here already.
-    fn failure(&mut self, value: Var, half: Half, bound: &Formula, culprit: &Coalition) -> Option<Failure> {
-        if self.errors.len() >= MAX_ERRORS || !self.refused.insert((self.at, half == Half::Read)) {
+    fn failure(
+        &mut self,
+        value: Var,
+        half: Half,
+        bound: &Formula,
+        culprit: &Coalition,
+    ) -> Option<Failure> {
+        if self.errors.len() >= ERRORS_MAX || !self.refused.insert((self.at, half == Half::Read)) {
             return None;
         }
         let chain = Chain::to(self.labels, value, half, bound);
         let culprit = Words::new(self.program, self.labels).coalition(self.labels, culprit);
-        Some(Failure { source: chain.source(self.program), culprit, chain })
+        Some(Failure {
+            source: chain.source(self.program),
+            culprit,
+            chain,
+        })
     }
 
     fn refuse_with(&mut self, error: Diagnostic, chain: &Chain) {
@@ -472,13 +625,14 @@ impl Rules<'_> {
     }
 
     fn refuse(&mut self, error: Diagnostic) {
-        if self.errors.len() < MAX_ERRORS && !self.errors.contains(&error) {
+        if self.errors.len() < ERRORS_MAX && !self.errors.contains(&error) {
             self.errors.push(error);
         }
     }
 }
 
-/// An `endorse` silences the checker and prevents nothing, so the hint says what the culprit can then do.
+/// An `endorse` silences the checker and prevents nothing, so the hint says what the culprit can
+/// then do.
 fn endorse_hint(source: &str, culprit: &str, power: &str) -> String {
     format!(
         "only if any {source} is fair play, `endorse` it to {{trust: all}} before it is used. \
@@ -487,5 +641,9 @@ fn endorse_hint(source: &str, culprit: &str, power: &str) -> String {
 }
 
 fn named_variables(who: &Principal) -> Vec<Var> {
-    who.clone().variables_mut().into_iter().map(|var| *var).collect()
+    who.clone()
+        .variables_mut()
+        .into_iter()
+        .map(|var| *var)
+        .collect()
 }

@@ -1,8 +1,9 @@
-//! The label of lasting state may name a parameter only if that parameter is in the state's key.
+//! The label of persistent state may name a parameter only if that parameter is in the state's key.
 //!
-//! Any other parameter may be another party in the next auction with the same key. A label that named it would
-//! promise one party a secret of its own, and then hand the value to its successor. This holds for a label that
-//! is inferred too, so that parties pool their secrets only where the source says so.
+//! Any other parameter may be another party in the next auction with the same key. A label that
+//! named it would promise one party a secret of its own, and then hand the value to its successor.
+//! This holds for a label that is inferred too, so that parties pool their secrets only where the
+//! source says so.
 
 use super::{Labels, parties::Meaning};
 use bulkhead_language::{
@@ -18,8 +19,9 @@ pub(super) fn check(program: &Program) -> Vec<Diagnostic> {
     if program.state.is_empty() || is_whole_key {
         return Vec::new();
     }
-    // Ordinary inference forgets such a name between rounds, which keeps the program safe without this rule, and
-    // can also hide the name from it. So these are the labels that state would have if no name were forgotten.
+    // Ordinary inference forgets such a name between rounds, which keeps the program safe without
+    // this rule, and can also hide the name from it. So these are the labels that state would have
+    // if no name were forgotten.
     let mut unforgetting = program.clone();
     unforgetting.interface.state_key = Some((0..word_count).collect());
     let labels = Labels::infer(&unforgetting);
@@ -27,17 +29,33 @@ pub(super) fn check(program: &Program) -> Vec<Diagnostic> {
     let mut errors = Vec::new();
     program.visit(|statement| {
         if let Op::Keep { state, value } = statement.op {
-            errors.extend(check_kept(program, &labels, state, value, program.authored(statement.site)));
+            errors.extend(check_kept(
+                program,
+                &labels,
+                state,
+                value,
+                program.authored(statement.site),
+            ));
         }
     });
     errors
 }
 
-fn check_kept(program: &Program, labels: &Labels, state: usize, value: Var, at: Span) -> Option<Diagnostic> {
+fn check_kept(
+    program: &Program,
+    labels: &Labels,
+    state: usize,
+    value: Var,
+    at: Span,
+) -> Option<Diagnostic> {
     let interface = &program.interface;
     let label = labels.of(value);
     let mut outsiders = Vec::new();
-    for principal in label.readers.principals().chain(label.corrupters.principals()) {
+    for principal in label
+        .readers
+        .principals()
+        .chain(label.corrupters.principals())
+    {
         if let Meaning::Parameter(word) = labels.parties.origin(labels.parties.party_of(principal))
             && !interface.is_in_state_key(word)
         {

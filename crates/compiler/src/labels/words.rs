@@ -18,7 +18,8 @@ pub struct Words<'a> {
     senders: BTreeMap<Var, &'a str>,
 }
 
-/// How a principal is known. The kinds are kept apart because a variable may be called `sender` or `each`.
+/// How a principal is known. The kinds are kept apart because a variable may be called `sender` or
+/// `each`.
 enum Called<'a> {
     /// The sender of each bid for this input.
     Sender(&'a str),
@@ -34,29 +35,44 @@ const LABEL_KEYWORDS: [&str; 5] = ["sender", "each", "all", "nobody", "committee
 
 impl<'a> Words<'a> {
     pub fn new(program: &'a Program, labels: &Labels) -> Self {
-        let mut words = Self { program, names: BTreeMap::new(), senders: BTreeMap::new() };
+        let mut words = Self {
+            program,
+            names: BTreeMap::new(),
+            senders: BTreeMap::new(),
+        };
         for (index, variable) in program.variables.iter().enumerate() {
             if let Some(name) = &variable.name {
                 words
                     .names
-                    .entry(labels.parties.origin(labels.parties.name(Var(index as u32))))
+                    .entry(
+                        labels
+                            .parties
+                            .origin(labels.parties.name(Var(index as u32))),
+                    )
                     .or_insert(name);
             }
         }
         program.visit(|statement| {
-            let Op::Input { input, .. } = statement.op else { return };
+            let Op::Input { input, .. } = statement.op else {
+                return;
+            };
             let senders = statement.results[0];
             if labels.parties.origin(labels.parties.name(senders)) == Meaning::Variable(senders) {
-                words.senders.insert(senders, &program.interface.inputs[input].name);
+                words
+                    .senders
+                    .insert(senders, &program.interface.inputs[input].name);
             }
         });
         words
     }
 
-    /// `{read: shipper | winner, trust: all}`. `all of Carrier` is the whole family, and only together.
+    /// `{read: shipper | winner, trust: all}`. `all of Carrier` is the whole family, and only
+    /// together.
     pub fn label(&self, labels: &Labels, label: &Label) -> String {
-        let (read, trust) =
-            (self.read_clause(labels, &label.readers), self.trust_clause(labels, &label.corrupters));
+        let (read, trust) = (
+            self.read_clause(labels, &label.readers),
+            self.trust_clause(labels, &label.corrupters),
+        );
         format!("{{read: {read}, trust: {trust}}}")
     }
 
@@ -70,10 +86,14 @@ impl<'a> Words<'a> {
                 Member::Any(role) => self.role(role).into(),
                 Member::Every(role) => format!("all of {}", self.role(role)),
             });
-            let operators = (coalition.operators > 0).then(|| operators(coalition.operators.into()));
+            let operators =
+                (coalition.operators > 0).then(|| operators(coalition.operators.into()));
             // Two parties that the source calls alike are still two readers.
             let parties = Formula::coalition(coalition.members.clone());
-            let parties: Vec<_> = parties.principals().map(|party| labels.holder(party)).collect();
+            let parties: Vec<_> = parties
+                .principals()
+                .map(|party| labels.holder(party))
+                .collect();
             (distinct(members.chain(operators)).join(" & "), parties)
         });
         let terms: Vec<_> = distinct(terms).into_iter().map(|(text, _)| text).collect();
@@ -91,7 +111,8 @@ impl<'a> Words<'a> {
                 Member::Any(role) => format!("all of {}", self.role(role)),
                 Member::Every(role) => self.role(role).into(),
             });
-            let trusting = self.program.interface.committee.size() + 1 - usize::from(coalition.operators);
+            let trusting =
+                self.program.interface.committee.size() + 1 - usize::from(coalition.operators);
             let operators = (coalition.operators > 0).then(|| operators(trusting));
             match &distinct(members.chain(operators))[..] {
                 parts @ [_, _, ..] if several => format!("({})", parts.join(" | ")),
@@ -103,7 +124,10 @@ impl<'a> Words<'a> {
 
     /// "`shipper` or any Carrier". Too many operators are left out, as they are from labels.
     pub fn who(&self, labels: &Labels, formula: &Formula, conjunction: &str) -> String {
-        let each = distinct(self.unconceded(formula).map(|coalition| self.coalition(labels, coalition)));
+        let each = distinct(
+            self.unconceded(formula)
+                .map(|coalition| self.coalition(labels, coalition)),
+        );
         or_else(each.join(&format!(" {conjunction} ")), "nobody")
     }
 
@@ -118,21 +142,39 @@ impl<'a> Words<'a> {
             1 => Some("any one operator".into()),
             count => Some(format!("any {count} operators")),
         };
-        or_else(distinct(members.chain(operators)).join(" together with "), "anyone")
+        or_else(
+            distinct(members.chain(operators)).join(" together with "),
+            "anyone",
+        )
     }
 
-    fn unconceded<'f>(&self, formula: &'f Formula) -> impl Iterator<Item = &'f Coalition> + use<'f> {
+    fn unconceded<'f>(
+        &self,
+        formula: &'f Formula,
+    ) -> impl Iterator<Item = &'f Coalition> + use<'f> {
         let tolerated = self.program.interface.committee.faults();
-        formula.coalitions().iter().filter(move |coalition| usize::from(coalition.operators) <= tolerated)
+        formula
+            .coalitions()
+            .iter()
+            .filter(move |coalition| usize::from(coalition.operators) <= tolerated)
     }
 
-    /// Whether a variable has taken the name of a parameter or a role, which a reader would take it for.
+    /// Whether a variable has taken the name of a parameter or a role, which a reader would take it
+    /// for.
     fn is_impostor(&self, labels: &Labels, party: Principal, name: &str) -> bool {
         let interface = &self.program.interface;
         let parameters = interface.parameters.iter().map(|parameter| &parameter.name);
-        let single = interface.roles.iter().filter(|role| !role.family).map(|role| &role.name);
-        matches!(labels.parties.origin(labels.parties.party_of(party)), Meaning::Variable(_))
-            && parameters.chain(single).any(|taken| taken.eq_ignore_ascii_case(name))
+        let single = interface
+            .roles
+            .iter()
+            .filter(|role| !role.family)
+            .map(|role| &role.name);
+        matches!(
+            labels.parties.origin(labels.parties.party_of(party)),
+            Meaning::Variable(_)
+        ) && parameters
+            .chain(single)
+            .any(|taken| taken.eq_ignore_ascii_case(name))
     }
 
     fn role(&self, role: u8) -> &str {
@@ -143,14 +185,18 @@ impl<'a> Words<'a> {
         match self.called(labels, party) {
             Called::Sender(_) => "sender".into(),
             Called::Each | Called::Addressee => "each".into(),
-            Called::Name(name) if LABEL_KEYWORDS.contains(&name.as_str()) => format!("the variable {name}"),
+            Called::Name(name) if LABEL_KEYWORDS.contains(&name.as_str()) => {
+                format!("the variable {name}")
+            }
             Called::Name(name) => name,
         }
     }
 
     fn party_in_prose(&self, labels: &Labels, party: Principal) -> String {
         match self.called(labels, party) {
-            Called::Sender(input) if self.senders.len() > 1 => format!("the sender of that row of `{input}`"),
+            Called::Sender(input) if self.senders.len() > 1 => {
+                format!("the sender of that row of `{input}`")
+            }
             Called::Sender(_) => "the bid's sender".into(),
             Called::Each => "the row's own party".into(),
             Called::Addressee => "whichever party the program puts in that row".into(),
@@ -170,10 +216,12 @@ impl<'a> Words<'a> {
             (Meaning::Variable(var), _) if self.senders.contains_key(&var) => {
                 Called::Sender(self.senders[&var])
             }
-            (Meaning::Constant(word), _) => match self.program.interface.roles.get(word as u8 as usize) {
-                Some(role) if !role.family => Called::Name(role.name.clone()),
-                _ => Called::Name(self.program.interface.party_name(Party::from_word(word))),
-            },
+            (Meaning::Constant(word), _) => {
+                match self.program.interface.roles.get(word as u8 as usize) {
+                    Some(role) if !role.family => Called::Name(role.name.clone()),
+                    _ => Called::Name(self.program.interface.party_name(Party::from_word(word))),
+                }
+            }
             (_, Some(name)) => Called::Name((*name).into()),
             (_, None) if labels.parties.has_known_role(party) => Called::Each,
             (_, None) => Called::Addressee,
@@ -191,5 +239,9 @@ fn distinct<T: Clone + Ord>(all: impl Iterator<Item = T>) -> Vec<T> {
 }
 
 fn or_else(text: String, if_empty: &str) -> String {
-    if text.is_empty() { if_empty.into() } else { text }
+    if text.is_empty() {
+        if_empty.into()
+    } else {
+        text
+    }
 }

@@ -1,7 +1,7 @@
 //! What the clauses of a written label mean.
 //!
-//! The program declares once how many operators it tolerates. Every clause concedes to any more than that,
-//! unless it says `despite`.
+//! The program declares once how many operators it tolerates. Every clause concedes to any more
+//! than that, unless it says `despite`.
 
 use super::{formula::Formula, parties::Parties};
 use bulkhead_language::{
@@ -17,19 +17,27 @@ pub enum Half {
 
 /// The operators from whom the program expects no protection.
 pub fn concession(interface: &Interface) -> Formula {
-    Formula::operators(interface.committee.witnesses() as u8)
+    Formula::operators(interface.committee.one_honest() as u8)
 }
 
 /// How many operators a clause must withstand, if that is more than the program tolerates anyway.
 pub fn withstands(interface: &Interface, clause: &Clause) -> Option<u8> {
-    clause.despite.filter(|&count| usize::from(count) > interface.committee.faults())
+    clause
+        .despite
+        .filter(|&count| usize::from(count) > interface.committee.faults())
 }
 
 /// The readers or the corrupters that a clause admits, or `None` if they are too many to list.
 ///
-/// `despite` in a trust clause is left out. Nothing that the committee computes can meet it, so it is no
-/// property that flows: it is a demand on how an input travels, and the rules record it as one.
-pub fn meaning(parties: &mut Parties, interface: &Interface, clause: &Clause, half: Half) -> Option<Formula> {
+/// `despite` in a trust clause is left out. Nothing that the committee computes can meet it, so it
+/// is no property that flows: it is a demand on how an input travels, and the rules record it as
+/// one.
+pub fn meaning(
+    parties: &mut Parties,
+    interface: &Interface,
+    clause: &Clause,
+    half: Half,
+) -> Option<Formula> {
     let conceded = match (half, withstands(interface, clause)) {
         (Half::Read, Some(count)) => Formula::operators(count.saturating_add(1)),
         _ => concession(interface),
@@ -37,7 +45,12 @@ pub fn meaning(parties: &mut Parties, interface: &Interface, clause: &Clause, ha
     Some(principal(parties, interface, &clause.who, half)?.or(&conceded))
 }
 
-fn principal(parties: &mut Parties, interface: &Interface, who: &Principal, half: Half) -> Option<Formula> {
+fn principal(
+    parties: &mut Parties,
+    interface: &Interface,
+    who: &Principal,
+    half: Half,
+) -> Option<Formula> {
     Some(match (who, half) {
         (Principal::All, Half::Read) | (Principal::Nobody, Half::Trust) => Formula::anyone(),
         (Principal::Nobody, Half::Read) | (Principal::All, Half::Trust) => Formula::no_one(),
@@ -51,14 +64,28 @@ fn principal(parties: &mut Parties, interface: &Interface, who: &Principal, half
             (None, Half::Read) => Formula::any(*role),
             (None, Half::Trust) => Formula::every(*role),
         },
-        (Principal::Party { party, when }, _) => {
-            Formula::party(parties.principal(parties.name(*party), when.map(|when| parties.name(when))))
-        }
+        (Principal::Party { party, when }, _) => Formula::party(
+            parties.principal(parties.name(*party), when.map(|when| parties.name(when))),
+        ),
         (Principal::Either(parts), Half::Read) | (Principal::Together(parts), Half::Trust) => {
-            combine(parties, interface, parts, half, Formula::no_one(), Formula::or)?
+            combine(
+                parties,
+                interface,
+                parts,
+                half,
+                Formula::no_one(),
+                Formula::or,
+            )?
         }
         (Principal::Together(parts), Half::Read) | (Principal::Either(parts), Half::Trust) => {
-            combine(parties, interface, parts, half, Formula::anyone(), Formula::and)?
+            combine(
+                parties,
+                interface,
+                parts,
+                half,
+                Formula::anyone(),
+                Formula::and,
+            )?
         }
     })
 }
@@ -72,6 +99,10 @@ fn combine(
     operator: fn(&Formula, &Formula) -> Formula,
 ) -> Option<Formula> {
     parts.iter().try_fold(unit, |so_far, part| {
-        Some(operator(&so_far, &principal(parties, interface, part, half)?)).filter(|all| !all.is_too_large())
+        Some(operator(
+            &so_far,
+            &principal(parties, interface, part, half)?,
+        ))
+        .filter(|all| !all.is_too_large())
     })
 }

@@ -1,7 +1,8 @@
 //! A bidder signs a hash of its value and a nonce, and seals both in its bid.
 //!
-//! The operators open them after the close without the bidder, and anyone can check the opening against the
-//! hash, so no number of operators can alter the value. Nothing can be computed on it until then.
+//! The operators open them after the close without the bidder, and anyone can check the opening
+//! against the hash, so no number of operators can alter the value. Nothing can be computed on it
+//! until then.
 
 use super::{Cost, Scheme, Work, shared::Shared, too_many};
 use crate::{
@@ -17,7 +18,10 @@ pub struct Commitment;
 
 impl Scheme for Commitment {
     fn authority(&self, committee: Committee, party: &Formula) -> Label {
-        Label { readers: party.or(&too_many(committee)), corrupters: party.clone() }
+        Label {
+            readers: party.or(&too_many(committee)),
+            corrupters: party.clone(),
+        }
     }
 
     fn compute(&self, _: Work) -> Option<Cost> {

@@ -1,7 +1,7 @@
 //! One bidder computes on its own machine, before it sends a bid or after it gets a result.
 //!
-//! Nobody checks that it does. A cheater can send any bits in place of the outcome, so a value may be computed
-//! this way only if its label lets that bidder corrupt it.
+//! Nobody checks that it does. A cheater can send any bits in place of the outcome, so a value may
+//! be computed this way only if its label lets that bidder corrupt it.
 
 use super::{Cost, Scheme, Work};
 use crate::{
@@ -14,7 +14,10 @@ pub struct Local;
 
 impl Scheme for Local {
     fn authority(&self, _: Committee, party: &Formula) -> Label {
-        Label { readers: party.clone(), corrupters: party.clone() }
+        Label {
+            readers: party.clone(),
+            corrupters: party.clone(),
+        }
     }
 
     fn compute(&self, _: Work) -> Option<Cost> {
@@ -30,6 +33,7 @@ impl Scheme for Local {
     }
 
     fn describe(&self, _: Committee) -> String {
-        "computed by one bidder on its own machine, and trusted only as far as that bidder is".into()
+        "computed by one bidder on its own machine, and trusted only as far as that bidder is"
+            .into()
     }
 }

@@ -29,7 +29,8 @@ pub enum Mechanism {
     Signed,
 }
 
-/// In bits that one operator sends to one peer, or the work that is worth as much. Costs only rank choices.
+/// In bits that one operator sends to one peer, or the work that is worth as much. Costs only rank
+/// choices.
 pub(crate) type Cost = u64;
 
 /// One run of a statement, without its body.
@@ -39,12 +40,13 @@ pub(crate) struct Work<'a> {
     pub statement: &'a Statement,
     /// About how long its lists are.
     pub rows: u64,
-    /// Which operands cannot be had in the clear.
+    /// Which operands cannot be had in plaintext.
     pub is_secret: &'a dyn Fn(Var) -> bool,
 }
 
 pub(crate) trait Scheme {
-    /// Who can read what it holds, and who can corrupt it. `party` is the bidder whose value it is, if any.
+    /// Who can read what it holds, and who can corrupt it. `party` is the bidder whose value it is,
+    /// if any.
     fn authority(&self, committee: Committee, party: &Formula) -> Label;
 
     /// `None` if it can only hold values.
@@ -66,10 +68,17 @@ pub(crate) trait Scheme {
 }
 
 impl Mechanism {
-    pub const ALL: [Self; 5] = [Self::Local, Self::Replicated, Self::Commitment, Self::Shared, Self::Signed];
+    pub const ALL: [Self; 5] = [
+        Self::Local,
+        Self::Replicated,
+        Self::Commitment,
+        Self::Shared,
+        Self::Signed,
+    ];
 
-    /// Whether whoever computes on such a value sees it. For a commitment, that is once it has been opened.
-    pub fn is_clear(self) -> bool {
+    /// Whether whoever computes on such a value sees it. For a commitment, that is once it has been
+    /// opened.
+    pub fn is_plaintext(self) -> bool {
         self != Self::Shared
     }
 
@@ -90,7 +99,8 @@ impl Mechanism {
     pub(crate) fn may_hold(self, demand: &Label, committee: Committee, party: &Formula) -> bool {
         let authority = self.scheme().authority(committee, party);
         let keeps_secret = Check::Secrecy(self).passes(authority.readers.implies(&demand.readers));
-        let keeps_trust = Check::Trust(self).passes(authority.corrupters.implies(&demand.corrupters));
+        let keeps_trust =
+            Check::Trust(self).passes(authority.corrupters.implies(&demand.corrupters));
         Check::Authority.passes(keeps_secret && keeps_trust)
     }
 }
@@ -109,5 +119,5 @@ impl fmt::Display for Mechanism {
 
 /// So many operators that they can pool a shared value, or outvote the honest ones.
 fn too_many(committee: Committee) -> Formula {
-    Formula::operators(committee.witnesses() as u8)
+    Formula::operators(committee.one_honest() as u8)
 }

@@ -1,4 +1,4 @@
-//! Every operator computes in the clear, and a result counts once a quorum has signed the same one.
+//! Every operator computes in plaintext, and a result counts once a quorum has signed the same one.
 
 use super::{Cost, Scheme, Work, too_many};
 use crate::{
@@ -11,7 +11,10 @@ pub struct Replicated;
 
 impl Scheme for Replicated {
     fn authority(&self, committee: Committee, _: &Formula) -> Label {
-        Label { readers: Formula::operators(1), corrupters: too_many(committee) }
+        Label {
+            readers: Formula::operators(1),
+            corrupters: too_many(committee),
+        }
     }
 
     fn compute(&self, _: Work) -> Option<Cost> {
@@ -29,7 +32,7 @@ impl Scheme for Replicated {
     fn describe(&self, committee: Committee) -> String {
         format!(
             "computed in the clear by every operator; it takes {} of them to alter it",
-            committee.witnesses()
+            committee.one_honest()
         )
     }
 }

@@ -1,6 +1,7 @@
 //! Each operator holds a share of every bit, and they compute together on Boolean circuits.
 //!
-//! XOR is free, and so is AND with a clear bit. What costs is AND between two shared bits, and opening.
+//! XOR is free, and so is AND with a clear bit. What costs is AND between two shared bits, and
+//! opening.
 
 use super::{Cost, Scheme, Work, too_many};
 use crate::{
@@ -25,7 +26,10 @@ pub struct Shared;
 
 impl Scheme for Shared {
     fn authority(&self, committee: Committee, _: &Formula) -> Label {
-        Label { readers: too_many(committee), corrupters: too_many(committee) }
+        Label {
+            readers: too_many(committee),
+            corrupters: too_many(committee),
+        }
     }
 
     /// Even a free gate acts on three planes of shares where a clear one acts on one.
@@ -37,21 +41,30 @@ impl Scheme for Shared {
         Some(bits * SEALED_BIT)
     }
 
-    /// The bits themselves, and this auction's part of what the link could have carried while waiting.
+    /// The bits themselves, and this auction's part of what the link could have carried while
+    /// waiting.
     fn leave(&self, bits: u64, network: Network) -> Cost {
-        let idle_bits = u64::from(network.round_trip_micros) / 2 * u64::from(network.megabits_per_second);
+        let idle_bits =
+            u64::from(network.round_trip_micros) / 2 * u64::from(network.megabits_per_second);
         bits.saturating_add(idle_bits / PEERS / AUCTIONS_IN_A_BATCH)
     }
 
     fn describe(&self, committee: Committee) -> String {
         format!(
             "held and computed in shares; it takes {} operators together to read or alter it",
-            committee.witnesses()
+            committee.one_honest()
         )
     }
 }
 
-fn and_gates(Work { program, statement, rows, is_secret }: Work) -> u64 {
+fn and_gates(
+    Work {
+        program,
+        statement,
+        rows,
+        is_secret,
+    }: Work,
+) -> u64 {
     let bits = |var: Var| u64::from(program[var].ty.scalar.bits());
     let width = |vars: &[Var]| vars.iter().map(|&var| bits(var)).sum::<u64>();
     match &statement.op {
@@ -60,7 +73,9 @@ fn and_gates(Work { program, statement, rows, is_secret }: Work) -> u64 {
         }
         Op::Equal(left, _) => bits(*left),
         Op::Less(pairs) => pairs.iter().map(|&(left, _)| bits(left)).sum(),
-        Op::Select { condition, then, .. } if is_secret(*condition) => bits(*then),
+        Op::Select {
+            condition, then, ..
+        } if is_secret(*condition) => bits(*then),
         Op::Index { list, index } if is_secret(*index) => rows * bits(*list),
         Op::Reach { keys, amounts, .. } => rows * bits(*keys) * 2 * bits(*amounts),
         Op::Sort { keys, lists } if keys.iter().any(|&key| is_secret(key)) => {
@@ -75,7 +90,9 @@ fn binary_gates(binary: Binary, bits: u64, left_is_secret: bool, right_is_secret
     match binary {
         Binary::Xor => 0,
         Binary::And | Binary::Or => bits * u64::from(left_is_secret && right_is_secret),
-        Binary::ShiftLeft | Binary::ShiftRight => bits * u64::from(bits.ilog2()) * u64::from(right_is_secret),
+        Binary::ShiftLeft | Binary::ShiftRight => {
+            bits * u64::from(bits.ilog2()) * u64::from(right_is_secret)
+        }
         Binary::Add | Binary::Subtract => bits,
         Binary::SaturatingAdd | Binary::SaturatingSubtract => 2 * bits,
         Binary::Multiply => bits * bits,

@@ -1,4 +1,5 @@
-//! A value in the clear under its author's signature, so that whoever relays it need not be trusted.
+//! A value in plaintext under its author's signature, so that whoever relays it need not be
+//! trusted.
 //!
 //! A bidder signs the public part of its bid, and a quorum of operators signs each result.
 
@@ -14,7 +15,10 @@ pub struct Signed;
 impl Scheme for Signed {
     /// Anyone can fetch the agreed bids, so a signature hides nothing.
     fn authority(&self, _: Committee, party: &Formula) -> Label {
-        Label { readers: Formula::anyone(), corrupters: party.clone() }
+        Label {
+            readers: Formula::anyone(),
+            corrupters: party.clone(),
+        }
     }
 
     fn compute(&self, _: Work) -> Option<Cost> {

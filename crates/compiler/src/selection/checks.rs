@@ -1,7 +1,8 @@
 //! Names for the checks by which selection keeps a program safe.
 //!
-//! The validator must refuse whatever selection makes when one of them is broken, and this crate's unit tests break
-//! each in turn (`validator::broken_selection`). In any other build a check is just its condition.
+//! The validator must refuse whatever selection makes when one of them is broken, and this crate's
+//! unit tests break each in turn (`validator::broken_selection`). In any other build a check is
+//! just its condition.
 
 use crate::Mechanism;
 
@@ -23,13 +24,13 @@ pub enum Check {
     ReleasedUnconditionally,
     ReleasedToEveryone,
 
-    /// A giver draws no random value and releases nothing.
-    GiverIsPure,
-    /// A giver computes from one bid only.
-    GiverHasOneBid,
-    /// A giver does not say whether it gave.
-    GiverCannotBeAbsent,
-    /// A giver sends only what an honest bid could give, or what the author takes at its word.
+    /// A sender draws no random value and releases nothing.
+    SenderIsPure,
+    /// A sender computes from one bid only.
+    SenderHasOneBid,
+    /// A sender does not say whether it gave.
+    SenderCannotBeAbsent,
+    /// A sender sends only what an honest bid could give, or what the author takes at its word.
     SentIsFree,
     /// An operand that makes a result free serves nothing else.
     HandleIsReadOnce,
@@ -41,11 +42,11 @@ pub enum Check {
     /// Nobody finishes for itself an output that others must be able to trust.
     RecipientAloneTrusts,
 
-    /// Lasting state is shared unless it is public.
+    /// Persistent state is shared unless it is public.
     SecretState,
     /// So is whatever a later stage uses.
     SecretAcrossStages,
-    /// What decides a length, a recipient or an abort is in the clear.
+    /// What decides a length, a recipient or an abort is in plaintext.
     ClearControl,
     /// What is computed from shares is shared.
     SharesStayShares,

@@ -1,15 +1,15 @@
 //! Minimum cuts, by Dinic's algorithm, with a limit on effort.
 //!
-//! Constraints are edges that cannot be cut, so every cut that is found is *correct*. Effort buys only a
-//! cheaper one, and when it runs out the answer is the cut that the constraints alone force.
+//! Constraints are edges that cannot be cut, so every cut that is found is *correct*. Effort buys
+//! only a cheaper one, and when it runs out the answer is the cut that the constraints alone force.
 
 use crate::mechanisms::Cost;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const UNCUTTABLE: Cost = Cost::MAX / 2;
 /// No sum of costs comes near an edge that cannot be cut.
-const MAX_COST: Cost = 1 << 36;
-const MAX_STEPS: u64 = 20_000_000;
+const COST_MAX: Cost = 1 << 36;
+const STEPS_MAX: u64 = 20_000_000;
 
 const SOURCE: usize = 0;
 const SINK: usize = 1;
@@ -31,7 +31,12 @@ struct Edge {
 
 impl<K: Ord + Copy> Cut<K> {
     pub fn new() -> Self {
-        Self { nodes: BTreeMap::new(), leaving: vec![Vec::new(); 2], edges: Vec::new(), steps: 0 }
+        Self {
+            nodes: BTreeMap::new(),
+            leaving: vec![Vec::new(); 2],
+            edges: Vec::new(),
+            steps: 0,
+        }
     }
 
     /// What it costs if `node` is near; `None` forbids that.
@@ -51,11 +56,12 @@ impl<K: Ord + Copy> Cut<K> {
         self.edge(near, far, cost);
     }
 
-    /// The smallest near side of a cheapest cut. If the constraints conflict, it breaks one of `cost_if_near`'s.
+    /// The smallest near side of a cheapest cut. If the constraints conflict, it breaks one of
+    /// `cost_if_near`'s.
     pub fn near_side(mut self) -> BTreeSet<K> {
         let forced = self.distances(|edge| edge.uncuttable);
         let mut side = None;
-        while side.is_none() && forced[SINK].is_none() && self.steps < MAX_STEPS {
+        while side.is_none() && forced[SINK].is_none() && self.steps < STEPS_MAX {
             let distances = self.distances(|edge| edge.spare > 0);
             match distances[SINK] {
                 Some(_) => self.saturate(&distances),
@@ -63,7 +69,11 @@ impl<K: Ord + Copy> Cut<K> {
             }
         }
         let side = side.unwrap_or(forced);
-        self.nodes.into_iter().filter(|&(_, node)| side[node].is_some()).map(|(key, _)| key).collect()
+        self.nodes
+            .into_iter()
+            .filter(|&(_, node)| side[node].is_some())
+            .map(|(key, _)| key)
+            .collect()
     }
 
     fn node(&mut self, key: K) -> usize {
@@ -76,9 +86,17 @@ impl<K: Ord + Copy> Cut<K> {
     fn edge(&mut self, from: usize, to: usize, cost: Option<Cost>) {
         self.leaving[from].push(self.edges.len());
         self.leaving[to].push(self.edges.len() + 1);
-        let spare = cost.map_or(UNCUTTABLE, |cost| cost.min(MAX_COST));
-        self.edges.push(Edge { to, spare, uncuttable: cost.is_none() });
-        self.edges.push(Edge { to: from, spare: 0, uncuttable: false });
+        let spare = cost.map_or(UNCUTTABLE, |cost| cost.min(COST_MAX));
+        self.edges.push(Edge {
+            to,
+            spare,
+            uncuttable: cost.is_none(),
+        });
+        self.edges.push(Edge {
+            to: from,
+            spare: 0,
+            uncuttable: false,
+        });
     }
 
     fn distances(&mut self, passable: impl Fn(&Edge) -> bool) -> Vec<Option<u32>> {
@@ -101,11 +119,15 @@ impl<K: Ord + Copy> Cut<K> {
     fn saturate(&mut self, distances: &[Option<u32>]) {
         let mut tried = vec![0; self.leaving.len()];
         let mut path: Vec<usize> = Vec::new();
-        while self.steps < MAX_STEPS {
+        while self.steps < STEPS_MAX {
             self.steps += 1;
             let node = path.last().map_or(SOURCE, |&edge| self.edges[edge].to);
             if node == SINK {
-                let flow = path.iter().map(|&edge| self.edges[edge].spare).min().unwrap_or(0);
+                let flow = path
+                    .iter()
+                    .map(|&edge| self.edges[edge].spare)
+                    .min()
+                    .unwrap_or(0);
                 for edge in path.drain(..) {
                     self.edges[edge].spare -= flow;
                     self.edges[edge ^ 1].spare += flow;

@@ -1,17 +1,21 @@
 //! Which computed values a sender may send, although nobody checks how it came by them.
 //!
-//! A dishonest client can send any bits. That gains it nothing if all that it sends, taken together, is what some
-//! honest bid gives: the function from a bid to what is sent must be *onto*. A value is called *free* here if an
-//! honest sender can make it anything, whatever it has made of the values before it.
+//! A dishonest client can send any bits. That gains it nothing if all that it sends, taken
+//! together, is what some honest bid gives: the function from a bid to what is sent must be *onto*.
+//! A value is called *free* here if an honest sender can make it anything, whatever it has made of
+//! the values before it.
 //!
 //! - A field of the bid is free. The sender and the slot are not.
 //! - A `claimed` value is free, because the author says so.
-//! - An operation's result is free if it has *handles* that take it through every value of its type. A handle is
-//!   a free operand that nothing else reads, so it can be set for this result's sake and no other value changes.
-//! - Some operands only have to be kept out of the way. `base +| rate * miles` is free, since the sender can make
-//!   the product zero. Such a value is *zeroable*, again by operands that nothing else reads.
+//! - An operation's result is free if it has *handles* that take it through every value of its
+//!   type. A handle is a free operand that nothing else reads, so it can be set for this result's
+//!   sake and no other value changes.
+//! - Some operands only have to be kept out of the way. `base +| rate * miles` is free, since the
+//!   sender can make the product zero. Such a value is *zeroable*, again by operands that nothing
+//!   else reads.
 //!
-//! To find the honest bid behind some bits, go through the sent values in order and set the handles of each.
+//! To find the honest bid behind some bits, go through the sent values in order and set the handles
+//! of each.
 
 use super::{Check, Draft, survey::Survey};
 use bulkhead_language::{
@@ -21,8 +25,13 @@ use bulkhead_language::{
 use std::collections::{BTreeMap, BTreeSet};
 
 pub fn free_values(draft: &Draft, survey: &Survey) -> BTreeSet<Var> {
-    let mut known =
-        Known { draft, survey, reads: count_reads(survey), free: BTreeSet::new(), zeroable: BTreeSet::new() };
+    let mut known = Known {
+        draft,
+        survey,
+        reads: count_reads(survey),
+        free: BTreeSet::new(),
+        zeroable: BTreeSet::new(),
+    };
     for piece in &survey.pieces {
         let result = piece.results[0];
         if piece.input.is_none() || survey.is_header(result) {
@@ -48,7 +57,13 @@ fn count_reads(survey: &Survey) -> BTreeMap<Var, usize> {
         match &piece.statement {
             // `piece.reads` has each variable once, and `x + x` must count twice.
             Some(statement) if statement.op.body().is_none() => {
-                reads.extend(statement.op.operands().into_iter().map(|operand| survey.source(operand)));
+                reads.extend(
+                    statement
+                        .op
+                        .operands()
+                        .into_iter()
+                        .map(|operand| survey.source(operand)),
+                );
             }
             _ => reads.extend(&piece.reads),
         }
@@ -90,7 +105,8 @@ impl Known<'_> {
         self.is_handle(operand) || (is_zeroable && self.is_read_once(operand))
     }
 
-    /// Whether the sender can give it every result, whatever the operands are that it does not control.
+    /// Whether the sender can give it every result, whatever the operands are that it does not
+    /// control.
     fn is_onto(&self, statement: &Statement) -> bool {
         let scalar = self.scalar(statement.results[0]);
         // A computed party could be taken for a sender.
@@ -104,11 +120,18 @@ impl Known<'_> {
             Op::Binary(binary, left, right) => self.is_binary_onto(binary, left, right),
             Op::Equal(left, right) => self.is_handle(left) || self.is_handle(right),
             // One side would not do: nothing is less than zero.
-            Op::Less(ref pairs) => {
-                pairs.first().is_some_and(|&(left, right)| self.is_handle(left) && self.is_handle(right))
-            }
-            Op::Select { condition, then, otherwise } => {
-                [condition, then, otherwise].into_iter().filter(|&operand| self.is_handle(operand)).count()
+            Op::Less(ref pairs) => pairs
+                .first()
+                .is_some_and(|&(left, right)| self.is_handle(left) && self.is_handle(right)),
+            Op::Select {
+                condition,
+                then,
+                otherwise,
+            } => {
+                [condition, then, otherwise]
+                    .into_iter()
+                    .filter(|&operand| self.is_handle(operand))
+                    .count()
                     >= 2
             }
             _ => false,
@@ -120,13 +143,16 @@ impl Known<'_> {
         let passes_right = self.can_be_zero(left) && self.is_handle(right);
         match binary {
             // These can be solved for either operand.
-            Binary::Add | Binary::Subtract | Binary::Xor => self.is_handle(left) || self.is_handle(right),
+            Binary::Add | Binary::Subtract | Binary::Xor => {
+                self.is_handle(left) || self.is_handle(right)
+            }
             // A zero on either side lets the other through.
             Binary::SaturatingAdd | Binary::Or => passes_left || passes_right,
             // A zero on the right does.
-            Binary::SaturatingSubtract | Binary::Remainder | Binary::ShiftLeft | Binary::ShiftRight => {
-                passes_left
-            }
+            Binary::SaturatingSubtract
+            | Binary::Remainder
+            | Binary::ShiftLeft
+            | Binary::ShiftRight => passes_left,
             // These need a one, or all ones, on the right.
             Binary::Multiply | Binary::SaturatingMultiply | Binary::Divide | Binary::And => {
                 self.is_handle(left) && self.is_handle(right)
@@ -137,9 +163,11 @@ impl Known<'_> {
     fn can_give_zero(&self, op: &Op) -> bool {
         match *op {
             Op::Cast(value) => self.can_be_zero(value),
-            Op::Binary(Binary::Multiply | Binary::SaturatingMultiply | Binary::And, left, right) => {
-                self.can_be_zero(left) || self.can_be_zero(right)
-            }
+            Op::Binary(
+                Binary::Multiply | Binary::SaturatingMultiply | Binary::And,
+                left,
+                right,
+            ) => self.can_be_zero(left) || self.can_be_zero(right),
             // Every operator gives zero for two zeros.
             Op::Binary(_, left, right) => self.can_be_zero(left) && self.can_be_zero(right),
             _ => false,

@@ -1,17 +1,18 @@
 //! Picks a mechanism for every variable, by three minimum cuts.
 //!
-//! 1. [`givers`]: what each bidder computes before it sends a bid, and how each thing that it sends travels.
+//! 1. [`senders`]: what each bidder computes before it sends a bid, and how each thing that it
+//!    sends travels.
 //! 2. [`recipients`]: what each bidder computes after it gets a private result.
-//! 3. [`sharing`]: which of the rest the committee computes in the clear, and which in shares.
+//! 3. [`sharing`]: which of the rest the committee computes in plaintext, and which in shares.
 //!
-//! Labels say which cuts are allowed and costs say which is best. Nothing here is trusted to be right: the
-//! outcome is a choreography, which the validator checks afresh.
+//! Labels say which cuts are allowed and costs say which is best. Nothing here is trusted to be
+//! right: the outcome is a choreography, which the validator checks afresh.
 
 mod checks;
 mod cut;
 mod freedom;
-mod givers;
 mod recipients;
+mod senders;
 mod sharing;
 mod sizes;
 mod survey;
@@ -32,17 +33,18 @@ use bulkhead_language::{
 use sizes::Sizes;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Each bidder's program is a copy, so there could be many times as many variables as the source has.
-const MAX_VARIABLES: usize = 400_000;
+/// Each bidder's program is a copy, so there could be many times as many variables as the source
+/// has.
+const VARIABLES_MAX: usize = 400_000;
 
 /// What became of the source's variables.
 #[derive(Debug, Default)]
 pub struct Fates {
     /// The variable that stands for each in the committee's program.
     pub aliases: Aliases,
-    /// Those that a giver or a recipient holds.
+    /// Those that a sender or a recipient holds.
     pub local: BTreeSet<Var>,
-    /// The columns of inputs, and their rows, that givers compute.
+    /// The columns of inputs, and their rows, that senders compute.
     pub computed: BTreeSet<Var>,
 }
 
@@ -50,7 +52,7 @@ pub struct Fates {
 #[derive(Debug, Clone)]
 struct Demand {
     label: Label,
-    /// For a column of an input, its giver.
+    /// For a column of an input, its sender.
     party: Formula,
 }
 
@@ -69,7 +71,10 @@ pub fn select(
     labels: &mut Labels,
     options: Options,
 ) -> Result<(Choreography, Fates), Vec<Diagnostic>> {
-    let demand = |index| Demand { label: labels.of(Var(index)).clone(), party: Formula::no_one() };
+    let demand = |index| Demand {
+        label: labels.of(Var(index)).clone(),
+        party: Formula::no_one(),
+    };
     let mut draft = Draft {
         options,
         program: source.clone(),
@@ -82,13 +87,22 @@ pub fn select(
         draft.fates.aliases.insert(claim, value);
     }
     draft.simplify();
-    let givers = givers::split(&mut draft, labels)?;
+    let senders = senders::split(&mut draft, labels)?;
     draft.simplify();
     let recipients = recipients::split(&mut draft, labels);
     draft.simplify();
     let state = sharing::choose(&mut draft, labels)?;
-    let Draft { program, origins, mechanisms, fates, .. } = draft;
-    Ok((Choreography::weave(program, origins, mechanisms, state, givers, recipients), fates))
+    let Draft {
+        program,
+        origins,
+        mechanisms,
+        fates,
+        ..
+    } = draft;
+    Ok((
+        Choreography::weave(program, origins, mechanisms, state, senders, recipients),
+        fates,
+    ))
 }
 
 impl Draft {
@@ -97,7 +111,7 @@ impl Draft {
     }
 
     fn is_full(&self) -> bool {
-        self.demands.len() > MAX_VARIABLES
+        self.demands.len() > VARIABLES_MAX
     }
 
     fn demand(&self, var: Var) -> &Demand {
@@ -105,7 +119,11 @@ impl Draft {
     }
 
     fn may_hold(&self, mechanism: Mechanism, demand: &Demand) -> bool {
-        mechanism.may_hold(&demand.label, self.program.interface.committee, &demand.party)
+        mechanism.may_hold(
+            &demand.label,
+            self.program.interface.committee,
+            &demand.party,
+        )
     }
 
     fn is_secret(&self, var: Var) -> bool {
@@ -115,14 +133,21 @@ impl Draft {
     /// What a mechanism pays in one auction for a statement, without its body.
     fn cost(&self, mechanism: Mechanism, statement: &Statement, sizes: &Sizes) -> Cost {
         let is_secret = |var| self.is_secret(var);
-        let rows = statement.op.operands().first().map_or(1, |&list| sizes.rows(list));
+        let rows = statement
+            .op
+            .operands()
+            .first()
+            .map_or(1, |&list| sizes.rows(list));
         let once = mechanism.scheme().compute(Work {
             program: &self.program,
             statement,
             rows,
             is_secret: &is_secret,
         });
-        let times = statement.results.first().map_or(1, |&result| sizes.times(result));
+        let times = statement
+            .results
+            .first()
+            .map_or(1, |&result| sizes.times(result));
         once.unwrap_or(Cost::MAX).saturating_mul(times)
     }
 
@@ -131,7 +156,11 @@ impl Draft {
         let mut total: Cost = 0;
         statement.visit(&mut |inner| {
             let secret = inner.results.iter().any(|&result| self.is_secret(result));
-            let mechanism = if secret { Mechanism::Shared } else { Mechanism::Replicated };
+            let mechanism = if secret {
+                Mechanism::Shared
+            } else {
+                Mechanism::Replicated
+            };
             total = total.saturating_add(self.cost(mechanism, inner, sizes));
         });
         total
@@ -154,8 +183,8 @@ impl Draft {
         Var(self.demands.len() as u32 - 1)
     }
 
-    /// A bidder's own copy of some statements, from `parameters` to `yields`. `source` says which variable of
-    /// the copied ones a variable that they read stands for.
+    /// A bidder's own copy of some statements, from `parameters` to `yields`. `source` says which
+    /// variable of the copied ones a variable that they read stands for.
     fn local_copy(
         &mut self,
         parameters: &[(Var, u8)],
@@ -169,27 +198,41 @@ impl Draft {
             copies.insert(var, copy);
             copy
         };
-        let parameters = parameters.iter().map(|&(var, depth)| define(self, var, depth)).collect();
+        let parameters = parameters
+            .iter()
+            .map(|&(var, depth)| define(self, var, depth))
+            .collect();
         rewrite::for_each(&mut statements, &mut |Statement { results, op, .. }| {
-            for var in
-                results.iter_mut().chain(op.body_mut().into_iter().flat_map(|body| &mut body.parameters))
-            {
+            for var in results.iter_mut().chain(
+                op.body_mut()
+                    .into_iter()
+                    .flat_map(|body| &mut body.parameters),
+            ) {
                 *var = define(self, *var, self.program[*var].ty.depth);
             }
         });
         let copy = |var: Var| copies.get(&source(var)).copied().unwrap_or(var);
         rewrite::for_each(&mut statements, &mut |Statement { op, .. }| {
-            op.operands_mut().into_iter().for_each(|var| *var = copy(*var));
-            op.body_mut().into_iter().flat_map(|body| &mut body.yields).for_each(|var| *var = copy(*var));
+            op.operands_mut()
+                .into_iter()
+                .for_each(|var| *var = copy(*var));
+            op.body_mut()
+                .into_iter()
+                .flat_map(|body| &mut body.yields)
+                .for_each(|var| *var = copy(*var));
         });
-        Block { parameters, statements, yields: yields.iter().map(|&var| copy(var)).collect() }
+        Block {
+            parameters,
+            statements,
+            yields: yields.iter().map(|&var| copy(var)).collect(),
+        }
     }
 }
 
 /// The two nodes of a cut that stand for a value: where it is made, and where it is used.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum End {
-    /// A statement, by its place in some list of them.
+    /// A statement, by its index in some list of them.
     Made(usize),
     Used(Var),
 }

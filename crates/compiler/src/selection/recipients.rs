@@ -1,8 +1,9 @@
-//! The second cut: between what the committee computes, and what the recipient of a private output finishes.
+//! The second cut: between what the committee computes, and what the recipient of a private output
+//! finishes.
 //!
-//! A recipient can be sent, in place of an output, any values that it may read and from which the output
-//! follows. That saves shared arithmetic on what has already been released to it. Outputs to each member of a
-//! family are sent as they are.
+//! A recipient can be sent, in place of an output, any values that it may read and from which the
+//! output follows. That saves shared arithmetic on what has already been released to it. Outputs to
+//! each member of a family are sent as they are.
 
 use super::{Check, Draft, End, cut::Cut, sizes::Sizes};
 use crate::{
@@ -17,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A bit of a private output is padded, opened, and stored in the result.
 const DELIVERED_BIT: Cost = 3;
 /// An output that leaves more than this to choose from is left to the committee.
-const MAX_CANDIDATES: usize = 4_096;
+const CANDIDATES_MAX: usize = 4_096;
 
 /// All the statements that hand over one output.
 struct Delivery {
@@ -41,28 +42,48 @@ pub fn split(draft: &mut Draft, labels: &mut Labels) -> Vec<Block> {
     let pure = Pure::among(stages.iter().flatten());
     let mut replaced = BTreeMap::new();
     let mut recipients = Vec::new();
-    for (output, Delivery { audience, values, columns }) in deliveries(draft, labels) {
+    for (
+        output,
+        Delivery {
+            audience,
+            values,
+            columns,
+        },
+    ) in deliveries(draft, labels)
+    {
         let plan = values
             .filter(|_| !draft.is_full())
             .and_then(|values| Some((pure.cut(draft, &sizes, &audience, &values)?, values)));
         let program = match plan {
             Some(((sent, statements), values)) => {
-                statements
+                statements.iter().for_each(|top| {
+                    top.visit(&mut |inner| draft.fates.local.extend(&inner.results))
+                });
+                let parameters: Vec<_> = sent
                     .iter()
-                    .for_each(|top| top.visit(&mut |inner| draft.fates.local.extend(&inner.results)));
-                let parameters: Vec<_> = sent.iter().map(|&var| (var, draft.program[var].ty.depth)).collect();
+                    .map(|&var| (var, draft.program[var].ty.depth))
+                    .collect();
                 replaced.insert(output, sent);
                 draft.local_copy(&parameters, statements, &values, |var| var)
             }
             None => {
                 let block = draft.local_copy(&columns, Vec::new(), &[], |var| var);
-                Block { yields: block.parameters.clone(), ..block }
+                Block {
+                    yields: block.parameters.clone(),
+                    ..block
+                }
             }
         };
         recipients.push(program);
     }
     for statement in draft.program.stages.iter_mut().flatten() {
-        if let Op::Output { output, values, trust, .. } = &mut statement.op {
+        if let Op::Output {
+            output,
+            values,
+            trust,
+            ..
+        } = &mut statement.op
+        {
             *values = replaced.get(output).unwrap_or(values).clone();
             *trust = None;
         }
@@ -73,7 +94,16 @@ pub fn split(draft: &mut Draft, labels: &mut Labels) -> Vec<Block> {
 fn deliveries(draft: &Draft, labels: &mut Labels) -> BTreeMap<usize, Delivery> {
     let mut deliveries: BTreeMap<usize, Delivery> = BTreeMap::new();
     for statement in draft.program.stages.iter().flatten() {
-        let Op::Output { output, to, when, values, trust } = &statement.op else { continue };
+        let Op::Output {
+            output,
+            to,
+            when,
+            values,
+            trust,
+        } = &statement.op
+        else {
+            continue;
+        };
         let audience = to.map_or_else(Formula::anyone, |to| labels.party(to, *when));
         let rows = to.map_or(0, |to| draft.program[to].ty.depth);
         let open = Check::RecipientIsOneParty.passes(to.is_some() && rows == 0)
@@ -82,29 +112,44 @@ fn deliveries(draft: &Draft, labels: &mut Labels) -> BTreeMap<usize, Delivery> {
         let delivery = deliveries.entry(*output).or_insert_with(|| Delivery {
             audience: Formula::no_one(),
             values: Some(values.clone()),
-            columns: values.iter().map(|&var| (var, draft.program[var].ty.depth - rows)).collect(),
+            columns: values
+                .iter()
+                .map(|&var| (var, draft.program[var].ty.depth - rows))
+                .collect(),
         });
         delivery.audience = delivery.audience.or(&audience);
-        delivery.values.take_if(|earlier| !open || earlier != values);
+        delivery
+            .values
+            .take_if(|earlier| !open || earlier != values);
     }
     deliveries
 }
 
 impl<'a> Pure<'a> {
     fn among(statements: impl Iterator<Item = &'a Statement>) -> Self {
-        let mut pure = Self { statements: Vec::new(), place_of: BTreeMap::new(), known: BTreeSet::new() };
+        let mut pure = Self {
+            statements: Vec::new(),
+            place_of: BTreeMap::new(),
+            known: BTreeSet::new(),
+        };
         for statement in statements.filter(|statement| rewrite::is_pure(statement)) {
             let reads = rewrite::reads(statement);
             if reads.iter().all(|read| pure.known.contains(read)) {
                 pure.known.extend(&statement.results);
             }
-            pure.place_of.extend(statement.results.iter().map(|&result| (result, pure.statements.len())));
+            pure.place_of.extend(
+                statement
+                    .results
+                    .iter()
+                    .map(|&result| (result, pure.statements.len())),
+            );
             pure.statements.push((statement, reads));
         }
         pure
     }
 
-    /// What to send and what to run on it, if that beats sending `values`. The near side is the committee's.
+    /// What to send and what to run on it, if that beats sending `values`. The near side is the
+    /// committee's.
     fn cut(
         &self,
         draft: &Draft,
@@ -112,20 +157,26 @@ impl<'a> Pure<'a> {
         audience: &Formula,
         values: &[Var],
     ) -> Option<(Vec<Var>, Vec<Statement>)> {
-        let readable =
-            |var: &Var| Check::RecipientMayRead.passes(audience.implies(&draft.demand(*var).label.readers));
+        let readable = |var: &Var| {
+            Check::RecipientMayRead.passes(audience.implies(&draft.demand(*var).label.readers))
+        };
         let (mut cut, mut runnable) = (Cut::new(), BTreeMap::new());
-        let (mut seen, mut places, mut wanted) = (BTreeSet::new(), BTreeSet::new(), values.to_vec());
-        values.iter().for_each(|&value| cut.cost_if_near(End::Used(value), None));
+        let (mut seen, mut places, mut wanted) =
+            (BTreeSet::new(), BTreeSet::new(), values.to_vec());
+        values
+            .iter()
+            .for_each(|&value| cut.cost_if_near(End::Used(value), None));
         while let Some(var) = wanted.pop() {
             if self.known.contains(&var) || !seen.insert(var) {
                 continue;
-            } else if seen.len() > MAX_CANDIDATES {
+            } else if seen.len() > CANDIDATES_MAX {
                 return None;
             }
             let sending = Some(sizes.bits(&draft.program, var) * DELIVERED_BIT);
             let place = self.place_of.get(&var).filter(|&&place| {
-                *runnable.entry(place).or_insert_with(|| self.statements[place].1.iter().all(readable))
+                *runnable
+                    .entry(place)
+                    .or_insert_with(|| self.statements[place].1.iter().all(readable))
             });
             let Some(&place) = place.filter(|_| draft.is_secret(var)) else {
                 cut.cost_if_far(End::Used(var), sending);
@@ -134,9 +185,17 @@ impl<'a> Pure<'a> {
             cut.cost_if_split(End::Made(place), End::Used(var), sending);
             if places.insert(place) {
                 let (statement, reads) = &self.statements[place];
-                cut.cost_if_near(End::Made(place), Some(draft.committee_cost(statement, sizes)));
-                cut.cost_if_far(End::Made(place), Some(draft.cost(Mechanism::Replicated, statement, sizes)));
-                reads.iter().for_each(|&read| cut.cost_if_split(End::Used(read), End::Made(place), None));
+                cut.cost_if_near(
+                    End::Made(place),
+                    Some(draft.committee_cost(statement, sizes)),
+                );
+                cut.cost_if_far(
+                    End::Made(place),
+                    Some(draft.cost(Mechanism::Replicated, statement, sizes)),
+                );
+                reads
+                    .iter()
+                    .for_each(|&read| cut.cost_if_split(End::Used(read), End::Made(place), None));
                 wanted.extend(reads);
             }
         }
@@ -145,11 +204,16 @@ impl<'a> Pure<'a> {
         (!places.is_empty()).then(|| self.slice(values, &places))
     }
 
-    /// The statements among `chosen` that lead to `values`, with those that they need and anyone can run.
+    /// The statements among `chosen` that lead to `values`, with those that they need and anyone
+    /// can run.
     fn slice(&self, values: &[Var], chosen: &BTreeSet<usize>) -> (Vec<Var>, Vec<Statement>) {
-        let (mut sent, mut places, mut wanted) = (BTreeSet::new(), BTreeSet::new(), values.to_vec());
+        let (mut sent, mut places, mut wanted) =
+            (BTreeSet::new(), BTreeSet::new(), values.to_vec());
         while let Some(var) = wanted.pop() {
-            match self.place_of.get(&var).filter(|place| chosen.contains(place) || self.known.contains(&var))
+            match self
+                .place_of
+                .get(&var)
+                .filter(|place| chosen.contains(place) || self.known.contains(&var))
             {
                 Some(&place) if places.insert(place) => wanted.extend(&self.statements[place].1),
                 Some(_) => {}
@@ -158,7 +222,10 @@ impl<'a> Pure<'a> {
         }
         (
             sent.into_iter().collect(),
-            places.into_iter().map(|place| self.statements[place].0.clone()).collect(),
+            places
+                .into_iter()
+                .map(|place| self.statements[place].0.clone())
+                .collect(),
         )
     }
 }

@@ -1,8 +1,10 @@
-//! The third cut: between what the committee holds in shares, the near side, and what it holds in the clear.
+//! The third cut: between what the committee holds in shares, the near side, and what it holds in
+//! plaintext.
 //!
-//! A secret must be shared, and what decides a length, a recipient or an abort must be clear. A clear value
-//! turns into shares for nothing, but the only way back is to open it at a `declassify`. So the choice is which
-//! releases to open: one that only feeds more shared arithmetic may not be worth the wait for a round trip.
+//! A secret must be shared, and what decides a length, a recipient or an abort must be clear. A
+//! plaintext value turns into shares for nothing, but the only way back is to open it at a
+//! `declassify`. So the choice is which releases to open: one that only feeds more shared
+//! arithmetic may not be worth the wait for a round trip.
 
 use super::{Check, Draft, cut::Cut, sizes::Sizes};
 use crate::{Mechanism, labels::Labels, rewrite};
@@ -28,16 +30,32 @@ struct Problem<'a> {
     too_secret: Option<Var>,
 }
 
-/// Gives every variable of the committee's program its mechanism, and returns those of the lasting state.
+/// Gives every variable of the committee's program its mechanism, and returns those of the
+/// persistent state.
 pub fn choose(draft: &mut Draft, labels: &Labels) -> Result<Vec<Mechanism>, Vec<Diagnostic>> {
-    let (program, carried) =
-        (&draft.program, rewrite::carried(&draft.program).into_iter().flatten().collect());
-    let mut problem =
-        Problem { draft, sizes: Sizes::of(program), cut: Cut::new(), carried, too_secret: None };
+    let (program, carried) = (
+        &draft.program,
+        rewrite::carried(&draft.program)
+            .into_iter()
+            .flatten()
+            .collect(),
+    );
+    let mut problem = Problem {
+        draft,
+        sizes: Sizes::of(program),
+        cut: Cut::new(),
+        carried,
+        too_secret: None,
+    };
     program.visit(|statement| problem.statement(statement));
-    let public: Vec<bool> =
-        (0..program.state.len()).map(|state| labels.of_state(state).is_public()).collect();
-    for (state, _) in public.iter().enumerate().filter(|(_, public)| !Check::SecretState.passes(**public)) {
+    let public: Vec<bool> = (0..program.state.len())
+        .map(|state| labels.of_state(state).is_public())
+        .collect();
+    for (state, _) in public
+        .iter()
+        .enumerate()
+        .filter(|(_, public)| !Check::SecretState.passes(**public))
+    {
         problem.cut.cost_if_far(Node::State(state), None);
     }
     if let Some(var) = problem.too_secret {
@@ -49,13 +67,22 @@ pub fn choose(draft: &mut Draft, labels: &Labels) -> Result<Vec<Mechanism>, Vec<
             draft.mechanisms[var.index()] = Mechanism::Shared;
         }
     }
-    let Draft { program, mechanisms, .. } = draft;
+    let Draft {
+        program,
+        mechanisms,
+        ..
+    } = draft;
     program.visit(|statement| {
         rewrite::rows(&statement.op)
             .for_each(|(list, row)| mechanisms[row.index()] = mechanisms[list.index()]);
     });
-    let held =
-        |state| if shared.contains(&Node::State(state)) { Mechanism::Shared } else { Mechanism::Replicated };
+    let held = |state| {
+        if shared.contains(&Node::State(state)) {
+            Mechanism::Shared
+        } else {
+            Mechanism::Replicated
+        }
+    };
     Ok((0..public.len()).map(held).collect())
 }
 
@@ -63,21 +90,35 @@ impl Problem<'_> {
     fn statement(&mut self, statement: &Statement) {
         let Statement { results, op, .. } = statement;
         match op {
-            Op::Constant(_) | Op::Parameter(_) | Op::Auction | Op::Length(_) => return self.clear(results),
+            Op::Constant(_) | Op::Parameter(_) | Op::Auction | Op::Length(_) => {
+                return self.clear(results);
+            }
             Op::Input { .. } => return self.input(results),
             Op::Range(count) => return self.clear(&[*count, results[0]]),
             Op::Declassify { value, when, .. } => {
                 let bits = self.sizes.bits(&self.draft.program, results[0]);
-                let opening = Mechanism::Shared.scheme().leave(bits, self.draft.options.network);
+                let opening = Mechanism::Shared
+                    .scheme()
+                    .leave(bits, self.draft.options.network);
                 let cost = if self.draft.options.naive { 0 } else { opening };
-                self.cut.cost_if_split(Node::Variable(*value), Node::Variable(results[0]), Some(cost));
-                when.iter().for_each(|&when| self.follows(Node::Variable(when), Node::Variable(results[0])));
+                self.cut.cost_if_split(
+                    Node::Variable(*value),
+                    Node::Variable(results[0]),
+                    Some(cost),
+                );
+                when.iter().for_each(|&when| {
+                    self.follows(Node::Variable(when), Node::Variable(results[0]))
+                });
                 return self.price(statement);
             }
-            Op::Index { list, index } if self.draft.program[*list].ty.depth > 1 => self.clear(&[*index]),
+            Op::Index { list, index } if self.draft.program[*list].ty.depth > 1 => {
+                self.clear(&[*index])
+            }
             Op::Group { keys, .. } => self.clear(keys),
             Op::Output { to: None, .. } | Op::Abort { .. } => self.clear(&op.operands()),
-            Op::Output { to, when, .. } => self.clear(&to.iter().chain(when).copied().collect::<Vec<_>>()),
+            Op::Output { to, when, .. } => {
+                self.clear(&to.iter().chain(when).copied().collect::<Vec<_>>())
+            }
             Op::Recall(state) => self.same(Node::State(*state), Node::Variable(results[0])),
             Op::Keep { state, value } => self.follows(Node::Variable(*value), Node::State(*state)),
             _ => {}
@@ -104,11 +145,14 @@ impl Problem<'_> {
         }
     }
 
-    /// The first cut has said how each column travels. Only a naive program seals one that it need not.
+    /// The first cut has said how each column travels. Only a naive program seals one that it need
+    /// not.
     fn input(&mut self, results: &[Var]) {
         self.clear(&results[..2]);
         for &column in &results[2..] {
-            let may_share = self.draft.may_hold(Mechanism::Shared, self.draft.demand(column));
+            let may_share = self
+                .draft
+                .may_hold(Mechanism::Shared, self.draft.demand(column));
             match self.draft.mechanisms[column.index()] {
                 Mechanism::Shared => self.cut.cost_if_far(Node::Variable(column), None),
                 _ if may_share && self.draft.options.naive => {
@@ -121,8 +165,8 @@ impl Problem<'_> {
 
     fn price(&mut self, statement: &Statement) {
         let draft = self.draft;
-        let [shared, clear] =
-            [Mechanism::Shared, Mechanism::Replicated].map(|it| draft.cost(it, statement, &self.sizes));
+        let [shared, clear] = [Mechanism::Shared, Mechanism::Replicated]
+            .map(|it| draft.cost(it, statement, &self.sizes));
         for &result in &statement.results {
             let (node, demand) = (Node::Variable(result), draft.demand(result));
             if !draft.may_hold(Mechanism::Shared, demand) {
@@ -162,12 +206,14 @@ impl Problem<'_> {
 }
 
 fn too_secret(Draft { program, .. }: &Draft, var: Var) -> Diagnostic {
-    let enough = program.interface.committee.witnesses();
+    let enough = program.interface.committee.one_honest();
     Diagnostic::new(
         "no-mechanism",
         program.authored(program[var].site),
         "no mechanism is strong enough for this value",
     )
-    .here(format!("the committee computes it, so {enough} operators could read it"))
+    .here(format!(
+        "the committee computes it, so {enough} operators could read it"
+    ))
     .help("drop `despite` from `read`")
 }

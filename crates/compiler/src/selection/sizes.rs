@@ -1,4 +1,5 @@
-//! Guesses at how long lists are. They weigh costs against each other, and nothing else depends on them.
+//! Guesses at how long lists are. They weigh costs against each other, and nothing else depends on
+//! them.
 
 use bulkhead_language::ir::{Op, Program, Statement, Var};
 use std::collections::BTreeMap;
@@ -6,7 +7,7 @@ use std::collections::BTreeMap;
 const BIDS: u64 = 200;
 const GROUPS: u64 = 40;
 const OTHER_ROWS: u64 = 8;
-const MAX_ROWS: u64 = 1 << 16;
+const ROWS_MAX: u64 = 1 << 16;
 
 #[derive(Default)]
 pub struct Sizes {
@@ -18,7 +19,11 @@ pub struct Sizes {
 impl Sizes {
     pub fn of(program: &Program) -> Self {
         let mut sizes = Self::default();
-        program.stages.iter().flatten().for_each(|statement| sizes.statement(statement, 1));
+        program
+            .stages
+            .iter()
+            .flatten()
+            .for_each(|statement| sizes.statement(statement, 1));
         sizes
     }
 
@@ -34,8 +39,11 @@ impl Sizes {
     /// How many bits a variable takes in one auction.
     pub fn bits(&self, program: &Program, var: Var) -> u64 {
         let ty = program[var].ty;
-        let scalars = self.rows(var).saturating_pow(ty.depth.into()).saturating_mul(self.times(var));
-        scalars.min(MAX_ROWS * MAX_ROWS) * u64::from(ty.scalar.bits())
+        let scalars = self
+            .rows(var)
+            .saturating_pow(ty.depth.into())
+            .saturating_mul(self.times(var));
+        scalars.min(ROWS_MAX * ROWS_MAX) * u64::from(ty.scalar.bits())
     }
 
     fn statement(&mut self, Statement { results, op, .. }: &Statement, times: u64) {
@@ -55,9 +63,11 @@ impl Sizes {
             }
             _ => OTHER_ROWS,
         };
-        let rows = rows.clamp(1, MAX_ROWS);
-        self.rows.extend(results.iter().map(|&result| (result, rows)));
-        self.times.extend(results.iter().map(|&result| (result, times)));
+        let rows = rows.clamp(1, ROWS_MAX);
+        self.rows
+            .extend(results.iter().map(|&result| (result, rows)));
+        self.times
+            .extend(results.iter().map(|&result| (result, times)));
         for inner in op.body().into_iter().flat_map(|body| &body.statements) {
             self.statement(inner, times.saturating_mul(rows));
         }

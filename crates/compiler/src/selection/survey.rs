@@ -1,5 +1,5 @@
-//! Finds the statements that a giver *could* run: the pure ones that read only one bid of its own, and what
-//! everyone knows before the close. Whether it *may* is for labels to say.
+//! Finds the statements that a sender *could* run: the pure ones that read only one bid of its own,
+//! and what everyone knows before the close. Whether it *may* is for labels to say.
 
 use super::{Check, Draft};
 use crate::rewrite;
@@ -10,14 +10,15 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Reach {
     Everyone,
-    /// The giver of one bid: of a single input, or of the row that the body with this first row is running on.
-    Giver {
+    /// The sender of one bid: of a single input, or of the row that the body with this first row is
+    /// running on.
+    Sender {
         input: usize,
         body: Option<Var>,
     },
 }
 
-/// A statement that some giver could run, or a column of a bid as it is given.
+/// A statement that some sender could run, or a column of a bid as it is given.
 pub struct Piece {
     pub input: Option<usize>,
     pub body: Option<Var>,
@@ -32,7 +33,7 @@ pub struct Survey {
     pub pieces: Vec<Piece>,
     pub piece_of: BTreeMap<Var, usize>,
     reach: BTreeMap<Var, Reach>,
-    /// Lists with a row for each bid of this input, each of which its giver could compute.
+    /// Lists with a row for each bid of this input, each of which its sender could compute.
     pub per_bid: BTreeMap<Var, usize>,
     /// The piece's result of which a variable is a row, or the list.
     pub sources: BTreeMap<Var, Var>,
@@ -66,17 +67,28 @@ impl Survey {
 
     /// The sender and the slot reach the committee anyway.
     pub fn is_header(&self, var: Var) -> bool {
-        self.piece(var).input.is_some_and(|input| self.inputs[&input][..2].contains(&var))
+        self.piece(var)
+            .input
+            .is_some_and(|input| self.inputs[&input][..2].contains(&var))
     }
 
     fn add(&mut self, piece: Piece) {
-        self.piece_of.extend(piece.results.iter().map(|&result| (result, self.pieces.len())));
+        self.piece_of.extend(
+            piece
+                .results
+                .iter()
+                .map(|&result| (result, self.pieces.len())),
+        );
         self.pieces.push(piece);
     }
 
     fn need(&mut self, vars: impl IntoIterator<Item = Var>) {
         let sources: Vec<Var> = vars.into_iter().map(|var| self.source(var)).collect();
-        self.needed.extend(sources.into_iter().filter(|source| self.piece_of.contains_key(source)));
+        self.needed.extend(
+            sources
+                .into_iter()
+                .filter(|source| self.piece_of.contains_key(source)),
+        );
     }
 
     fn statement(&mut self, draft: &Draft, statement: &Statement) {
@@ -86,14 +98,15 @@ impl Survey {
         }
         let reads = rewrite::reads(statement);
         if let Some(reach) = self.common_reach(&reads)
-            && Check::GiverIsPure.passes(rewrite::is_pure(statement))
+            && Check::SenderIsPure.passes(rewrite::is_pure(statement))
         {
             let (input, body) = match reach {
                 Reach::Everyone => (None, None),
-                Reach::Giver { input, body } => (Some(input), body),
+                Reach::Sender { input, body } => (Some(input), body),
             };
             let reads = reads.into_iter().map(|var| self.source(var)).collect();
-            self.reach.extend(results.iter().map(|&result| (result, reach)));
+            self.reach
+                .extend(results.iter().map(|&result| (result, reach)));
             return self.add(Piece {
                 input,
                 body,
@@ -117,11 +130,13 @@ impl Survey {
         self.inputs.insert(input, results.to_vec());
         let single = draft.program[results[0]].ty.depth == 0;
         for (place, &column) in results.iter().enumerate() {
-            // A giver that computes anything has given. It cannot speak for the case that it has not.
-            if single && place == 1 && Check::GiverCannotBeAbsent.is_made() {
+            // A sender that computes anything has given. It cannot speak for the case that it has
+            // not.
+            if single && place == 1 && Check::SenderCannotBeAbsent.is_made() {
                 continue;
             } else if single {
-                self.reach.insert(column, Reach::Giver { input, body: None });
+                self.reach
+                    .insert(column, Reach::Sender { input, body: None });
             } else {
                 self.per_bid.insert(column, input);
             }
@@ -136,9 +151,11 @@ impl Survey {
     }
 
     fn common_reach(&self, reads: &[Var]) -> Option<Reach> {
-        reads.iter().try_fold(Reach::Everyone, |so_far, var| match (so_far, *self.reach.get(var)?) {
-            (Reach::Everyone, reach) | (reach, Reach::Everyone) => Some(reach),
-            (one, other) => Check::GiverHasOneBid.passes(one == other).then_some(one),
+        reads.iter().try_fold(Reach::Everyone, |so_far, var| {
+            match (so_far, *self.reach.get(var)?) {
+                (Reach::Everyone, reach) | (reach, Reach::Everyone) => Some(reach),
+                (one, other) => Check::SenderHasOneBid.passes(one == other).then_some(one),
+            }
         })
     }
 
@@ -147,17 +164,20 @@ impl Survey {
         for (list, row) in rewrite::rows(&statement.op) {
             match self.per_bid.get(&list) {
                 Some(&input) => {
-                    self.reach.insert(row, Reach::Giver { input, body: first });
+                    self.reach.insert(row, Reach::Sender { input, body: first });
                     self.sources.insert(row, self.source(list));
                 }
                 None => self.need([list]),
             }
         }
-        body.statements.iter().for_each(|inner| self.statement(draft, inner));
+        body.statements
+            .iter()
+            .for_each(|inner| self.statement(draft, inner));
         for (&yielded, &result) in body.yields.iter().zip(&statement.results) {
-            let collects = matches!(statement.op, Op::Map { .. }) && draft.program[yielded].ty.depth == 0;
+            let collects =
+                matches!(statement.op, Op::Map { .. }) && draft.program[yielded].ty.depth == 0;
             match self.reach.get(&yielded) {
-                Some(&Reach::Giver { input, body }) if collects && body == first => {
+                Some(&Reach::Sender { input, body }) if collects && body == first => {
                     self.per_bid.insert(result, input);
                     self.sources.insert(result, self.source(yielded));
                 }
@@ -173,7 +193,7 @@ impl Survey {
         };
         for Statement { results, op, .. } in statements {
             if let Op::Declassify { value, when, .. } = *op
-                && let Some(&Reach::Giver { input, body }) = self.reach.get(&value)
+                && let Some(&Reach::Sender { input, body }) = self.reach.get(&value)
                 && Check::ReleasedForEveryBid.passes(body == scope)
                 && Check::ReleasedInItsStage
                     .passes(usize::from(draft.program.interface.inputs[input].stage) == stage)

@@ -1,13 +1,15 @@
-//! Secrecy and trust, stated again: who can read and alter a value under each mechanism, and whether its label lets them.
+//! Secrecy and trust, stated again: who can read and alter a value under each mechanism, and
+//! whether its label lets them.
 //!
-//! Selection answers the same question with `Mechanism::may_hold` and `Formula::implies`, from its own copies of the
-//! labels. None of those is used here, so that one bug cannot blind both. Each rule below names one attacker, and
-//! looks for it in the label that the checker gave to the source.
+//! Selection answers the same question with `Mechanism::may_hold` and `Formula::implies`, from its
+//! own copies of the labels. None of those is used here, so that one bug cannot blind both. Each
+//! rule below names one attacker, and looks for it in the label that the checker gave to the
+//! source.
 
 use super::{Flaw, Verdict, require};
 use crate::{
     Choreography, Mechanism,
-    choreography::{Action, Place, Step},
+    choreography::{Action, Location, Step},
     labels::{
         Label, Labels,
         formula::{Formula, Member, Principal},
@@ -29,11 +31,17 @@ impl Attacker {
     }
 
     fn operators(operators: usize) -> Self {
-        Self { operators, bidder: Vec::new() }
+        Self {
+            operators,
+            bidder: Vec::new(),
+        }
     }
 
     fn bidder(names: Vec<Principal>) -> Self {
-        Self { operators: 0, bidder: names }
+        Self {
+            operators: 0,
+            bidder: names,
+        }
     }
 
     fn is_admitted_by(&self, formula: &Formula) -> bool {
@@ -58,9 +66,11 @@ pub struct Authority<'a> {
     source: &'a Program,
     labels: &'a mut Labels,
     whole: &'a Choreography,
-    /// For each input, the results of its `Input` in the source: senders, slots or presence, and columns.
+    /// For each input, the results of its `Input` in the source: senders, slots or presence, and
+    /// columns.
     inputs: BTreeMap<usize, &'a [Var]>,
-    /// For each variable of the source, the bodies on whose current row it depends, each by its first parameter.
+    /// For each variable of the source, the bodies on whose current row it depends, each by its
+    /// first parameter.
     rows: Vec<BTreeSet<Var>>,
     /// The outputs that others than their recipients must be able to trust.
     relied_on: BTreeSet<usize>,
@@ -82,7 +92,11 @@ impl<'a> Authority<'a> {
                 Op::Input { input, .. } => {
                     authority.inputs.insert(*input, &statement.results);
                 }
-                Op::Output { output, trust: Some(_), .. } => {
+                Op::Output {
+                    output,
+                    trust: Some(_),
+                    ..
+                } => {
                     authority.relied_on.insert(*output);
                 }
                 _ => {}
@@ -98,8 +112,12 @@ impl<'a> Authority<'a> {
     /// State that is not shared lies in a record that anyone can fetch.
     pub fn state(&self) -> Verdict {
         for (state, &mechanism) in self.whole.state.iter().enumerate() {
-            let is_public = Attacker::passer_by().is_admitted_by(&self.labels.of_state(state).readers);
-            require(mechanism == Mechanism::Shared || is_public, Flaw::ExposedState(state))?;
+            let is_public =
+                Attacker::passer_by().is_admitted_by(&self.labels.of_state(state).readers);
+            require(
+                mechanism == Mechanism::Shared || is_public,
+                Flaw::ExposedState(state),
+            )?;
         }
         Ok(())
     }
@@ -109,21 +127,33 @@ impl<'a> Authority<'a> {
         let reader = match self.whole.mechanism(var) {
             Mechanism::Replicated => Attacker::operators(1),
             Mechanism::Shared => self.too_many_operators(),
-            Mechanism::Local | Mechanism::Commitment | Mechanism::Signed => return Err(Flaw::Mechanism(var)),
+            Mechanism::Local | Mechanism::Commitment | Mechanism::Signed => {
+                return Err(Flaw::Mechanism(var));
+            }
         };
         let label = self.label(var);
         require(reader.is_admitted_by(&label.readers), Flaw::Secrecy(var))?;
-        // In the clear or in shares, too many operators can outvote the honest ones.
-        require(self.too_many_operators().is_admitted_by(&label.corrupters), Flaw::Trust(var))
+        // In plaintext or in shares, too many operators can outvote the honest ones.
+        require(
+            self.too_many_operators().is_admitted_by(&label.corrupters),
+            Flaw::Trust(var),
+        )
     }
 
-    /// The columns that the committee takes for an input, which are what the giver's steps end by sending.
+    /// The columns that the committee takes for an input, which are what the sender's steps end by
+    /// sending.
     pub fn sent(&mut self, input: usize, columns: &[Var]) -> Verdict {
-        let giver = self.giver_steps(input)?;
-        require(giver.sent.len() == columns.len(), Flaw::Unmatched(Place::Giver(input)))?;
-        for (&column, &sent) in columns.iter().zip(giver.sent) {
+        let sender = self.sender_steps(input)?;
+        require(
+            sender.sent.len() == columns.len(),
+            Flaw::Unmatched(Location::Sender(input)),
+        )?;
+        for (&column, &sent) in columns.iter().zip(sender.sent) {
             let origin = self.whole.origin(column);
-            require(self.whole.origin(sent) == origin, Flaw::Unmatched(Place::Giver(input)))?;
+            require(
+                self.whole.origin(sent) == origin,
+                Flaw::Unmatched(Location::Sender(input)),
+            )?;
             let reader = match self.whole.mechanism(column) {
                 // Anyone can fetch the agreed bids.
                 Mechanism::Signed => Attacker::passer_by(),
@@ -131,15 +161,24 @@ impl<'a> Authority<'a> {
                 Mechanism::Shared | Mechanism::Commitment => self.too_many_operators(),
                 Mechanism::Local | Mechanism::Replicated => return Err(Flaw::Mechanism(column)),
             };
-            require(reader.is_admitted_by(&self.label(column).readers), Flaw::Secrecy(column))?;
+            require(
+                reader.is_admitted_by(&self.label(column).readers),
+                Flaw::Secrecy(column),
+            )?;
 
-            // Nobody checks a giver's work, so it can send any bits that it likes.
-            let cheater = self.giver_of(input, origin)?;
-            require(cheater.is_admitted_by(&self.label(column).corrupters), Flaw::Trust(column))?;
+            // Nobody checks a sender's work, so it can send any bits that it likes.
+            let cheater = self.sender_of(input, origin)?;
+            require(
+                cheater.is_admitted_by(&self.label(column).corrupters),
+                Flaw::Trust(column),
+            )?;
 
             // A signature or a hash binds every operator. Shares do not bind too many.
             let is_in_shares = self.whole.mechanism(column) == Mechanism::Shared;
-            require(!(is_in_shares && giver.unalterable.contains(&sent)), Flaw::Trust(column))?;
+            require(
+                !(is_in_shares && sender.unalterable.contains(&sent)),
+                Flaw::Trust(column),
+            )?;
         }
         Ok(())
     }
@@ -149,20 +188,32 @@ impl<'a> Authority<'a> {
         let recipient = match to {
             Some(to) => {
                 let when = when.map(|when| self.whole.origin(when));
-                Attacker::bidder(self.labels.party(self.whole.origin(to), when).principals().collect())
+                Attacker::bidder(
+                    self.labels
+                        .party(self.whole.origin(to), when)
+                        .principals()
+                        .collect(),
+                )
             }
             None => Attacker::passer_by(),
         };
         for &value in values {
-            require(recipient.is_admitted_by(&self.label(value).readers), Flaw::Misdelivered(value))?;
+            require(
+                recipient.is_admitted_by(&self.label(value).readers),
+                Flaw::Misdelivered(value),
+            )?;
         }
         Ok(())
     }
 
-    /// What a recipient computes for itself bears no operator's signature, so nobody else can rely on it.
+    /// What a recipient computes for itself bears no operator's signature, so nobody else can rely
+    /// on it.
     pub fn finished_by_recipient(&self, output: usize) -> Verdict {
         let is_public = self.source.interface.outputs[output].public;
-        require(!is_public && !self.relied_on.contains(&output), Flaw::Uncertified(output))
+        require(
+            !is_public && !self.relied_on.contains(&output),
+            Flaw::Uncertified(output),
+        )
     }
 
     fn label(&self, var: Var) -> &Label {
@@ -174,25 +225,33 @@ impl<'a> Authority<'a> {
     }
 
     /// Whoever gives the bid from which a variable of the source is computed.
-    fn giver_of(&mut self, input: usize, origin: Var) -> Result<Attacker, Flaw> {
+    fn sender_of(&mut self, input: usize, origin: Var) -> Result<Attacker, Flaw> {
         let senders = self.inputs[&input][0];
         let bodies = Vec::from_iter(&self.rows[origin.index()]);
-        let giver = match bodies[..] {
+        let sender = match bodies[..] {
             [] => self.labels.party(senders, None),
             [&body] => self.labels.row_party(senders, body),
-            // The source combines the rows of two loops, and a giver has only its own.
+            // The source combines the rows of two loops, and a sender has only its own.
             _ => return Err(Flaw::SeveralBids(origin)),
         };
-        Ok(Attacker::bidder(giver.principals().collect()))
+        Ok(Attacker::bidder(sender.principals().collect()))
     }
 
-    fn giver_steps(&self, input: usize) -> Result<GiverSteps<'a>, Flaw> {
-        let place = Place::Giver(input);
+    fn sender_steps(&self, input: usize) -> Result<SenderSteps<'a>, Flaw> {
+        let place = Location::Sender(input);
         let whole = self.whole;
         let given = self.inputs[&input];
-        let mut giver = GiverSteps { sent: &[], unalterable: BTreeSet::new() };
+        let mut sender = SenderSteps {
+            sent: &[],
+            unalterable: BTreeSet::new(),
+        };
         let mut presence = None;
-        for Step { action, .. } in whole.stages.iter().flatten().filter(|step| step.at == place) {
+        for Step { action, .. } in whole
+            .stages
+            .iter()
+            .flatten()
+            .filter(|step| step.at == place)
+        {
             let mut reads = Vec::new();
             match action {
                 Action::Take(taken) => {
@@ -203,7 +262,7 @@ impl<'a> Authority<'a> {
                     }
                     for (&own, &column) in taken.iter().zip(given) {
                         if self.labels.hardening(column).is_some() {
-                            giver.unalterable.insert(own);
+                            sender.unalterable.insert(own);
                         }
                     }
                 }
@@ -212,20 +271,24 @@ impl<'a> Authority<'a> {
                         reads.extend(inner.op.operands());
                         reads.extend(inner.op.body().into_iter().flat_map(|body| &body.yields));
                     });
-                    if reads.iter().any(|read| giver.unalterable.contains(read)) {
-                        giver.unalterable.extend(&statement.results);
+                    if reads.iter().any(|read| sender.unalterable.contains(read)) {
+                        sender.unalterable.extend(&statement.results);
                     }
                 }
                 Action::Give(sent) => {
                     reads.extend(sent);
-                    giver.sent = sent;
+                    sender.sent = sent;
                 }
                 Action::Seal => {}
             }
-            // A party that stays silent runs nothing, so what the source does in that case would never happen.
-            require(presence.is_none_or(|flag| !reads.contains(&flag)), Flaw::Absent(input))?;
+            // A party that stays silent runs nothing, so what the source does in that case would
+            // never happen.
+            require(
+                presence.is_none_or(|flag| !reads.contains(&flag)),
+                Flaw::Absent(input),
+            )?;
         }
-        Ok(giver)
+        Ok(sender)
     }
 
     fn note_rows(&mut self, Statement { results, op, .. }: &Statement) {
@@ -234,8 +297,11 @@ impl<'a> Authority<'a> {
             Op::Endorse { value, .. } => vec![*value],
             _ => op.operands(),
         };
-        let mut rows: BTreeSet<Var> =
-            operands.iter().flat_map(|var| &self.rows[var.index()]).copied().collect();
+        let mut rows: BTreeSet<Var> = operands
+            .iter()
+            .flat_map(|var| &self.rows[var.index()])
+            .copied()
+            .collect();
         if let Some(body) = op.body() {
             let own = body.parameters[0];
             for parameter in &body.parameters {
@@ -253,8 +319,8 @@ impl<'a> Authority<'a> {
     }
 }
 
-struct GiverSteps<'a> {
+struct SenderSteps<'a> {
     sent: &'a [Var],
-    /// The giver's variables that follow from a column whose `trust` has a `despite`.
+    /// The sender's variables that follow from a column whose `trust` has a `despite`.
     unalterable: BTreeSet<Var>,
 }

@@ -3,7 +3,7 @@
 use super::{Flaw, validate};
 use crate::{
     Choreography, Mechanism, Options, Split,
-    choreography::{Action, Place, Step},
+    choreography::{Action, Location, Step},
 };
 use bulkhead_language::ir::{Op, Statement, Var};
 
@@ -41,7 +41,11 @@ fn place_of(choreography: &Choreography, wanted: impl Fn(&Step) -> bool) -> usiz
 }
 
 fn statement(choreography: &mut Choreography, wanted: impl Fn(&Op) -> bool) -> &mut Statement {
-    let mut actions = choreography.stages.iter_mut().flatten().map(|step| &mut step.action);
+    let mut actions = choreography
+        .stages
+        .iter_mut()
+        .flatten()
+        .map(|step| &mut step.action);
     let found = actions.find_map(|action| match action {
         Action::Run(statement) if wanted(&statement.op) => Some(statement),
         _ => None,
@@ -52,10 +56,13 @@ fn statement(choreography: &mut Choreography, wanted: impl Fn(&Op) -> bool) -> &
 /// The last column of the last input.
 fn column(choreography: &mut Choreography) -> Var {
     let last = choreography.program.interface.inputs.len() - 1;
-    *statement(choreography, |op| matches!(op, Op::Input { input, .. } if *input == last))
-        .results
-        .last()
-        .unwrap()
+    *statement(
+        choreography,
+        |op| matches!(op, Op::Input { input, .. } if *input == last),
+    )
+    .results
+    .last()
+    .unwrap()
 }
 
 #[test]
@@ -65,13 +72,20 @@ fn no_shared_variable_can_be_held_any_other_way() {
         let mut broken = split.choreography.clone();
         let mut shared = Vec::new();
         for step in broken.stages.iter().flatten() {
-            let Action::Run(top) = &step.action else { continue };
+            let Action::Run(top) = &step.action else {
+                continue;
+            };
             top.visit(&mut |it| {
-                shared.extend(it.results.iter().chain(it.op.body().iter().flat_map(|body| &body.parameters)))
+                shared.extend(
+                    it.results
+                        .iter()
+                        .chain(it.op.body().iter().flat_map(|body| &body.parameters)),
+                )
             });
         }
         shared.retain(|&var: &Var| {
-            broken.mechanism(var) == Mechanism::Shared && !split.labels.of(broken.origin(var)).is_public()
+            broken.mechanism(var) == Mechanism::Shared
+                && !split.labels.of(broken.origin(var)).is_public()
         });
         for var in shared {
             for mechanism in Mechanism::ALL {
@@ -96,9 +110,15 @@ fn no_step_can_be_left_out_but_a_delivery() {
         for (place, step) in whole.stages[0].iter().enumerate() {
             let mut broken = whole.clone();
             broken.stages[0].remove(place);
-            // `price` and `transit` are each delivered twice, and the other delivery still feeds the receive.
-            let spare =
-                matches!(&step.action, Action::Run(Statement { op: Op::Output { to: Some(_), .. }, .. }));
+            // `price` and `transit` are each delivered twice, and the other delivery still feeds
+            // the receive.
+            let spare = matches!(
+                &step.action,
+                Action::Run(Statement {
+                    op: Op::Output { to: Some(_), .. },
+                    ..
+                })
+            );
             assert_eq!(verdict(&mut split, &broken).is_ok(), spare, "{step:?}");
         }
     }
@@ -123,7 +143,7 @@ fn a_column_cannot_take_the_label_of_another_variable_than_is_sent() {
         let public = statement(it, |op| matches!(op, Op::Parameter(_))).results[0];
         it.origins[price.index()] = it.origin(public);
     });
-    assert_eq!(found, Flaw::Unmatched(Place::Giver(1)));
+    assert_eq!(found, Flaw::Unmatched(Location::Sender(1)));
 }
 
 #[test]
@@ -150,26 +170,30 @@ fn the_committee_cannot_start_before_the_seal() {
         let seal = place_of(it, |step| step.action == Action::Seal);
         it.stages[0].swap(seal, seal + 1);
     });
-    assert_eq!(found, Flaw::Order(Place::Committee));
+    assert_eq!(found, Flaw::Order(Location::Committee));
 }
 
 #[test]
-fn a_giver_cannot_send_after_the_seal() {
+fn a_sender_cannot_send_after_the_seal() {
     let found = flaw(TENDER, |it| {
         let seal = place_of(it, |step| step.action == Action::Seal);
         it.stages[0].rotate_left(seal);
     });
-    assert_eq!(found, Flaw::Order(Place::Giver(0)));
+    assert_eq!(found, Flaw::Order(Location::Sender(0)));
 }
 
 #[test]
 fn what_is_received_must_be_what_was_sent() {
     let found = flaw(LANE, |it| {
-        let send = place_of(it, |step| step.at == Place::Giver(1) && matches!(step.action, Action::Give(_)));
-        let Action::Give(sent) = &mut it.stages[0][send].action else { return };
+        let send = place_of(it, |step| {
+            step.at == Location::Sender(1) && matches!(step.action, Action::Give(_))
+        });
+        let Action::Give(sent) = &mut it.stages[0][send].action else {
+            return;
+        };
         sent.reverse();
     });
-    assert_eq!(found, Flaw::Unmatched(Place::Giver(1)));
+    assert_eq!(found, Flaw::Unmatched(Location::Sender(1)));
 }
 
 #[test]
@@ -186,9 +210,14 @@ fn an_output_cannot_hand_over_a_value_before_its_declassify() {
     let found = flaw(LANE, |it| {
         let private = |op: &Op| matches!(op, Op::Output { to: Some(_), .. });
         let released = *statement(it, private).op.operands().last().unwrap();
-        let place =
-            place_of(it, |step| matches!(&step.action, Action::Run(run) if run.results == [released]));
-        let Action::Run(Statement { op: Op::Declassify { value, .. }, .. }) = it.stages[0][place].action
+        let place = place_of(
+            it,
+            |step| matches!(&step.action, Action::Run(run) if run.results == [released]),
+        );
+        let Action::Run(Statement {
+            op: Op::Declassify { value, .. },
+            ..
+        }) = it.stages[0][place].action
         else {
             return;
         };
@@ -201,7 +230,8 @@ fn an_output_cannot_hand_over_a_value_before_its_declassify() {
 fn an_abort_cannot_follow_from_a_secret() {
     let found = flaw(STAGED, |it| {
         let secret = statement(it, |op| matches!(op, Op::Equal(..))).results[0];
-        let Op::Abort { when, .. } = &mut statement(it, |op| matches!(op, Op::Abort { .. })).op else {
+        let Op::Abort { when, .. } = &mut statement(it, |op| matches!(op, Op::Abort { .. })).op
+        else {
             return;
         };
         *when = Some(secret);
@@ -211,7 +241,10 @@ fn an_abort_cannot_follow_from_a_secret() {
 
 #[test]
 fn secrets_cannot_be_kept_in_the_clear() {
-    assert_eq!(flaw(STAGED, |it| it.state[0] = Mechanism::Replicated), Flaw::ExposedState(0));
+    assert_eq!(
+        flaw(STAGED, |it| it.state[0] = Mechanism::Replicated),
+        Flaw::ExposedState(0)
+    );
     let found = flaw(STAGED, |it| {
         let logged = statement(it, |op| matches!(op, Op::Declassify { .. })).results[0];
         it.mechanisms[logged.index()] = Mechanism::Replicated;

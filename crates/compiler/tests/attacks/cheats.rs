@@ -1,10 +1,10 @@
 //! What a cheater can and cannot do in an accepted program. What it can is in `docs/labels.md`.
 
 use crate::accepted;
-use bulkhead_engine::{Auction, Batch, Bids, Engine, Seat};
+use bulkhead_engine::{Auction, Batch, Bids, Engine, Participant};
 use bulkhead_language::interpreter::Verdict;
+use bulkhead_mpc_core::PlaintextBackend;
 use bulkhead_primitives::{Party, Window};
-use bulkhead_sharing::InTheClear;
 use futures::FutureExt;
 use serde_json::{Value as Json, json};
 
@@ -16,40 +16,76 @@ pub const OFFERS: usize = 1;
 /// The first input that a case declares.
 const EXTRA: usize = 2;
 
-/// One window, whose sealed bytes a test may alter.
+/// One window, whose ciphertext a test may alter.
 pub struct Play<'a> {
     engine: &'a Engine,
     pub batch: Batch,
-    pub joint: InTheClear,
+    pub mpc: PlaintextBackend,
 }
 
 impl<'a> Play<'a> {
     pub fn new(engine: &'a Engine) -> Self {
         let inputs = vec![Bids::default(); engine.interface().inputs.len()];
-        let batch = Batch { window: Window::first(0), auctions: Vec::new(), inputs };
-        Self { engine, batch, joint: InTheClear::new(0) }
+        let batch = Batch {
+            window: Window::first(0),
+            auctions: Vec::new(),
+            inputs,
+        };
+        Self {
+            engine,
+            batch,
+            mpc: PlaintextBackend::new(0),
+        }
     }
 
     pub fn auction(mut self) -> Self {
         let number = self.batch.auctions.len() as u32;
-        let parameters = vec![SHIPPER.to_word(), SHIPPER.to_word(), 900 + u64::from(number)];
-        self.batch.auctions.push(Auction { number, parameters, ..Auction::default() });
-        self.batch.inputs.iter_mut().for_each(|bids| bids.counts.push(0));
+        let parameters = vec![
+            SHIPPER.to_word(),
+            SHIPPER.to_word(),
+            900 + u64::from(number),
+        ];
+        self.batch.auctions.push(Auction {
+            number,
+            parameters,
+            ..Auction::default()
+        });
+        self.batch
+            .inputs
+            .iter_mut()
+            .for_each(|bids| bids.counts.push(0));
         self
     }
 
     pub fn bid(mut self, input: usize, party: Party, bid: Json) -> Self {
-        let (Auction { number, parameters, .. }, bids) =
-            (self.batch.auctions.last().expect("an auction comes first"), &mut self.batch.inputs[input]);
-        let seat = Seat { window: self.batch.window, auction: *number, parameters, party };
-        let prepared = self.engine.prepare(&seat, input, 0, &bid, &[7; 32]).expect("the bid fits");
+        let (
+            Auction {
+                number, parameters, ..
+            },
+            bids,
+        ) = (
+            self.batch.auctions.last().expect("an auction comes first"),
+            &mut self.batch.inputs[input],
+        );
+        let seat = Participant {
+            window: self.batch.window,
+            auction: *number,
+            parameters,
+            party,
+        };
+        let prepared = self
+            .engine
+            .prepare(&seat, input, 0, &bid, &[7; 32])
+            .expect("the bid fits");
         bids.counts[*number as usize] += 1;
         bids.senders.push(party);
         bids.slots.push(0);
         bids.clear.extend(prepared.clear);
         bids.sealed[0].extend(prepared.sealed);
         let length = bids.sealed[0].len();
-        bids.sealed.iter_mut().for_each(|plane| plane.resize(length, 0));
+        bids.sealed
+            .iter_mut()
+            .for_each(|plane| plane.resize(length, 0));
         self
     }
 
@@ -58,22 +94,33 @@ impl<'a> Play<'a> {
         self
     }
 
-    /// Each auction's public outputs, or whom its abort names. Leaves the next window, without bids.
+    /// Each auction's public outputs, or whom its abort names. Leaves the next window, without
+    /// bids.
     pub fn clear(&mut self) -> Vec<Json> {
-        let (Self { engine, batch, joint }, mut seen) = (self, Vec::new());
-        let endings = engine.clear(batch, joint).now_or_never().expect("nobody waits").expect("it clears");
+        let (Self { engine, batch, mpc }, mut seen) = (self, Vec::new());
+        let endings = engine
+            .clear(batch, mpc)
+            .now_or_never()
+            .expect("nobody waits")
+            .expect("it clears");
         for (auction, ending) in batch.auctions.iter_mut().zip(endings) {
             auction.carry = ending.carry;
-            let unmask = |party, bytes: &mut [u8]| joint.open_output(party, auction.number, bytes);
+            let unmask = |party, bytes: &mut [u8]| mpc.open_output(party, auction.number, bytes);
             seen.push(
-                match engine.verdict(batch.window, auction, ending.outcome, unmask).expect("it decodes") {
+                match engine
+                    .verdict(batch.window, auction, ending.outcome, unmask)
+                    .expect("it decodes")
+                {
                     Verdict::Result { public, .. } => public.into(),
                     Verdict::Abort { guilty } => engine.interface().party_name(guilty).into(),
                 },
             );
         }
         batch.window = batch.window.next(engine.interface().stages.len() as u8);
-        batch.inputs.fill(Bids { counts: vec![0; seen.len()], ..Bids::default() });
+        batch.inputs.fill(Bids {
+            counts: vec![0; seen.len()],
+            ..Bids::default()
+        });
         seen
     }
 }
@@ -81,7 +128,12 @@ impl<'a> Play<'a> {
 /// The outcome when Alice's sealed bits are all ones.
 fn with_all_ones(body: &str, bid: Json, naive: bool) -> Json {
     let engine = accepted(body, naive).1;
-    Play::new(&engine).auction().bid(EXTRA, ALICE, bid).tamper(|sealed| sealed.fill(0xff)).clear().remove(0)
+    Play::new(&engine)
+        .auction()
+        .bid(EXTRA, ALICE, bid)
+        .tamper(|sealed| sealed.fill(0xff))
+        .clear()
+        .remove(0)
 }
 
 #[test]
@@ -90,7 +142,10 @@ fn a_narrow_integer_stays_in_its_type() {
         let (grade, flag) = (endorse grade to {trust: all}).or_zero();
         output sum to all = declassify grade as u32 + flag as u32 to {read: all};";
     for naive in [false, true] {
-        assert_eq!(with_all_ones(body, json!([0, false]), naive), json!({"sum": 8}));
+        assert_eq!(
+            with_all_ones(body, json!([0, false]), naive),
+            json!({"sum": 8})
+        );
     }
 }
 
@@ -100,8 +155,13 @@ fn a_payload_behind_none_counts_for_nothing() {
         let most = (endorse cap to {trust: all}).or_zero().most;
         output seen to all = declassify (most == None, most.or(5), most) to {read: all};";
     let engine = accepted(body, false).1;
-    let play = Play::new(&engine).auction().bid(EXTRA, ALICE, json!({"most": 9}));
-    assert_eq!(play.tamper(|sealed| sealed[0] = 0).clear(), [json!({"seen": [true, 5, null]})]);
+    let play = Play::new(&engine)
+        .auction()
+        .bid(EXTRA, ALICE, json!({"most": 9}));
+    assert_eq!(
+        play.tamper(|sealed| sealed[0] = 0).clear(),
+        [json!({"seen": [true, 5, null]})]
+    );
 }
 
 #[test]
@@ -120,9 +180,15 @@ fn a_word_that_is_no_party_counts_as_the_zero_party() {
     for body in [body, &open] {
         let engine = accepted(body, false).1;
         for (word, counted) in cases {
-            let mut play = Play::new(&engine).auction().bid(EXTRA, ALICE, json!("bob-0"));
+            let mut play = Play::new(&engine)
+                .auction()
+                .bid(EXTRA, ALICE, json!("bob-0"));
             let bids = &mut play.batch.inputs[EXTRA];
-            let sent = if bids.clear.is_empty() { &mut bids.sealed[0] } else { &mut bids.clear };
+            let sent = if bids.clear.is_empty() {
+                &mut bids.sealed[0]
+            } else {
+                &mut bids.clear
+            };
             sent.copy_from_slice(&word.to_le_bytes());
             assert_eq!(play.clear(), [json!({"agent": counted})]);
         }
@@ -134,7 +200,10 @@ fn a_sender_cannot_give_a_party_a_role_that_there_is_not() {
     let body = "input agent: party? from Alice {read: Alice, trust: Alice};
         let is_known = |agent| agent is Carrier || agent is Shipper || agent is Alice || agent is Bob;
         output known to all = declassify (endorse agent.map(is_known) to {trust: all}) to {read: all};";
-    assert_eq!(with_all_ones(body, json!("bob-0"), false), json!({"known": true}));
+    assert_eq!(
+        with_all_ones(body, json!("bob-0"), false),
+        json!({"known": true})
+    );
 }
 
 #[test]
@@ -146,8 +215,14 @@ fn a_cap_binds_unless_it_is_claimed() {
         );
         with_all_ones(&body, json!(200), false)
     };
-    assert_eq!(capped("(endorse loads to {trust: all}).map(|loads| min(loads, 10))"), json!({"loads": 10}));
-    assert_eq!(capped("(endorse loads.map(|loads| min(loads, 10)) to {trust: all})"), json!({"loads": 10}));
+    assert_eq!(
+        capped("(endorse loads to {trust: all}).map(|loads| min(loads, 10))"),
+        json!({"loads": 10})
+    );
+    assert_eq!(
+        capped("(endorse loads.map(|loads| min(loads, 10)) to {trust: all})"),
+        json!({"loads": 10})
+    );
     let claimed = "(endorse loads.map(|loads| claimed(min(loads, 10))) to {trust: all})";
     assert_eq!(capped(claimed), json!({"loads": 255}));
 }
@@ -166,7 +241,10 @@ fn a_test_of_a_bid_binds_unless_it_is_claimed() {
         with_all_ones(&body, json!(1), false)
     };
     assert_eq!(checked("loads.map(is_small)"), json!({}));
-    assert_eq!(checked("(endorse given.map(is_small) to {trust: all})"), json!({}));
+    assert_eq!(
+        checked("(endorse given.map(is_small) to {trust: all})"),
+        json!({})
+    );
     let claimed = "(endorse given.map(|loads| claimed(is_small(loads))) to {trust: all})";
     assert_eq!(checked(claimed), json!({"loads": 255}));
 }
@@ -174,7 +252,10 @@ fn a_test_of_a_bid_binds_unless_it_is_claimed() {
 #[test]
 fn silence_can_have_the_zero_party_blamed() {
     let body = "if reserve.is_none() { abort offers.first().or_zero().sender; }";
-    assert_eq!(Play::new(&accepted(body, false).1).auction().clear(), [json!("carrier-0")]);
+    assert_eq!(
+        Play::new(&accepted(body, false).1).auction().clear(),
+        [json!("carrier-0")]
+    );
 }
 
 #[test]
@@ -199,10 +280,12 @@ fn the_count_of_gates_may_follow_what_one_operator_may_read() {
         output product to shipper = declassify offers.sum_by(|offer| offer.price * (seen * seen / 3)) to {read: shipper};";
     let engine = accepted(body, false).1;
     let gates = |reserve: u32| {
-        let play = Play::new(&engine).auction().bid(RESERVE, SHIPPER, json!(reserve));
+        let play = Play::new(&engine)
+            .auction()
+            .bid(RESERVE, SHIPPER, json!(reserve));
         let mut play = play.bid(OFFERS, CARRIER, json!({"price": 1, "transit": 1}));
         play.clear();
-        play.joint.ands
+        play.mpc.ands
     };
     assert_ne!(gates(1), gates(12_345));
 }

@@ -1,4 +1,5 @@
-//! Random programs that do much to a bid before they endorse it, in types so narrow that every bid can be tried.
+//! Random programs that do much to a bid before they endorse it, in types so narrow that every bid
+//! can be tried.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -9,13 +10,18 @@ const OPERATORS: [&str; 11] = ["+", "-", "^", "*", "+|", "-|", "*|", "/", "%", "
 /// One program in two forms, which take the same bids.
 pub struct Drawn {
     pub source: String,
-    /// What `claimed` promises: the cheater, who is number 1, picks the value. It is in the bid's field `word`.
+    /// What `claimed` promises: the cheater, who is number 1, picks the value. It is in the bid's
+    /// field `word`.
     pub meaning: String,
     pub is_committed: bool,
 }
 
 pub fn draw(seed: u64) -> Drawn {
-    let mut generator = Generator { rng: StdRng::seed_from_u64(seed), may_claim: false, is_list: true };
+    let mut generator = Generator {
+        rng: StdRng::seed_from_u64(seed),
+        may_claim: false,
+        is_list: true,
+    };
     generator.is_list = generator.rng.random_bool(0.8);
     let claimed = generator.number(2, false);
     generator.may_claim = generator.rng.random_bool(0.4);
@@ -24,14 +30,25 @@ pub fn draw(seed: u64) -> Drawn {
         ("read: sender, trust: sender", "trust: all"),
         ("read: sender, trust: sender", "trust: all"),
         ("read: sender, trust: sender", "trust: all"),
-        ("read: sender, trust: sender despite 2 operators", "trust: all"),
+        (
+            "read: sender, trust: sender despite 2 operators",
+            "trust: all",
+        ),
         ("read: all, trust: sender", "read: all, trust: all"),
     ]);
     let bid = "{a: u2, b: u2, c: bool, d: i2?, word: u2}";
     let (declaration, is_cheater, rows) = if generator.is_list {
-        (format!("[{bid}] from Carrier"), "bid.sender.number == 1", generator.rows())
+        (
+            format!("[{bid}] from Carrier"),
+            "bid.sender.number == 1",
+            generator.rows(),
+        )
     } else {
-        (format!("{bid}? from carrier"), "true", format!("bids.map(|bid| {})", generator.fields()))
+        (
+            format!("{bid}? from carrier"),
+            "true",
+            format!("bids.map(|bid| {})", generator.fields()),
+        )
     };
     let text = format!(
         "committee 4 tolerating 1; family Carrier;
@@ -43,7 +60,10 @@ pub fn draw(seed: u64) -> Drawn {
     );
     Drawn {
         source: text.replace(CLAIM, &format!("claimed({claimed})")),
-        meaning: text.replace(CLAIM, &format!("(if {is_cheater} {{ bid.word }} else {{ {claimed} }})")),
+        meaning: text.replace(
+            CLAIM,
+            &format!("(if {is_cheater} {{ bid.word }} else {{ {claimed} }})"),
+        ),
         is_committed: label.contains("despite"),
     }
 }
@@ -63,8 +83,13 @@ impl Generator {
     fn rows(&mut self) -> String {
         let envelope = "sender: bid.sender, slot: bid.slot";
         match self.rng.random_range(0..6) {
-            0 => format!("bids.filter({}).map(|bid| {{{envelope}, ..{}}})", self.test(), self.fields()),
-            // The cheaper of two quotes: the sender and the slot pass through a choice that the bid decides.
+            0 => format!(
+                "bids.filter({}).map(|bid| {{{envelope}, ..{}}})",
+                self.test(),
+                self.fields()
+            ),
+            // The cheaper of two quotes: the sender and the slot pass through a choice that the bid
+            // decides.
             1 => format!(
                 "bids.filter_map(|bid| [{{{envelope}, x: {}}}, {{{envelope}, x: {}}}].min_by(|quote| quote.x))",
                 self.number(1, true),
@@ -87,7 +112,11 @@ impl Generator {
             fields += &format!(", z: {}", self.flag(1, true));
         }
         if self.rng.random_bool(0.15) {
-            fields += &format!(", wide: {} as u3 + {}", self.number(0, true), self.number(0, true));
+            fields += &format!(
+                ", wide: {} as u3 + {}",
+                self.number(0, true),
+                self.number(0, true)
+            );
         }
         if self.rng.random_bool(0.15) {
             fields += ", d: bid.d";
@@ -101,19 +130,36 @@ impl Generator {
             self.may_claim = false;
             return CLAIM.into();
         }
-        let Some(less) = depth.checked_sub(1) else { return self.leaf(with_slot).into() };
+        let Some(less) = depth.checked_sub(1) else {
+            return self.leaf(with_slot).into();
+        };
         let first = self.number(less, with_slot);
         match self.rng.random_range(0..12) {
             0 => first,
             1 => format!("(!{first})"),
             2 => format!("min({first}, {})", self.number(less, with_slot)),
-            3 => format!("({first} {} {})", self.pick(&["<<", ">>"]), self.number(less, with_slot)),
-            6 => format!("({first} {} {} * miles)", self.pick(&OPERATORS), self.leaf(with_slot)),
+            3 => format!(
+                "({first} {} {})",
+                self.pick(&["<<", ">>"]),
+                self.number(less, with_slot)
+            ),
+            6 => format!(
+                "({first} {} {} * miles)",
+                self.pick(&OPERATORS),
+                self.leaf(with_slot)
+            ),
             4 | 5 => {
                 let condition = self.flag(less, with_slot);
-                format!("(if {condition} {{ {first} }} else {{ {} }})", self.number(less, with_slot))
+                format!(
+                    "(if {condition} {{ {first} }} else {{ {} }})",
+                    self.number(less, with_slot)
+                )
             }
-            _ => format!("({first} {} {})", self.pick(&OPERATORS), self.number(less, with_slot)),
+            _ => format!(
+                "({first} {} {})",
+                self.pick(&OPERATORS),
+                self.number(less, with_slot)
+            ),
         }
     }
 
@@ -123,14 +169,32 @@ impl Generator {
             1 => "bid.d.is_some()".into(),
             _ => {
                 let left = self.number(depth, with_slot);
-                format!("({left} {} {})", self.pick(&["<", "<=", "=="]), self.number(0, with_slot))
+                format!(
+                    "({left} {} {})",
+                    self.pick(&["<", "<=", "=="]),
+                    self.number(0, with_slot)
+                )
             }
         }
     }
 
     fn leaf(&mut self, with_slot: bool) -> &'static str {
-        let public = if with_slot && self.is_list { "(bid.slot as u2)" } else { "miles" };
-        let others = ["(bid.c as u2)", "(bid.d.or(1) as u2)", "miles", "(2 as u2)", public];
-        if self.rng.random_bool(0.6) { self.pick(&["bid.a", "bid.b"]) } else { self.pick(&others) }
+        let public = if with_slot && self.is_list {
+            "(bid.slot as u2)"
+        } else {
+            "miles"
+        };
+        let others = [
+            "(bid.c as u2)",
+            "(bid.d.or(1) as u2)",
+            "miles",
+            "(2 as u2)",
+            public,
+        ];
+        if self.rng.random_bool(0.6) {
+            self.pick(&["bid.a", "bid.b"])
+        } else {
+            self.pick(&others)
+        }
     }
 }

@@ -1,21 +1,22 @@
 //! A client that sends arbitrary bits gets nothing that an honest client could not have had.
 //!
-//! For each random program, a search runs the central program on every honest bid that one carrier could make.
-//! Whatever bytes that carrier then sends, the compiled protocol must give one of those results.
-//! `PROGRAMS=20000 cargo test --test dishonest_clients -- --nocapture` tries more programs.
+//! For each random program, a search runs the central program on every honest bid that one carrier
+//! could make. Whatever bytes that carrier then sends, the compiled protocol must give one of those
+//! results. `PROGRAMS=20000 cargo test --test dishonest_clients -- --nocapture` tries more
+//! programs.
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 mod generator;
 
 use bulkhead_compiler::{Compiled, Options, compile};
-use bulkhead_engine::{Auction, Batch, Bids, Engine, Opening, Prepared, Seat};
+use bulkhead_engine::{Auction, Batch, Bids, Engine, Opening, Participant, PreparedBid};
 use bulkhead_language::{
     interpreter::{self, Bid, Verdict},
     ir::Op,
 };
+use bulkhead_mpc_core::PlaintextBackend;
 use bulkhead_primitives::{Party, Window};
-use bulkhead_sharing::InTheClear;
 use futures::FutureExt;
 use generator::Drawn;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -45,24 +46,42 @@ fn whatever_a_client_sends_is_what_some_honest_bid_gives() {
         let drawn = generator::draw(seed);
         let compiled = match compile(&drawn.source, Options::default()) {
             Ok(compiled) => compiled,
-            // Nothing can be computed on a commitment, so such a program needs all its work to move.
+            // Nothing can be computed on a commitment, so such a program needs all its work to
+            // move.
             Err(errors) if drawn.is_committed && errors[0].code == "no-mechanism" => continue,
             Err(errors) => panic!("seed {seed}:\n{}\n{errors:?}", drawn.source),
         };
-        let moved = &compiled.givers[0].statements;
-        if moved.iter().any(|statement| matches!(statement.op, Op::Claim(_))) {
+        let moved = &compiled.senders[0].statements;
+        if moved
+            .iter()
+            .any(|statement| matches!(statement.op, Op::Claim(_)))
+        {
             claiming += 1;
         } else if !moved.is_empty() {
             computing += 1;
         }
         committing += usize::from(drawn.is_committed);
-        if let Some(result) = impossible_result(&drawn, compiled, &mut StdRng::seed_from_u64(seed)) {
-            broken.push(format!("seed {seed}: no honest bid gives {result}\n{}", drawn.source));
+        if let Some(result) = impossible_result(&drawn, compiled, &mut StdRng::seed_from_u64(seed))
+        {
+            broken.push(format!(
+                "seed {seed}: no honest bid gives {result}\n{}",
+                drawn.source
+            ));
         }
     }
-    println!("senders compute in {computing} programs, claim in {claiming} and commit in {committing}");
-    assert!(broken.is_empty(), "{} programs can be cheated. The first, {}", broken.len(), broken[0]);
-    assert!(computing >= 20 && claiming >= 20 && committing >= 10, "too little was reached");
+    println!(
+        "senders compute in {computing} programs, claim in {claiming} and commit in {committing}"
+    );
+    assert!(
+        broken.is_empty(),
+        "{} programs can be cheated. The first, {}",
+        broken.len(),
+        broken[0]
+    );
+    assert!(
+        computing >= 20 && claiming >= 20 && committing >= 10,
+        "too little was reached"
+    );
 }
 
 fn impossible_result(drawn: &Drawn, compiled: Compiled, rng: &mut StdRng) -> Option<String> {
@@ -77,14 +96,24 @@ fn impossible_result(drawn: &Drawn, compiled: Compiled, rng: &mut StdRng) -> Opt
     };
     let possible = honest_results(drawn, &setting, &bids);
     let engine = Engine::new(Arc::new(compiled));
-    forged_results(&engine, drawn, &setting, rng).into_iter().find(|result| !possible.contains(result))
+    forged_results(&engine, drawn, &setting, rng)
+        .into_iter()
+        .find(|result| !possible.contains(result))
 }
 
-/// The columns of every value of `{a: u2, b: u2, c: bool, d: i2?, word: u2}`. `None` has no payload.
+/// The columns of every value of `{a: u2, b: u2, c: bool, d: i2?, word: u2}`. `None` has no
+/// payload.
 fn honest_bids() -> Vec<Vec<u64>> {
     let mut bids = Vec::new();
     for bits in 0..1 << 10 {
-        let bid = vec![bits & 3, bits >> 2 & 3, bits >> 4 & 1, bits >> 5 & 1, bits >> 6 & 3, bits >> 8];
+        let bid = vec![
+            bits & 3,
+            bits >> 2 & 3,
+            bits >> 4 & 1,
+            bits >> 5 & 1,
+            bits >> 6 & 3,
+            bits >> 8,
+        ];
         if bid[3] == 1 || bid[4] == 0 {
             bids.push(bid);
         }
@@ -98,49 +127,100 @@ fn honest_results(drawn: &Drawn, setting: &Setting, bids: &[Vec<u64>]) -> BTreeS
     for words in bids {
         let mut standing = Vec::new();
         if let Some(words) = &setting.rival {
-            standing.push(Bid { input: 0, party: RIVAL, slot: 0, words });
+            standing.push(Bid {
+                input: 0,
+                party: RIVAL,
+                slot: 0,
+                words,
+            });
         }
-        standing.push(Bid { input: 0, party: CHEATER, slot: setting.slot, words });
+        standing.push(Bid {
+            input: 0,
+            party: CHEATER,
+            slot: setting.slot,
+            words,
+        });
         let mut auction = interpreter::Auction::new(&central, 0, &setting.parameters, None);
         results.insert(public(auction.stage(&standing, &[], &mut || 0)));
     }
     results
 }
 
-fn forged_results(engine: &Engine, drawn: &Drawn, setting: &Setting, rng: &mut StdRng) -> Vec<String> {
+fn forged_results(
+    engine: &Engine,
+    drawn: &Drawn,
+    setting: &Setting,
+    rng: &mut StdRng,
+) -> Vec<String> {
     let window = Window::first(0);
     let mut bids = Bids::default();
     let mut auctions = Vec::new();
     for number in 0..FORGERIES {
-        auctions.push(Auction { number, parameters: setting.parameters.clone(), ..Auction::default() });
+        auctions.push(Auction {
+            number,
+            parameters: setting.parameters.clone(),
+            ..Auction::default()
+        });
         bids.counts.push(0);
         if let Some(words) = &setting.rival {
-            let seat = Seat { window, auction: number, parameters: &setting.parameters, party: RIVAL };
-            add(&mut bids, RIVAL, 0, engine.prepare_words(&seat, 0, 0, words, &[7; 32]).unwrap());
+            let seat = Participant {
+                window,
+                auction: number,
+                parameters: &setting.parameters,
+                party: RIVAL,
+            };
+            add(
+                &mut bids,
+                RIVAL,
+                0,
+                engine.prepare_words(&seat, 0, 0, words, &[7; 32]).unwrap(),
+            );
         }
         let sizes = engine.sizes(0);
-        let sealed: Vec<u8> = (0..sizes.sealed_bytes).map(|_| rng.random()).collect();
-        let mut clear: Vec<u8> = (0..sizes.clear_bytes).map(|_| rng.random()).collect();
+        let sealed: Vec<u8> = (0..sizes.ciphertext_bytes).map(|_| rng.random()).collect();
+        let mut clear: Vec<u8> = (0..sizes.plaintext_bytes).map(|_| rng.random()).collect();
         if drawn.is_committed && !sealed.is_empty() {
             // A false commitment would only have the bid dropped.
-            let opening =
-                Opening { input: 0, sender: CHEATER, slot: setting.slot, honest: true, bytes: &sealed };
+            let opening = Opening {
+                input: 0,
+                sender: CHEATER,
+                slot: setting.slot,
+                honest: true,
+                bytes: &sealed,
+            };
             clear = opening.hash(window, number).to_vec();
         }
-        add(&mut bids, CHEATER, setting.slot, Prepared { clear, sealed });
+        add(
+            &mut bids,
+            CHEATER,
+            setting.slot,
+            PreparedBid { clear, sealed },
+        );
     }
 
-    let batch = Batch { window, auctions, inputs: vec![bids] };
-    let endings = engine.clear(&batch, &mut InTheClear::new(0)).now_or_never().unwrap().unwrap();
+    let batch = Batch {
+        window,
+        auctions,
+        inputs: vec![bids],
+    };
+    let endings = engine
+        .clear(&batch, &mut PlaintextBackend::new(0))
+        .now_or_never()
+        .unwrap()
+        .unwrap();
     let mut results = Vec::new();
     for (auction, ending) in batch.auctions.iter().zip(endings) {
-        results.push(public(engine.verdict(window, auction, ending.outcome, |_, _| ()).unwrap()));
+        results.push(public(
+            engine
+                .verdict(window, auction, ending.outcome, |_, _| ())
+                .unwrap(),
+        ));
     }
     results
 }
 
 /// Adds a bid to the last auction. Each sealed bit is its own share.
-fn add(bids: &mut Bids, sender: Party, slot: u8, prepared: Prepared) {
+fn add(bids: &mut Bids, sender: Party, slot: u8, prepared: PreparedBid) {
     *bids.counts.last_mut().unwrap() += 1;
     bids.senders.push(sender);
     bids.slots.push(slot);

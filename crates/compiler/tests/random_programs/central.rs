@@ -8,7 +8,7 @@ use bulkhead_language::{
     ir::{Label, Op, Principal, Program, Statement, Var},
 };
 use bulkhead_primitives::Party;
-use bulkhead_workload::{Line, Standing, Workload};
+use bulkhead_workload::{ResultRow, Standing, Workload};
 use std::cell::RefCell;
 
 /// What every random bit is, here and in the committee, so that their runs can be compared.
@@ -37,18 +37,30 @@ impl Coalition {
     }
 
     fn may_read(&self, label: &Label, word: &dyn Fn(Var) -> u64) -> bool {
-        label.read.as_ref().is_some_and(|clause| self.satisfies(&clause.who, word))
+        label
+            .read
+            .as_ref()
+            .is_some_and(|clause| self.satisfies(&clause.who, word))
     }
 
-    fn declassified(&self, Statement { results, op, .. }: &Statement, values: &[Value]) -> Option<u64> {
+    fn declassified(
+        &self,
+        Statement { results, op, .. }: &Statement,
+        values: &[Value],
+    ) -> Option<u64> {
         let word = |var: Var| values[var.index()].word();
-        matches!(op, Op::Declassify { to, .. } if self.may_read(to, &word)).then(|| word(results[0]))
+        matches!(op, Op::Declassify { to, .. } if self.may_read(to, &word))
+            .then(|| word(results[0]))
     }
 
-    /// Its own bids, and those that their label lets it read, whether or not the auction gets as far as them.
+    /// Its own bids, and those that their label lets it read, whether or not the auction gets as
+    /// far as them.
     fn readable<'a>(&self, program: &Program, parameters: &[u64], bid: &Bid<'a>) -> &'a [u64] {
         let statements = || program.stages.iter().flatten();
-        let word = |var: Var| match statements().find(|it| it.results.contains(&var)).map(|it| &it.op) {
+        let word = |var: Var| match statements()
+            .find(|it| it.results.contains(&var))
+            .map(|it| &it.op)
+        {
             Some(Op::Parameter(word)) => parameters[*word],
             Some(Op::Input { .. }) => bid.party.to_word(),
             other => panic!("an input's label names {other:?}"),
@@ -63,38 +75,55 @@ impl Coalition {
 }
 
 pub struct Run {
-    pub lines: Vec<Line>,
+    pub lines: Vec<ResultRow>,
     pub released: Vec<u64>,
 }
 
 pub fn run(program: &Program, workload: &Workload, coalition: &Coalition) -> Run {
     let released = RefCell::new(Vec::new());
     let watcher = |statement: &Statement, values: &[Value]| {
-        released.borrow_mut().extend(coalition.declassified(statement, values))
+        released
+            .borrow_mut()
+            .extend(coalition.declassified(statement, values))
     };
     let mut lines = Vec::new();
     let mut states = std::collections::BTreeMap::new();
     for round in 0..workload.rounds {
         for listing in workload.listings(round) {
             let key = program.interface.state_key_of(&listing.parameters);
-            let mut auction =
-                Auction::new(program, listing.auction, &listing.parameters, states.remove(&key))
-                    .watched_by(&watcher);
-            let mut line = Line::new(round, listing.auction);
+            let mut auction = Auction::new(
+                program,
+                listing.auction,
+                &listing.parameters,
+                states.remove(&key),
+            )
+            .watched_by(&watcher);
+            let mut line = ResultRow::new(round, listing.auction);
             for stage in (0..).take(program.stages.len()) {
                 let place = (round, listing.auction, stage);
-                let rows =
-                    workload.rows.iter().filter(|row| (row.round, row.auction, workload.stage(row)) == place);
+                let rows = workload
+                    .rows
+                    .iter()
+                    .filter(|row| (row.round, row.auction, workload.stage(row)) == place);
                 let Standing { bids, equivocators } = Standing::of(rows);
                 released.borrow_mut().extend(
-                    bids.iter().flat_map(|bid| coalition.readable(program, &listing.parameters, bid)),
+                    bids.iter()
+                        .flat_map(|bid| coalition.readable(program, &listing.parameters, bid)),
                 );
-                released.borrow_mut().extend(equivocators.iter().map(|party| party.to_word()));
-                line.record(&program.interface, auction.stage(&bids, &equivocators, &mut || RANDOM_WORD));
+                released
+                    .borrow_mut()
+                    .extend(equivocators.iter().map(|party| party.to_word()));
+                line.record(
+                    &program.interface,
+                    auction.stage(&bids, &equivocators, &mut || RANDOM_WORD),
+                );
             }
             states.insert(key, auction.into_state());
             lines.push(line);
         }
     }
-    Run { lines, released: released.take() }
+    Run {
+        lines,
+        released: released.take(),
+    }
 }

@@ -1,15 +1,16 @@
-//! Runs role programs on the real engine, with a model of the operators in which a bit is its own share.
+//! Runs role programs on the real engine, with a model of the operators in which a bit is its own
+//! share.
 //!
-//! Secret sharing and its proofs are tested where they live. What is at stake here is what the *programs* make
-//! operators send and open, and in what order.
+//! Secret sharing and its proofs are tested where they live. What is at stake here is what the
+//! *programs* make operators send and open, and in what order.
 
 use crate::central::RANDOM_WORD;
 use bulkhead_compiler::{Compiled, Mechanism};
-use bulkhead_engine::{Batch, Cleared, Engine, Seat};
+use bulkhead_engine::{Batch, ClearedAuction, Engine, Participant};
 use bulkhead_language::ir::Op;
+use bulkhead_mpc_core::{Layer, MpcBackend, PlaintextBackend, Shares, WhichCarry};
 use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, Window};
-use bulkhead_sharing::{Carry, InTheClear, Joint, Layer, Shares};
-use bulkhead_workload::{Line, Row, Workload};
+use bulkhead_workload::{ResultRow, Row, Workload};
 use futures::FutureExt;
 use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
 use std::{
@@ -42,7 +43,7 @@ struct Operator<'a> {
     /// Every byte of every pad, except those of the bidders in `unpadded`, which are zero.
     pad: u8,
     unpadded: &'a [Party],
-    /// All that it has seen in the clear.
+    /// All that it has seen in plaintext.
     seen: Vec<u64>,
 }
 
@@ -50,7 +51,11 @@ impl Operator<'_> {
     async fn exchange(&mut self, bits: &[u64]) {
         let (exchange, (size, quorum)) = (self.exchanges, self.size);
         let network = || self.network.lock().expect("no test has panicked");
-        network().in_flight.extend((0..size).map(|to| Message { to, exchange, bits: bits.to_vec() }));
+        network().in_flight.extend((0..size).map(|to| Message {
+            to,
+            exchange,
+            bits: bits.to_vec(),
+        }));
         poll_fn(|_| match network().delivered.get(&(self.own, exchange)) {
             Some(heard) if heard.len() >= quorum => {
                 assert!(
@@ -67,35 +72,62 @@ impl Operator<'_> {
     }
 
     fn pad_of(&self, party: Party) -> u8 {
-        if self.unpadded.contains(&party) { 0 } else { self.pad }
+        if self.unpadded.contains(&party) {
+            0
+        } else {
+            self.pad
+        }
     }
 
-    async fn run(mut self, engine: &Engine, workload: Workload) -> (Vec<Line>, Vec<u64>) {
+    async fn run(mut self, engine: &Engine, workload: Workload) -> (Vec<ResultRow>, Vec<u64>) {
         let (interface, mut lines, mut carries) = (engine.interface(), Vec::new(), Vec::new());
         for round in 0..workload.rounds {
             let first = lines.len();
-            lines.extend(workload.listings(round).iter().map(|listing| Line::new(round, listing.auction)));
+            lines.extend(
+                workload
+                    .listings(round)
+                    .iter()
+                    .map(|listing| ResultRow::new(round, listing.auction)),
+            );
             for stage in (0..).take(interface.stages.len()) {
-                let mut batch =
-                    engine.batch_of(&workload, Window { deployment: 0, round, stage }).expect("bids fit");
+                let mut batch = engine
+                    .batch_of(
+                        &workload,
+                        Window {
+                            deployment: 0,
+                            round,
+                            stage,
+                        },
+                    )
+                    .expect("bids fit");
                 // With two rounds, no key that is left over comes back.
-                engine.hand_out(std::mem::take(&mut carries), &mut batch.auctions).expect("the keys differ");
+                engine
+                    .hand_out(std::mem::take(&mut carries), &mut batch.auctions)
+                    .expect("the keys differ");
                 for (input, bids) in batch.inputs.iter().enumerate() {
-                    let hidden = !bids.clear.is_empty() && is_only_a_hash(engine, &workload, &batch, input);
+                    let hidden =
+                        !bids.clear.is_empty() && is_only_a_hash(engine, &workload, &batch, input);
                     self.see(if hidden { &[] } else { &bids.clear });
                 }
-                let endings = engine.clear(&batch, &mut self).await.expect("a small batch clears");
-                for ((auction, Cleared { outcome, carry }), line) in
+                let endings = engine
+                    .clear(&batch, &mut self)
+                    .await
+                    .expect("a small batch clears");
+                for ((auction, ClearedAuction { outcome, carry }), line) in
                     batch.auctions.iter().zip(endings).zip(&mut lines[first..])
                 {
                     self.see_outcome(&outcome);
                     self.see(&carry);
                     let unmask = |party, bytes: &mut [u8]| {
-                        bytes.iter_mut().for_each(|byte| *byte ^= self.pad_of(party))
+                        bytes
+                            .iter_mut()
+                            .for_each(|byte| *byte ^= self.pad_of(party))
                     };
                     line.record(
                         interface,
-                        engine.verdict(batch.window, auction, outcome, unmask).expect("results decode"),
+                        engine
+                            .verdict(batch.window, auction, outcome, unmask)
+                            .expect("results decode"),
                     );
                     carries.push(carry);
                 }
@@ -123,36 +155,47 @@ impl Operator<'_> {
     }
 }
 
-/// The hash in a commitment changes with the bid, and shows nothing of it while the nonce stays sealed.
+/// The hash in a commitment changes with the bid, and shows nothing of it while the nonce stays
+/// sealed.
 ///
-/// The compiler is not taken at its word: the clear part must be one hash long, and all of it must change with
-/// the nonce, which it must not hold.
+/// The compiler is not taken at its word: the plaintext part must be one hash long, and all of it
+/// must change with the nonce, which it must not hold.
 fn is_only_a_hash(engine: &Engine, workload: &Workload, batch: &Batch, input: usize) -> bool {
     let is_masked = |row: &Row| {
-        let (Some(bid), Some(auction)) = (&row.words, batch.auctions.get(row.auction as usize)) else {
+        let (Some(bid), Some(auction)) = (&row.words, batch.auctions.get(row.auction as usize))
+        else {
             return true;
         };
-        let seat = Seat {
+        let seat = Participant {
             window: batch.window,
             auction: row.auction,
             parameters: &auction.parameters,
             party: row.party,
         };
         let [one, other] = [1, 2].map(|byte| {
-            engine.prepare_words(&seat, input, row.slot, bid, &[byte; 32]).expect("a bid fits").clear
+            engine
+                .prepare_words(&seat, input, row.slot, bid, &[byte; 32])
+                .expect("a bid fits")
+                .clear
         });
         let differs = |(one, other): (&[u8], &[u8])| one != other && one != [1; 4];
         one.len() == 32 && one.chunks(4).zip(other.chunks(4)).all(differs)
     };
-    let mut rows = workload.rows.iter().filter(|row| (row.round, row.input) == (batch.window.round, input));
+    let mut rows = workload
+        .rows
+        .iter()
+        .filter(|row| (row.round, row.input) == (batch.window.round, input));
     is_committed(engine.program(), input) && rows.all(is_masked)
 }
 
 fn is_committed(compiled: &Compiled, input: usize) -> bool {
     let mut statements = compiled.program.stages.iter().flatten();
-    let gathering = statements.find(|it| matches!(it.op, Op::Input { input: which, .. } if which == input));
+    let gathering =
+        statements.find(|it| matches!(it.op, Op::Input { input: which, .. } if which == input));
     gathering.is_some_and(|it| {
-        it.results[2..].iter().all(|&column| compiled.mechanism(column) == Mechanism::Commitment)
+        it.results[2..]
+            .iter()
+            .all(|&column| compiled.mechanism(column) == Mechanism::Commitment)
     })
 }
 
@@ -162,9 +205,9 @@ fn add_pad(pad: u8, to: &mut [u8]) {
     }
 }
 
-impl Joint for Operator<'_> {
-    async fn exchange(&mut self, layer: Layer) -> bulkhead_sharing::Outcome {
-        let outcome = InTheClear::default().exchange(layer).await;
+impl MpcBackend for Operator<'_> {
+    async fn exchange(&mut self, layer: Layer) -> bulkhead_mpc_core::Outcome {
+        let outcome = PlaintextBackend::default().exchange(layer).await;
         let mut sent = outcome.revealed.clone();
         for output in outcome.outputs.iter().flatten() {
             sent.extend(&output.planes[0]);
@@ -182,12 +225,13 @@ impl Joint for Operator<'_> {
         add_pad(self.pad_of(recipient), to[0]);
     }
 
-    fn add_carry_pad(&mut self, _: Carry, _: u64, to: [&mut [u8]; 3]) {
+    fn add_carry_pad(&mut self, _: WhichCarry, _: u64, to: [&mut [u8]; 3]) {
         add_pad(self.pad, to[0]);
     }
 }
 
-/// Each operator gets the bids in an order of its own. Then messages are delivered, and operators run, at random.
+/// Each operator gets the bids in an order of its own. Then messages are delivered, and operators
+/// run, at random.
 fn run(
     engine: &Engine,
     workload: &Workload,
@@ -195,7 +239,7 @@ fn run(
     pad: u8,
     unpadded: &[Party],
     rng: &mut StdRng,
-) -> Vec<(Vec<Line>, Vec<u64>)> {
+) -> Vec<(Vec<ResultRow>, Vec<u64>)> {
     let network = Arc::new(Mutex::default());
     let start = |own| {
         let mut arrived = workload.clone();
@@ -220,13 +264,20 @@ fn run(
         let event = rng.random_range(..events);
         if let Some(place) = event.checked_sub(woken.len()) {
             let Message { to, exchange, bits } = links.in_flight.swap_remove(place);
-            links.delivered.entry((to, exchange)).or_default().push(bits);
+            links
+                .delivered
+                .entry((to, exchange))
+                .or_default()
+                .push(bits);
             woken.push(to);
             continue;
         }
         drop(links);
         let operator = &mut running[woken.swap_remove(event)];
-        if let Some(ending) = operator.as_mut().and_then(|operator| operator.now_or_never()) {
+        if let Some(ending) = operator
+            .as_mut()
+            .and_then(|operator| operator.now_or_never())
+        {
             *operator = None;
             finished.push(ending);
         }
@@ -235,17 +286,36 @@ fn run(
 }
 
 /// What the bidders learn from each operator of a whole committee.
-pub fn results(engine: &Engine, workload: &Workload, rng: &mut StdRng) -> Vec<Vec<Line>> {
+pub fn results(engine: &Engine, workload: &Workload, rng: &mut StdRng) -> Vec<Vec<ResultRow>> {
     let committee = engine.interface().committee;
-    let endings = run(engine, workload, (committee.size(), committee.quorum()), 0xa5, &[], rng);
+    let endings = run(
+        engine,
+        workload,
+        (committee.size(), committee.quorum()),
+        0xa5,
+        &[],
+        rng,
+    );
     endings.into_iter().map(|(lines, _)| lines).collect()
 }
 
-/// Every size, opened bit, clear part of a bid, result and carry that an operator and these bidders see.
+/// Every size, opened bit, plaintext part of a bid, result and carry that an operator and these
+/// bidders see.
 ///
-/// A bit that flips when the others' pads do is masked by one of them. Its place is kept, and its value is not.
-pub fn view(engine: &Engine, workload: &Workload, bidders: &[Party], rng: &mut StdRng) -> Vec<(u64, u64)> {
-    let [zeros, ones] = [0, 0xff].map(|pad| run(engine, workload, (1, 1), pad, bidders, rng).remove(0).1);
+/// A bit that flips when the others' pads do is masked by one of them. Its place is kept, and its
+/// value is not.
+pub fn view(
+    engine: &Engine,
+    workload: &Workload,
+    bidders: &[Party],
+    rng: &mut StdRng,
+) -> Vec<(u64, u64)> {
+    let [zeros, ones] =
+        [0, 0xff].map(|pad| run(engine, workload, (1, 1), pad, bidders, rng).remove(0).1);
     assert_eq!(zeros.len(), ones.len());
-    zeros.into_iter().zip(ones).map(|(zero, one)| (zero ^ one, zero & one)).collect()
+    zeros
+        .into_iter()
+        .zip(ones)
+        .map(|(zero, one)| (zero ^ one, zero & one))
+        .collect()
 }

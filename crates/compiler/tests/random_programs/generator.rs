@@ -1,7 +1,8 @@
 //! Random programs, written with no regard for labels.
 //!
-//! A program grows by one random statement at a time, and keeps each that the compiler accepts. The statements
-//! are well typed and leak as often as not, so the checker is all that stands between them and the properties.
+//! A program grows by one random statement at a time, and keeps each that the compiler accepts. The
+//! statements are well typed and leak as often as not, so the checker is all that stands between
+//! them and the properties.
 
 use bulkhead_compiler::{Options, compile};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -41,8 +42,15 @@ pub struct Generator {
 
 impl Generator {
     pub fn new(seed: u64) -> Self {
-        let scope = [("miles", Ty::U16), ("shipper", Ty::Party), ("(auction as u8)", Ty::U8)];
-        let scope = scope.into_iter().map(|(name, ty)| (name.into(), ty)).collect();
+        let scope = [
+            ("miles", Ty::U16),
+            ("shipper", Ty::Party),
+            ("(auction as u8)", Ty::U8),
+        ];
+        let scope = scope
+            .into_iter()
+            .map(|(name, ty)| (name.into(), ty))
+            .collect();
         Self {
             rng: StdRng::seed_from_u64(seed),
             scope,
@@ -73,7 +81,10 @@ impl Generator {
                 Ok(_) => text += &format!("{statement}\n"),
                 Err(errors) => {
                     *self.refusals.entry(errors[0].code.clone()).or_default() += 1;
-                    assert!(errors[0].code != "internal", "{text}{statement}\n{errors:?}");
+                    assert!(
+                        errors[0].code != "internal",
+                        "{text}{statement}\n{errors:?}"
+                    );
                     self.scope.truncate(before.0);
                     self.mutable.truncate(before.1);
                 }
@@ -102,7 +113,16 @@ impl Generator {
     }
 
     fn any_type(&mut self) -> Ty {
-        self.pick(&[Ty::Bool, Ty::U8, Ty::U8, Ty::U16, Ty::I8, Ty::Party, Ty::Rows, Ty::Rows])
+        self.pick(&[
+            Ty::Bool,
+            Ty::U8,
+            Ty::U8,
+            Ty::U16,
+            Ty::I8,
+            Ty::Party,
+            Ty::Rows,
+            Ty::Rows,
+        ])
     }
 
     fn input_label(&mut self) -> String {
@@ -118,15 +138,18 @@ impl Generator {
         format!("{{read: {read}, trust: sender}}")
     }
 
-    /// An input is mostly endorsed at once, sometimes after its giver has had a chance to compute.
+    /// An input is mostly endorsed at once, sometimes after its sender has had a chance to compute.
     fn many_bids(&mut self) -> String {
-        let (from, once) =
-            (self.pick(&["Carrier", "Carrier", "Carrier | Shipper"]), self.pick(&["", "", "once"]));
+        let (from, once) = (
+            self.pick(&["Carrier", "Carrier", "Carrier | Shipper"]),
+            self.pick(&["", "", "once"]),
+        );
         let (raw, label) = (self.name(), self.input_label());
         let head = format!("input {raw}: [{{a: u8, b: u16}}] {once} from {from}");
         let value = match self.roll(8) {
             0 => {
-                let opened = format!("declassify (endorse {raw} to {{trust: all}}) to {{read: all}}");
+                let opened =
+                    format!("declassify (endorse {raw} to {{trust: all}}) to {{read: all}}");
                 let name = self.bind(Ty::Rows);
                 return format!(
                     "{head} {{read: sender, trust: sender despite 3 operators}};\nlet {name} = {opened};"
@@ -138,11 +161,18 @@ impl Generator {
         if self.roll(3) == 0 {
             self.scope.push((raw, Ty::Rows));
         }
-        format!("{head} {label};\nlet {} = endorse {value} to {{trust: all}};", self.bind(Ty::Rows))
+        format!(
+            "{head} {label};\nlet {} = endorse {value} to {{trust: all}};",
+            self.bind(Ty::Rows)
+        )
     }
 
     fn one_bid(&mut self) -> String {
-        let (raw, from, label) = (self.name(), self.pick(&["shipper", "Alice"]), self.input_label());
+        let (raw, from, label) = (
+            self.name(),
+            self.pick(&["shipper", "Alice"]),
+            self.input_label(),
+        );
         let value = self.privately(|this| {
             this.scope.extend([
                 ("bid.0".into(), Ty::U8),
@@ -178,8 +208,11 @@ impl Generator {
             }
             3 | 4 => {
                 let ty = self.pick(&INTEGERS);
-                let (keyword, value) =
-                    if self.roll(2) == 0 { ("state", "1".into()) } else { ("let mut", self.scalar(ty, 1)) };
+                let (keyword, value) = if self.roll(2) == 0 {
+                    ("state", "1".into())
+                } else {
+                    ("let mut", self.scalar(ty, 1))
+                };
                 let name = self.bind(ty);
                 self.mutable.push((name.clone(), ty));
                 format!("{keyword} {name}: {} = {value};", ty.name())
@@ -188,43 +221,69 @@ impl Generator {
             8 => format!(
                 "stage {};\n{}",
                 self.name(),
-                if ty == Ty::Rows { self.many_bids() } else { self.one_bid() }
+                if ty == Ty::Rows {
+                    self.many_bids()
+                } else {
+                    self.one_bid()
+                }
             ),
             9 => {
                 let (condition, guilty) = (self.scalar(Ty::Bool, 1), self.scalar(Ty::Party, 0));
-                format!("if {} && auction % 2 == 1 {{ abort {guilty}; }}", self.released(&condition, "all"))
+                format!(
+                    "if {} && auction % 2 == 1 {{ abort {guilty}; }}",
+                    self.released(&condition, "all")
+                )
             }
             10 => {
                 let best = format!("{}.min_by(|row| row.a).map(|row| row.sender)", self.rows(1));
                 let (winner, value) = (self.name(), self.expression(ty, 1));
                 let (best, value) = (self.released(&best, "all"), self.released(&value, &winner));
-                format!("let {winner} = {best};\noutput {} to {winner} = {value};", self.name())
+                format!(
+                    "let {winner} = {best};\noutput {} to {winner} = {value};",
+                    self.name()
+                )
             }
             11 | 12 => {
                 let (rows, own) = (self.rows(1), self.name());
-                let value = self.with(vec![(own.clone(), Ty::Rows); 6], |this| this.aggregate(Ty::U8, 1));
+                let value = self.with(vec![(own.clone(), Ty::Rows); 6], |this| {
+                    this.aggregate(Ty::U8, 1)
+                });
                 let table = self.released(&format!("{rows}.by_sender(|_, {own}| {value})"), "each");
                 format!("output {} to each = {table};", self.name())
             }
             13 => format!("if {} {{ {} }}", self.scalar(Ty::Bool, 1), self.output(ty)),
             14 => {
-                let (to, secret) =
-                    (self.pick(&["shipper", "Alice", "shipper | Alice"]), self.scalar(Ty::U16, 1));
+                let (to, secret) = (
+                    self.pick(&["shipper", "Alice", "shipper | Alice"]),
+                    self.scalar(Ty::U16, 1),
+                );
                 let (told, secret) = (self.name(), self.released(&secret, to));
-                format!("let {told} = {secret};\noutput {} to {to} = {told} * {told} / miles;", self.name())
+                format!(
+                    "let {told} = {secret};\noutput {} to {to} = {told} * {told} / miles;",
+                    self.name()
+                )
             }
             _ => self.output(ty),
         }
     }
 
     fn output(&mut self, ty: Ty) -> String {
-        let (to, value) =
-            (self.pick(&["all", "all", "shipper", "Alice", "shipper | Alice"]), self.expression(ty, 2));
-        format!("output {} to {to} = {};", self.name(), self.released(&value, to))
+        let (to, value) = (
+            self.pick(&["all", "all", "shipper", "Alice", "shipper | Alice"]),
+            self.expression(ty, 2),
+        );
+        format!(
+            "output {} to {to} = {};",
+            self.name(),
+            self.released(&value, to)
+        )
     }
 
     fn assignment(&mut self, depth: u32) -> String {
-        match (self.mutable.choose(&mut self.rng).cloned(), if depth == 0 { 0 } else { self.roll(3) }) {
+        match (
+            self.mutable.choose(&mut self.rng).cloned(),
+            if depth == 0 { 0 } else { self.roll(3) },
+        ) {
             (None, _) => String::new(),
             (Some((name, ty)), 0) => format!("{name} += {};", self.scalar(ty, depth.max(1))),
             (_, 1) => format!(
@@ -255,7 +314,11 @@ impl Generator {
     }
 
     fn label(&mut self) -> String {
-        if self.roll(3) == 0 { format!("{{read: {}}}", self.audience()) } else { String::new() }
+        if self.roll(3) == 0 {
+            format!("{{read: {}}}", self.audience())
+        } else {
+            String::new()
+        }
     }
 
     /// Rightly, wrongly, or not at all.
@@ -286,7 +349,15 @@ impl Generator {
             ("b", Ty::U16),
             ("b", Ty::U16),
         ];
-        (row.clone(), self.with(fields.map(|(field, ty)| (format!("{row}.{field}"), ty)).into(), write))
+        (
+            row.clone(),
+            self.with(
+                fields
+                    .map(|(field, ty)| (format!("{row}.{field}"), ty))
+                    .into(),
+                write,
+            ),
+        )
     }
 
     fn closure(&mut self, ty: Ty, depth: u32) -> String {
@@ -297,17 +368,25 @@ impl Generator {
     /// Mostly a recent one.
     fn variable(&mut self, ty: Ty) -> Option<String> {
         let fitting: Vec<_> = self.scope.iter().filter(|entry| entry.1 == ty).collect();
-        let place =
-            (0..2).filter(|_| !fitting.is_empty()).map(|_| self.rng.random_range(..fitting.len())).max();
+        let place = (0..2)
+            .filter(|_| !fitting.is_empty())
+            .map(|_| self.rng.random_range(..fitting.len()))
+            .max();
         Some(fitting[place?].0.clone())
     }
 
     fn expression(&mut self, ty: Ty, depth: u32) -> String {
-        if ty == Ty::Rows { self.rows(depth) } else { self.scalar(ty, depth) }
+        if ty == Ty::Rows {
+            self.rows(depth)
+        } else {
+            self.scalar(ty, depth)
+        }
     }
 
     fn scalar(&mut self, ty: Ty, depth: u32) -> String {
-        let Some(less) = depth.checked_sub(1) else { return self.leaf(ty) };
+        let Some(less) = depth.checked_sub(1) else {
+            return self.leaf(ty);
+        };
         match (self.roll(16), ty) {
             (0 | 1, _) => self.leaf(ty),
             (2, _) => format!(
@@ -323,7 +402,11 @@ impl Generator {
                 self.scalar(ty, less),
                 self.leaf(Ty::U8)
             ),
-            (4, _) => format!("(declassify {} to {{read: {}}})", self.scalar(ty, less), self.audience()),
+            (4, _) => format!(
+                "(declassify {} to {{read: {}}})",
+                self.scalar(ty, less),
+                self.audience()
+            ),
             (5..=8, _) | (_, Ty::Party) => self.aggregate(ty, less),
             (9, _) if self.roll(3) == 0 => format!("random({})", ty.name()),
             (9, _) => format!("(!{})", self.scalar(ty, less)),
@@ -343,15 +426,27 @@ impl Generator {
                 )
             }
             (10, _) => {
-                format!("({} {} {})", self.scalar(ty, less), self.pick(&["<<", ">>"]), self.leaf(Ty::U8))
+                format!(
+                    "({} {} {})",
+                    self.scalar(ty, less),
+                    self.pick(&["<<", ">>"]),
+                    self.leaf(Ty::U8)
+                )
             }
             (11, _) => format!("mix({}, {})", self.scalar(ty, less), self.scalar(ty, less)),
-            _ => format!("({} {} {})", self.scalar(ty, less), self.pick(&OPERATORS), self.scalar(ty, less)),
+            _ => format!(
+                "({} {} {})",
+                self.scalar(ty, less),
+                self.pick(&OPERATORS),
+                self.scalar(ty, less)
+            ),
         }
     }
 
     fn leaf(&mut self, ty: Ty) -> String {
-        let found = self.variable(ty).filter(|_| ty == Ty::Party || self.roll(5) > 0);
+        let found = self
+            .variable(ty)
+            .filter(|_| ty == Ty::Party || self.roll(5) > 0);
         found.unwrap_or_else(|| match (ty, self.roll(2)) {
             (Ty::Bool, _) => format!("({} < 3)", self.leaf(Ty::U8)),
             (Ty::U8, _) | (_, 0) => format!("({} as {})", self.roll(5), ty.name()),
@@ -360,45 +455,81 @@ impl Generator {
     }
 
     fn aggregate(&mut self, ty: Ty, depth: u32) -> String {
-        let Some(_) = self.variable(Ty::Rows) else { return self.leaf(ty) };
+        let Some(_) = self.variable(Ty::Rows) else {
+            return self.leaf(ty);
+        };
         let (rows, name) = (self.rows(depth), ty.name());
         match (ty, self.roll(7)) {
-            (Ty::Party, _) => format!("{rows}.max_by({}).or_zero().sender", self.closure(Ty::U8, depth)),
+            (Ty::Party, _) => format!(
+                "{rows}.max_by({}).or_zero().sender",
+                self.closure(Ty::U8, depth)
+            ),
             (Ty::Bool, _) => {
-                format!("{rows}.{}({})", self.pick(&["any", "all"]), self.closure(ty, depth.max(1)))
+                format!(
+                    "{rows}.{}({})",
+                    self.pick(&["any", "all"]),
+                    self.closure(ty, depth.max(1))
+                )
             }
             (_, 0) => format!("({rows}.count() as {name})"),
-            (_, 1) => format!("({rows}.get({} as u32 % 4).or_zero().b as {name})", self.leaf(Ty::U8)),
+            (_, 1) => format!(
+                "({rows}.get({} as u32 % 4).or_zero().b as {name})",
+                self.leaf(Ty::U8)
+            ),
             (_, 2) => {
-                format!("({rows}.smallest(2, {})[1].or_zero().a as {name})", self.closure(Ty::U8, depth))
+                format!(
+                    "({rows}.smallest(2, {})[1].or_zero().a as {name})",
+                    self.closure(Ty::U8, depth)
+                )
             }
-            (_, 3) => format!("({rows}.group_by({}).count() as {name})", self.closure(Ty::U8, 0)),
-            (_, 4) => format!("((0..{} as u32 % 4).sum() as {name})", self.scalar(Ty::U8, depth)),
+            (_, 3) => format!(
+                "({rows}.group_by({}).count() as {name})",
+                self.closure(Ty::U8, 0)
+            ),
+            (_, 4) => format!(
+                "((0..{} as u32 % 4).sum() as {name})",
+                self.scalar(Ty::U8, depth)
+            ),
             (_, 5) => format!("({rows}.fold(1 as u8, |so_far, row| so_far * 3 + row.a) as {name})"),
             _ => format!("{rows}.sum_by({})", self.closure(ty, depth)),
         }
     }
 
     fn mapped(&mut self, rows: &str, depth: u32) -> String {
-        let (row, fields) = self
-            .on_row(|this| format!("a: {}, b: {}", this.scalar(Ty::U8, depth), this.scalar(Ty::U16, depth)));
+        let (row, fields) = self.on_row(|this| {
+            format!(
+                "a: {}, b: {}",
+                this.scalar(Ty::U8, depth),
+                this.scalar(Ty::U16, depth)
+            )
+        });
         format!("{rows}.map(|{row}| {{sender: {row}.sender, slot: {row}.slot, {fields}}})")
     }
 
     fn rows(&mut self, depth: u32) -> String {
-        let Some(less) = depth.checked_sub(1) else { return self.variable(Ty::Rows).unwrap_or("[]".into()) };
+        let Some(less) = depth.checked_sub(1) else {
+            return self.variable(Ty::Rows).unwrap_or("[]".into());
+        };
         let rows = self.rows(less);
         match self.roll(14) {
             0 | 1 => self.mapped(&rows, less),
             2 | 3 => format!("{rows}.filter({})", self.closure(Ty::Bool, less.max(1))),
             4 | 5 => format!("{rows}.sort_by({})", self.closure(Ty::U8, less)),
             6 => format!("{rows}.concat({})", self.rows(0)),
-            7 => format!("{rows}.running_totals(|row| row.a).map(|(row, total)| {{a: total, ..row}})"),
+            7 => format!(
+                "{rows}.running_totals(|row| row.a).map(|(row, total)| {{a: total, ..row}})"
+            ),
             8 => format!("{rows}.min_of_each_sender(|row| row.b)"),
-            9 => format!("(declassify {rows} to {{read: {}}})", self.pick(&["all", "shipper", "sender"])),
+            9 => format!(
+                "(declassify {rows} to {{read: {}}})",
+                self.pick(&["all", "shipper", "sender"])
+            ),
             10 => format!("(endorse {rows} to {{trust: all}})"),
             12 => format!("{rows}.reverse()"),
-            13 => format!("{rows}.zip({}).map(|(row, other)| {{a: other.a, ..row}})", self.rows(0)),
+            13 => format!(
+                "{rows}.zip({}).map(|(row, other)| {{a: other.a, ..row}})",
+                self.rows(0)
+            ),
             _ => rows,
         }
     }

@@ -1,5 +1,5 @@
-//! Properties of random programs. `PROGRAMS=5000 cargo test --test random_programs -- --nocapture` tries more of
-//! them, and prints how often each construct and mechanism was reached.
+//! Properties of random programs. `PROGRAMS=5000 cargo test --test random_programs -- --nocapture`
+//! tries more of them, and prints how often each construct and mechanism was reached.
 
 mod central;
 mod committee;
@@ -30,37 +30,60 @@ impl Counts {
     }
 
     fn require(&self, wanted: impl IntoIterator<Item = String>) {
-        self.0.iter().for_each(|(what, count)| println!("{count:>8}  {what}"));
-        wanted.into_iter().for_each(|what| assert!(self.0.get(&what) > Some(&0), "never reached: {what}"));
+        self.0
+            .iter()
+            .for_each(|(what, count)| println!("{count:>8}  {what}"));
+        wanted
+            .into_iter()
+            .for_each(|what| assert!(self.0.get(&what) > Some(&0), "never reached: {what}"));
     }
 
     fn constructs(&mut self, split: &Split, source: &str) {
         split.central().visit(|statement| match &statement.op {
             Op::Binary(binary, ..) => self.add(format!("operation {binary:?}"), 1),
-            op => {
-                self.add(format!("operation {}", format!("{op:?}").split([' ', '(']).next().unwrap_or("")), 1)
-            }
+            op => self.add(
+                format!(
+                    "operation {}",
+                    format!("{op:?}").split([' ', '(']).next().unwrap_or("")
+                ),
+                1,
+            ),
         });
-        let explanation = split.explain(Source { path: "drawn.bh", text: source });
+        let explanation = split.explain(Source {
+            path: "drawn.bh",
+            text: source,
+        });
         explanation
             .mechanisms
             .iter()
             .for_each(|mechanism| self.add(format!("programs using {mechanism}"), 1));
         let compiled = split.project();
         self.add(
-            "givers that compute",
-            compiled.givers.iter().filter(|it| !it.statements.is_empty()).count(),
+            "senders that compute",
+            compiled
+                .senders
+                .iter()
+                .filter(|it| !it.statements.is_empty())
+                .count(),
         );
         self.add(
             "recipients that compute",
-            compiled.recipients.iter().filter(|it| !it.statements.is_empty()).count(),
+            compiled
+                .recipients
+                .iter()
+                .filter(|it| !it.statements.is_empty())
+                .count(),
         );
         self.add("later stages", compiled.program.stages.len() - 1);
     }
 }
 
 /// Every fifth is compiled naively.
-fn programs(first_seed: u64, counts: &mut Counts, mut check: impl FnMut(&mut Counts, &str, &Split, u64)) {
+fn programs(
+    first_seed: u64,
+    counts: &mut Counts,
+    mut check: impl FnMut(&mut Counts, &str, &Split, u64),
+) {
     let programs =
         std::env::var("PROGRAMS").map_or(150, |count| count.parse().expect("PROGRAMS is a number"));
     for seed in first_seed..first_seed + programs {
@@ -70,8 +93,12 @@ fn programs(first_seed: u64, counts: &mut Counts, mut check: impl FnMut(&mut Cou
             .refusals
             .iter()
             .for_each(|(code, &count)| counts.add(format!("statements refused as {code}"), count));
-        let options = Options { naive: seed % 5 == 0, ..Options::default() };
-        let split = Split::of(&source, options).unwrap_or_else(|errors| panic!("{source}\n{errors:?}"));
+        let options = Options {
+            naive: seed % 5 == 0,
+            ..Options::default()
+        };
+        let split =
+            Split::of(&source, options).unwrap_or_else(|errors| panic!("{source}\n{errors:?}"));
         counts.add("programs", 1);
         check(counts, &source, &split, seed);
     }
@@ -82,24 +109,59 @@ fn role_programs_equal_the_central_one_in_any_order_of_messages() {
     let mut counts = Counts::default();
     programs(0, &mut counts, |counts, source, split, seed| {
         counts.constructs(split, source);
-        let plan =
-            Arbitrary { seed, auctions: 3, members: 3, slots: 2, equivocate: 0.03, ..Arbitrary::default() };
+        let plan = Arbitrary {
+            seed,
+            auctions: 3,
+            members: 3,
+            slots: 2,
+            equivocate: 0.03,
+            ..Arbitrary::default()
+        };
         let workload = plan.generate(&split.central().interface);
-        let expected =
-            central::run(split.central(), &workload, &Coalition { bidders: Vec::new(), operators: 0 }).lines;
-        counts.add("aborts", expected.iter().filter(|line| line.guilty().is_some()).count());
+        let expected = central::run(
+            split.central(),
+            &workload,
+            &Coalition {
+                bidders: Vec::new(),
+                operators: 0,
+            },
+        )
+        .lines;
+        counts.add(
+            "aborts",
+            expected
+                .iter()
+                .filter(|line| line.guilty().is_some())
+                .count(),
+        );
         let engine = Engine::new(Arc::new(split.project()));
         for got in committee::results(&engine, &workload, &mut StdRng::seed_from_u64(seed)) {
             let differences = compare(&expected, &got);
-            assert!(differences.is_empty(), "seed {seed}:\n{source}\n{}", differences[0]);
+            assert!(
+                differences.is_empty(),
+                "seed {seed}:\n{source}\n{}",
+                differences[0]
+            );
         }
     });
-    let operations =
-        OPERATIONS.split_whitespace().map(String::from).chain(Binary::ALL.map(|it| format!("{it:?}")));
+    let operations = OPERATIONS
+        .split_whitespace()
+        .map(String::from)
+        .chain(Binary::ALL.map(|it| format!("{it:?}")));
     let mechanisms = Mechanism::ALL.map(|mechanism| format!("programs using {mechanism}"));
-    let others =
-        ["givers that compute", "recipients that compute", "later stages", "aborts"].map(String::from);
-    counts.require(operations.map(|name| format!("operation {name}")).chain(mechanisms).chain(others));
+    let others = [
+        "senders that compute",
+        "recipients that compute",
+        "later stages",
+        "aborts",
+    ]
+    .map(String::from);
+    counts.require(
+        operations
+            .map(|name| format!("operation {name}"))
+            .chain(mechanisms)
+            .chain(others),
+    );
 }
 
 #[test]
@@ -111,47 +173,80 @@ fn a_coalition_sees_nothing_but_what_is_released_to_it() {
         let (program, mut rng) = (split.central(), StdRng::seed_from_u64(seed));
         let engine = Engine::new(Arc::new(split.project()));
         for trial in 0..4 {
-            let plan =
-                Arbitrary { seed: seed + trial, auctions: 2, members: 3, slots: 2, ..Arbitrary::default() };
+            let plan = Arbitrary {
+                seed: seed + trial,
+                auctions: 2,
+                members: 3,
+                slots: 2,
+                ..Arbitrary::default()
+            };
             let workload = plan.generate(&program.interface);
-            let bidders = workload.parties().filter(|_| rng.random_bool(0.4)).collect();
-            let coalition = Coalition { bidders, operators: program.interface.committee.faults() };
+            let bidders = workload
+                .parties()
+                .filter(|_| rng.random_bool(0.4))
+                .collect();
+            let coalition = Coalition {
+                bidders,
+                operators: program.interface.committee.faults(),
+            };
             let released = central::run(program, &workload, &coalition).released;
             let view = committee::view(&engine, &workload, &coalition.bidders, &mut rng);
-            let (same, other) =
-                vary(&workload, &mut rng, |it| central::run(program, it, &coalition).released == released);
+            let (same, other) = vary(&workload, &mut rng, |it| {
+                central::run(program, it, &coalition).released == released
+            });
             // A change to a bid that was replaced or withdrawn would prove nothing.
-            let everyone = Coalition { bidders: workload.parties().collect(), operators: 0 };
+            let everyone = Coalition {
+                bidders: workload.parties().collect(),
+                operators: 0,
+            };
             let all_known = |workload| central::run(program, workload, &everyone).released;
-            if let Some(same) = same.as_ref().filter(|same| all_known(same) != all_known(&workload)) {
+            if let Some(same) = same
+                .as_ref()
+                .filter(|same| all_known(same) != all_known(&workload))
+            {
                 let alike = committee::view(&engine, same, &coalition.bidders, &mut rng) == view;
-                assert!(alike, "seed {seed}, trial {trial} leaks to {:?}:\n{source}", coalition.bidders);
+                assert!(
+                    alike,
+                    "seed {seed}, trial {trial} leaks to {:?}:\n{source}",
+                    coalition.bidders
+                );
                 counts.add(SAME, 1);
             }
-            let differs = other
-                .is_some_and(|other| committee::view(&engine, &other, &coalition.bidders, &mut rng) != view);
+            let differs = other.is_some_and(|other| {
+                committee::view(&engine, &other, &coalition.bidders, &mut rng) != view
+            });
             counts.add(SEEN, differs.into());
         }
     });
     counts.require([SAME, SEEN, "statements refused as leak"].map(String::from));
 }
 
-/// Changes one field of each bid after another, and keeps every change after which `releases_alike` holds.
-/// Returns the outcome if any was kept, and a workload for which it did not hold if there was one.
+/// Changes one field of each bid after another, and keeps every change after which `releases_alike`
+/// holds. Returns the outcome if any was kept, and a workload for which it did not hold if there
+/// was one.
 fn vary(
     workload: &Workload,
     rng: &mut StdRng,
     releases_alike: impl Fn(&Workload) -> bool,
 ) -> (Option<Workload>, Option<Workload>) {
     let (mut same, mut other) = (None, None);
-    for (place, row) in workload.rows.iter().enumerate().filter(|(_, row)| row.words.is_some()) {
+    for (place, row) in workload
+        .rows
+        .iter()
+        .enumerate()
+        .filter(|(_, row)| row.words.is_some())
+    {
         let columns = workload.interface.inputs[row.input].shape.columns();
         let column = rng.random_range(..columns.len());
         let mut changed = same.as_ref().unwrap_or(workload).clone();
         if let Some(words) = &mut changed.rows[place].words {
             words[column] ^= rng.random_range(1..=columns[column].scalar.mask());
         }
-        let outcome = if releases_alike(&changed) { &mut same } else { &mut other };
+        let outcome = if releases_alike(&changed) {
+            &mut same
+        } else {
+            &mut other
+        };
         *outcome = Some(changed);
     }
     (same, other)

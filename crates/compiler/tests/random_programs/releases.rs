@@ -1,7 +1,8 @@
-//! What `explain` says of each release, held against the interpreter: what it is, whose it is, and who gets it.
+//! What `explain` says of each release, held against the interpreter: what it is, whose it is, and
+//! who gets it.
 //!
-//! A run is recorded as the list of all that it hands over. Written labels are evaluated on the parties that the run
-//! really has, with nothing from the checker.
+//! A run is recorded as the list of all that it hands over. Written labels are evaluated on the
+//! parties that the run really has, with nothing from the checker.
 
 use super::{Counts, examples, programs};
 use bulkhead_compiler::{
@@ -76,26 +77,49 @@ struct Case<'a> {
 
 impl<'a> Case<'a> {
     fn new(title: &'a str, source: &str, split: &'a Split) -> Self {
-        let releases = split.explain(Source { path: "case.bh", text: source }).releases;
+        let releases = split
+            .explain(Source {
+                path: "case.bh",
+                text: source,
+            })
+            .releases;
         let mut by_result = BTreeMap::new();
         for (index, release) in releases.iter().enumerate() {
             by_result.extend(release.results.iter().map(|&result| (result, index)));
         }
-        Self { title, program: split.central(), releases, by_result }
+        Self {
+            title,
+            program: split.central(),
+            releases,
+            by_result,
+        }
     }
 
     fn release_named(&self, kind: ReleaseKind, name: &str) -> Option<usize> {
-        self.releases.iter().position(|release| release.kind == kind && release.what == name)
+        self.releases
+            .iter()
+            .position(|release| release.kind == kind && release.what == name)
     }
 
     fn groups(&self, who: &Principal, values: &[Value], named: &mut Vec<Party>) -> Vec<Group> {
-        let one_party = |party| vec![Group { parties: vec![party], ..Group::default() }];
+        let one_party = |party| {
+            vec![Group {
+                parties: vec![party],
+                ..Group::default()
+            }]
+        };
         match who {
             Principal::All => vec![Group::default()],
             Principal::Nobody => Vec::new(),
-            Principal::Operators(count) => vec![Group { operators: *count, ..Group::default() }],
+            Principal::Operators(count) => vec![Group {
+                operators: *count,
+                ..Group::default()
+            }],
             &Principal::Role(role) if self.program.interface.roles[usize::from(role)].family => {
-                vec![Group { roles: vec![role], ..Group::default() }]
+                vec![Group {
+                    roles: vec![role],
+                    ..Group::default()
+                }]
             }
             &Principal::Role(role) => {
                 named.push(Party { role, number: 0 });
@@ -105,11 +129,16 @@ impl<'a> Case<'a> {
                 let party = Party::from_word(values[party.index()].word());
                 named.push(party);
                 let is_absent = when.is_some_and(|when| values[when.index()].word() == 0);
-                if is_absent { Vec::new() } else { one_party(party) }
+                if is_absent {
+                    Vec::new()
+                } else {
+                    one_party(party)
+                }
             }
-            Principal::Either(parts) => {
-                parts.iter().flat_map(|part| self.groups(part, values, named)).collect()
-            }
+            Principal::Either(parts) => parts
+                .iter()
+                .flat_map(|part| self.groups(part, values, named))
+                .collect(),
             Principal::Together(parts) => {
                 let mut all = vec![Group::default()];
                 for part in parts {
@@ -149,20 +178,31 @@ impl<'a> Case<'a> {
         match &statement.op {
             Op::Declassify { to, when, .. } => {
                 let result = statement.results[0];
-                let release =
-                    *self.by_result.get(&result).unwrap_or_else(|| panic!("{}: one is left out", self.title));
+                let release = *self
+                    .by_result
+                    .get(&result)
+                    .unwrap_or_else(|| panic!("{}: one is left out", self.title));
                 let mut named = Vec::new();
-                let mut readers =
-                    to.read.as_ref().map_or(Vec::new(), |read| self.groups(&read.who, values, &mut named));
+                let mut readers = to.read.as_ref().map_or(Vec::new(), |read| {
+                    self.groups(&read.who, values, &mut named)
+                });
                 let is_withheld = when.is_some_and(|when| of(when).word() == 0);
                 if is_withheld {
                     readers.retain(|group| group.parties.is_empty());
                 }
                 events.push(event(release, result, of(result), readers, named));
             }
-            Op::Output { output, to, when, values, .. } => {
+            Op::Output {
+                output,
+                to,
+                when,
+                values,
+                ..
+            } => {
                 let name = &self.program.interface.outputs[*output].name;
-                let release = self.release_named(ReleaseKind::Output, name).expect("every output is listed");
+                let release = self
+                    .release_named(ReleaseKind::Output, name)
+                    .expect("every output is listed");
                 let rows = match to.map(of) {
                     Some(Value::List(parties)) => (0..parties.len()).map(Some).collect(),
                     _ => vec![None],
@@ -174,7 +214,10 @@ impl<'a> Case<'a> {
                     }
                     let parties = Vec::from_iter(to.map(|to| Party::from_word(cell(to).word())));
                     for &var in values {
-                        let readers = vec![Group { parties: parties.clone(), ..Group::default() }];
+                        let readers = vec![Group {
+                            parties: parties.clone(),
+                            ..Group::default()
+                        }];
                         events.push(event(release, var, cell(var), readers, parties.clone()));
                     }
                 }
@@ -191,12 +234,18 @@ impl<'a> Case<'a> {
         for round in 0..workload.rounds {
             for listing in workload.listings(round) {
                 let watcher = |statement: &Statement, values: &[Value]| {
-                    events.borrow_mut().extend(self.events_of(statement, values, round, &listing.parameters));
+                    events.borrow_mut().extend(self.events_of(
+                        statement,
+                        values,
+                        round,
+                        &listing.parameters,
+                    ));
                 };
                 let key = self.program.interface.state_key_of(&listing.parameters);
                 let state = states.remove(&key);
-                let mut auction = Auction::new(self.program, listing.auction, &listing.parameters, state)
-                    .watched_by(&watcher);
+                let mut auction =
+                    Auction::new(self.program, listing.auction, &listing.parameters, state)
+                        .watched_by(&watcher);
                 for stage in (0..).take(self.program.stages.len()) {
                     let place = (round, listing.auction, stage);
                     let rows = workload
@@ -223,14 +272,22 @@ impl<'a> Case<'a> {
             Who::AnyMember { role } => self.is_of_role(party, role),
             Who::AllMembers { .. } => false,
             Who::Constant { party: name } => {
-                interface.party_named(name).or(interface.party_named(&format!("{name}-0"))) == Some(party)
+                interface
+                    .party_named(name)
+                    .or(interface.party_named(&format!("{name}-0")))
+                    == Some(party)
             }
             Who::Parameter { name, .. } => interface.parameter_words().any(|(field, words)| {
                 field.name == *name && event.parameters[words].contains(&party.to_word())
             }),
             Who::Sender { input } => {
-                let declared = interface.inputs.iter().find(|declared| declared.name == *input);
-                declared.is_some_and(|declared| interface.may_give(declared, party, 0, &event.parameters))
+                let declared = interface
+                    .inputs
+                    .iter()
+                    .find(|declared| declared.name == *input);
+                declared.is_some_and(|declared| {
+                    interface.may_give(declared, party, 0, &event.parameters)
+                })
             }
             Who::Computed { can_be, .. } => can_be.iter().any(|who| self.can_be(who, party, event)),
         }
@@ -240,7 +297,11 @@ impl<'a> Case<'a> {
         let is_in_group = |who: &Who| {
             let by_role = matches!(who, Who::AnyMember { role }
                 if group.roles.iter().any(|&of| self.program.interface.role_named(role) == Some(of)));
-            by_role || group.parties.iter().any(|&party| self.can_be(who, party, event))
+            by_role
+                || group
+                    .parties
+                    .iter()
+                    .any(|&party| self.can_be(who, party, event))
         };
         recipient.operators <= group.operators && recipient.parties.iter().all(is_in_group)
     }
@@ -250,10 +311,21 @@ impl<'a> Case<'a> {
         let release = &self.releases[event.release];
         let faults = self.program.interface.committee.faults();
         let mut singles = BTreeSet::new();
-        for group in event.readers.iter().filter(|group| usize::from(group.operators) <= faults) {
-            let covering = release.recipients.iter().find(|recipient| self.covers(recipient, group, event));
-            let covering = covering.unwrap_or_else(|| panic!("{}\n{group:?} gets {release:#?}", self.title));
-            counts.add(COMPUTED, matches!(covering.parties[..], [Who::Computed { .. }]).into());
+        for group in event
+            .readers
+            .iter()
+            .filter(|group| usize::from(group.operators) <= faults)
+        {
+            let covering = release
+                .recipients
+                .iter()
+                .find(|recipient| self.covers(recipient, group, event));
+            let covering =
+                covering.unwrap_or_else(|| panic!("{}\n{group:?} gets {release:#?}", self.title));
+            counts.add(
+                COMPUTED,
+                matches!(covering.parties[..], [Who::Computed { .. }]).into(),
+            );
             if let ([party], [], 0) = (&group.parties[..], &group.roles[..], group.operators) {
                 singles.insert(*party);
             }
@@ -274,7 +346,9 @@ impl<'a> Case<'a> {
         let statement =
             statements.find(|it| matches!(it.op, Op::Input { input: other, .. } if other == input));
         let name = statement.and_then(|it| self.program[it.results[2 + column]].name.as_deref());
-        name.and_then(|name| name.split(['[', '?']).next()).expect("a column has a name").to_owned()
+        name.and_then(|name| name.split(['[', '?']).next())
+            .expect("a column has a name")
+            .to_owned()
     }
 
     /// What: for each part that is said to be as it was sent, some part only ever holds such words.
@@ -282,12 +356,21 @@ impl<'a> Case<'a> {
         let mut sent: BTreeMap<String, BTreeSet<u64>> = BTreeMap::new();
         for row in &workload.rows {
             for (column, &word) in row.words.iter().flatten().enumerate() {
-                sent.entry(self.field(row.input, column)).or_default().insert(word);
+                sent.entry(self.field(row.input, column))
+                    .or_default()
+                    .insert(word);
             }
         }
         let mut released: BTreeMap<usize, BTreeMap<Var, Vec<u64>>> = BTreeMap::new();
         for event in events {
-            flatten(&event.value, released.entry(event.release).or_default().entry(event.var).or_default());
+            flatten(
+                &event.value,
+                released
+                    .entry(event.release)
+                    .or_default()
+                    .entry(event.var)
+                    .or_default(),
+            );
         }
         for (release, parts) in released {
             let release = &self.releases[release];
@@ -296,16 +379,26 @@ impl<'a> Case<'a> {
                 continue;
             }
             for fields in &release.as_sent {
-                let was_sent =
-                    |word| fields.iter().any(|field| sent.get(field).is_some_and(|all| all.contains(word)));
-                let holds = parts.values().any(|words| words.iter().all(|word| *word == 0 || was_sent(word)));
-                assert!(holds, "{}\n{fields:?} is not in {parts:?} of {release:#?}", self.title);
+                let was_sent = |word| {
+                    fields
+                        .iter()
+                        .any(|field| sent.get(field).is_some_and(|all| all.contains(word)))
+                };
+                let holds = parts
+                    .values()
+                    .any(|words| words.iter().all(|word| *word == 0 || was_sent(word)));
+                assert!(
+                    holds,
+                    "{}\n{fields:?} is not in {parts:?} of {release:#?}",
+                    self.title
+                );
                 counts.add(AS_SENT, 1);
             }
         }
     }
 
-    /// Whose: a release that one bid changes lists that field, and calls it the recipient's own only if it is.
+    /// Whose: a release that one bid changes lists that field, and calls it the recipient's own
+    /// only if it is.
     fn check_secrets(
         &self,
         changed: &Row,
@@ -319,15 +412,19 @@ impl<'a> Case<'a> {
             let release = &self.releases[event.release];
             let is_earlier = changed.round < event.round;
             let owner = release.secrets.iter().find_map(|secret| match secret {
-                Secret::Bid { field, in_earlier_rounds, only_of_recipient, .. }
-                    if *field == changed_field && *in_earlier_rounds == is_earlier =>
-                {
+                Secret::Bid {
+                    field,
+                    in_earlier_rounds,
+                    only_of_recipient,
+                    ..
+                } if *field == changed_field && *in_earlier_rounds == is_earlier => {
                     Some(*only_of_recipient)
                 }
                 _ => None,
             });
-            let owner =
-                owner.unwrap_or_else(|| panic!("{}\n`{changed_field}` changes {release:#?}", self.title));
+            let owner = owner.unwrap_or_else(|| {
+                panic!("{}\n`{changed_field}` changes {release:#?}", self.title)
+            });
             counts.add(LISTED, 1);
             counts.add(EARLIER, is_earlier.into());
             let is_named = event.named.contains(&changed.party);
@@ -336,27 +433,48 @@ impl<'a> Case<'a> {
                 counts.add(OTHERS, (is_per_row && !is_named).into());
                 continue;
             };
-            let can_be_owner =
-                release.recipients[owner].parties.iter().any(|who| self.can_be(who, changed.party, event));
-            // An output is one statement for each of its recipients, so the owner may get it by another.
-            let is_one_of_several = release.kind == ReleaseKind::Output && release.recipients.len() > 1;
+            let can_be_owner = release.recipients[owner]
+                .parties
+                .iter()
+                .any(|who| self.can_be(who, changed.party, event));
+            // An output is one statement for each of its recipients, so the owner may get it by
+            // another.
+            let is_one_of_several =
+                release.kind == ReleaseKind::Output && release.recipients.len() > 1;
             let is_own = can_be_owner && (is_named || is_one_of_several);
-            assert!(is_own, "{}\n{:?} changes for {:?} {release:#?}", self.title, changed.party, event.named);
+            assert!(
+                is_own,
+                "{}\n{:?} changes for {:?} {release:#?}",
+                self.title, changed.party, event.named
+            );
             counts.add(OWN, is_per_row.into());
         }
     }
 
     fn is_open(&self, input: usize) -> bool {
-        let release = self.release_named(ReleaseKind::Input, &self.program.interface.inputs[input].name);
-        release.is_some_and(|release| self.releases[release].recipients.iter().any(Recipient::is_everyone))
+        let release = self.release_named(
+            ReleaseKind::Input,
+            &self.program.interface.inputs[input].name,
+        );
+        release.is_some_and(|release| {
+            self.releases[release]
+                .recipients
+                .iter()
+                .any(Recipient::is_everyone)
+        })
     }
 
     fn check(&self, seed: u64, counts: &mut Counts) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let interface = &self.program.interface;
         for _ in 0..WORKLOADS {
-            let plan =
-                Arbitrary { seed: rng.random(), auctions: 1, members: 3, slots: 2, ..Arbitrary::default() };
+            let plan = Arbitrary {
+                seed: rng.random(),
+                auctions: 1,
+                members: 3,
+                slots: 2,
+                ..Arbitrary::default()
+            };
             let workload = plan.generate(interface);
             let random_word = rng.random();
             let before = self.run(&workload, random_word);
@@ -380,7 +498,9 @@ impl<'a> Case<'a> {
                 let columns = interface.inputs[row.input].shape.columns();
                 let column = rng.random_range(..columns.len());
                 let scalar = columns[column].scalar;
-                let Some(words) = &mut row.words else { continue };
+                let Some(words) = &mut row.words else {
+                    continue;
+                };
                 // An open input is public already, and few words are parties.
                 if self.is_open(row.input) || scalar == Scalar::Party {
                     continue;
@@ -393,11 +513,15 @@ impl<'a> Case<'a> {
     }
 }
 
-/// The events that differ, up to the first that everyone sees. What differs later may follow from that one.
+/// The events that differ, up to the first that everyone sees. What differs later may follow from
+/// that one.
 fn differences<'e>(before: &'e [Event], after: &[Event]) -> Vec<&'e Event> {
     let mut differences = Vec::new();
     for (before, after) in before.iter().zip(after) {
-        assert_eq!(before.var, after.var, "what is handed over, and in which order, is public");
+        assert_eq!(
+            before.var, after.var,
+            "what is handed over, and in which order, is public"
+        );
         if before.value != after.value {
             differences.push(before);
             if before.is_public() {
@@ -431,9 +555,14 @@ fn explain_says_what_random_programs_release() {
 #[test]
 fn explain_says_what_the_examples_and_the_misleading_programs_release() {
     let mut sources = examples::all();
-    for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/misleading")).unwrap() {
+    for entry in
+        fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/misleading")).unwrap()
+    {
         let path = entry.unwrap().path();
-        sources.push((path.display().to_string(), fs::read_to_string(path).unwrap()));
+        sources.push((
+            path.display().to_string(),
+            fs::read_to_string(path).unwrap(),
+        ));
     }
     let mut counts = Counts::default();
     for (name, source) in &sources {

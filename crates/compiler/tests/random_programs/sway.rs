@@ -1,4 +1,5 @@
-//! If changing one thing alone changes an output or an abort, `explain` must have listed that thing.
+//! If changing one thing alone changes an output or an abort, `explain` must have listed that
+//! thing.
 
 use super::{Counts, programs};
 use bulkhead_compiler::explain::{Means, Release, ReleaseKind};
@@ -49,17 +50,32 @@ struct Outcome {
 
 /// Small numbers tie, index and bound loops, where large ones do nothing.
 fn word(scalar: Scalar, rng: &mut StdRng) -> u64 {
-    let word = if rng.random_bool(0.5) { rng.random_range(..5u64) } else { rng.random() };
+    let word = if rng.random_bool(0.5) {
+        rng.random_range(..5u64)
+    } else {
+        rng.random()
+    };
     word & scalar.mask()
 }
 
 fn member(program: &Program, role: u8, rng: &mut StdRng) -> Party {
-    let members = if program.interface.roles[usize::from(role)].family { MEMBERS } else { 1 };
-    Party { role, number: rng.random_range(..members) }
+    let members = if program.interface.roles[usize::from(role)].family {
+        MEMBERS
+    } else {
+        1
+    };
+    Party {
+        role,
+        number: rng.random_range(..members),
+    }
 }
 
 fn anyone(program: &Program, rng: &mut StdRng) -> Party {
-    member(program, rng.random_range(..program.interface.roles.len() as u8), rng)
+    member(
+        program,
+        rng.random_range(..program.interface.roles.len() as u8),
+        rng,
+    )
 }
 
 /// The generator's parameters are one word each.
@@ -90,12 +106,24 @@ impl Round {
         let input = rng.random_range(..program.interface.inputs.len());
         let declared = &program.interface.inputs[input];
         let party = anyone(program, rng);
-        let slot = if declared.slots > 1 { rng.random_range(..SLOTS) } else { 0 };
-        if !program.interface.may_give(declared, party, slot, &self.parameters) {
+        let slot = if declared.slots > 1 {
+            rng.random_range(..SLOTS)
+        } else {
+            0
+        };
+        if !program
+            .interface
+            .may_give(declared, party, slot, &self.parameters)
+        {
             return None;
         }
         if self.bids.remove(&(input, party, slot)).is_none() {
-            let words = declared.shape.columns().iter().map(|column| word(column.scalar, rng)).collect();
+            let words = declared
+                .shape
+                .columns()
+                .iter()
+                .map(|column| word(column.scalar, rng))
+                .collect();
             self.bids.insert((input, party, slot), words);
         }
         Some(input)
@@ -104,9 +132,17 @@ impl Round {
     fn change(&mut self, program: &Program, rng: &mut StdRng) -> Option<Change> {
         let interface = &program.interface;
         let of_input = |through, input: usize, field| {
-            Some(Change { through, input: Some(interface.inputs[input].name.clone()), field })
+            Some(Change {
+                through,
+                input: Some(interface.inputs[input].name.clone()),
+                field,
+            })
         };
-        let some_bid = self.bids.keys().copied().nth(rng.random_range(..=self.bids.len()));
+        let some_bid = self
+            .bids
+            .keys()
+            .copied()
+            .nth(rng.random_range(..=self.bids.len()));
         match rng.random_range(..10u8) {
             0..=2 => {
                 let bid @ (input, ..) = some_bid?;
@@ -119,7 +155,12 @@ impl Round {
                 let bid @ (input, party, _) = some_bid?;
                 let moved = (input, party, rng.random_range(..SLOTS));
                 if self.bids.contains_key(&moved)
-                    || !interface.may_give(&interface.inputs[input], party, moved.2, &self.parameters)
+                    || !interface.may_give(
+                        &interface.inputs[input],
+                        party,
+                        moved.2,
+                        &self.parameters,
+                    )
                 {
                     return None;
                 }
@@ -130,8 +171,13 @@ impl Round {
             5 | 6 => of_input(Means::Presence, self.toggle_bid(program, rng)?, None),
             7 => {
                 // Any other equivocator only loses its bids, which is a change of presence.
-                self.equivocators.push(interface.blame([anyone(program, rng)], &self.parameters)?);
-                Some(Change { through: Means::Equivocation, input: None, field: None })
+                self.equivocators
+                    .push(interface.blame([anyone(program, rng)], &self.parameters)?);
+                Some(Change {
+                    through: Means::Equivocation,
+                    input: None,
+                    field: None,
+                })
             }
             8 => {
                 let place = rng.random_range(..=self.parameters.len());
@@ -142,11 +188,19 @@ impl Round {
                     self.number += 1;
                     "auction".into()
                 };
-                Some(Change { through: Means::Listing, input: None, field: Some(field) })
+                Some(Change {
+                    through: Means::Listing,
+                    input: None,
+                    field: Some(field),
+                })
             }
             _ => {
                 self.random_word = rng.random();
-                Some(Change { through: Means::Chance, input: None, field: None })
+                Some(Change {
+                    through: Means::Chance,
+                    input: None,
+                    field: None,
+                })
             }
         }
     }
@@ -162,7 +216,12 @@ impl Round {
                 if usize::from(declared.stage) == stage
                     && interface.may_give(declared, party, slot, &self.parameters)
                 {
-                    bids.push(Bid { input, party, slot, words });
+                    bids.push(Bid {
+                        input,
+                        party,
+                        slot,
+                        words,
+                    });
                 }
             }
             match auction.stage(&bids, &self.equivocators, &mut || self.random_word) {
@@ -170,10 +229,16 @@ impl Round {
                     outcome.abort.get_or_insert((stage, guilty));
                 }
                 Verdict::Result { public, private } => {
-                    let private = private.into_iter().map(|(party, outputs)| (Some(party), outputs));
+                    let private = private
+                        .into_iter()
+                        .map(|(party, outputs)| (Some(party), outputs));
                     for (recipient, outputs) in private.chain([(None, public)]) {
                         for (name, value) in outputs {
-                            outcome.outputs.entry(name).or_default().insert(recipient, value);
+                            outcome
+                                .outputs
+                                .entry(name)
+                                .or_default()
+                                .insert(recipient, value);
                         }
                     }
                 }
@@ -185,7 +250,8 @@ impl Round {
 
 fn column_name(program: &Program, wanted: usize, column: usize) -> Option<String> {
     let mut statements = program.stages.iter().flatten();
-    let input = statements.find(|it| matches!(it.op, Op::Input { input, .. } if input == wanted))?;
+    let input =
+        statements.find(|it| matches!(it.op, Op::Input { input, .. } if input == wanted))?;
     program[input.results[2 + column]].name.clone()
 }
 
@@ -207,7 +273,10 @@ impl Change {
             sway.through == self.through
                 && sway.input == self.input
                 && sway.in_earlier_rounds == in_earlier_rounds
-                && self.field.as_ref().is_none_or(|field| sway.fields.contains(field))
+                && self
+                    .field
+                    .as_ref()
+                    .is_none_or(|field| sway.fields.contains(field))
         })
     }
 }
@@ -217,20 +286,29 @@ fn explain_lists_whatever_changes_an_output_or_an_abort() {
     let mut counts = Counts::default();
     programs(2 << 32, &mut counts, |counts, source, split, seed| {
         let program = split.central();
-        let releases = split.explain(Source { path: "drawn.bh", text: source }).releases;
+        let releases = split
+            .explain(Source {
+                path: "drawn.bh",
+                text: source,
+            })
+            .releases;
         let of_kind = |kind| releases.iter().filter(move |release| release.kind == kind);
         let rng = &mut StdRng::seed_from_u64(seed);
         for _ in 0..WORLDS {
-            let parameters: Vec<_> =
-                (0..program.interface.parameters.len()).map(|place| parameter(program, place, rng)).collect();
+            let parameters: Vec<_> = (0..program.interface.parameters.len())
+                .map(|place| parameter(program, place, rng))
+                .collect();
             let number = rng.random_range(..4);
-            let rounds: Vec<_> =
-                (0..ROUNDS).map(|_| Round::draw(program, &parameters, number, rng)).collect();
+            let rounds: Vec<_> = (0..ROUNDS)
+                .map(|_| Round::draw(program, &parameters, number, rng))
+                .collect();
             let before = last_outcome(program, &rounds);
             for _ in 0..CHANGES {
                 let mut changed = rounds.clone();
                 let round = rng.random_range(..ROUNDS);
-                let Some(change) = changed[round].change(program, rng) else { continue };
+                let Some(change) = changed[round].change(program, rng) else {
+                    continue;
+                };
                 let after = last_outcome(program, &changed);
                 let is_earlier = round + 1 < ROUNDS;
                 for output in of_kind(ReleaseKind::Output) {
@@ -246,18 +324,30 @@ fn explain_lists_whatever_changes_an_output_or_an_abort() {
                     counts.add("changes that were rightly not listed", (!is_listed).into());
                 }
                 if before.abort != after.abort {
-                    let is_listed =
-                        of_kind(ReleaseKind::Abort).any(|abort| change.is_listed_in(abort, is_earlier));
-                    assert!(is_listed, "seed {seed}: {change:?} in round {round} sways an abort\n{source}");
+                    let is_listed = of_kind(ReleaseKind::Abort)
+                        .any(|abort| change.is_listed_in(abort, is_earlier));
+                    assert!(
+                        is_listed,
+                        "seed {seed}: {change:?} in round {round} sways an abort\n{source}"
+                    );
                     counts.add("aborts swayed", 1);
                 }
             }
         }
     });
-    let means =
-        [Means::Value, Means::Slot, Means::Presence, Means::Equivocation, Means::Listing, Means::Chance];
-    let others =
-        ["outputs swayed from an earlier round", "aborts swayed", "changes that were rightly not listed"];
+    let means = [
+        Means::Value,
+        Means::Slot,
+        Means::Presence,
+        Means::Equivocation,
+        Means::Listing,
+        Means::Chance,
+    ];
+    let others = [
+        "outputs swayed from an earlier round",
+        "aborts swayed",
+        "changes that were rightly not listed",
+    ];
     let means = means.map(|means| format!("outputs swayed through {means:?}"));
     counts.require(means.into_iter().chain(others.map(String::from)));
 }

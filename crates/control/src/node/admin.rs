@@ -50,9 +50,16 @@ impl Node {
     }
 
     async fn drain(&mut self, worker: String, drain: bool) -> Result<(), Error> {
-        let is_known = self.workers_status().iter().any(|known| known.address == worker);
+        let is_known = self
+            .workers_status()
+            .iter()
+            .any(|known| known.address == worker);
         let draining = &mut self.vault.contents.layout.draining;
-        let changed = if drain { is_known && draining.insert(worker) } else { draining.remove(&worker) };
+        let changed = if drain {
+            is_known && draining.insert(worker)
+        } else {
+            draining.remove(&worker)
+        };
         if changed {
             self.vault.save().await?;
         }
@@ -64,7 +71,12 @@ impl Node {
         if self.readers.len() < READERS_MAX {
             let history = self.log.history();
             self.readers.push(self.seat.host.spawn(async move {
-                let finals = history.after(after).await.iter().map(codec::encode).collect();
+                let finals = history
+                    .after(after)
+                    .await
+                    .iter()
+                    .map(codec::encode)
+                    .collect();
                 admin.send(codec::encode(&Reply::Log { after, finals }));
             }));
         }
@@ -72,7 +84,7 @@ impl Node {
 
     pub(super) fn status(&self) -> Status {
         let log = self.log.status();
-        let peer = |peer: &bulkhead_log::PeerStatus| PeerStatus {
+        let peer = |peer: &bulkhead_consensus::PeerStatus| PeerStatus {
             operator: peer.operator,
             round_trip_us: peer.round_trip.map(|span| span.as_micros() as u64),
             folder: self.ledger.control_folder(peer.operator).generation,
@@ -87,7 +99,7 @@ impl Node {
             epoch: self.ledger.epoch(),
             seeds: self.epochs.held.keys().copied().collect(),
             ceremony_awaits: self.epochs.awaited(),
-            leader: Some(bulkhead_log::leader(self.seat.committee, log.view)),
+            leader: Some(bulkhead_consensus::leader(self.seat.committee, log.view)),
             log_tip: log.tip,
             log_view: log.view,
             log_pending: log.pending_entries as u64,
@@ -102,9 +114,14 @@ impl Node {
                 .map(|deployment| self.describe(deployment))
                 .collect(),
             motions: self.motions.status(),
-            named: self.ledger.named().iter().copied().collect(),
+            blamed: self.ledger.blamed().iter().copied().collect(),
             worker_memory_bytes: self.seat.config.policy.memory_bytes(),
-            grace_ms: self.seat.config.policy.grace().map(|grace| grace.as_millis() as u64),
+            grace_ms: self
+                .seat
+                .config
+                .policy
+                .grace()
+                .map(|grace| grace.as_millis() as u64),
             grace_used: self.vault.contents.grace_used.clone().into_iter().collect(),
             sent_bytes: self.seat.host.sent_bytes(),
         }
@@ -112,14 +129,18 @@ impl Node {
 
     fn describe(&self, deployment: &Deployment) -> DeploymentStatus {
         let open = deployment.first_open();
-        let scheduled = deployment.schedule.close_of(open, deployment.program.form.stages);
+        let scheduled = deployment
+            .schedule
+            .close_of(open, deployment.program.form.stages);
         let last_close = deployment.closes_of(open).max().unwrap_or(scheduled);
         DeploymentStatus {
             id: deployment.id,
             name: deployment.program.name.clone(),
             circuits: deployment.circuits(),
             open,
-            closes: Some(last_close).filter(|close| *close != Time::NEVER).map(|close| close.unix_micros),
+            closes: Some(last_close)
+                .filter(|close| *close != Time::NEVER)
+                .map(|close| close.unix_micros),
             period_ms: deployment.schedule.period.as_millis() as u64,
             close_moved_ms: last_close.since(scheduled).as_millis() as u64,
             last_round: deployment.last_round(),

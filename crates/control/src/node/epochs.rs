@@ -1,49 +1,52 @@
 //! Seeds after the first ceremony: renewing them, getting lost ones back, and erasing old ones.
 //!
-//! A ceremony for the next epoch starts when our seeds are old, when our administrator says so, or when
-//! t + 1 peers have started. It is tied to the control nodes' lives, and the log refuses its outcome after
-//! any of them has ended. So we sign once for each attempt, and may drop the seeds of the attempt before.
-//! While it cannot finish, the old epoch goes on.
+//! A ceremony for the next epoch starts when our seeds are old, when our administrator says so, or
+//! when t + 1 peers have started. It is tied to the control nodes' incarnations, and the log
+//! refuses its outcome after any of them has ended. So we sign once for each attempt, and may drop
+//! the seeds of the attempt before. While it cannot finish, the old epoch goes on.
 //!
-//! A seed counts only if it opens the log's commitment, whether it came from our disk or from a peer.
+//! A seed counts only if it opens the log's commitment, whether it came from our disk or from a
+//! peer.
 //!
-//! Seeds that no window needs are kept a while for bidders, whose private results cannot be read without them.
-//! So those are fetched back too, unless t + 1 peers say that they have erased them.
+//! Seeds that no window needs are kept a while for bidders, whose private results cannot be read
+//! without them. So those are fetched back too, unless t + 1 peers say that they have erased them.
 
 use super::{Node, workers::posts};
 use crate::{
     Error,
     ceremony::{Ceremony, Draw, HeldSeeds},
     message::{Message, Part},
-    placement::Post,
+    placement::ShardKey,
     vault::Contents,
 };
-use bulkhead_primitives::{Digest, Epoch, Instant, OperatorId, Shard, Statement, Window};
+use bulkhead_mpc_core::{Holders, Seed, Seeds};
+use bulkhead_primitives::{Digest, Instant, OperatorId, SeedEpoch, Shard, Statement, Window};
 use bulkhead_protocol::{
     genesis::{NewEpoch, Unanimous},
     ledger::{Deployment, Entry, Ledger},
     timing,
 };
-use bulkhead_sharing::{Holders, Seed, Seeds};
 use std::{collections::BTreeMap, mem, time::Duration};
 
-/// How often the age of unused seeds is saved before they go. A restart puts their erasure off by one such part.
+/// How often the age of unused seeds is saved before they go. A restart puts their erasure off by
+/// one such part.
 const AGE_SAVES: u32 = 240;
 
 pub(super) struct Epochs {
     /// Complete, and checked against the log.
-    pub held: BTreeMap<Epoch, Seeds>,
+    pub held: BTreeMap<SeedEpoch, Seeds>,
     /// When we first saw the log's epoch.
     began: Instant,
-    /// When we last added to the ages of unused epochs, and how much we have added since we saved them.
+    /// When we last added to the ages of unused epochs, and how much we have added since we saved
+    /// them.
     aged: Instant,
     unsaved: Duration,
     /// The first epoch that each peer says it has not erased.
-    peers_keep_from: BTreeMap<OperatorId, Epoch>,
+    peers_keep_from: BTreeMap<OperatorId, SeedEpoch>,
     /// For each shard, the first window whose record our worker lacks.
-    unstored: BTreeMap<Post, Window>,
+    unstored: BTreeMap<ShardKey, Window>,
     /// The epoch that has been called for.
-    called: Option<Epoch>,
+    called: Option<SeedEpoch>,
     /// The attempt that each peer last took part in.
     callers: BTreeMap<OperatorId, Digest>,
     renewal: Option<Renewal>,
@@ -78,56 +81,91 @@ impl Epochs {
     }
 
     pub fn awaited(&self) -> Option<Vec<OperatorId>> {
-        self.renewal.as_ref().map(|renewal| renewal.ceremony.awaited())
+        self.renewal
+            .as_ref()
+            .map(|renewal| renewal.ceremony.awaited())
     }
 }
 
 fn attempt(ledger: &Ledger) -> Digest {
-    Digest::of("ceremony attempt", &(ledger.epoch() + 1, ledger.control_lives()))
+    Digest::of(
+        "ceremony attempt",
+        &(ledger.epoch() + 1, ledger.control_incarnations()),
+    )
 }
 
-fn opens_commitment(ledger: &Ledger, epoch: Epoch, holders: Holders, seed: &Seed) -> bool {
+fn opens_commitment(ledger: &Ledger, epoch: SeedEpoch, holders: Holders, seed: &Seed) -> bool {
     let commitments = ledger.seed_commitments(epoch).unwrap_or_default();
-    let mut named = Holders::all(ledger.roster().committee()).zip(commitments);
-    named.any(|(name, commitment)| name == holders && *commitment == seed.commitment(epoch, holders))
+    let mut blamed = Holders::all(ledger.roster().committee()).zip(commitments);
+    blamed
+        .any(|(name, commitment)| name == holders && *commitment == seed.commitment(epoch, holders))
 }
 
 impl Node {
-    pub(super) fn epoch_began(&mut self, epoch: Epoch) {
+    pub(super) fn epoch_began(&mut self, epoch: SeedEpoch) {
         tracing::info!(path = "new-epoch", epoch, "the log has fixed new seeds");
         (self.epochs.began, self.epochs.renewal) = (self.seat.host.now(), None);
     }
 
-    pub(super) fn call_for_epoch(&mut self, epoch: Epoch) {
+    pub(super) fn call_for_epoch(&mut self, epoch: SeedEpoch) {
         self.epochs.called = Some(epoch);
         self.keep_renewing();
     }
 
     pub(super) fn keep_renewing(&mut self) {
         self.join_renewal();
-        if let Some(Renewal { attempt, ceremony, .. }) = &self.epochs.renewal {
+        if let Some(Renewal {
+            attempt, ceremony, ..
+        }) = &self.epochs.renewal
+        {
             for peer in self.seat.peers() {
-                self.door.send(peer, &Message::Renewing { attempt: *attempt, part: ceremony.part_for(peer) });
+                self.endpoint.send(
+                    peer,
+                    &Message::Renewing {
+                        attempt: *attempt,
+                        part: ceremony.part_for(peer),
+                    },
+                );
             }
         }
     }
 
     /// Returns whether a ceremony has just begun.
     fn join_renewal(&mut self) -> bool {
-        let (attempt, next, epochs) = (attempt(&self.ledger), self.ledger.epoch() + 1, &mut self.epochs);
+        let (attempt, next, epochs) = (
+            attempt(&self.ledger),
+            self.ledger.epoch() + 1,
+            &mut self.epochs,
+        );
         let (committee, me, host) = (self.seat.committee, self.seat.me, &self.seat.host);
         epochs.renewal.take_if(|renewal| renewal.attempt != attempt);
-        let is_old = host.now().since(epochs.began) >= Duration::from_secs(self.seat.config.policy.epoch_s);
+        let is_old =
+            host.now().since(epochs.began) >= Duration::from_secs(self.seat.config.policy.epoch_s);
         if is_old
-            || epochs.callers.values().filter(|theirs| **theirs == attempt).count() >= committee.witnesses()
+            || epochs
+                .callers
+                .values()
+                .filter(|theirs| **theirs == attempt)
+                .count()
+                >= committee.one_honest()
         {
             epochs.called = Some(next);
         }
-        // Until the log has this life, an earlier one may have signed in this attempt.
-        let begins = epochs.renewal.is_none() && epochs.called == Some(next) && self.rejoin.is_recorded();
+        // Until the log has this incarnation, an earlier one may have signed in this attempt.
+        let begins =
+            epochs.renewal.is_none() && epochs.called == Some(next) && self.rejoin.is_recorded();
         if begins {
-            let ceremony = Ceremony::new(committee, me, next, Draw::new(committee, me, &mut host.rng()));
-            epochs.renewal = Some(Renewal { attempt, ceremony, signed: None });
+            let ceremony = Ceremony::new(
+                committee,
+                me,
+                next,
+                Draw::new(committee, me, &mut host.rng()),
+            );
+            epochs.renewal = Some(Renewal {
+                attempt,
+                ceremony,
+                signed: None,
+            });
         }
         begins
     }
@@ -140,7 +178,12 @@ impl Node {
     ) -> Result<(), Error> {
         self.epochs.callers.insert(from, attempt);
         let mut changed = self.join_renewal();
-        let Some(renewal) = self.epochs.renewal.as_mut().filter(|renewal| renewal.attempt == attempt) else {
+        let Some(renewal) = self
+            .epochs
+            .renewal
+            .as_mut()
+            .filter(|renewal| renewal.attempt == attempt)
+        else {
             return Ok(());
         };
         changed |= renewal.ceremony.hear(from, part);
@@ -148,16 +191,24 @@ impl Node {
             let (epoch, roster) = (self.ledger.epoch() + 1, self.ledger.roster().clone());
             self.vault.contents.seeds.insert(epoch, outcome.seeds);
             self.vault.save().await?;
-            let statement =
-                NewEpoch { epoch, lives: self.ledger.control_lives(), seeds: outcome.commitments };
+            let statement = NewEpoch {
+                epoch,
+                incarnations: self.ledger.control_incarnations(),
+                seeds: outcome.commitments,
+            };
             let digest = statement.digest(roster.genesis());
-            renewal.ceremony.signed(roster, digest, self.seat.key.sign(&digest));
+            renewal
+                .ceremony
+                .signed(roster, digest, self.seat.key.sign(&digest));
             (renewal.signed, changed) = (Some(statement), true);
         }
         if let Some(signatures) = renewal.ceremony.signatures()
             && let Some(statement) = renewal.signed.take()
         {
-            self.submit(&Entry::Epoch(Unanimous { statement, signatures }));
+            self.submit(&Entry::Epoch(Unanimous {
+                statement,
+                signatures,
+            }));
         }
         if changed {
             self.keep_renewing();
@@ -167,17 +218,25 @@ impl Node {
 
     pub(super) fn first_unstored_here(&self, deployment: &Deployment) -> Window {
         let of_shard = |post| self.epochs.unstored.get(&post).copied();
-        posts(deployment).map(of_shard).min().flatten().unwrap_or(Window::first(deployment.id))
+        posts(deployment)
+            .map(of_shard)
+            .min()
+            .flatten()
+            .unwrap_or(Window::first(deployment.id))
     }
 
     /// The first window that may yet be computed, or computed again.
     ///
-    /// Results are published before they are on any disk. So a window is over only when a quorum says that it has
-    /// stored the records, or the log shows it.
+    /// Results are published before they are on any disk. So a window is over only when a quorum
+    /// says that it has stored the records, or the log shows it.
     fn first_unfinished(&self, deployment: &Deployment) -> Window {
         let mut claims = vec![self.first_unstored_here(deployment)];
         for (_, standings) in self.standings.values() {
-            claims.extend(standings.get(deployment.id as usize).map(|standing| standing.unstored));
+            claims.extend(
+                standings
+                    .get(deployment.id as usize)
+                    .map(|standing| standing.unstored),
+            );
         }
         claims.sort_unstable();
 
@@ -189,23 +248,32 @@ impl Node {
     }
 
     /// A window needs its own epoch, and that of the window before, whose carried secrets it opens.
-    fn oldest_needed_epoch(&self) -> Epoch {
+    fn oldest_needed_epoch(&self) -> SeedEpoch {
         let needs = |deployment: &Deployment| {
             let next = self.first_unfinished(deployment);
-            let previous = next.previous(deployment.program.form.stages).unwrap_or(next);
-            (next.round < deployment.first_future_round()).then(|| deployment.epoch_of(previous.round))
+            let previous = next
+                .previous(deployment.program.form.stages)
+                .unwrap_or(next);
+            (next.round < deployment.first_future_round())
+                .then(|| deployment.epoch_of(previous.round))
         };
-        self.ledger.deployments().iter().filter_map(needs).min().unwrap_or(self.ledger.epoch())
+        self.ledger
+            .deployments()
+            .iter()
+            .filter_map(needs)
+            .min()
+            .unwrap_or(self.ledger.epoch())
     }
 
     /// The latest first.
-    pub(super) fn missing_epochs(&self) -> impl Iterator<Item = Epoch> {
+    pub(super) fn missing_epochs(&self) -> impl Iterator<Item = SeedEpoch> {
         (self.vault.contents.kept_from..=self.ledger.epoch())
             .rev()
             .filter(|epoch| !self.epochs.held.contains_key(epoch))
     }
 
-    /// Puts the vault's seeds to use once the log vouches for them, and erases those that have served.
+    /// Puts the vault's seeds to use once the log vouches for them, and erases those that have
+    /// served.
     pub(super) async fn keep_seeds(&mut self) -> Result<(), Error> {
         for (&epoch, seeds) in self.vault.contents.seeds.range(..=self.ledger.epoch()) {
             if !self.epochs.held.contains_key(&epoch)
@@ -222,8 +290,14 @@ impl Node {
         let before = self.first_epoch_to_keep();
         if before > self.vault.contents.kept_from {
             self.vault.contents.kept_from = before;
-            self.vault.contents.seeds.retain(|epoch, _| *epoch >= before);
-            self.vault.contents.unused_for.retain(|epoch, _| *epoch >= before);
+            self.vault
+                .contents
+                .seeds
+                .retain(|epoch, _| *epoch >= before);
+            self.vault
+                .contents
+                .unused_for
+                .retain(|epoch, _| *epoch >= before);
             self.vault.save().await?;
             self.epochs.held.retain(|epoch, _| *epoch >= before);
             self.workers.feed_erasure(before);
@@ -232,21 +306,32 @@ impl Node {
         Ok(())
     }
 
-    /// Only time in which bidders could fetch their keys counts. It is saved now and then, or a node that keeps
-    /// restarting would never erase anything.
+    /// Only time in which bidders could fetch their keys counts. It is saved now and then, or a
+    /// node that keeps restarting would never erase anything.
     async fn age_unused_epochs(&mut self) -> Result<(), Error> {
         let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
-        let longest_beat = self.resting_period() + self.seat.pulse();
-        let passed = now.since(mem::replace(&mut self.epochs.aged, now)).min(longest_beat);
-        if self.vault.contents.seeds.range(..needed).next().is_none() || !self.a_quorum_has_workers(now) {
+        let longest_heartbeat = self.resting_period() + self.seat.heartbeat();
+        let passed = now
+            .since(mem::replace(&mut self.epochs.aged, now))
+            .min(longest_heartbeat);
+        if self.vault.contents.seeds.range(..needed).next().is_none()
+            || !self.a_quorum_has_workers(now)
+        {
             return Ok(());
         }
-        let Contents { seeds, unused_for, .. } = &mut self.vault.contents;
+        let Contents {
+            seeds, unused_for, ..
+        } = &mut self.vault.contents;
         for (&epoch, _) in seeds.range(..needed) {
-            unused_for.entry(epoch).and_modify(|age| *age += passed).or_default();
+            unused_for
+                .entry(epoch)
+                .and_modify(|age| *age += passed)
+                .or_default();
         }
         self.epochs.unsaved += passed;
-        if self.epochs.unsaved > Duration::from_secs(self.seat.config.policy.old_seeds_s) / AGE_SAVES {
+        if self.epochs.unsaved
+            > Duration::from_secs(self.seat.config.policy.old_seeds_s) / AGE_SAVES
+        {
             self.epochs.unsaved = Duration::ZERO;
             self.vault.save().await?;
         }
@@ -256,41 +341,64 @@ impl Node {
     /// Where nothing is deployed, no worker is missed.
     fn a_quorum_has_workers(&self, now: Instant) -> bool {
         let ours = self.own_standings();
-        let recent = self.standings.values().filter(|(heard, _)| now.since(*heard) <= timing::GIVE_UP_AFTER);
+        let recent = self
+            .standings
+            .values()
+            .filter(|(heard, _)| now.since(*heard) <= timing::GIVE_UP_AFTER);
         let all = recent.map(|(_, theirs)| theirs).chain([&ours]);
-        let with_worker = all.filter(|its| its.is_empty() || its.iter().any(|it| it.serving.contains(&true)));
+        let with_worker =
+            all.filter(|its| its.is_empty() || its.iter().any(|it| it.serving.contains(&true)));
         with_worker.count() >= self.seat.committee.quorum()
     }
 
     /// An epoch that no window needs goes when its time is up here, or at an honest peer.
-    fn first_epoch_to_keep(&self) -> Epoch {
+    fn first_epoch_to_keep(&self) -> SeedEpoch {
         let keep_for = Duration::from_secs(self.seat.config.policy.old_seeds_s);
-        let expired = self.vault.contents.unused_for.iter().rfind(|(_, age)| **age >= keep_for);
+        let expired = self
+            .vault
+            .contents
+            .unused_for
+            .iter()
+            .rfind(|(_, age)| **age >= keep_for);
         let ours = expired.map_or(0, |(epoch, _)| epoch + 1);
 
-        let mut claims: Vec<Epoch> = self.epochs.peers_keep_from.values().copied().collect();
+        let mut claims: Vec<SeedEpoch> = self.epochs.peers_keep_from.values().copied().collect();
         claims.sort_unstable();
-        let theirs = claims.into_iter().nth_back(self.seat.committee.witnesses() - 1).unwrap_or(0);
-        // An honest peer that has erased an epoch knew that it was not needed, though we may not know that yet.
-        ours.min(self.oldest_needed_epoch()).max(theirs).min(self.ledger.epoch())
+        let theirs = claims
+            .into_iter()
+            .nth_back(self.seat.committee.one_honest() - 1)
+            .unwrap_or(0);
+        // An honest peer that has erased an epoch knew that it was not needed, though we may not
+        // know that yet.
+        ours.min(self.oldest_needed_epoch())
+            .max(theirs)
+            .min(self.ledger.epoch())
     }
 
-    pub(super) fn hear_erasure(&mut self, from: OperatorId, before: Epoch) {
+    pub(super) fn hear_erasure(&mut self, from: OperatorId, before: SeedEpoch) {
         self.epochs.peers_keep_from.insert(from, before);
     }
 
-    fn complete(&self, epoch: Epoch, seeds: &HeldSeeds) -> Option<Seeds> {
-        let sound =
-            seeds.iter().filter(|(holders, seed)| opens_commitment(&self.ledger, epoch, **holders, seed));
+    fn complete(&self, epoch: SeedEpoch, seeds: &HeldSeeds) -> Option<Seeds> {
+        let sound = seeds
+            .iter()
+            .filter(|(holders, seed)| opens_commitment(&self.ledger, epoch, **holders, seed));
         let sound = sound.map(|(holders, seed)| (*holders, seed.clone()));
-        Seeds::new(*self.ledger.roster().genesis(), self.seat.committee, self.seat.me, epoch, sound).ok()
+        Seeds::new(
+            *self.ledger.roster().genesis(),
+            self.seat.committee,
+            self.seat.me,
+            epoch,
+            sound,
+        )
+        .ok()
     }
 
     pub(super) fn ask_for_seeds(&self) {
         const AT_ONCE_MAX: usize = 8;
         self.missing_epochs()
             .take(AT_ONCE_MAX)
-            .for_each(|epoch| self.door.broadcast(&Message::WantSeeds(epoch)));
+            .for_each(|epoch| self.endpoint.broadcast(&Message::WantSeeds(epoch)));
     }
 
     /// Whether a ceremony is under way, or we lack seeds that we need.
@@ -299,19 +407,26 @@ impl Node {
     }
 
     /// A peer gets only the seeds of which it is a holder.
-    pub(super) fn lend_seeds(&self, to: OperatorId, epoch: Epoch) {
+    pub(super) fn lend_seeds(&self, to: OperatorId, epoch: SeedEpoch) {
         if let Some(held) = self.epochs.held.get(&epoch) {
             let shared = held.iter().filter(|(holders, _)| holders.contains(to));
-            let seeds = shared.map(|(holders, seed)| (holders, seed.clone())).collect();
-            self.door.send(to, &Message::Seeds { epoch, seeds });
+            let seeds = shared
+                .map(|(holders, seed)| (holders, seed.clone()))
+                .collect();
+            self.endpoint.send(to, &Message::Seeds { epoch, seeds });
         } else if epoch < self.vault.contents.kept_from {
-            self.door.send(to, &Message::Erased { before: self.vault.contents.kept_from });
+            self.endpoint.send(
+                to,
+                &Message::Erased {
+                    before: self.vault.contents.kept_from,
+                },
+            );
         }
     }
 
     pub(super) async fn take_seeds(
         &mut self,
-        epoch: Epoch,
+        epoch: SeedEpoch,
         mut seeds: Vec<(Holders, Seed)>,
     ) -> Result<(), Error> {
         if !self.missing_epochs().any(|missing| missing == epoch) {
@@ -321,8 +436,16 @@ impl Node {
         seeds.retain(|(holders, seed)| {
             holders.contains(self.seat.me) && opens_commitment(&self.ledger, epoch, *holders, seed)
         });
-        self.vault.contents.seeds.entry(epoch).or_default().extend(seeds);
-        if self.complete(epoch, &self.vault.contents.seeds[&epoch]).is_some() {
+        self.vault
+            .contents
+            .seeds
+            .entry(epoch)
+            .or_default()
+            .extend(seeds);
+        if self
+            .complete(epoch, &self.vault.contents.seeds[&epoch])
+            .is_some()
+        {
             self.vault.save().await?;
             tracing::info!(path = "seeds-recovered", epoch, "has its seeds back");
             self.keep_seeds().await?;

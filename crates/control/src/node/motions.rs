@@ -1,13 +1,16 @@
 //! Gathering five operators' approval of a motion.
 //!
-//! A node signs only what its own administrator has handed it, and a program only after compiling and
-//! checking it itself. Peers exchange signatures and never motions, so no peer can make a node compile or
-//! store anything. Approvals live in memory: after a restart the administrator approves again.
+//! A node signs only what its own administrator has handed it, and a program only after compiling
+//! and checking it itself. Peers exchange signatures and never motions, so no peer can make a node
+//! compile or store anything. Approvals live in memory: after a restart the administrator approves
+//! again.
 
 use super::{Node, publishing::SHARDS_IN_A_FRAME};
 use crate::message::Message;
 use bulkhead_host::{Sender, Task};
-use bulkhead_primitives::{Certificate, Committee, Digest, OperatorId, Signature, Statement, codec};
+use bulkhead_primitives::{
+    Certificate, Committee, Digest, OperatorId, Signature, Statement, codec,
+};
 use bulkhead_protocol::{
     admin::{MOTION_BYTES_MAX, Reply},
     ledger::{Entry, Ledger, Rejection},
@@ -22,9 +25,9 @@ use std::{
 
 const PENDING_MAX: usize = 1024;
 const LISTENERS_MAX: usize = 8;
-/// Any five approvals make a certificate, and each would take its own room in the log. So the lowest
-/// numbered of the five submits at once, and the others only after this many beats.
-const BEATS_OF_DEFERENCE: u8 = 2;
+/// Any five approvals make a certificate, and each would take its own room in the log. So the
+/// lowest numbered of the five submits at once, and the others only after this many heartbeats.
+const HEARTBEATS_OF_DEFERENCE: u8 = 2;
 
 type Verdict = Result<(), String>;
 
@@ -43,7 +46,7 @@ struct Pending {
     /// Checked.
     approvals: BTreeMap<OperatorId, Signature>,
     /// Beats since it had a quorum and its turn had come.
-    ripe_beats: u8,
+    ripe_heartbeats: u8,
     submitted: bool,
 }
 
@@ -55,7 +58,10 @@ impl Pending {
     }
 
     fn decline(&self, reason: String) {
-        self.tell(&Reply::Declined { serial: self.motion.serial, reason });
+        self.tell(&Reply::Declined {
+            serial: self.motion.serial,
+            reason,
+        });
     }
 }
 
@@ -64,8 +70,10 @@ impl Motions {
     pub async fn next_verdict(&mut self) -> (Digest, Verdict) {
         poll_fn(|context| {
             for (digest, pending) in &mut self.pending {
-                if let Some(Poll::Ready(verdict)) =
-                    pending.check.as_mut().map(|check| Pin::new(check).poll(context))
+                if let Some(Poll::Ready(verdict)) = pending
+                    .check
+                    .as_mut()
+                    .map(|check| Pin::new(check).poll(context))
                 {
                     pending.check = None;
                     return Poll::Ready((*digest, verdict));
@@ -79,41 +87,61 @@ impl Motions {
     pub fn status(&self) -> Vec<(u64, Vec<OperatorId>)> {
         self.pending
             .values()
-            .map(|pending| (pending.motion.serial, pending.approvals.keys().copied().collect()))
+            .map(|pending| {
+                (
+                    pending.motion.serial,
+                    pending.approvals.keys().copied().collect(),
+                )
+            })
             .collect()
     }
 }
 
 fn check(motion: &Motion, committee: Committee) -> Verdict {
     if codec::encode(motion).len() > MOTION_BYTES_MAX {
-        return Err(format!("a motion may have {MOTION_BYTES_MAX} bytes at most; split it"));
+        return Err(format!(
+            "a motion may have {MOTION_BYTES_MAX} bytes at most; split it"
+        ));
     }
-    let Change::Deploy { program, .. } = &motion.change else { return Ok(()) };
+    let Change::Deploy { program, .. } = &motion.change else {
+        return Ok(());
+    };
     if usize::from(program.shards) > SHARDS_IN_A_FRAME {
-        return Err(format!("a deployment may have {SHARDS_IN_A_FRAME} shards at most"));
+        return Err(format!(
+            "a deployment may have {SHARDS_IN_A_FRAME} shards at most"
+        ));
     }
     let engine = bulkhead_deployment::load(program).map_err(|error| error.to_string())?;
     match engine.interface().committee {
         declared if declared == committee => Ok(()),
-        declared => {
-            Err(format!("the program is for {} operators, not {}", declared.size(), committee.size()))
-        }
+        declared => Err(format!(
+            "the program is for {} operators, not {}",
+            declared.size(),
+            committee.size()
+        )),
     }
 }
 
-/// Whether this operator's workers have the memory for the capacity that a motion states, if it states one.
+/// Whether this operator's workers have the memory for the capacity that a motion states, if it
+/// states one.
 fn check_memory(change: &Change, ledger: &Ledger, workers: usize, worker_bytes: u64) -> Verdict {
     let (capacity, shards) = match change {
         Change::Deploy { program, .. } => (program.capacity, program.shards),
-        Change::Limit { deployment, capacity: Some(capacity), .. } => {
+        Change::Limit {
+            deployment,
+            capacity: Some(capacity),
+            ..
+        } => {
             // A node that is behind in the log must not approve what it cannot judge.
-            let deployment =
-                ledger.deployment(*deployment).ok_or(Rejection::UnknownDeployment.to_string())?;
+            let deployment = ledger
+                .deployment(*deployment)
+                .ok_or(Rejection::UnknownDeployment.to_string())?;
             (*capacity, deployment.program.shards)
         }
         _ => return Ok(()),
     };
-    let available_bytes = bulkhead_deployment::sizing::memory_for_a_shard(worker_bytes, workers, shards);
+    let available_bytes =
+        bulkhead_deployment::sizing::memory_for_a_shard(worker_bytes, workers, shards);
     if capacity.memory_bytes > available_bytes {
         return Err(format!(
             "the capacity needs {} MiB for each shard, and this operator's `memory_mib` leaves {} MiB for each; \
@@ -132,8 +160,12 @@ impl Node {
         if self.ledger.has_enacted(&digest) {
             return Some(Reply::Enacted { serial });
         }
-        if self.motions.pending.len() == PENDING_MAX && !self.motions.pending.contains_key(&digest) {
-            return Some(Reply::Declined { serial, reason: "too many motions are waiting already".into() });
+        if self.motions.pending.len() == PENDING_MAX && !self.motions.pending.contains_key(&digest)
+        {
+            return Some(Reply::Declined {
+                serial,
+                reason: "too many motions are waiting already".into(),
+            });
         }
         let worker_bytes = self.seat.config.policy.memory_bytes();
         let workers = self.seat.config.workers.len();
@@ -144,7 +176,14 @@ impl Node {
             let (copy, committee) = (motion.clone(), self.seat.committee);
             let (listeners, approvals) = Default::default();
             let check = Some(self.seat.host.compute(move || check(&copy, committee)));
-            Pending { motion, listeners, check, approvals, ripe_beats: 0, submitted: false }
+            Pending {
+                motion,
+                listeners,
+                check,
+                approvals,
+                ripe_heartbeats: 0,
+                submitted: false,
+            }
         });
         pending.listeners.push_front(admin.clone());
         pending.listeners.truncate(LISTENERS_MAX);
@@ -152,26 +191,34 @@ impl Node {
     }
 
     pub(super) fn judged(&mut self, digest: Digest, verdict: Verdict) {
-        let Some(mut pending) = self.motions.pending.remove(&digest) else { return };
-        let verdict = verdict.and_then(|()| match self.ledger.allows_change(&pending.motion.change) {
-            Err(Rejection::Invalid(reason)) => Err(reason.into()),
-            _ => Ok(()),
-        });
+        let Some(mut pending) = self.motions.pending.remove(&digest) else {
+            return;
+        };
+        let verdict =
+            verdict.and_then(
+                |()| match self.ledger.allows_change(&pending.motion.change) {
+                    Err(Rejection::Invalid(reason)) => Err(reason.into()),
+                    _ => Ok(()),
+                },
+            );
         if let Err(reason) = verdict {
             return pending.decline(reason);
         }
         let signature = self.seat.key.sign(&digest);
         pending.approvals.insert(self.seat.me, signature);
-        self.door.broadcast(&Message::Approvals(vec![(digest, signature)]));
+        self.endpoint
+            .broadcast(&Message::Approvals(vec![(digest, signature)]));
         for (&peer, heard) in &self.motions.heard {
             let theirs = heard
                 .iter()
                 .rev()
                 .find(|(other, _)| *other == digest)
                 .map(|(_, signature)| (peer, *signature));
-            pending.approvals.extend(
-                theirs.filter(|(_, signature)| self.ledger.roster().verify(peer, &digest, signature)),
-            );
+            pending
+                .approvals
+                .extend(theirs.filter(|(_, signature)| {
+                    self.ledger.roster().verify(peer, &digest, signature)
+                }));
         }
         self.motions.pending.insert(digest, pending);
         self.press_motions();
@@ -201,7 +248,9 @@ impl Node {
         let (ledger, me, quorum) = (&self.ledger, self.seat.me, self.seat.committee.quorum());
         self.motions.pending.retain(|digest, pending| {
             if ledger.has_enacted(digest) {
-                pending.tell(&Reply::Enacted { serial: pending.motion.serial });
+                pending.tell(&Reply::Enacted {
+                    serial: pending.motion.serial,
+                });
                 return false;
             }
             match ledger.allows_change(&pending.motion.change) {
@@ -210,15 +259,23 @@ impl Node {
                     return false;
                 }
                 Ok(())
-                    if pending.check.is_none() && !pending.submitted && pending.approvals.len() >= quorum => {
-                }
+                    if pending.check.is_none()
+                        && !pending.submitted
+                        && pending.approvals.len() >= quorum => {}
                 _ => return true,
             }
-            if pending.approvals.keys().next() == Some(&me) || pending.ripe_beats >= BEATS_OF_DEFERENCE {
-                let signatures =
-                    pending.approvals.iter().take(quorum).map(|(signer, signature)| (*signer, *signature));
-                let certificate =
-                    Certificate { statement: pending.motion.clone(), signatures: signatures.collect() };
+            if pending.approvals.keys().next() == Some(&me)
+                || pending.ripe_heartbeats >= HEARTBEATS_OF_DEFERENCE
+            {
+                let signatures = pending
+                    .approvals
+                    .iter()
+                    .take(quorum)
+                    .map(|(signer, signature)| (*signer, *signature));
+                let certificate = Certificate {
+                    statement: pending.motion.clone(),
+                    signatures: signatures.collect(),
+                };
                 self.log.submit(codec::encode(&Entry::Motion(certificate)));
                 pending.submitted = true;
             }
@@ -231,11 +288,16 @@ impl Node {
         for (digest, pending) in &mut self.motions.pending {
             let is_ripe = pending.approvals.len() >= self.seat.committee.quorum()
                 && self.ledger.allows_change(&pending.motion.change).is_ok();
-            pending.ripe_beats = pending.ripe_beats.saturating_add(is_ripe.into());
-            ours.extend(pending.approvals.get(&self.seat.me).map(|signature| (*digest, *signature)));
+            pending.ripe_heartbeats = pending.ripe_heartbeats.saturating_add(is_ripe.into());
+            ours.extend(
+                pending
+                    .approvals
+                    .get(&self.seat.me)
+                    .map(|signature| (*digest, *signature)),
+            );
         }
         if !ours.is_empty() {
-            self.door.broadcast(&Message::Approvals(ours));
+            self.endpoint.broadcast(&Message::Approvals(ours));
             self.press_motions();
         }
     }

@@ -1,24 +1,26 @@
 //! Putting results in one certified order.
 //!
-//! A window's head follows from the head before it and its shards' results, and those follow from the log and the
-//! seeds. So signing a head needs no memory and no agreement: a node that has lost everything signs the same again.
-//! It signs as soon as it knows every shard's results, from its own worker or else from a certificate of that shard.
-//! The signature goes at once to its peers and, through its workers, to the bidders, and five publish the window.
+//! A window's head follows from the head before it and its shards' results, and those follow from
+//! the log and the seeds. So signing a head needs no memory and no agreement: a node that has lost
+//! everything signs the same again. It signs as soon as it knows every shard's results, from its
+//! own worker or else from a certificate of that shard. The signature goes at once to its peers
+//! and, through its workers, to the bidders, and five publish the window.
 //!
-//! Nothing is synced for a signature. The five are synced before workers hear of them, because workers then stop
-//! offering their results and replace what they computed from by the window's record.
+//! Nothing is synced for a signature. The five are synced before workers hear of them, because
+//! workers then stop offering their results and replace what they computed from by the window's
+//! record.
 
 use super::Node;
 use crate::{
     Error,
-    chronicle::{Chronicle, tree},
     message::{LIMITS, Message, Published},
+    result_store::{ResultStore, tree},
 };
 use bulkhead_primitives::{Certificate, DeploymentId, OperatorId, Shard, Signed, Window};
 use bulkhead_protocol::{
     feed::Feed,
-    ledger::{Deployment, Ledger, REMEMBERED_ROUNDS, Stand},
-    results::{Attestation, Cleared, Head, Publication},
+    ledger::{Deployment, Ledger, REMEMBERED_ROUNDS, WindowState},
+    results::{Attestation, Head, Publication, ShardResult},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,22 +38,23 @@ pub(super) const SHARDS_IN_A_FRAME: usize = LIMITS.frame_bytes / 256;
 
 /// One deployment's results.
 pub(super) struct Series {
-    chronicle: Chronicle,
-    /// For windows that are not published: what a quorum has certified, or else what our own worker has computed.
-    cleared: BTreeMap<Shard, Cleared>,
+    result_store: ResultStore,
+    /// For windows that are not published: what a quorum has certified, or else what our own worker
+    /// has computed.
+    cleared: BTreeMap<Shard, ShardResult>,
     /// Those of them that a quorum has certified.
     certified: BTreeSet<Shard>,
     /// Checked, our own among them.
     votes: BTreeMap<Window, BTreeMap<OperatorId, Signed<Head>>>,
-    /// Who has sent a false certificate since the last publication. Checking all that a peer's ration allows
-    /// would take all our time.
+    /// Who has sent a false certificate since the last publication. Checking all that a peer's
+    /// ration allows would take all our time.
     forgers: BTreeSet<OperatorId>,
 }
 
 impl Series {
-    pub fn new(chronicle: Chronicle) -> Self {
+    pub fn new(result_store: ResultStore) -> Self {
         Self {
-            chronicle,
+            result_store,
             cleared: BTreeMap::new(),
             certified: BTreeSet::new(),
             votes: BTreeMap::new(),
@@ -60,7 +63,7 @@ impl Series {
     }
 
     pub fn published(&self) -> Option<Window> {
-        self.chronicle.head().map(|head| head.window)
+        self.result_store.head().map(|head| head.window)
     }
 
     pub fn trim(&self, ledger: &mut Ledger) {
@@ -73,30 +76,41 @@ impl Series {
         }
     }
 
-    fn shards(&self, window: Window) -> impl Iterator<Item = &Cleared> {
-        self.cleared.range(window.shard(0)..=window.shard(u16::MAX)).map(|(_, cleared)| cleared)
+    fn shards(&self, window: Window) -> impl Iterator<Item = &ShardResult> {
+        self.cleared
+            .range(window.shard(0)..=window.shard(u16::MAX))
+            .map(|(_, cleared)| cleared)
     }
 
     /// The certificate must have been checked.
-    fn keep_certified(&mut self, me: OperatorId, cleared: Cleared) {
+    fn keep_certified(&mut self, me: OperatorId, cleared: ShardResult) {
         let shard = cleared.shard;
         self.certified.insert(shard);
         let earlier = self.cleared.insert(shard, cleared.clone());
         if earlier.is_some_and(|earlier| earlier != cleared) {
-            // Our worker is broken, and so no quorum has signed the head that we signed. We sign the right one too,
-            // or three operators with one broken worker each would stop a window whose every shard is certified.
+            // Our worker is broken, and so no quorum has signed the head that we signed. We sign
+            // the right one too, or three operators with one broken worker each would stop a window
+            // whose every shard is certified.
             tracing::error!(path = "head-signed-again", %shard, "our worker's results are not the certified ones");
             self.votes.entry(shard.window).or_default().remove(&me);
         }
     }
 
     /// Each shard's attestation, by its index, if we have signed the window's head.
-    fn attestations(&self, me: OperatorId, window: Window) -> Option<impl Fn(u16) -> Option<Attestation>> {
+    fn attestations(
+        &self,
+        me: OperatorId,
+        window: Window,
+    ) -> Option<impl Fn(u16) -> Option<Attestation>> {
         let vote = self.votes.get(&window)?.get(&me)?;
         let tree = tree(self.shards(window));
         Some(move |index| {
             let cleared = self.cleared.get(&window.shard(index))?.clone();
-            Some(Attestation { head: vote.clone().into(), cleared, proof: tree.prove([index.into()]) })
+            Some(Attestation {
+                head: vote.clone().into(),
+                cleared,
+                proof: tree.prove([index.into()]),
+            })
         })
     }
 }
@@ -104,31 +118,43 @@ impl Series {
 impl Node {
     pub(super) fn open_series(&mut self) {
         for Deployment { id, .. } in self.ledger.deployments() {
-            self.series.entry(*id).or_insert_with(|| Series::new(Chronicle::empty(&self.seat.host, *id)));
+            self.series
+                .entry(*id)
+                .or_insert_with(|| Series::new(ResultStore::empty(&self.seat.host, *id)));
         }
     }
 
     /// The first window that is not published.
     pub(super) fn unpublished(&self, deployment: &Deployment) -> Window {
         let published = self.series.get(&deployment.id).and_then(Series::published);
-        published.map_or(Window::first(deployment.id), |window| deployment.after(window))
+        published.map_or(Window::first(deployment.id), |window| {
+            deployment.after(window)
+        })
     }
 
     /// The series in which this shard is soon to be published.
     fn awaiting(&mut self, Shard { window, index }: Shard) -> Option<&mut Series> {
         let deployment = self.ledger.deployment(window.deployment)?;
         let next = self.unpublished(deployment);
-        let exists = window.stage < deployment.program.form.stages && index < deployment.program.shards;
+        let exists =
+            window.stage < deployment.program.form.stages && index < deployment.program.shards;
         let is_near = window >= next && window.round - next.round <= ROUNDS_AHEAD_MAX;
-        self.series.get_mut(&window.deployment).filter(|_| exists && is_near)
+        self.series
+            .get_mut(&window.deployment)
+            .filter(|_| exists && is_near)
     }
 
-    /// From one of our own workers. Gives the shard's attestation if we had signed before, since a worker that has
-    /// restarted has missed it.
-    pub(super) async fn take_computed(&mut self, cleared: Cleared) -> Result<Option<Attestation>, Error> {
+    /// From one of our own workers. Gives the shard's attestation if we had signed before, since a
+    /// worker that has restarted has missed it.
+    pub(super) async fn take_computed(
+        &mut self,
+        cleared: ShardResult,
+    ) -> Result<Option<Attestation>, Error> {
         let me = self.seat.me;
         let shard = cleared.shard;
-        let Some(series) = self.awaiting(shard) else { return Ok(None) };
+        let Some(series) = self.awaiting(shard) else {
+            return Ok(None);
+        };
         if let Some(attestation) = series.attestations(me, shard.window) {
             return Ok(attestation(shard.index));
         }
@@ -138,23 +164,30 @@ impl Node {
     }
 
     /// From one of our own workers, who has checked it.
-    pub(super) async fn take_cleared(&mut self, certificate: Certificate<Cleared>) -> Result<(), Error> {
+    pub(super) async fn take_cleared(
+        &mut self,
+        certificate: Certificate<ShardResult>,
+    ) -> Result<(), Error> {
         let me = self.seat.me;
         let shard = certificate.statement.shard;
-        let Some(series) = self.awaiting(shard) else { return Ok(()) };
+        let Some(series) = self.awaiting(shard) else {
+            return Ok(());
+        };
         series.keep_certified(me, certificate.statement.clone());
-        self.door.broadcast(&Message::Cleared(certificate));
+        self.endpoint.broadcast(&Message::Cleared(certificate));
         self.publish(shard.window.deployment).await
     }
 
     pub(super) async fn hear_cleared(
         &mut self,
         from: OperatorId,
-        certificate: Certificate<Cleared>,
+        certificate: Certificate<ShardResult>,
     ) -> Result<(), Error> {
         let me = self.seat.me;
         let (shard, roster) = (certificate.statement.shard, self.ledger.roster().clone());
-        let Some(series) = self.awaiting(shard) else { return Ok(()) };
+        let Some(series) = self.awaiting(shard) else {
+            return Ok(());
+        };
         if series.certified.contains(&shard) || series.forgers.contains(&from) {
             return Ok(());
         }
@@ -167,9 +200,15 @@ impl Node {
         self.publish(shard.window.deployment).await
     }
 
-    pub(super) async fn hear_head(&mut self, from: OperatorId, vote: Signed<Head>) -> Result<(), Error> {
+    pub(super) async fn hear_head(
+        &mut self,
+        from: OperatorId,
+        vote: Signed<Head>,
+    ) -> Result<(), Error> {
         let (window, roster) = (vote.statement.window, self.ledger.roster().clone());
-        let Some(series) = self.awaiting(window.shard(0)) else { return Ok(()) };
+        let Some(series) = self.awaiting(window.shard(0)) else {
+            return Ok(());
+        };
         let votes = series.votes.entry(window).or_default();
         if vote.signer != from || votes.get(&from) == Some(&vote) || !vote.verify(&roster) {
             return Ok(());
@@ -187,7 +226,8 @@ impl Node {
 
     async fn publish(&mut self, id: DeploymentId) -> Result<(), Error> {
         while let Some(published) = self.certify(id) {
-            self.door.broadcast(&Message::Published(vec![published.clone()]));
+            self.endpoint
+                .broadcast(&Message::Published(vec![published.clone()]));
             self.record(published).await?;
         }
         Ok(())
@@ -197,7 +237,7 @@ impl Node {
     fn due(&self, id: DeploymentId) -> Option<(&Deployment, Window)> {
         let deployment = self.ledger.deployment(id)?;
         let window = self.unpublished(deployment);
-        (deployment.stand(window) == Stand::Agreed).then_some((deployment, window))
+        (deployment.stand(window) == WindowState::Agreed).then_some((deployment, window))
     }
 
     /// Signs the next head if it can be made, and gives the window if a quorum has signed.
@@ -207,17 +247,24 @@ impl Node {
         let votes = series.votes.get(&window)?;
         let ours = votes.get(&self.seat.me)?;
         let head = Certificate::gather(&ours.statement, votes.values(), self.seat.committee)?;
-        Some(Published { head, shards: series.shards(window).cloned().collect() })
+        Some(Published {
+            head,
+            shards: series.shards(window).cloned().collect(),
+        })
     }
 
     /// Gives the window if its head has our signature, from now or from before.
     fn sign_next_head(&mut self, id: DeploymentId) -> Option<Window> {
         let me = self.seat.me;
-        // Only the first unpublished window. So whoever gathers five signatures knows that the window before is on
-        // the disks of three honest operators.
+        // Only the first unpublished window. So whoever gathers five signatures knows that the
+        // window before is on the disks of three honest operators.
         let (deployment, window) = self.due(id)?;
         let series = self.series.get(&id)?;
-        if series.votes.get(&window).is_some_and(|votes| votes.contains_key(&me)) {
+        if series
+            .votes
+            .get(&window)
+            .is_some_and(|votes| votes.contains_key(&me))
+        {
             return Some(window);
         }
         if series.shards(window).count() < deployment.program.shards.into() {
@@ -225,26 +272,34 @@ impl Node {
         }
         let vote = self.sign(Head {
             window,
-            previous: series.chronicle.link(),
+            previous: series.result_store.link(),
             auctions: deployment.auctions(window.round).len() as u32,
             shards: tree(series.shards(window)).root(),
         });
         let series = self.series.get_mut(&id)?;
-        series.votes.entry(window).or_default().insert(me, vote.clone());
+        series
+            .votes
+            .entry(window)
+            .or_default()
+            .insert(me, vote.clone());
         let attestation = series.attestations(me, window)?;
         let feed = |index| Some(Feed::Attested(attestation(index)?.into()));
-        self.workers.feed_shards(&self.vault.contents.layout, id, feed);
-        self.door.broadcast(&Message::Head(vote));
+        self.workers
+            .feed_shards(&self.vault.contents.layout, id, feed);
+        self.endpoint.broadcast(&Message::Head(vote));
         Some(window)
     }
 
     async fn record(&mut self, published: Published) -> Result<(), Error> {
         let window = published.head.statement.window;
-        let Some(series) = self.series.get_mut(&window.deployment) else { return Ok(()) };
-        series.chronicle.append(published.clone()).await?;
+        let Some(series) = self.series.get_mut(&window.deployment) else {
+            return Ok(());
+        };
+        series.result_store.append(published.clone()).await?;
         let publication = published.publications();
         let feed = |index| Some(Feed::Published(publication(index)?.into()));
-        self.workers.feed_shards(&self.vault.contents.layout, window.deployment, feed);
+        self.workers
+            .feed_shards(&self.vault.contents.layout, window.deployment, feed);
         tracing::info!(%window, auctions = published.head.statement.auctions, "published");
         series.cleared.retain(|shard, _| shard.window > window);
         series.certified.retain(|shard| shard.window > window);
@@ -261,7 +316,7 @@ impl Node {
             .values()
             .flat_map(|series| series.votes.values())
             .filter_map(|votes| votes.get(&self.seat.me));
-        ours.for_each(|vote| self.door.broadcast(&Message::Head(vote.clone())));
+        ours.for_each(|vote| self.endpoint.broadcast(&Message::Head(vote.clone())));
     }
 
     pub(super) fn awaits_head_votes(&self) -> bool {
@@ -269,21 +324,26 @@ impl Node {
     }
 
     async fn read_published(&self, from: Window) -> Result<Vec<Published>, Error> {
-        let (Some(deployment), Some(series)) =
-            (self.ledger.deployment(from.deployment), self.series.get(&from.deployment))
-        else {
+        let (Some(deployment), Some(series)) = (
+            self.ledger.deployment(from.deployment),
+            self.series.get(&from.deployment),
+        ) else {
             return Ok(Vec::new());
         };
         let skipped = from
             .round
             .saturating_mul(deployment.program.form.stages.into())
             .saturating_add(from.stage.into());
-        let count =
-            (SHARDS_IN_A_FRAME / usize::from(deployment.program.shards)).clamp(1, WINDOWS_AT_ONCE_MAX);
-        series.chronicle.read(skipped, count).await
+        let count = (SHARDS_IN_A_FRAME / usize::from(deployment.program.shards))
+            .clamp(1, WINDOWS_AT_ONCE_MAX);
+        series.result_store.read(skipped, count).await
     }
 
-    pub(super) async fn publications(&self, from: Window, index: u16) -> Result<Vec<Publication>, Error> {
+    pub(super) async fn publications(
+        &self,
+        from: Window,
+        index: u16,
+    ) -> Result<Vec<Publication>, Error> {
         Ok(self
             .read_published(from)
             .await?
@@ -292,17 +352,27 @@ impl Node {
             .collect())
     }
 
-    /// Old windows come from the disk, and all else waits meanwhile. So a peer has only a share of our time.
-    pub(super) async fn supply_published(&mut self, to: OperatorId, from: Window) -> Result<(), Error> {
+    /// Old windows come from the disk, and all else waits meanwhile. So a peer has only a share of
+    /// our time.
+    pub(super) async fn supply_published(
+        &mut self,
+        to: OperatorId,
+        from: Window,
+    ) -> Result<(), Error> {
         let start = self.seat.host.now();
         if !self.reading.take(start, to, 0, READING_MICROS_MAX) {
             return Ok(());
         }
         let windows = self.read_published(from).await?;
         let end = self.seat.host.now();
-        _ = self.reading.take(end, to, end.since(start).as_micros() as usize, READING_MICROS_MAX);
+        _ = self.reading.take(
+            end,
+            to,
+            end.since(start).as_micros() as usize,
+            READING_MICROS_MAX,
+        );
         if !windows.is_empty() {
-            self.door.send(to, &Message::Published(windows));
+            self.endpoint.send(to, &Message::Published(windows));
         }
         Ok(())
     }
@@ -315,14 +385,21 @@ impl Node {
         let (offered, mut adopted) = (windows.len(), None);
         for published in windows.into_iter().take(WINDOWS_AT_ONCE_MAX) {
             let Head { window, shards, .. } = published.head.statement;
-            let is_next = self.due(window.deployment).is_some_and(|(deployment, due)| {
-                due == window && published.shards.len() == usize::from(deployment.program.shards)
-            });
-            let Some(series) = self.series.get_mut(&window.deployment) else { continue };
+            let is_next = self
+                .due(window.deployment)
+                .is_some_and(|(deployment, due)| {
+                    due == window
+                        && published.shards.len() == usize::from(deployment.program.shards)
+                });
+            let Some(series) = self.series.get_mut(&window.deployment) else {
+                continue;
+            };
             if !is_next || series.forgers.contains(&from) {
                 continue;
             }
-            if !published.head.verify(self.ledger.roster()) || tree(&published.shards).root() != shards {
+            if !published.head.verify(self.ledger.roster())
+                || tree(&published.shards).root() != shards
+            {
                 tracing::warn!(path = "certificate-forged", %from, "a peer has passed on a false certificate");
                 series.forgers.insert(from);
                 continue;
@@ -330,10 +407,16 @@ impl Node {
             self.record(published).await?;
             adopted = Some(window.deployment);
         }
-        let Some(deployment) = adopted.and_then(|id| self.ledger.deployment(id)) else { return Ok(()) };
+        let Some(deployment) = adopted.and_then(|id| self.ledger.deployment(id)) else {
+            return Ok(());
+        };
         if offered > 1 {
-            tracing::info!(path = "results-fetched", "took published windows from a peer");
-            self.door.send(from, &Message::WantPublished(self.unpublished(deployment)));
+            tracing::info!(
+                path = "results-fetched",
+                "took published windows from a peer"
+            );
+            self.endpoint
+                .send(from, &Message::WantPublished(self.unpublished(deployment)));
         }
         self.publish(deployment.id).await
     }

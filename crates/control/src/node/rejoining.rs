@@ -1,27 +1,27 @@
 //! Coming back after a restart, when nothing says whether the disk is current.
 //!
-//! The node follows the log without voting, and announces a new life under a fresh nonce. That ends the
-//! log's consensus epoch. The node votes in each epoch in which the ledger names its nonce, and so never beside
-//! the process that it replaces, dead or not. Once it also has every result that a quorum has, it feeds its
-//! workers.
+//! The node follows the log without voting, and announces a new incarnation under a fresh nonce.
+//! That ends the log's consensus epoch. The node votes in each epoch in which the ledger names its
+//! nonce, and so never beside the process that it replaces, dead or not. Once it also has every
+//! result that a quorum has, it feeds its workers.
 //!
-//! The log may be unable to move without it: after a power cut, or with t operators dead. So when it has
-//! caught up with a quorum and waited out the grace period, it votes on the strength of its own disk, unless
-//! that disk is known to be empty or old. It is known to be old if a peer shows a vote, or the log a life,
-//! that the disk has forgotten. If it was old and nobody could tell, this operator counts as faulty until
-//! its announcement is in the log.
+//! The log may be unable to move without it: after a power cut, or with t operators dead. So when
+//! it has caught up with a quorum and waited out the grace period, it votes on the strength of its
+//! own disk, unless that disk is known to be empty or old. It is known to be old if a peer shows a
+//! vote, or the log an incarnation, that the disk has forgotten. If it was old and nobody could
+//! tell, this operator counts as faulty until its announcement is in the log.
 //!
 //! A node whose ledger names a later folder than its own has been replaced. It stops for good.
 
 use super::{Node, workers::posts};
 use crate::Error;
+use bulkhead_consensus::{ConsensusEpoch, View};
 use bulkhead_host::Host;
-use bulkhead_log::{ConsensusEpoch, View};
 use bulkhead_primitives::{Instant, Signed};
 use bulkhead_protocol::{
     admin::Phase,
     folder::Role,
-    incarnation::{Incarnation, Life, Scope},
+    incarnation::{Incarnation, NewIncarnation, Scope},
     ledger::{Entry, Ledger, Process},
 };
 use rand::RngExt;
@@ -30,13 +30,13 @@ pub(super) struct Rejoin {
     process: Process,
     /// The last block that the ledger has taken.
     applied: View,
-    /// The consensus epoch that the ledger is in, and each control node's life in it.
+    /// The consensus epoch that the ledger is in, and each control node's incarnation in it.
     epoch: ConsensusEpoch,
-    lives: Vec<Life>,
-    announced: Option<Life>,
+    incarnations: Vec<Incarnation>,
+    announced: Option<Incarnation>,
     /// Since when we have been level with a quorum.
     level_since: Option<Instant>,
-    /// How many deployments there were when the log recorded this life; `None` until it has.
+    /// How many deployments there were when the log recorded this incarnation; `None` until it has.
     deployments_before: Option<usize>,
     /// We have waited out the grace period, and vote on the strength of our own disk.
     has_grace: bool,
@@ -47,29 +47,34 @@ pub(super) struct Rejoin {
 }
 
 impl Rejoin {
-    pub fn new(host: &Host, first_life: bool, genesis: &Ledger) -> Self {
+    pub fn new(host: &Host, first_incarnation: bool, genesis: &Ledger) -> Self {
         Self {
-            process: if first_life { Process::Founder } else { Process::Successor(host.rng().random()) },
+            process: if first_incarnation {
+                Process::Founder
+            } else {
+                Process::Successor(host.rng().random())
+            },
             applied: 0,
             epoch: ConsensusEpoch::FIRST,
-            lives: genesis.control_lives(),
+            incarnations: genesis.control_incarnations(),
             announced: None,
             level_since: None,
-            deployments_before: first_life.then_some(0),
+            deployments_before: first_incarnation.then_some(0),
             has_grace: false,
             voting: false,
-            caught_up: first_life,
+            caught_up: first_incarnation,
         }
     }
 
-    /// The ledger has taken the blocks up to this one. Returns whether that began a consensus epoch.
+    /// The ledger has taken the blocks up to this one. Returns whether that began a consensus
+    /// epoch.
     pub fn applied(&mut self, view: View, ledger: &Ledger) -> bool {
         self.applied = view;
-        let lives = ledger.control_lives();
-        if lives == self.lives {
+        let incarnations = ledger.control_incarnations();
+        if incarnations == self.incarnations {
             return false;
         }
-        self.lives = lives;
+        self.incarnations = incarnations;
         self.epoch = ConsensusEpoch { follows: view };
         true
     }
@@ -82,9 +87,11 @@ impl Rejoin {
         self.caught_up
     }
 
-    /// Whether a deployment came after this life began, so that no earlier one can have served it.
+    /// Whether a deployment came after this incarnation began, so that no earlier one can have
+    /// served it.
     pub fn predates(&self, deployment: usize) -> bool {
-        self.deployments_before.is_some_and(|earlier| deployment >= earlier)
+        self.deployments_before
+            .is_some_and(|earlier| deployment >= earlier)
     }
 }
 
@@ -93,51 +100,76 @@ impl Node {
         match self.rejoin {
             Rejoin { voting: false, .. } if self.vault.contents.rebuilding => Phase::Rebuilding,
             Rejoin { voting: false, .. } => Phase::Rejoining,
-            Rejoin { caught_up: true, .. } if self.missing_epochs().next().is_none() => Phase::Ready,
+            Rejoin {
+                caught_up: true, ..
+            } if self.missing_epochs().next().is_none() => Phase::Ready,
             _ => Phase::CatchingUp,
         }
     }
 
-    pub(super) async fn incarnated(&mut self, incarnation: &Signed<Incarnation>) -> Result<(), Error> {
-        let Incarnation { scope, life, nonce, .. } = incarnation.statement;
-        if scope != Scope::Control || incarnation.signer != self.seat.me {
+    pub(super) async fn incarnated(
+        &mut self,
+        announcement: &Signed<NewIncarnation>,
+    ) -> Result<(), Error> {
+        let NewIncarnation {
+            scope,
+            incarnation,
+            nonce,
+            ..
+        } = announcement.statement;
+        if scope != Scope::Control || announcement.signer != self.seat.me {
             return Ok(());
         }
         self.check_disk().await?;
         if self.rejoin.is_recorded() {
-            // Our own folder's id, and a life after ours: a copy of this folder has taken over.
+            // Our own folder's id, and an incarnation after ours: a copy of this folder has taken
+            // over.
             let by = self.ledger.control_folder(self.seat.me).generation;
             return Err(self.folder.retire(by).await.into());
         }
         if self.rejoin.process != Process::Successor(nonce) {
             return Ok(());
         }
-        tracing::info!(path = "control-rejoined", life, "the log has recorded this life");
+        tracing::info!(
+            path = "control-rejoined",
+            incarnation,
+            "the log has recorded this incarnation"
+        );
         self.rejoin.deployments_before = Some(self.ledger.deployments().len());
         Ok(())
     }
 
-    /// Compares the disk with what the ledger says of our operator. This comes before any vote in an epoch, whether its
-    /// first block came from a peer or from the disk: the process that stored the block may have died before it got here.
+    /// Compares the disk with what the ledger says of our operator. This comes before any vote in
+    /// an epoch, whether its first block came from a peer or from the disk: the process that stored
+    /// the block may have died before it got here.
     pub(super) async fn check_disk(&mut self) -> Result<(), Error> {
         self.role().await?;
-        if self.ledger.refutes_disk(self.seat.me, self.folder.id(), &self.vault.contents.announced) {
-            // This also ends our grace, so that we do not vote beside a process on a copy of our folder.
+        if self.ledger.refutes_disk(
+            self.seat.me,
+            self.folder.id(),
+            &self.vault.contents.announced,
+        ) {
+            // This also ends our grace, so that we do not vote beside a process on a copy of our
+            // folder.
             self.distrust_disk().await?;
         }
         Ok(())
     }
 
     async fn role(&mut self) -> Result<Role, Error> {
-        Ok(self.folder.learn_holder(Some(self.ledger.control_folder(self.seat.me))).await?)
+        Ok(self
+            .folder
+            .learn_holder(Some(self.ledger.control_folder(self.seat.me)))
+            .await?)
     }
 
     /// The log never starts an epoch's engine by itself, so this is asked once for each.
     pub(super) fn vote_if_entitled(&mut self) {
-        let is_named = self.ledger.names(self.seat.me, self.rejoin.process);
-        // Grace outlasts an epoch, since the one after may be as short of voters, but not proof of an old disk.
+        let is_blamed = self.ledger.names(self.seat.me, self.rejoin.process);
+        // Grace outlasts an epoch, since the one after may be as short of voters, but not proof of
+        // an old disk.
         let trusts_disk = self.rejoin.has_grace && !self.vault.contents.rebuilding;
-        if is_named || trusts_disk {
+        if is_blamed || trusts_disk {
             self.rejoin.voting = true;
             self.log.vote(self.rejoin.epoch);
         }
@@ -151,7 +183,10 @@ impl Node {
 
     async fn distrust_disk(&mut self) -> Result<(), Error> {
         if !std::mem::replace(&mut self.vault.contents.rebuilding, true) {
-            tracing::warn!(path = "control-disk-old", "this disk has forgotten things that it signed");
+            tracing::warn!(
+                path = "control-disk-old",
+                "this disk has forgotten things that it signed"
+            );
             self.vault.save().await?;
         }
         Ok(())
@@ -162,7 +197,10 @@ impl Node {
             self.announce().await?;
         } else if self.vault.contents.rebuilding && self.is_epoch_on_disk() {
             self.vault.contents.rebuilding = false;
-            self.vault.contents.served.extend(self.ledger.deployments().iter().flat_map(posts));
+            self.vault
+                .contents
+                .served
+                .extend(self.ledger.deployments().iter().flat_map(posts));
             self.vault.save().await?;
         }
         if self.rejoin.voting && !self.rejoin.caught_up && self.has_results_of_a_quorum() {
@@ -174,23 +212,33 @@ impl Node {
     }
 
     async fn announce(&mut self) -> Result<(), Error> {
-        let Process::Successor(nonce) = self.rejoin.process else { return Ok(()) };
+        let Process::Successor(nonce) = self.rejoin.process else {
+            return Ok(());
+        };
         let (status, now) = (self.log.status(), self.seat.host.now());
         if status.forgot_votes {
             self.distrust_disk().await?;
         }
         let tip = self.rejoin.applied;
-        let level = status.peers.iter().filter(|peer| peer.tip.is_some_and(|theirs| theirs <= tip));
+        let level = status
+            .peers
+            .iter()
+            .filter(|peer| peer.tip.is_some_and(|theirs| theirs <= tip));
         if level.count() + 1 < self.seat.committee.quorum() {
             return Ok(());
         }
-        let life = self.ledger.life(Scope::Control, self.seat.me) + 1;
-        if self.rejoin.announced.replace(life) != Some(life) {
+        let incarnation = self.ledger.incarnation(Scope::Control, self.seat.me) + 1;
+        if self.rejoin.announced.replace(incarnation) != Some(incarnation) {
             if let Role::Holder(folder) | Role::Claimant(folder) = self.role().await? {
-                let incarnation = Incarnation { scope: Scope::Control, life, nonce, folder: Some(folder) };
-                self.vault.contents.announced.note(&incarnation);
+                let announcement = NewIncarnation {
+                    scope: Scope::Control,
+                    incarnation,
+                    nonce,
+                    folder: Some(folder),
+                };
+                self.vault.contents.announced.note(&announcement);
                 self.vault.save().await?;
-                self.submit(&Entry::Incarnation(self.sign(incarnation)));
+                self.submit(&Entry::Incarnation(self.sign(announcement)));
             } else {
                 tracing::warn!(
                     path = "folder-early",
@@ -204,8 +252,11 @@ impl Node {
                 path = "control-grace",
                 "the log cannot move without us, so we trust our own disk"
             );
-            let address = self.seat.config.cluster.operators[self.seat.me.index()].control.clone();
-            self.note_grace(address, self.seat.host.wall_clock().unix_micros).await?;
+            let address = self.seat.config.cluster.operators[self.seat.me.index()]
+                .control
+                .clone();
+            self.note_grace(address, self.seat.host.wall_clock().unix_micros)
+                .await?;
             self.rejoin.has_grace = true;
             self.vote_if_entitled();
         }
@@ -224,7 +275,11 @@ impl Node {
     }
 
     /// The vault keeps this, so that `status` still shows it after the next restart.
-    pub(super) async fn note_grace(&mut self, address: String, unix_micros: u64) -> Result<(), Error> {
+    pub(super) async fn note_grace(
+        &mut self,
+        address: String,
+        unix_micros: u64,
+    ) -> Result<(), Error> {
         if self.vault.contents.grace_used.insert(address, unix_micros) != Some(unix_micros) {
             self.vault.save().await?;
         }
@@ -232,12 +287,18 @@ impl Node {
     }
 
     fn has_results_of_a_quorum(&self) -> bool {
-        let ours: Vec<_> =
-            self.ledger.deployments().iter().map(|deployment| self.unpublished(deployment)).collect();
-        let level = self
-            .standings
-            .values()
-            .filter(|(_, theirs)| theirs.iter().zip(&ours).all(|(theirs, ours)| theirs.unpublished <= *ours));
+        let ours: Vec<_> = self
+            .ledger
+            .deployments()
+            .iter()
+            .map(|deployment| self.unpublished(deployment))
+            .collect();
+        let level = self.standings.values().filter(|(_, theirs)| {
+            theirs
+                .iter()
+                .zip(&ours)
+                .all(|(theirs, ours)| theirs.unpublished <= *ours)
+        });
         level.count() + 1 >= self.seat.committee.quorum()
     }
 }

@@ -1,21 +1,26 @@
-//! Far from a close, and while all is well, a control node beats only as often as a sign of life is due.
+//! Far from a close, and while all is well, a control node sends a heartbeat only as often as a
+//! sign of life is due.
 //!
-//! The period is worked out anew after every event, so trouble ends a rest at once. A cheater can keep its peers from
-//! resting. That costs them what they spend near a close, and no more.
+//! The period is worked out anew after every event, so trouble ends a rest at once. A cheater can
+//! keep its peers from resting. That costs them what they spend near a close, and no more.
 
 use super::Node;
-use crate::message::Standing;
+use crate::message::DeploymentProgress;
 use bulkhead_protocol::timing;
 use std::time::Duration;
 
 impl Node {
-    /// From one beat to the next, as things stand.
-    pub(super) fn beat_period(&self) -> Duration {
-        if self.is_at_rest() { self.resting_period() } else { self.seat.pulse() }
+    /// From one heartbeat to the next, as things stand.
+    pub(super) fn heartbeat_period(&self) -> Duration {
+        if self.is_at_rest() {
+            self.resting_period()
+        } else {
+            self.seat.heartbeat()
+        }
     }
 
     pub(super) fn resting_period(&self) -> Duration {
-        timing::HEARTBEAT.max(self.seat.pulse())
+        timing::HEARTBEAT.max(self.seat.heartbeat())
     }
 
     fn is_at_rest(&self) -> bool {
@@ -33,12 +38,15 @@ impl Node {
             || !self.workers.waiting.is_empty()
     }
 
-    /// An operator that does not serve a shard is catching up or about to move it, and needs fresh standings for both.
+    /// An operator that does not serve a shard is catching up or about to move it, and needs fresh
+    /// standings for both.
     fn all_serve_and_are_level(&self) -> bool {
-        let is_well = |(theirs, ours): (&Standing, &Standing)| {
+        let is_well = |(theirs, ours): (&DeploymentProgress, &DeploymentProgress)| {
             theirs.unpublished == ours.unpublished && !theirs.serving.contains(&false)
         };
         let peers = self.standings.values().map(|(_, standings)| standings);
-        peers.chain([&self.announced]).all(|standings| standings.iter().zip(&self.announced).all(is_well))
+        peers
+            .chain([&self.announced])
+            .all(|standings| standings.iter().zip(&self.announced).all(is_well))
     }
 }

@@ -5,37 +5,52 @@
 use super::Node;
 use bulkhead_primitives::{Shard, codec};
 use bulkhead_protocol::{
-    ledger::{Entry, Ledger, Stand},
-    seal::HeldSeal,
+    ledger::{Entry, Ledger, WindowState},
+    seal::CertifiedSeal,
 };
 use std::collections::BTreeMap;
 
 /// For each shard, all that it lacked when its worker spoke.
 #[derive(Default)]
-pub(super) struct AssembledSeals(BTreeMap<Shard, Vec<HeldSeal>>);
+pub(super) struct AssembledSeals(BTreeMap<Shard, Vec<CertifiedSeal>>);
 
 impl Node {
-    /// Offers a window's seals to the log once they would fix every shard. A block with only some of them would
-    /// leave the rest to the next leader, two hops later.
-    pub(super) fn take_seals(&mut self, seals: Vec<HeldSeal>) {
-        let Some(shard) = seals.first().map(|held| held.seal.statement.shard) else { return };
-        let Some(deployment) = self.ledger.deployment(shard.window.deployment) else { return };
+    /// Offers a window's seals to the log once they would fix every shard. A block with only some
+    /// of them would leave the rest to the next leader, two hops later.
+    pub(super) fn take_seals(&mut self, seals: Vec<CertifiedSeal>) {
+        let Some(shard) = seals.first().map(|held| held.seal.statement.shard) else {
+            return;
+        };
+        let Some(deployment) = self.ledger.deployment(shard.window.deployment) else {
+            return;
+        };
         let assembled = &mut self.assembled.0;
         assembled.insert(shard, seals);
         assembled.retain(|shard, _| lacks_seals(*shard, &self.ledger));
 
         let shards = (0..deployment.program.shards).map(|index| shard.window.shard(index));
-        let unfixed: Vec<_> = shards.filter(|shard| lacks_seals(*shard, &self.ledger)).collect();
+        let unfixed: Vec<_> = shards
+            .filter(|shard| lacks_seals(*shard, &self.ledger))
+            .collect();
         if !unfixed.iter().all(|shard| assembled.contains_key(shard)) {
             return;
         }
-        let seals = unfixed.iter().filter_map(|shard| assembled.remove(shard)).flatten();
-        let entries = seals.map(Entry::Seal).filter(|entry| self.ledger.allows(entry).is_ok());
-        self.log.offer(entries.map(|entry| codec::encode(&entry)).collect());
+        let seals = unfixed
+            .iter()
+            .filter_map(|shard| assembled.remove(shard))
+            .flatten();
+        let entries = seals
+            .map(Entry::Seal)
+            .filter(|entry| self.ledger.allows(entry).is_ok());
+        self.log
+            .offer(entries.map(|entry| codec::encode(&entry)).collect());
     }
 }
 
 fn lacks_seals(shard: Shard, ledger: &Ledger) -> bool {
-    let stand = ledger.deployment(shard.window.deployment).map(|deployment| deployment.stand(shard.window));
-    stand == Some(Stand::Open) && ledger.seals(shard).len() < ledger.roster().committee().quorum()
+    let stand = ledger
+        .deployment(shard.window.deployment)
+        .map(|deployment| deployment.stand(shard.window));
+    stand == Some(WindowState::Open)
+        && ledger.seals(shard).len() < ledger.roster().committee().quorum()
 }

@@ -1,15 +1,17 @@
-//! Which of the processes that call from a worker's address is fed: the one whose folder the ledger names.
+//! Which of the processes that call from a worker's address is fed: the one whose folder the ledger
+//! names.
 //!
-//! Any other is told who holds the seat, and either claims it or stops for good. We never claim a seat on a worker's
-//! behalf. Its call may be the late word of a process that is dead, which would then retire its own successor.
+//! Any other is told who holds the seat, and either claims it or stops for good. We never claim a
+//! seat on a worker's behalf. Its call may be the late word of a process that is dead, which would
+//! then retire its own successor.
 
 use super::Node;
-use crate::door::WorkerLink;
+use crate::endpoint::WorkerLink;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{Digest, codec};
 use bulkhead_protocol::{
     feed::{Feed, Report},
-    folder::{Folder, FolderId, SeatClaim, worker_seat},
+    folder::{Folder, FolderId, NewGeneration, worker_seat},
     ledger::Entry,
 };
 
@@ -36,17 +38,35 @@ impl Caller {
 }
 
 impl Node {
-    pub(super) fn welcome(&mut self, WorkerLink { number, address, folder, process, sender }: WorkerLink) {
+    pub(super) fn welcome(
+        &mut self,
+        WorkerLink {
+            number,
+            address,
+            folder,
+            process,
+            sender,
+        }: WorkerLink,
+    ) {
         self.workers.expect(&address, self.seat.host.now());
-        self.workers.waiting.push(Caller { number, address, process, folder, sender, sequence: 0 });
+        self.workers.waiting.push(Caller {
+            number,
+            address,
+            process,
+            folder,
+            sender,
+            sequence: 0,
+        });
         self.seat_workers();
     }
 
     pub(super) fn worker_folder(&self, address: &str) -> Option<Folder> {
-        self.ledger.worker_folder(self.seat.me, worker_seat(address))
+        self.ledger
+            .worker_folder(self.seat.me, worker_seat(address))
     }
 
-    /// Feeds the links that hold their seats and no others, and tells each that was not fed before who holds its seat.
+    /// Feeds the links that hold their seats and no others, and tells each that was not fed before
+    /// who holds its seat.
     pub(super) fn seat_workers(&mut self) {
         // A ledger that is behind may still name a folder that has been replaced.
         if !self.rejoin.is_caught_up() {
@@ -55,8 +75,12 @@ impl Node {
             }
             return;
         }
-        self.workers
-            .unseat(|link| link.is_on(self.ledger.worker_folder(self.seat.me, worker_seat(&link.address))));
+        self.workers.unseat(|link| {
+            link.is_on(
+                self.ledger
+                    .worker_folder(self.seat.me, worker_seat(&link.address)),
+            )
+        });
         for mut link in std::mem::take(&mut self.workers.waiting) {
             let holder = self.worker_folder(&link.address);
             link.send(&Feed::Seat(holder));
@@ -70,12 +94,19 @@ impl Node {
 
     /// Takes a report from a link that is not fed. `None` says that it has closed.
     pub(super) fn hear_waiting(&mut self, number: u64, report: Option<Report>) {
-        let Some(index) = self.workers.waiting.iter().position(|link| link.number == number) else { return };
+        let Some(index) = self
+            .workers
+            .waiting
+            .iter()
+            .position(|link| link.number == number)
+        else {
+            return;
+        };
         match report {
             None => drop(self.workers.waiting.remove(index)),
             Some(Report::Claim(folder)) => {
                 let seat = worker_seat(&self.workers.waiting[index].address);
-                let entry = Entry::Seat(self.sign(SeatClaim { seat, folder }));
+                let entry = Entry::Seat(self.sign(NewGeneration { seat, folder }));
                 if self.ledger.allows(&entry).is_ok() {
                     self.submit(&entry);
                 }

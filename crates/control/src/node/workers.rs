@@ -1,26 +1,26 @@
 //! This operator's workers: who is there, what each is told, and what it reports.
 //!
-//! A worker is fed only once the control node has caught up, and while it holds its seat (`seats`). Its feed starts
-//! with all that it needs, so a broken link loses nothing.
+//! A worker is fed only once the control node has caught up, and while it holds its seat (`seats`).
+//! Its feed starts with all that it needs, so a broken link loses nothing.
 
 use super::{Node, seats::Caller};
 use crate::{
-    Error, Seat,
-    message::Standing,
-    placement::{Health, Layout, Mover, Post, Survey},
+    Error, NodeContext,
+    message::DeploymentProgress,
+    placement::{Health, Layout, Mover, ShardKey, Survey},
     vault::Contents,
 };
+use bulkhead_mpc_core::Seeds;
 use bulkhead_primitives::{
-    DeploymentId, Digest, Epoch, Instant, OperatorId, Window, codec, link::LinkStatus,
+    DeploymentId, Digest, Instant, OperatorId, SeedEpoch, Window, codec, link::LinkStatus,
 };
 use bulkhead_protocol::{
     admin::WorkerStatus,
     circuits::Computing,
     feed::{Counters, Feed, Report, Served},
-    ledger::{Deployment, Entry, Stand},
+    ledger::{Deployment, Entry, WindowState},
     timing,
 };
-use bulkhead_sharing::Seeds;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -35,8 +35,9 @@ pub(super) struct Workers {
     pub waiting: Vec<Caller>,
     /// How many deployments have been looked at for shards to place.
     deployments_placed: usize,
-    /// The shards that no process has ever served, each with the one process that has been told to, if any.
-    fresh: BTreeMap<Post, Option<Digest>>,
+    /// The shards that no process has ever served, each with the one process that has been told to,
+    /// if any.
+    fresh: BTreeMap<ShardKey, Option<Digest>>,
     /// Closed by the administrator, and not yet agreed.
     closed: BTreeSet<Window>,
     mover: Mover,
@@ -50,7 +51,7 @@ struct Worker {
     address: String,
     link: Option<Caller>,
     heard: Instant,
-    serving: BTreeSet<Post>,
+    serving: BTreeSet<ShardKey>,
     counters: Counters,
     computing: Computing,
     links: Vec<LinkStatus>,
@@ -66,7 +67,7 @@ impl Worker {
     }
 }
 
-pub(super) fn posts(deployment: &Deployment) -> impl Iterator<Item = Post> + use<> {
+pub(super) fn posts(deployment: &Deployment) -> impl Iterator<Item = ShardKey> + use<> {
     let id = deployment.id;
     (0..deployment.program.shards).map(move |index| (id, index))
 }
@@ -74,18 +75,27 @@ pub(super) fn posts(deployment: &Deployment) -> impl Iterator<Item = Post> + use
 /// `None` if a peer's routes are not fit to pass on.
 fn routes_feed(operator: OperatorId, deployment: &Deployment, routes: &[String]) -> Option<Feed> {
     let fit = routes.len() == usize::from(deployment.program.shards)
-        && routes.iter().all(|address| (1..=ADDRESS_BYTES_MAX).contains(&address.len()));
-    fit.then(|| Feed::Routes { operator, deployment: deployment.id, workers: routes.to_vec() })
+        && routes
+            .iter()
+            .all(|address| (1..=ADDRESS_BYTES_MAX).contains(&address.len()));
+    fit.then(|| Feed::Routes {
+        operator,
+        deployment: deployment.id,
+        workers: routes.to_vec(),
+    })
 }
 
 fn seeds_feed(seeds: &Seeds) -> Feed {
-    Feed::Seeds { epoch: seeds.epoch(), seeds: codec::encode(seeds) }
+    Feed::Seeds {
+        epoch: seeds.epoch(),
+        seeds: codec::encode(seeds),
+    }
 }
 
 impl Workers {
-    pub fn new(seat: &Seat, layout: &Layout) -> Self {
+    pub fn new(seat: &NodeContext, layout: &Layout) -> Self {
         let (fresh, closed) = Default::default();
-        let (mover, tended) = (Mover::new(5 * seat.pulse()), seat.host.now());
+        let (mover, tended) = (Mover::new(5 * seat.heartbeat()), seat.host.now());
         let last_in_touch = seat.host.now();
         let mut workers = Self {
             all: Vec::new(),
@@ -104,18 +114,21 @@ impl Workers {
     }
 
     fn enrol(&mut self, address: &str, now: Instant) -> usize {
-        self.all.iter().position(|worker| worker.address == address).unwrap_or_else(|| {
-            self.all.push(Worker {
-                address: address.into(),
-                link: None,
-                heard: now,
-                serving: BTreeSet::new(),
-                counters: Counters::default(),
-                computing: Computing::default(),
-                links: Vec::new(),
-            });
-            self.all.len() - 1
-        })
+        self.all
+            .iter()
+            .position(|worker| worker.address == address)
+            .unwrap_or_else(|| {
+                self.all.push(Worker {
+                    address: address.into(),
+                    link: None,
+                    heard: now,
+                    serving: BTreeSet::new(),
+                    counters: Counters::default(),
+                    computing: Computing::default(),
+                    links: Vec::new(),
+                });
+                self.all.len() - 1
+            })
     }
 
     /// A worker has called. New shards may be placed on it from now on, though it is not fed yet.
@@ -126,12 +139,16 @@ impl Workers {
     /// Stops feeding each link that `holds_seat` refuses, and has it wait.
     pub fn unseat(&mut self, holds_seat: impl Fn(&Caller) -> bool) {
         for worker in &mut self.all {
-            self.waiting.extend(worker.link.take_if(|link| !holds_seat(link)));
+            self.waiting
+                .extend(worker.link.take_if(|link| !holds_seat(link)));
         }
     }
 
     fn feed(&mut self, feed: &Feed) {
-        self.all.iter_mut().filter_map(Worker::fed).for_each(|link| link.send(feed));
+        self.all
+            .iter_mut()
+            .filter_map(Worker::fed)
+            .for_each(|link| link.send(feed));
     }
 
     pub fn feed_entry(&mut self, entry: &Entry) {
@@ -142,12 +159,19 @@ impl Workers {
         self.feed(&seeds_feed(seeds));
     }
 
-    pub fn feed_erasure(&mut self, before: Epoch) {
+    pub fn feed_erasure(&mut self, before: SeedEpoch) {
         self.feed(&Feed::Erase { before });
     }
 
-    pub fn feed_routes(&mut self, operator: OperatorId, deployment: &Deployment, routes: &[String]) {
-        routes_feed(operator, deployment, routes).iter().for_each(|feed| self.feed(feed));
+    pub fn feed_routes(
+        &mut self,
+        operator: OperatorId,
+        deployment: &Deployment,
+        routes: &[String],
+    ) {
+        routes_feed(operator, deployment, routes)
+            .iter()
+            .for_each(|feed| self.feed(feed));
     }
 
     pub fn feed_close(&mut self, window: Window) {
@@ -157,9 +181,18 @@ impl Workers {
     }
 
     /// Tells the worker of each of a deployment's shards what `feed` gives for that shard's index.
-    pub fn feed_shards(&mut self, layout: &Layout, id: DeploymentId, feed: impl Fn(u16) -> Option<Feed>) {
+    pub fn feed_shards(
+        &mut self,
+        layout: &Layout,
+        id: DeploymentId,
+        feed: impl Fn(u16) -> Option<Feed>,
+    ) {
         for (&(_, index), home) in layout.homes.range((id, 0)..=(id, u16::MAX)) {
-            let link = self.all.iter_mut().find(|worker| worker.address == *home).and_then(Worker::fed);
+            let link = self
+                .all
+                .iter_mut()
+                .find(|worker| worker.address == *home)
+                .and_then(Worker::fed);
             if let (Some(link), Some(feed)) = (link, feed(index)) {
                 link.send(&feed);
             }
@@ -167,15 +200,17 @@ impl Workers {
     }
 
     /// Tells one worker whether a shard is its own.
-    fn assign(&mut self, worker: usize, post: Post, vault: &Contents) {
+    fn assign(&mut self, worker: usize, post: ShardKey, vault: &Contents) {
         let (worker, (deployment, index)) = (&mut self.all[worker], post);
         let is_home = vault.layout.homes.get(&post) == Some(&worker.address);
         let Some(link) = worker.fed() else { return };
         if !is_home {
             return link.send(&Feed::Release { deployment, index });
         }
-        let fresh =
-            self.fresh.get_mut(&post).is_some_and(|first| *first.get_or_insert(link.process) == link.process);
+        let fresh = self
+            .fresh
+            .get_mut(&post)
+            .is_some_and(|first| *first.get_or_insert(link.process) == link.process);
         if !fresh {
             self.fresh.remove(&post);
         }
@@ -184,19 +219,30 @@ impl Workers {
             false if vault.rebuilding || vault.served.contains(&post) => Served::Perhaps,
             false => Served::NotThatWeKnow,
         };
-        link.send(&Feed::Assign { deployment, index, served });
+        link.send(&Feed::Assign {
+            deployment,
+            index,
+            served,
+        });
     }
 
     fn health(&self, now: Instant, lost_after: Duration) -> Vec<(&str, Health)> {
         // One that waits for its feed has had no chance to report.
-        let is_waiting = |worker: &Worker| self.waiting.iter().any(|link| link.address == worker.address);
+        let is_waiting = |worker: &Worker| {
+            self.waiting
+                .iter()
+                .any(|link| link.address == worker.address)
+        };
         let health = |worker: &Worker| match now.since(worker.heard) {
             _ if worker.is_alive(now) => Health::Alive,
             _ if is_waiting(worker) => Health::Awaited,
             silence if silence < lost_after.max(2 * timing::SUSPECT_AFTER) => Health::Awaited,
             _ => Health::Lost,
         };
-        self.all.iter().map(|worker| (&*worker.address, health(worker))).collect()
+        self.all
+            .iter()
+            .map(|worker| (&*worker.address, health(worker)))
+            .collect()
     }
 }
 
@@ -207,7 +253,11 @@ impl Node {
         let index = self.workers.enrol(&link.address, now);
         let worker = &mut self.workers.all[index];
         // An old link's greeting may come late, but a link that came later always wins.
-        if worker.link.as_ref().is_some_and(|fed| fed.number > link.number) {
+        if worker
+            .link
+            .as_ref()
+            .is_some_and(|fed| fed.number > link.number)
+        {
             return;
         }
         tracing::info!(address = link.address, "a worker has connected");
@@ -215,44 +265,85 @@ impl Node {
         worker.heard = now;
         worker.serving.clear();
 
-        let mut opening =
-            vec![Feed::Start { me: self.seat.me, ledger: self.ledger.snapshot().clone().into() }];
-        opening.push(Feed::Erase { before: self.vault.contents.kept_from });
+        let mut opening = vec![Feed::Start {
+            me: self.seat.me,
+            ledger: self.ledger.snapshot().clone().into(),
+        }];
+        opening.push(Feed::Erase {
+            before: self.vault.contents.kept_from,
+        });
         opening.extend(self.epochs.held.values().map(seeds_feed));
-        opening.extend(self.ledger.deployments().iter().flat_map(|deployment| self.all_routes(deployment)));
-        let Some(link) = self.workers.all[index].fed() else { return };
+        opening.extend(
+            self.ledger
+                .deployments()
+                .iter()
+                .flat_map(|deployment| self.all_routes(deployment)),
+        );
+        let Some(link) = self.workers.all[index].fed() else {
+            return;
+        };
         opening.iter().for_each(|feed| link.send(feed));
         for post in self.ledger.deployments().iter().flat_map(posts) {
             self.workers.assign(index, post, &self.vault.contents);
         }
         if let Some(link) = self.workers.all[index].fed() {
-            self.workers.closed.iter().for_each(|window| link.send(&Feed::Close(*window)));
+            self.workers
+                .closed
+                .iter()
+                .for_each(|window| link.send(&Feed::Close(*window)));
         }
     }
 
     fn all_routes(&self, deployment: &Deployment) -> Vec<Feed> {
         let theirs = self.standings.iter().filter_map(|(peer, (_, standings))| {
-            routes_feed(*peer, deployment, &standings.get(deployment.id as usize)?.routes)
+            routes_feed(
+                *peer,
+                deployment,
+                &standings.get(deployment.id as usize)?.routes,
+            )
         });
-        theirs.chain(routes_feed(self.seat.me, deployment, &self.routes(deployment).0)).collect()
+        theirs
+            .chain(routes_feed(
+                self.seat.me,
+                deployment,
+                &self.routes(deployment).0,
+            ))
+            .collect()
     }
 
     /// For each shard: its worker's address, and whether peers can count on it.
     pub(super) fn routes(&self, deployment: &Deployment) -> (Vec<String>, Vec<bool>) {
         let now = self.seat.host.now();
         let route = |post| {
-            let home = self.vault.contents.layout.homes.get(&post).cloned().unwrap_or_default();
+            let home = self
+                .vault
+                .contents
+                .layout
+                .homes
+                .get(&post)
+                .cloned()
+                .unwrap_or_default();
             let serves = |worker: &Worker| {
                 worker.address == home && worker.is_alive(now) && worker.serving.contains(&post)
             };
-            let serving = self.workers.all.iter().any(serves) && !self.workers.mover.is_leaving(post);
+            let serving =
+                self.workers.all.iter().any(serves) && !self.workers.mover.is_leaving(post);
             (home, serving)
         };
         posts(deployment).map(route).unzip()
     }
 
-    pub(super) async fn take_report(&mut self, number: u64, report: Option<Report>) -> Result<(), Error> {
-        let is_sender = |worker: &Worker| worker.link.as_ref().is_some_and(|link| link.number == number);
+    pub(super) async fn take_report(
+        &mut self,
+        number: u64,
+        report: Option<Report>,
+    ) -> Result<(), Error> {
+        let is_sender = |worker: &Worker| {
+            worker
+                .link
+                .as_ref()
+                .is_some_and(|link| link.number == number)
+        };
         let Some(index) = self.workers.all.iter().position(is_sender) else {
             self.hear_waiting(number, report);
             return Ok(());
@@ -278,7 +369,9 @@ impl Node {
                     self.vault.save().await?;
                 }
             }
-            Some(Report::Submit(entry)) if self.ledger.allows(&entry).is_ok() => self.submit(&entry),
+            Some(Report::Submit(entry)) if self.ledger.allows(&entry).is_ok() => {
+                self.submit(&entry)
+            }
             Some(Report::Submit(_)) => {}
             Some(Report::Computed(cleared)) => {
                 if let Some(attestation) = self.take_computed(cleared).await?
@@ -305,62 +398,93 @@ impl Node {
     /// Finds homes for the shards of new deployments, and for any that found none before.
     pub(super) async fn place_new_shards(&mut self) -> Result<(), Error> {
         let deployments = self.ledger.deployments();
-        for (number, deployment) in deployments.iter().enumerate().skip(self.workers.deployments_placed) {
-            self.workers
-                .fresh
-                .extend(posts(deployment).filter(|_| self.rejoin.predates(number)).map(|post| (post, None)));
+        for (number, deployment) in deployments
+            .iter()
+            .enumerate()
+            .skip(self.workers.deployments_placed)
+        {
+            self.workers.fresh.extend(
+                posts(deployment)
+                    .filter(|_| self.rejoin.predates(number))
+                    .map(|post| (post, None)),
+            );
         }
         self.workers.deployments_placed = deployments.len();
         let (now, layout) = (self.seat.host.now(), &mut self.vault.contents.layout);
-        let mut homeless: Vec<Post> =
-            deployments.iter().flat_map(posts).filter(|post| !layout.homes.contains_key(post)).collect();
-        let workers = self.workers.health(now, Duration::from_millis(self.seat.config.policy.worker_lost_ms));
+        let mut homeless: Vec<ShardKey> = deployments
+            .iter()
+            .flat_map(posts)
+            .filter(|post| !layout.homes.contains_key(post))
+            .collect();
+        let workers = self.workers.health(
+            now,
+            Duration::from_millis(self.seat.config.policy.worker_lost_ms),
+        );
         homeless.retain(|&post| {
-            layout
-                .settle(post, &Survey { now, workers: &workers, may_move: &|_| true, is_at_home: &|_| true })
+            layout.settle(
+                post,
+                &Survey {
+                    now,
+                    workers: &workers,
+                    may_move: &|_| true,
+                    is_at_home: &|_| true,
+                },
+            )
         });
         self.announce_homes(&homeless).await
     }
 
-    async fn announce_homes(&mut self, changed: &[Post]) -> Result<(), Error> {
+    async fn announce_homes(&mut self, changed: &[ShardKey]) -> Result<(), Error> {
         if changed.is_empty() {
             return Ok(());
         }
         self.vault.save().await?;
-        self.door.broadcast(&self.standing());
+        self.endpoint.broadcast(&self.standing());
         for deployment in self
             .ledger
             .deployments()
             .iter()
             .filter(|deployment| changed.iter().any(|post| post.0 == deployment.id))
         {
-            self.all_routes(deployment).iter().for_each(|feed| self.workers.feed(feed));
+            self.all_routes(deployment)
+                .iter()
+                .for_each(|feed| self.workers.feed(feed));
         }
         for worker in 0..self.workers.all.len() {
-            changed.iter().for_each(|&post| self.workers.assign(worker, post, &self.vault.contents));
+            changed
+                .iter()
+                .for_each(|&post| self.workers.assign(worker, post, &self.vault.contents));
         }
         Ok(())
     }
 
     pub(super) async fn tend_workers(&mut self) -> Result<(), Error> {
         let now = self.seat.host.now();
-        // If it is we who stood still, or our clock that jumped, the workers' silence means nothing.
+        // If it is we who stood still, or our clock that jumped, the workers' silence means
+        // nothing.
         let last = std::mem::replace(&mut self.workers.tended, now);
-        if now.since(last) > timing::SUSPECT_AFTER + self.seat.pulse() {
-            self.workers.all.iter_mut().for_each(|worker| worker.heard = now);
+        if now.since(last) > timing::SUSPECT_AFTER + self.seat.heartbeat() {
+            self.workers
+                .all
+                .iter_mut()
+                .for_each(|worker| worker.heard = now);
         }
         let now = self.seat.host.now();
         if self.is_in_touch(now) {
             self.workers.last_in_touch = now;
         }
-        // If we are cut off, we may have been replaced. Without ticks our workers dial again, and find out.
+        // If we are cut off, we may have been replaced. Without ticks our workers dial again, and
+        // find out.
         if now.since(self.workers.last_in_touch) < timing::GIVE_UP_AFTER {
             self.workers.feed(&Feed::Tick);
             self.seat_workers();
         }
         let is_open = |window: &Window| {
-            let stand = self.ledger.deployment(window.deployment).map(|deployment| deployment.stand(*window));
-            matches!(stand, Some(Stand::Open | Stand::Future))
+            let stand = self
+                .ledger
+                .deployment(window.deployment)
+                .map(|deployment| deployment.stand(*window));
+            matches!(stand, Some(WindowState::Open | WindowState::Future))
         };
         self.workers.closed.retain(is_open);
         self.place_new_shards().await?;
@@ -387,45 +511,78 @@ impl Node {
     }
 
     fn is_in_touch(&self, now: Instant) -> bool {
-        let heard = self.standings.values().filter(|(heard, _)| now.since(*heard) < timing::SUSPECT_AFTER);
+        let heard = self
+            .standings
+            .values()
+            .filter(|(heard, _)| now.since(*heard) < timing::SUSPECT_AFTER);
         heard.count() + 1 >= self.seat.committee.quorum()
     }
 
-    fn move_shards(&mut self, now: Instant) -> Vec<Post> {
-        let health = self.workers.health(now, Duration::from_millis(self.seat.config.policy.worker_lost_ms));
-        let health: Vec<_> =
-            health.into_iter().map(|(address, health)| (address.to_owned(), health)).collect();
-        let workers: Vec<_> = health.iter().map(|(address, health)| (&**address, *health)).collect();
+    fn move_shards(&mut self, now: Instant) -> Vec<ShardKey> {
+        let health = self.workers.health(
+            now,
+            Duration::from_millis(self.seat.config.policy.worker_lost_ms),
+        );
+        let health: Vec<_> = health
+            .into_iter()
+            .map(|(address, health)| (address.to_owned(), health))
+            .collect();
+        let workers: Vec<_> = health
+            .iter()
+            .map(|(address, health)| (&**address, *health))
+            .collect();
         let quorum = self.seat.committee.quorum();
         let resting_period = self.resting_period();
-        let says_it_serves = |standings: &[Standing], post: Post| {
-            standings.get(post.0 as usize).and_then(|it| it.serving.get(usize::from(post.1))) == Some(&true)
+        let says_it_serves = |standings: &[DeploymentProgress], post: ShardKey| {
+            standings
+                .get(post.0 as usize)
+                .and_then(|it| it.serving.get(usize::from(post.1)))
+                == Some(&true)
         };
-        let may_move = |post: Post| {
-            // While we say that we serve the shard, our peers may be resting, and we can only give notice of a move.
-            // That wakes them, so the move itself goes by standings that are younger than any peer's notice.
-            let mut recent = 4 * self.seat.pulse();
+        let may_move = |post: ShardKey| {
+            // While we say that we serve the shard, our peers may be resting, and we can only give
+            // notice of a move. That wakes them, so the move itself goes by standings that are
+            // younger than any peer's notice.
+            let mut recent = 4 * self.seat.heartbeat();
             if says_it_serves(&self.announced, post) {
                 recent += resting_period;
             }
-            let standings = self.standings.values().filter(|(heard, _)| now.since(*heard) <= recent);
+            let standings = self
+                .standings
+                .values()
+                .filter(|(heard, _)| now.since(*heard) <= recent);
             let serving = standings.filter(|(_, standings)| says_it_serves(standings, post));
             self.workers.fresh.get(&post) == Some(&None) || serving.count() >= quorum
         };
         let homes = &self.vault.contents.layout.homes;
-        let served: BTreeSet<Post> = (self.workers.all.iter())
-            .flat_map(|worker| worker.serving.iter().filter(|post| homes.get(post) == Some(&worker.address)))
+        let served: BTreeSet<ShardKey> = (self.workers.all.iter())
+            .flat_map(|worker| {
+                worker
+                    .serving
+                    .iter()
+                    .filter(|post| homes.get(post) == Some(&worker.address))
+            })
             .copied()
             .collect();
-        let is_at_home = |post| served.contains(&post) || self.workers.fresh.get(&post) == Some(&None);
-        let survey = Survey { now, workers: &workers, may_move: &may_move, is_at_home: &is_at_home };
-        self.workers.mover.step(&mut self.vault.contents.layout, &survey, &mut self.seat.host.rng())
+        let is_at_home =
+            |post| served.contains(&post) || self.workers.fresh.get(&post) == Some(&None);
+        let survey = Survey {
+            now,
+            workers: &workers,
+            may_move: &may_move,
+            is_at_home: &is_at_home,
+        };
+        self.workers.mover.step(
+            &mut self.vault.contents.layout,
+            &survey,
+            &mut self.seat.host.rng(),
+        )
     }
 
     pub(super) fn workers_status(&self) -> Vec<WorkerStatus> {
         let (now, layout) = (self.seat.host.now(), &self.vault.contents.layout);
         let describe = |worker: &Worker| {
-            let shards: Vec<Post> = layout
+            let shards: Vec<ShardKey> = layout
                 .homes
                 .iter()
                 .filter(|(_, home)| **home == worker.address)
@@ -434,10 +591,15 @@ impl Node {
             let alive = worker.is_alive(now);
             WorkerStatus {
                 address: worker.address.clone(),
-                folder: self.worker_folder(&worker.address).map(|folder| folder.generation),
+                folder: self
+                    .worker_folder(&worker.address)
+                    .map(|folder| folder.generation),
                 alive,
                 draining: layout.draining.contains(&worker.address),
-                serving: shards.iter().filter(|post| alive && worker.serving.contains(post)).count() as u64,
+                serving: shards
+                    .iter()
+                    .filter(|post| alive && worker.serving.contains(post))
+                    .count() as u64,
                 shards,
                 counters: worker.counters,
                 computing: worker.computing.clone(),

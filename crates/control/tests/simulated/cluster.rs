@@ -4,6 +4,7 @@ use crate::stand_in::{self, Told};
 use bulkhead_control::{Config, Error};
 use bulkhead_engine::Engine;
 use bulkhead_host::{Limits, LinkKind};
+use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Digest, OperatorId, SecretKey, Window, codec};
 use bulkhead_protocol::{
     admin::{Phase, Reply, Request, Status},
@@ -12,7 +13,6 @@ use bulkhead_protocol::{
     motion::{Change, Motion, Program, Schedule},
     operator::Policy,
 };
-use bulkhead_sharing::Shape;
 use bulkhead_simulator::{Machine, World};
 use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
@@ -25,7 +25,10 @@ use tokio::sync::watch;
 
 pub const ALL: [u8; 7] = [0, 1, 2, 3, 4, 5, 6];
 pub const SHARDS: u16 = 2;
-pub const LIMITS: Limits = Limits { kind: LinkKind::Admin, ..stand_in::LIMITS };
+pub const LIMITS: Limits = Limits {
+    kind: LinkKind::Admin,
+    ..stand_in::LIMITS
+};
 
 const SOURCE: &str = "
 committee 7 tolerating 2;
@@ -57,19 +60,37 @@ pub fn worker_address(operator: u8, worker: u8) -> String {
 pub fn program() -> Program {
     static PROGRAM: LazyLock<Program> = LazyLock::new(|| {
         let compiled = bulkhead_compiler::compile(SOURCE, Default::default()).unwrap();
-        bulkhead_deployment::describe("judge", SOURCE, &Engine::new(compiled.into()), SHARDS, Shape::SMALL)
+        bulkhead_deployment::describe(
+            "judge",
+            SOURCE,
+            &Engine::new(compiled.into()),
+            SHARDS,
+            TripleLayout::SMALL,
+        )
     });
     PROGRAM.clone()
 }
 
 pub fn deploy(program: Program) -> Motion {
-    Motion { serial: 0, change: Change::Deploy { program: program.into(), schedule: Schedule::BY_HAND } }
+    Motion {
+        serial: 0,
+        change: Change::Deploy {
+            program: program.into(),
+            schedule: Schedule::BY_HAND,
+        },
+    }
 }
 
 impl Cluster {
     pub fn new(world: World) -> Self {
         let (policy, statuses, told, failures) = Default::default();
-        Self { world, policy, statuses, told, failures }
+        Self {
+            world,
+            policy,
+            statuses,
+            told,
+            failures,
+        }
     }
 
     /// Founds the cluster, with one worker for each operator, and deploys a program.
@@ -80,7 +101,12 @@ impl Cluster {
     /// The same with a close that is hours away, so that the nodes rest.
     pub async fn start_resting(&self) {
         let period = Duration::from_secs(10_000);
-        self.start_with(Schedule { round: 0, close: self.world.now() + period, period }).await;
+        self.start_with(Schedule {
+            round: 0,
+            close: self.world.now() + period,
+            period,
+        })
+        .await;
         self.pass(5).await;
     }
 
@@ -90,9 +116,22 @@ impl Cluster {
             self.boot_worker(operator, 0);
         }
         self.ready(&ALL).await;
-        let motion = Motion { serial: 0, change: Change::Deploy { program: program().into(), schedule } };
-        assert_eq!(self.approve(&ALL, motion).await, Reply::Enacted { serial: 0 });
-        self.until(|| ALL.iter().all(|&operator| self.told(operator, 0, |told| told.shards.len()) > 0)).await;
+        let motion = Motion {
+            serial: 0,
+            change: Change::Deploy {
+                program: program().into(),
+                schedule,
+            },
+        };
+        assert_eq!(
+            self.approve(&ALL, motion).await,
+            Reply::Enacted { serial: 0 }
+        );
+        self.until(|| {
+            ALL.iter()
+                .all(|&operator| self.told(operator, 0, |told| told.shards.len()) > 0)
+        })
+        .await;
     }
 
     pub fn control(&self, operator: u8) -> Machine {
@@ -114,17 +153,26 @@ impl Cluster {
             gateways: Vec::new(),
         };
         let config = Config {
-            cluster: genesis::Cluster { operators: ALL.map(contact).into() },
+            cluster: genesis::Cluster {
+                operators: ALL.map(contact).into(),
+            },
             listen: format!("{}:1", machine.name()),
             admin: admin_key().public().clone(),
             workers: vec![worker_address(operator, 0)],
             policy: self.policy,
         };
-        let (host, (publish, status), failures) =
-            (machine.boot(), watch::channel(Status::default()), self.failures.clone());
+        let (host, (publish, status), failures) = (
+            machine.boot(),
+            watch::channel(Status::default()),
+            self.failures.clone(),
+        );
         self.statuses.lock().insert(operator, status);
-        let node =
-            bulkhead_control::run_watched(host.clone(), config, operator_key(OperatorId(operator)), publish);
+        let node = bulkhead_control::run_watched(
+            host.clone(),
+            config,
+            operator_key(OperatorId(operator)),
+            publish,
+        );
         host.spawn(async move {
             let Err(error) = node.await;
             failures.lock().push(error);
@@ -133,10 +181,20 @@ impl Cluster {
     }
 
     pub fn boot_worker(&self, operator: u8, worker: u8) {
-        let (host, told) = (self.worker(operator, worker).boot(), Arc::<Mutex<Told>>::default());
-        self.told.lock().insert(worker_address(operator, worker), told.clone());
-        host.spawn(stand_in::run(host.clone(), OperatorId(operator), worker_address(operator, worker), told))
-            .detach();
+        let (host, told) = (
+            self.worker(operator, worker).boot(),
+            Arc::<Mutex<Told>>::default(),
+        );
+        self.told
+            .lock()
+            .insert(worker_address(operator, worker), told.clone());
+        host.spawn(stand_in::run(
+            host.clone(),
+            OperatorId(operator),
+            worker_address(operator, worker),
+            told,
+        ))
+        .detach();
     }
 
     pub fn status(&self, operator: u8) -> Status {
@@ -149,7 +207,9 @@ impl Cluster {
 
     pub fn set_conduct(&self, operators: &[u8], conduct: stand_in::Conduct) {
         for &operator in operators {
-            self.told.lock()[&worker_address(operator, 0)].lock().conduct = conduct;
+            self.told.lock()[&worker_address(operator, 0)]
+                .lock()
+                .conduct = conduct;
         }
     }
 
@@ -164,7 +224,12 @@ impl Cluster {
     }
 
     pub async fn ready(&self, operators: &[u8]) {
-        self.until(|| operators.iter().all(|&operator| self.status(operator).phase == Phase::Ready)).await;
+        self.until(|| {
+            operators
+                .iter()
+                .all(|&operator| self.status(operator).phase == Phase::Ready)
+        })
+        .await;
     }
 
     pub fn took(&self, path: &str) -> u64 {
@@ -176,12 +241,23 @@ impl Cluster {
         let (host, key) = (self.world.host(), operator_key(OperatorId(operator)));
         loop {
             let attempt = async {
-                let mut link =
-                    host.connect(&format!("c{operator}:1"), &admin_key(), key.public(), LIMITS).await.ok()?;
+                let mut link = host
+                    .connect(
+                        &format!("c{operator}:1"),
+                        &admin_key(),
+                        key.public(),
+                        LIMITS,
+                    )
+                    .await
+                    .ok()?;
                 link.sender.send(codec::encode(&request));
                 link.receiver.recv().await
             };
-            match host.timeout(Duration::from_secs(1), attempt).await.flatten() {
+            match host
+                .timeout(Duration::from_secs(1), attempt)
+                .await
+                .flatten()
+            {
                 Some(frame) => return codec::decode(&frame).unwrap(),
                 None => host.sleep(Duration::from_millis(100)).await,
             }
@@ -191,22 +267,41 @@ impl Cluster {
     /// The first answer.
     pub async fn approve(&self, operators: &[u8], motion: Motion) -> Reply {
         select_all(
-            operators.iter().map(|&operator| Box::pin(self.ask(operator, Request::Approve(motion.clone())))),
+            operators
+                .iter()
+                .map(|&operator| Box::pin(self.ask(operator, Request::Approve(motion.clone())))),
         )
         .await
         .0
     }
 
-    /// Closes a round, and checks that these operators' first workers get one unbroken chain of heads up to it.
+    /// Closes a round, and checks that these operators' first workers get one unbroken chain of
+    /// heads up to it.
     pub async fn clear(&self, operators: &[u8], round: u64) {
-        let window = Window { round, ..Window::first(0) };
-        join_all(operators.iter().map(|&operator| self.ask(operator, Request::Close(window)))).await;
+        let window = Window {
+            round,
+            ..Window::first(0)
+        };
+        join_all(
+            operators
+                .iter()
+                .map(|&operator| self.ask(operator, Request::Close(window))),
+        )
+        .await;
         let heads = |operator: u8| {
             self.told(operator, 0, |told| {
-                told.heads.range(..=window).map(|(_, head)| head.clone()).collect::<Vec<_>>()
+                told.heads
+                    .range(..=window)
+                    .map(|(_, head)| head.clone())
+                    .collect::<Vec<_>>()
             })
         };
-        self.until(|| operators.iter().all(|&operator| heads(operator).len() as u64 == round + 1)).await;
+        self.until(|| {
+            operators
+                .iter()
+                .all(|&operator| heads(operator).len() as u64 == round + 1)
+        })
+        .await;
         let chain = heads(operators[0]);
         assert!(operators.iter().all(|&operator| heads(operator) == chain));
         chain.iter().fold(Digest::ZERO, |link, head| {

@@ -1,7 +1,7 @@
 use crate::{cluster::ALL, simulate};
 use bulkhead_control::Error;
 use bulkhead_protocol::admin::Phase;
-use bulkhead_simulator::Weather;
+use bulkhead_simulator::LinkConditions;
 use rand::{RngExt, seq::SliceRandom};
 use std::time::Duration;
 
@@ -19,9 +19,12 @@ fn an_empty_disk_gets_everything_back_and_is_then_needed() {
         cluster.boot(6);
         cluster.boot_worker(6, 0);
         cluster.ready(&[6]).await;
-        [0, 1].into_iter().for_each(|operator| cluster.control(operator).crash());
+        [0, 1]
+            .into_iter()
+            .for_each(|operator| cluster.control(operator).crash());
         cluster.clear(&ALL[2..], 70).await;
-        assert!(cluster.told(6, 0, |told| told.seeds == seeds && told.shards.values().all(|fresh| !fresh)));
+        assert!(cluster.told(6, 0, |told| told.seeds == seeds
+            && told.shards.values().all(|fresh| !fresh)));
         assert_eq!(cluster.took("control-grace"), 0);
     });
 }
@@ -33,7 +36,13 @@ fn a_full_disk_stops_the_node_with_an_error_and_it_comes_back() {
         cluster.control(0).set_disk_full(true);
         cluster.clear(&ALL[1..], 0).await;
         let failure = cluster.failures.lock().pop();
-        assert!(matches!(failure, Some(Error::Log(bulkhead_log::Error::Disk(_)))), "{failure:?}");
+        assert!(
+            matches!(
+                failure,
+                Some(Error::Log(bulkhead_consensus::Error::Disk(_)))
+            ),
+            "{failure:?}"
+        );
         cluster.control(0).set_disk_full(false);
         cluster.boot(0);
         cluster.clear(&ALL, 1).await;
@@ -45,8 +54,12 @@ fn a_power_cut_everywhere_mends_itself() {
     simulate(2, async |cluster| {
         cluster.start().await;
         for round in 0..3 {
-            let (host, moment) = (cluster.world.host(), cluster.world.rng().random_range(0..500));
-            host.timeout(Duration::from_millis(moment), cluster.clear(&ALL, round)).await;
+            let (host, moment) = (
+                cluster.world.host(),
+                cluster.world.rng().random_range(0..500),
+            );
+            host.timeout(Duration::from_millis(moment), cluster.clear(&ALL, round))
+                .await;
             for operator in ALL {
                 cluster.boot(operator);
                 cluster.boot_worker(operator, 0);
@@ -62,7 +75,9 @@ fn with_two_dead_a_restarted_operator_goes_on_after_its_grace_period_unless_it_h
     simulate(1, async |cluster| {
         cluster.start().await;
         cluster.clear(&ALL, 0).await;
-        [0, 1].into_iter().for_each(|operator| cluster.control(operator).crash());
+        [0, 1]
+            .into_iter()
+            .for_each(|operator| cluster.control(operator).crash());
         cluster.policy.grace = false;
         cluster.boot(2);
         cluster.pass(30).await;
@@ -81,9 +96,15 @@ fn an_old_or_empty_disk_gets_no_grace_however_often_it_restarts() {
     for is_empty in [false, true] {
         simulate(2, async |cluster| {
             cluster.start().await;
-            let backup = if is_empty { Default::default() } else { cluster.control(2).image() };
+            let backup = if is_empty {
+                Default::default()
+            } else {
+                cluster.control(2).image()
+            };
             cluster.clear(&ALL, 0).await;
-            [0, 1].into_iter().for_each(|operator| cluster.control(operator).crash());
+            [0, 1]
+                .into_iter()
+                .for_each(|operator| cluster.control(operator).crash());
             cluster.control(2).restore(&backup);
             for _ in 0..2 {
                 cluster.boot(2);
@@ -104,7 +125,9 @@ fn the_status_shows_that_the_grace_period_was_used_even_after_another_restart() 
         cluster.ready(&ALL).await;
         assert_eq!(cluster.status(2).grace_used, []);
 
-        [0, 1].into_iter().for_each(|operator| cluster.control(operator).crash());
+        [0, 1]
+            .into_iter()
+            .for_each(|operator| cluster.control(operator).crash());
         let restarted = cluster.world.now();
         cluster.boot(2);
         cluster.ready(&[2]).await;
@@ -129,7 +152,8 @@ fn a_second_process_that_hears_no_peer_does_not_unseat_the_first() {
         twin.restore(&cluster.control(3).image());
         cluster.boot_on(&twin, 3);
         cluster.pass(20).await;
-        // Peers call the old address, so the twin hears nothing, and must not get anywhere by itself.
+        // Peers call the old address, so the twin hears nothing, and must not get anywhere by
+        // itself.
         assert_eq!(cluster.status(3).phase, Phase::Rejoining);
         cluster.clear(&ALL, 0).await;
     });
@@ -140,17 +164,22 @@ fn operators_crash_and_lose_their_disks_in_turn_in_a_storm() {
     simulate(4, async |cluster| {
         cluster.policy.epoch_s = 10;
         cluster.start().await;
-        cluster.world.set_weather(Weather::STORMY);
+        cluster.world.set_weather(LinkConditions::STORMY);
         let (host, mut random) = (cluster.world.host(), cluster.world.rng());
         for round in 0..4 {
             let mut operators = ALL;
             operators.shuffle(&mut random);
             let backup = cluster.control(operators[0]).image();
-            host.timeout(Duration::from_millis(random.random_range(0..4000)), cluster.clear(&ALL, round))
-                .await;
+            host.timeout(
+                Duration::from_millis(random.random_range(0..4000)),
+                cluster.clear(&ALL, round),
+            )
+            .await;
             cluster.control(operators[0]).restore(&backup);
             cluster.control(operators[1]).wipe();
-            operators[..random.random_range(2..=7)].iter().for_each(|&operator| cluster.boot(operator));
+            operators[..random.random_range(2..=7)]
+                .iter()
+                .for_each(|&operator| cluster.boot(operator));
             cluster.clear(&ALL, round).await;
             cluster.ready(&ALL).await;
         }

@@ -10,13 +10,23 @@ use bulkhead_protocol::admin::Request;
 
 async fn close(cluster: &Cluster, round: u64) {
     for operator in ALL {
-        cluster.ask(operator, Request::Close(Window { round, ..Window::first(0) })).await;
+        cluster
+            .ask(
+                operator,
+                Request::Close(Window {
+                    round,
+                    ..Window::first(0)
+                }),
+            )
+            .await;
     }
     cluster.pass(5).await;
 }
 
 fn attested_rounds(cluster: &Cluster, operator: u8) -> Vec<u64> {
-    cluster.told(operator, 0, |told| told.attested.keys().map(|window| window.round).collect())
+    cluster.told(operator, 0, |told| {
+        told.attested.keys().map(|window| window.round).collect()
+    })
 }
 
 #[test]
@@ -29,7 +39,10 @@ fn no_head_is_signed_while_the_window_before_is_unpublished() {
         close(cluster, 1).await;
         assert_eq!(cluster.status(0).deployments[0].open.round, 2);
         assert_eq!(attested_rounds(cluster, 0), [0]);
-        assert!(cluster.told(0, 0, |told| told.heads.is_empty()), "published on four signatures");
+        assert!(
+            cluster.told(0, 0, |told| told.heads.is_empty()),
+            "published on four signatures"
+        );
 
         cluster.set_conduct(&[4], Conduct::Computes);
         cluster.clear(&ALL, 1).await;

@@ -16,7 +16,7 @@ use bulkhead_protocol::{
     fixtures::operator_key,
     motion::{Change, Motion, Program},
 };
-use bulkhead_simulator::{Simulation, Weather};
+use bulkhead_simulator::{LinkConditions, Simulation};
 use cluster::{ALL, Cluster, deploy, program};
 use rand::RngExt;
 use std::time::Duration;
@@ -26,12 +26,14 @@ fn simulate(seeds: u64, test: impl AsyncFn(&mut Cluster)) {
     let more = std::env::var("BULKHEAD_SEEDS").map_or(0, |count| count.parse().unwrap());
     for seed in 0..seeds.max(more) {
         println!("seed {seed}");
-        Simulation::new(seed).time_limit(Duration::from_secs(900)).run(async |world| {
-            let mut cluster = Cluster::new(world);
-            test(&mut cluster).await;
-            let failures = cluster.failures.lock();
-            assert!(failures.is_empty(), "{failures:?}");
-        });
+        Simulation::new(seed)
+            .time_limit(Duration::from_secs(900))
+            .run(async |world| {
+                let mut cluster = Cluster::new(world);
+                test(&mut cluster).await;
+                let failures = cluster.failures.lock();
+                assert!(failures.is_empty(), "{failures:?}");
+            });
     }
 }
 
@@ -41,12 +43,16 @@ fn the_ceremony_outlasts_crashes_at_any_moment() {
         let mut random = cluster.world.rng();
         ALL.into_iter().for_each(|operator| cluster.boot(operator));
         for _ in 0..30 {
-            cluster.world.sleep(Duration::from_millis(random.random_range(0..30))).await;
+            cluster
+                .world
+                .sleep(Duration::from_millis(random.random_range(0..30)))
+                .await;
             cluster.boot(random.random_range(0..7));
         }
         cluster.ready(&ALL).await;
         assert!(
-            ALL.into_iter().all(|operator| cluster.status(operator).genesis == cluster.status(0).genesis)
+            ALL.into_iter()
+                .all(|operator| cluster.status(operator).genesis == cluster.status(0).genesis)
         );
     });
 }
@@ -57,13 +63,17 @@ fn the_ceremony_outlasts_two_disks_lost_at_any_moment() {
         let mut random = cluster.world.rng();
         ALL.into_iter().for_each(|operator| cluster.boot(operator));
         for operator in [random.random_range(0..7), random.random_range(0..7)] {
-            cluster.world.sleep(Duration::from_millis(random.random_range(0..60))).await;
+            cluster
+                .world
+                .sleep(Duration::from_millis(random.random_range(0..60)))
+                .await;
             cluster.control(operator).wipe();
             cluster.boot(operator);
         }
         cluster.ready(&ALL).await;
         assert!(
-            ALL.into_iter().all(|operator| cluster.status(operator).genesis == cluster.status(0).genesis)
+            ALL.into_iter()
+                .all(|operator| cluster.status(operator).genesis == cluster.status(0).genesis)
         );
     });
 }
@@ -79,7 +89,15 @@ fn the_status_says_who_holds_up_the_ceremony() {
 
 fn listing(first: u32) -> Motion {
     let parameters = vec![vec![0; program().form.parameters]];
-    Motion { serial: first.into(), change: Change::List { deployment: 0, round: 0, first, parameters } }
+    Motion {
+        serial: first.into(),
+        change: Change::List {
+            deployment: 0,
+            round: 0,
+            first,
+            parameters,
+        },
+    }
 }
 
 #[test]
@@ -87,13 +105,31 @@ fn a_motion_takes_five_approvals_and_waits_for_its_turn() {
     simulate(2, async |cluster| {
         cluster.start().await;
         let (host, wait) = (cluster.world.host(), Duration::from_secs(5));
-        assert_eq!(host.timeout(wait, cluster.approve(&ALL, listing(1))).await, None);
-        assert_eq!(host.timeout(wait, cluster.approve(&ALL[..4], listing(0))).await, None);
-        assert_eq!(cluster.approve(&[6], listing(0)).await, Reply::Enacted { serial: 0 });
-        cluster.until(|| cluster.status(5).deployments[0].auctions == 2).await;
+        assert_eq!(
+            host.timeout(wait, cluster.approve(&ALL, listing(1))).await,
+            None
+        );
+        assert_eq!(
+            host.timeout(wait, cluster.approve(&ALL[..4], listing(0)))
+                .await,
+            None
+        );
+        assert_eq!(
+            cluster.approve(&[6], listing(0)).await,
+            Reply::Enacted { serial: 0 }
+        );
+        cluster
+            .until(|| cluster.status(5).deployments[0].auctions == 2)
+            .await;
 
-        let again = Motion { serial: 1, ..deploy(program()) };
-        assert!(matches!(cluster.approve(&[0], again).await, Reply::Declined { .. }));
+        let again = Motion {
+            serial: 1,
+            ..deploy(program())
+        };
+        assert!(matches!(
+            cluster.approve(&[0], again).await,
+            Reply::Declined { .. }
+        ));
     });
 }
 
@@ -101,9 +137,21 @@ fn a_motion_takes_five_approvals_and_waits_for_its_turn() {
 fn an_operator_approves_no_program_that_it_has_not_checked_itself() {
     simulate(1, async |cluster| {
         ALL.into_iter().for_each(|operator| cluster.boot(operator));
-        let edits = [("declassify gift.or(0) > 100 to {read: all}", "gift.or(0) > 100"), ("> 100", "> 101")];
-        for ((honest, edited), objection) in edits.into_iter().zip(["does not compile", "another program"]) {
-            let program = Program { source: program().source.replace(honest, edited), ..program() };
+        let edits = [
+            (
+                "declassify gift.or(0) > 100 to {read: all}",
+                "gift.or(0) > 100",
+            ),
+            ("> 100", "> 101"),
+        ];
+        for ((honest, edited), objection) in edits
+            .into_iter()
+            .zip(["does not compile", "another program"])
+        {
+            let program = Program {
+                source: program().source.replace(honest, edited),
+                ..program()
+            };
             let reply = cluster.approve(&ALL, deploy(program)).await;
             assert!(
                 matches!(&reply, Reply::Declined { reason, .. } if reason.contains(objection)),
@@ -116,15 +164,18 @@ fn an_operator_approves_no_program_that_it_has_not_checked_itself() {
 #[test]
 fn windows_are_published_in_one_order_in_a_storm_with_two_operators_dead() {
     simulate(3, async |cluster| {
-        cluster.world.set_weather(Weather::STORMY);
+        cluster.world.set_weather(LinkConditions::STORMY);
         cluster.start().await;
         cluster.clear(&ALL, 0).await;
-        [0, 1].into_iter().for_each(|operator| cluster.control(operator).crash());
+        [0, 1]
+            .into_iter()
+            .for_each(|operator| cluster.control(operator).crash());
         cluster.clear(&ALL[2..], 3).await;
     });
 }
 
-/// The first windows are on the disk by now, which is slow, and the one who is asked for them is needed.
+/// The first windows are on the disk by now, which is slow, and the one who is asked for them is
+/// needed.
 #[test]
 fn a_cheater_that_keeps_asking_for_old_results_holds_up_no_new_ones() {
     simulate(1, async |cluster| {
@@ -132,17 +183,32 @@ fn a_cheater_that_keeps_asking_for_old_results_holds_up_no_new_ones() {
         for round in 0..66 {
             cluster.clear(&ALL, round).await;
         }
-        cluster.control(0).set_flush_time_max(Duration::from_millis(50));
+        cluster
+            .control(0)
+            .set_flush_time_max(Duration::from_millis(50));
         cluster.control(5).crash();
         let (host, victim) = (cluster.control(6).boot(), operator_key(OperatorId(0)));
-        let link = host.connect("c0:1", &operator_key(OperatorId(6)), victim.public(), LIMITS).await.unwrap();
+        let link = host
+            .connect(
+                "c0:1",
+                &operator_key(OperatorId(6)),
+                victim.public(),
+                LIMITS,
+            )
+            .await
+            .unwrap();
         link.sender.send(codec::encode(&Greeting::Control));
         for _ in 0..2_000 {
-            link.sender.send(codec::encode(&Message::WantPublished(Window::first(0))));
+            link.sender
+                .send(codec::encode(&Message::WantPublished(Window::first(0))));
             host.sleep(Duration::from_millis(10)).await;
         }
         let start = host.now();
         cluster.clear(&ALL[..5], 66).await;
-        assert!(host.now().since(start) < Duration::from_secs(2), "{:?}", host.now().since(start));
+        assert!(
+            host.now().since(start) < Duration::from_secs(2),
+            "{:?}",
+            host.now().since(start)
+        );
     });
 }

@@ -3,16 +3,19 @@ use crate::{
     simulate,
 };
 use bulkhead_control::message::{Greeting, LIMITS, Message};
-use bulkhead_primitives::{Epoch, OperatorId, codec};
+use bulkhead_mpc_core::{Holders, Seed};
+use bulkhead_primitives::{OperatorId, SeedEpoch, codec};
 use bulkhead_protocol::{admin::Request, fixtures::operator_key};
-use bulkhead_sharing::{Holders, Seed};
 use std::{collections::BTreeMap, time::Duration};
 
 /// All 21, having checked that their holders agree.
-fn seeds(cluster: &Cluster, epoch: Epoch) -> BTreeMap<Holders, Seed> {
+fn seeds(cluster: &Cluster, epoch: SeedEpoch) -> BTreeMap<Holders, Seed> {
     let mut all = BTreeMap::new();
     for operator in ALL {
-        for (holders, seed) in cluster.told(operator, 0, |told| told.seeds[&epoch].clone()).iter() {
+        for (holders, seed) in cluster
+            .told(operator, 0, |told| told.seeds[&epoch].clone())
+            .iter()
+        {
             assert!(all.entry(holders).or_insert(seed.clone()) == seed);
         }
     }
@@ -20,11 +23,18 @@ fn seeds(cluster: &Cluster, epoch: Epoch) -> BTreeMap<Holders, Seed> {
 }
 
 fn seeds_on_disk(cluster: &Cluster, seeds: &BTreeMap<Holders, Seed>) -> usize {
-    let files: Vec<_> =
-        cluster.control(0).image().folders.into_values().flat_map(BTreeMap::into_values).collect();
+    let files: Vec<_> = cluster
+        .control(0)
+        .image()
+        .folders
+        .into_values()
+        .flat_map(BTreeMap::into_values)
+        .collect();
     let is_there = |seed: &&Seed| {
         let bytes = codec::encode(seed);
-        files.iter().any(|file| file.windows(bytes.len()).any(|window| window == bytes))
+        files
+            .iter()
+            .any(|file| file.windows(bytes.len()).any(|window| window == bytes))
     };
     seeds.values().filter(is_there).count()
 }
@@ -39,10 +49,18 @@ fn old_seeds_are_erased_once_no_window_needs_them() {
             cluster.ask(operator, Request::Renew { epoch: 1 }).await;
         }
         cluster.pass(2).await;
-        assert_eq!(cluster.status(6).ceremony_awaits, None, "two operators cannot start a ceremony");
+        assert_eq!(
+            cluster.status(6).ceremony_awaits,
+            None,
+            "two operators cannot start a ceremony"
+        );
         cluster.ask(2, Request::Renew { epoch: 1 }).await;
         cluster.pass(2).await;
-        assert!(seeds(cluster, 1).values().all(|new| old.values().all(|old| old != new)));
+        assert!(
+            seeds(cluster, 1)
+                .values()
+                .all(|new| old.values().all(|old| old != new))
+        );
 
         // Round 2 is the first of the new epoch, and opens the secrets that round 1 left.
         cluster.clear(&ALL, 1).await;
@@ -85,16 +103,24 @@ fn a_cheater_who_asks_for_seeds_gets_only_its_own() {
         let mut hearing = loop {
             let mut link = listener.accept().await.admit(LIMITS);
             let greeting = link.receiver.recv().await;
-            if link.peer == *victim.public() && greeting == Some(codec::encode(&Greeting::Control)) {
+            if link.peer == *victim.public() && greeting == Some(codec::encode(&Greeting::Control))
+            {
                 break link;
             }
         };
-        let asking = host.connect("c0:1", &key, victim.public(), LIMITS).await.unwrap();
+        let asking = host
+            .connect("c0:1", &key, victim.public(), LIMITS)
+            .await
+            .unwrap();
         asking.sender.send(codec::encode(&Greeting::Control));
         asking.sender.send(codec::encode(&Message::WantSeeds(0)));
         loop {
-            if let Ok(Message::Seeds { seeds, .. }) = codec::decode(&hearing.receiver.recv().await.unwrap()) {
-                assert!(seeds.len() == 10 && seeds.iter().all(|(holders, _)| holders.contains(cheater)));
+            if let Ok(Message::Seeds { seeds, .. }) =
+                codec::decode(&hearing.receiver.recv().await.unwrap())
+            {
+                assert!(
+                    seeds.len() == 10 && seeds.iter().all(|(holders, _)| holders.contains(cheater))
+                );
                 return;
             }
         }
@@ -159,11 +185,14 @@ fn no_outage_brings_the_erasure_nearer() {
         cluster.start().await;
         leave_two_epochs_behind(cluster).await;
         cluster.pass(5).await;
-        ALL.into_iter().for_each(|operator| cluster.control(operator).pause());
+        ALL.into_iter()
+            .for_each(|operator| cluster.control(operator).pause());
         cluster.pass(70).await;
-        ALL.into_iter().for_each(|operator| cluster.control(operator).resume());
+        ALL.into_iter()
+            .for_each(|operator| cluster.control(operator).resume());
         cluster.pass(5).await;
-        ALL.into_iter().for_each(|operator| cluster.control(operator).set_skew_millis(70_000));
+        ALL.into_iter()
+            .for_each(|operator| cluster.control(operator).set_skew_millis(70_000));
         cluster.pass(5).await;
         for fallen in [0..3, 3..7] {
             fallen.for_each(|operator| cluster.control(operator).crash());
@@ -172,7 +201,10 @@ fn no_outage_brings_the_erasure_nearer() {
         ALL.into_iter().for_each(|operator| cluster.boot(operator));
         cluster.ready(&ALL).await;
         cluster.pass(30).await;
-        assert!(ALL.into_iter().all(|operator| cluster.status(operator).seeds == [0, 1, 2]));
+        assert!(
+            ALL.into_iter()
+                .all(|operator| cluster.status(operator).seeds == [0, 1, 2])
+        );
     });
 }
 
@@ -186,14 +218,20 @@ fn nor_does_an_outage_of_workers_alone() {
         cluster.pass(70).await;
         cluster.boot_worker(0, 0);
         cluster.pass(45).await;
-        assert!(ALL.into_iter().all(|operator| cluster.status(operator).seeds == [0, 1, 2]));
+        assert!(
+            ALL.into_iter()
+                .all(|operator| cluster.status(operator).seeds == [0, 1, 2])
+        );
         cluster.pass(25).await;
-        assert!(ALL.into_iter().all(|operator| cluster.status(operator).seeds == [2]));
+        assert!(
+            ALL.into_iter()
+                .all(|operator| cluster.status(operator).seeds == [2])
+        );
     });
 }
 
 #[test]
-fn seeds_age_although_the_peers_pulses_are_slower() {
+fn seeds_age_although_the_peers_heartbeats_are_slower() {
     simulate(1, async |cluster| {
         (cluster.policy.old_seeds_s, cluster.policy.pulse_ms) = (60, 1000);
         cluster.start().await;
@@ -237,7 +275,8 @@ fn an_empty_disk_and_a_restarted_worker_both_learn_what_is_erased() {
         replace(cluster, 0).await;
         cluster.pass(2).await;
         for operator in [0, 1] {
-            assert!(cluster.told(operator, 0, |told| told.seeds.keys().eq(&[2]) && told.kept_from == 2));
+            assert!(cluster.told(operator, 0, |told| told.seeds.keys().eq(&[2])
+                && told.kept_from == 2));
         }
     });
 }
@@ -250,9 +289,14 @@ fn it_takes_an_honest_peer_to_say_that_seeds_are_gone() {
         for (liar, left) in [(6, &[0, 1, 2][..]), (5, &[0, 1, 2]), (4, &[2])] {
             let (key, victim) = (operator_key(OperatorId(liar)), operator_key(OperatorId(0)));
             let host = cluster.control(liar).boot();
-            let link = host.connect("c0:1", &key, victim.public(), LIMITS).await.unwrap();
+            let link = host
+                .connect("c0:1", &key, victim.public(), LIMITS)
+                .await
+                .unwrap();
             link.sender.send(codec::encode(&Greeting::Control));
-            link.sender.send(codec::encode(&Message::Erased { before: Epoch::MAX }));
+            link.sender.send(codec::encode(&Message::Erased {
+                before: SeedEpoch::MAX,
+            }));
             cluster.pass(2).await;
             assert_eq!(cluster.status(0).seeds, left);
         }

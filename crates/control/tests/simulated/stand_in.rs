@@ -1,28 +1,33 @@
-//! A stand-in for a worker. It follows the feed, and forges the seals and results that a real one would earn.
+//! A stand-in for a worker. It follows the feed, and forges the seals and results that a real one
+//! would earn.
 
 use bulkhead_folder::OwnFolder;
 use bulkhead_host::{Host, Limits, LinkKind, Sender};
-use bulkhead_primitives::{Certificate, Digest, Epoch, OperatorId, Shard, Window, codec};
+use bulkhead_mpc_core::Seeds;
+use bulkhead_primitives::{Certificate, Digest, OperatorId, SeedEpoch, Shard, Window, codec};
 use bulkhead_protocol::{
     feed::{Counters, Feed, Report, Served},
     fixtures::{held_seal, operator_key, sign},
     folder::Role,
-    ledger::{Entry, Ledger, Stand},
-    results::{Cleared, Head},
+    ledger::{Entry, Ledger, WindowState},
+    results::{Head, ShardResult},
 };
-use bulkhead_sharing::Seeds;
 use parking_lot::Mutex;
 use rand::RngExt;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-pub const LIMITS: Limits = Limits { kind: LinkKind::Feed, frame_bytes: 1 << 24, queue_bytes: 1 << 24 };
+pub const LIMITS: Limits = Limits {
+    kind: LinkKind::Feed,
+    frame_bytes: 1 << 24,
+    queue_bytes: 1 << 24,
+};
 
 /// All that one process has been told.
 #[derive(Default)]
 pub struct Told {
     pub ledger: Option<Ledger>,
-    pub seeds: BTreeMap<Epoch, Seeds>,
-    pub kept_from: Epoch,
+    pub seeds: BTreeMap<SeedEpoch, Seeds>,
+    pub kept_from: SeedEpoch,
     /// Its shards of deployment 0, and whether each was fresh.
     pub shards: BTreeMap<u16, bool>,
     pub routes: BTreeMap<OperatorId, Vec<String>>,
@@ -49,7 +54,10 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
     let mut folder = OwnFolder::open(&host).await.unwrap();
     loop {
         host.sleep(Duration::from_millis(50)).await;
-        let Ok(mut link) = host.connect(&format!("c{}:1", me.0), &key, key.public(), LIMITS).await else {
+        let Ok(mut link) = host
+            .connect(&format!("c{}:1", me.0), &key, key.public(), LIMITS)
+            .await
+        else {
             continue;
         };
         link.sender.send(codec::encode(&Report::Hello {
@@ -58,7 +66,10 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
             process,
         }));
         let (mut early, mut next, mut progress) = (BTreeMap::new(), 0u64, host.now());
-        while let Some(Some(frame)) = host.timeout(Duration::from_secs(2), link.receiver.recv()).await {
+        while let Some(Some(frame)) = host
+            .timeout(Duration::from_secs(2), link.receiver.recv())
+            .await
+        {
             early.extend([codec::decode::<(u64, Feed)>(&frame).unwrap()]);
             while let Some(feed) = early.remove(&next) {
                 if let Feed::Seat(holder) = feed
@@ -66,8 +77,8 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
                 {
                     link.sender.send(codec::encode(&Report::Claim(claim)));
                 }
-                let acts =
-                    matches!(feed, Feed::Close(_)) || matches!(feed, Feed::Tick) && next.is_multiple_of(2);
+                let acts = matches!(feed, Feed::Close(_))
+                    || matches!(feed, Feed::Tick) && next.is_multiple_of(2);
                 told.lock().take(feed);
                 if acts {
                     told.lock().report(me, &link.sender);
@@ -86,9 +97,15 @@ impl Told {
         match feed {
             Feed::Start { ledger, .. } => self.ledger = Ledger::restore(*ledger),
             Feed::Entry(entry) => self.ledger.as_mut().unwrap().replay(&entry).unwrap(),
-            Feed::Seeds { epoch, seeds } => drop(self.seeds.insert(epoch, codec::decode(&seeds).unwrap())),
-            Feed::Erase { before } => (self.seeds, self.kept_from) = (self.seeds.split_off(&before), before),
-            Feed::Routes { operator, workers, .. } => {
+            Feed::Seeds { epoch, seeds } => {
+                drop(self.seeds.insert(epoch, codec::decode(&seeds).unwrap()))
+            }
+            Feed::Erase { before } => {
+                (self.seeds, self.kept_from) = (self.seeds.split_off(&before), before)
+            }
+            Feed::Routes {
+                operator, workers, ..
+            } => {
                 self.routes.insert(operator, workers);
                 self.routes_told += 1;
             }
@@ -99,10 +116,16 @@ impl Told {
             Feed::Close(window) => self.closed = self.closed.max(Some(window)),
             Feed::Published(publication) => {
                 assert!(publication.is_covered());
-                self.heads.insert(publication.head.statement.window, publication.head.statement);
+                self.heads.insert(
+                    publication.head.statement.window,
+                    publication.head.statement,
+                );
             }
             Feed::Attested(attestation) => {
-                self.attested.insert(attestation.head.statement.window, attestation.head.statement);
+                self.attested.insert(
+                    attestation.head.statement.window,
+                    attestation.head.statement,
+                );
             }
             Feed::Seat(_) | Feed::Tick => {}
         }
@@ -111,26 +134,38 @@ impl Told {
     fn report(&self, me: OperatorId, control: &Sender) {
         let send = |report: Report| control.send(codec::encode(&report));
         send(Report::Alive(Counters::default()));
-        send(Report::Serving(self.shards.keys().map(|&index| (0, index)).collect()));
-        let Some((ledger, deployment)) =
-            self.ledger.as_ref().and_then(|ledger| Some((ledger, ledger.deployment(0)?)))
+        send(Report::Serving(
+            self.shards.keys().map(|&index| (0, index)).collect(),
+        ));
+        let Some((ledger, deployment)) = self
+            .ledger
+            .as_ref()
+            .and_then(|ledger| Some((ledger, ledger.deployment(0)?)))
         else {
             return;
         };
-        let from = self
-            .heads
-            .keys()
-            .fold(Window::first(0), |next, &has| if has == next { deployment.after(has) } else { next });
-        send(Report::Unstored(self.shards.keys().map(|&index| from.shard(index)).collect()));
+        let from = self.heads.keys().fold(Window::first(0), |next, &has| {
+            if has == next {
+                deployment.after(has)
+            } else {
+                next
+            }
+        });
+        send(Report::Unstored(
+            self.shards.keys().map(|&index| from.shard(index)).collect(),
+        ));
         for &index in self.shards.keys() {
-            if deployment.stand(from) != Stand::Open {
+            if deployment.stand(from) != WindowState::Open {
                 send(Report::WantPublished { from, index });
             }
             for window in deployment.windows().filter(|window| *window >= from) {
                 let shard = window.shard(index);
-                if deployment.stand(window) == Stand::Agreed {
+                if deployment.stand(window) == WindowState::Agreed {
                     let certificate = cleared(ledger, shard);
-                    let wrong = Cleared { results: Digest::ZERO, ..certificate.statement.clone() };
+                    let wrong = ShardResult {
+                        results: Digest::ZERO,
+                        ..certificate.statement.clone()
+                    };
                     send(match self.conduct {
                         Conduct::Certifies => Report::Cleared(certificate),
                         Conduct::Computes => Report::Computed(certificate.statement),
@@ -147,9 +182,17 @@ impl Told {
     }
 }
 
-fn cleared(ledger: &Ledger, shard: Shard) -> Certificate<Cleared> {
+fn cleared(ledger: &Ledger, shard: Shard) -> Certificate<ShardResult> {
     let (committee, results) = (ledger.roster().committee(), Digest::of("results", &shard));
-    let cleared = Cleared { shard, agreed_set: Digest::ZERO, results, carry: Digest::ZERO };
-    let votes: Vec<_> = committee.operators().map(|signer| sign(ledger, signer, cleared.clone())).collect();
+    let cleared = ShardResult {
+        shard,
+        agreed_set: Digest::ZERO,
+        results,
+        carry: Digest::ZERO,
+    };
+    let votes: Vec<_> = committee
+        .operators()
+        .map(|signer| sign(ledger, signer, cleared.clone()))
+        .collect();
     Certificate::gather(&cleared, &votes, committee).unwrap()
 }

@@ -2,7 +2,7 @@ use crate::{
     cluster::{ALL, Cluster, worker_address},
     simulate,
 };
-use bulkhead_control::message::{Greeting, LIMITS, Message, Standing};
+use bulkhead_control::message::{DeploymentProgress, Greeting, LIMITS, Message};
 use bulkhead_primitives::{OperatorId, Window, codec};
 use bulkhead_protocol::{admin::Request, fixtures::operator_key};
 use std::time::Duration;
@@ -20,7 +20,15 @@ fn a_worker_is_added_drained_and_lost_and_peers_learn_each_route() {
         assert!(cluster.told(3, 1, |told| told.shards.values().all(|fresh| !fresh)));
         cluster.clear(&ALL, 0).await;
 
-        cluster.ask(3, Request::Drain { worker: worker_address(3, 0), drain: true }).await;
+        cluster
+            .ask(
+                3,
+                Request::Drain {
+                    worker: worker_address(3, 0),
+                    drain: true,
+                },
+            )
+            .await;
         cluster.until(|| loads(cluster, 3) == [0, 2]).await;
         cluster.pass(1).await;
         assert_eq!(
@@ -29,20 +37,30 @@ fn a_worker_is_added_drained_and_lost_and_peers_learn_each_route() {
         );
 
         cluster.worker(3, 1).crash();
-        cluster.ask(3, Request::Drain { worker: worker_address(3, 0), drain: false }).await;
+        cluster
+            .ask(
+                3,
+                Request::Drain {
+                    worker: worker_address(3, 0),
+                    drain: false,
+                },
+            )
+            .await;
         cluster.until(|| loads(cluster, 3)[0] == 2).await;
         cluster.clear(&ALL, 1).await;
     });
 }
 
-/// Whether a resting peer's standing is fresh depends on where its beat falls between ours, so all places are tried.
+/// Whether a resting peer's standing is fresh depends on where its beat falls between ours, so all
+/// places are tried.
 #[test]
 fn a_shard_moves_while_the_peers_rest() {
     for lag_ms in [0, 250, 500, 750, 900] {
         simulate(1, async |cluster| {
             cluster.start_resting().await;
-            // All overdue beats fall due as the nodes go on.
-            ALL.into_iter().for_each(|operator| cluster.control(operator).pause());
+            // All overdue heartbeats fall due as the nodes go on.
+            ALL.into_iter()
+                .for_each(|operator| cluster.control(operator).pause());
             cluster.pass(1).await;
             for operator in 1..7 {
                 cluster.control(operator).resume();
@@ -69,7 +87,9 @@ fn a_shard_stays_put_when_three_operators_lose_it_at_once() {
         assert_eq!(cluster.took("shard-moved"), 0);
 
         cluster.boot_worker(0, 0);
-        cluster.until(|| (1..3).all(|operator| loads(cluster, operator)[1] == 2)).await;
+        cluster
+            .until(|| (1..3).all(|operator| loads(cluster, operator)[1] == 2))
+            .await;
     });
 }
 
@@ -77,8 +97,14 @@ fn a_shard_stays_put_when_three_operators_lose_it_at_once() {
 fn when_all_operators_add_a_worker_at_once_all_get_to_move() {
     simulate(2, async |cluster| {
         cluster.start().await;
-        ALL.into_iter().for_each(|operator| cluster.boot_worker(operator, 1));
-        cluster.until(|| ALL.into_iter().all(|operator| loads(cluster, operator) == [1, 1])).await;
+        ALL.into_iter()
+            .for_each(|operator| cluster.boot_worker(operator, 1));
+        cluster
+            .until(|| {
+                ALL.into_iter()
+                    .all(|operator| loads(cluster, operator) == [1, 1])
+            })
+            .await;
     });
 }
 
@@ -89,13 +115,22 @@ fn a_cheater_that_announces_ever_new_addresses_has_few_passed_on_and_its_last_is
         let cheater = OperatorId(6);
         let host = cluster.control(6).boot();
         let victim = operator_key(OperatorId(0));
-        let link = host.connect("c0:1", &operator_key(cheater), victim.public(), LIMITS).await.unwrap();
+        let link = host
+            .connect("c0:1", &operator_key(cheater), victim.public(), LIMITS)
+            .await
+            .unwrap();
         link.sender.send(codec::encode(&Greeting::Control));
         let announce = |name: &str| {
             let routes = vec![name.to_owned(); 2];
             let first = Window::first(0);
-            let standing = Standing { unpublished: first, unstored: first, routes, serving: vec![true; 2] };
-            link.sender.send(codec::encode(&Message::Standing(vec![standing])));
+            let standing = DeploymentProgress {
+                unpublished: first,
+                unstored: first,
+                routes,
+                serving: vec![true; 2],
+            };
+            link.sender
+                .send(codec::encode(&Message::Standing(vec![standing])));
         };
 
         cluster.pass(1).await;
@@ -109,6 +144,8 @@ fn a_cheater_that_announces_ever_new_addresses_has_few_passed_on_and_its_last_is
 
         cluster.pass(1).await;
         announce("last:1");
-        cluster.until(|| cluster.told(0, 0, |told| told.routes[&cheater][0] == "last:1")).await;
+        cluster
+            .until(|| cluster.told(0, 0, |told| told.routes[&cheater][0] == "last:1"))
+            .await;
     });
 }

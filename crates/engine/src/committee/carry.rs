@@ -1,12 +1,14 @@
-//! What an auction leaves to the next window: lasting state, the variables of later stages, and its abort.
+//! What an auction leaves to the next window: persistent state, the variables of later stages, and
+//! its abort.
 //!
-//! A carry is public. It has two strings: one in the clear, for clear values and the lengths of all lists, and
-//! one for shared values, under a pad that nobody holds. Which value goes where follows from its mechanism
-//! alone, because the next window may batch its auctions differently. Both strings start with the state, which
-//! has a fixed length, so state that a stage does not change is passed on without being looked at.
+//! A carry is public. It has two strings: one in plaintext, for plaintext values and the lengths of
+//! all lists, and one for shared values, under a pad that nobody holds. Which value goes where
+//! follows from its mechanism alone, because the next window may batch its auctions differently.
+//! Both strings start with the state, which has a fixed length, so state that a stage does not
+//! change is passed on without being looked at.
 //!
-//! A carry says whose state it holds and which pad it is under, so the next window can give it to an auction of
-//! any number, in any shard.
+//! A carry says whose state it holds and which pad it is under, so the next window can give it to
+//! an auction of any number, in any shard.
 
 use crate::{
     Auction, Error,
@@ -19,8 +21,8 @@ use crate::{
 use bulkhead_circuit::Circuit;
 use bulkhead_compiler::Compiled;
 use bulkhead_language::{interface::StateKey, ir::Type, scalar::Scalar};
+use bulkhead_mpc_core::{MpcBackend, Rows, WhichCarry};
 use bulkhead_primitives::{Party, codec};
-use bulkhead_sharing::{Carry, Joint, Rows};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
@@ -28,7 +30,7 @@ const BAD_CARRY: Error = Error::Malformed("carry");
 
 /// A carry. `T` holds the shared values.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-pub struct Sealed<T> {
+pub struct MaskedCarry<T> {
     /// Comes first, so that [`key_of`] need not decode the rest. Empty in a program without state.
     key: StateKey,
     pub guilty: Option<Party>,
@@ -39,7 +41,7 @@ pub struct Sealed<T> {
 }
 
 /// A carry whose pad has been taken off, in shares.
-pub type Inheritance = Sealed<Rows>;
+pub type UnmaskedCarry = MaskedCarry<Rows>;
 
 /// The key whose state a carry holds.
 pub fn key_of(carry: &[u8]) -> Result<StateKey, Error> {
@@ -50,66 +52,110 @@ pub fn key_of(carry: &[u8]) -> Result<StateKey, Error> {
 /// The type of each scalar of state, and whether it is clear.
 fn state(compiled: &Compiled) -> impl Iterator<Item = (Type, bool)> {
     let declared = compiled.program.state.iter().zip(&compiled.state);
-    declared.map(|(state, mechanism)| (Type { scalar: state.scalar, depth: 0 }, mechanism.is_clear()))
+    declared.map(|(state, mechanism)| {
+        (
+            Type {
+                scalar: state.scalar,
+                depth: 0,
+            },
+            mechanism.is_plaintext(),
+        )
+    })
 }
 
 /// The same, for the variables that a stage inherits.
 fn variables(compiled: &Compiled, stage: usize) -> impl Iterator<Item = (Type, bool)> {
-    carried_into(compiled, stage)
-        .iter()
-        .map(|&var| (compiled.program[var].ty, compiled.mechanism(var).is_clear()))
+    carried_into(compiled, stage).iter().map(|&var| {
+        (
+            compiled.program[var].ty,
+            compiled.mechanism(var).is_plaintext(),
+        )
+    })
 }
 
 /// How much of the clear string and of the secret one is state.
 fn state_bytes(compiled: &Compiled) -> [usize; 2] {
     [true, false].map(|wanted| {
-        state(compiled).filter(|&(_, clear)| clear == wanted).map(|(ty, _)| width(ty.scalar)).sum()
+        state(compiled)
+            .filter(|&(_, clear)| clear == wanted)
+            .map(|(ty, _)| width(ty.scalar))
+            .sum()
     })
 }
 
-impl Inheritance {
+impl UnmaskedCarry {
     /// Its `guilty` is whoever keeps this stage from starting.
     pub fn receive(
         compiled: &Compiled,
         stage: usize,
         auction: &Auction,
-        joint: &mut impl Joint,
+        mpc: &mut impl MpcBackend,
     ) -> Result<Self, Error> {
         let has_state = !compiled.program.state.is_empty();
-        let key = if has_state { compiled.interface().state_key_of(&auction.parameters) } else { Vec::new() };
-        let mut inheritance = if auction.carry.is_empty() {
-            Self { key: key.clone(), ..Self::initial(compiled, stage) }
+        let key = if has_state {
+            compiled.interface().state_key_of(&auction.parameters)
         } else {
-            Self::unmask(compiled, &auction.carry, joint)?
+            Vec::new()
         };
-        // The labels promise a key's parties that its state stays theirs, whatever our caller has mixed up.
+        let mut inheritance = if auction.carry.is_empty() {
+            Self {
+                key: key.clone(),
+                ..Self::initial(compiled, stage)
+            }
+        } else {
+            Self::unmask(compiled, &auction.carry, mpc)?
+        };
+        // The labels promise a key's parties that its state stays theirs, whatever our caller has
+        // mixed up.
         if inheritance.key != key {
             return Err(BAD_CARRY);
         }
-        let blamed = compiled.interface().blame(auction.equivocators.iter().copied(), &auction.parameters);
+        let blamed = compiled
+            .interface()
+            .blame(auction.equivocators.iter().copied(), &auction.parameters);
         inheritance.guilty = inheritance.guilty.or(blamed);
         Ok(inheritance)
     }
 
     /// Takes the previous window's pad off a carry.
-    pub fn unmask(compiled: &Compiled, carry: &[u8], joint: &mut impl Joint) -> Result<Self, Error> {
-        let Sealed { key, guilty, clear, pad_number, secret } =
-            codec::decode(carry).map_err(|_| BAD_CARRY)?;
+    pub fn unmask(
+        compiled: &Compiled,
+        carry: &[u8],
+        mpc: &mut impl MpcBackend,
+    ) -> Result<Self, Error> {
+        let MaskedCarry {
+            key,
+            guilty,
+            clear,
+            pad_number,
+            secret,
+        } = codec::decode(carry).map_err(|_| BAD_CARRY)?;
         let mut secret = Rows::public(secret);
-        let [clear_bytes, secret_bytes] = state_bytes(compiled);
-        if clear.len() < clear_bytes || secret.bytes() < secret_bytes {
+        let [plaintext_bytes, secret_bytes] = state_bytes(compiled);
+        if clear.len() < plaintext_bytes || secret.bytes() < secret_bytes {
             return Err(BAD_CARRY);
         }
         if secret.bytes() > 0 {
-            joint.add_carry_pad(Carry::Read, pad_number, secret.tail(secret.bytes()));
+            mpc.add_carry_pad(WhichCarry::Read, pad_number, secret.tail(secret.bytes()));
         }
-        Ok(Self { key, guilty, clear, pad_number, secret })
+        Ok(Self {
+            key,
+            guilty,
+            clear,
+            pad_number,
+            secret,
+        })
     }
 
     /// The declared state, and zero for any variable.
     fn initial(compiled: &Compiled, stage: usize) -> Self {
         let mut initial = Self::default();
-        let words = compiled.program.state.iter().map(|state| state.initial).chain(std::iter::repeat(0));
+        let words = compiled
+            .program
+            .state
+            .iter()
+            .map(|state| state.initial)
+            .chain(std::iter::repeat(0));
         for ((ty, clear), word) in state(compiled).chain(variables(compiled, stage)).zip(words) {
             match (ty.depth, clear) {
                 (0, true) => bytes::put(&mut initial.clear, ty.scalar, word),
@@ -125,21 +171,37 @@ impl Inheritance {
 pub fn restore(
     compiled: &Compiled,
     stage: usize,
-    heirs: &[&Inheritance],
+    heirs: &[&UnmaskedCarry],
     circuit: &mut Circuit,
 ) -> Result<(Vec<Column>, Vec<Data>), Error> {
-    let unread = heirs
-        .iter()
-        .map(|heir| Unread { clear: &heir.clear, secret: heir.secret.planes.each_ref().map(Vec::as_slice) });
+    let unread = heirs.iter().map(|heir| Unread {
+        clear: &heir.clear,
+        secret: heir.secret.planes.each_ref().map(Vec::as_slice),
+    });
     let mut unread: Vec<_> = unread.collect();
     let mut read = |(ty, clear): (Type, bool)| {
-        let mut found =
-            Found { ty, clear, lengths: vec![Vec::new(); ty.depth.into()], rows: Rows::default() };
-        unread.iter_mut().try_for_each(|unread| found.read(0, unread)).ok_or(BAD_CARRY)?;
+        let mut found = Found {
+            ty,
+            clear,
+            lengths: vec![Vec::new(); ty.depth.into()],
+            rows: Rows::default(),
+        };
+        unread
+            .iter_mut()
+            .try_for_each(|unread| found.read(0, unread))
+            .ok_or(BAD_CARRY)?;
         Ok(found.into_data(circuit))
     };
-    let state = state(compiled).map(&mut read).map(|data| Ok(data?.column)).collect::<Result<_, Error>>()?;
-    Ok((state, variables(compiled, stage).map(read).collect::<Result<_, Error>>()?))
+    let state = state(compiled)
+        .map(&mut read)
+        .map(|data| Ok(data?.column))
+        .collect::<Result<_, Error>>()?;
+    Ok((
+        state,
+        variables(compiled, stage)
+            .map(read)
+            .collect::<Result<_, Error>>()?,
+    ))
 }
 
 struct Unread<'a> {
@@ -160,11 +222,18 @@ struct Found {
 impl Found {
     fn read(&mut self, level: usize, unread: &mut Unread) -> Option<()> {
         if let Some(lengths) = self.lengths.get_mut(level) {
-            let length = bytes::get(unread.clear.split_off(..width(Scalar::COUNT))?, Scalar::COUNT);
+            let length = bytes::get(
+                unread.clear.split_off(..width(Scalar::COUNT))?,
+                Scalar::COUNT,
+            );
             lengths.push(length as u32);
             return (0..length).try_for_each(|_| self.read(level + 1, unread));
         }
-        let sources = if self.clear { std::slice::from_mut(&mut unread.clear) } else { &mut unread.secret };
+        let sources = if self.clear {
+            std::slice::from_mut(&mut unread.clear)
+        } else {
+            &mut unread.secret
+        };
         for (plane, source) in self.rows.planes.iter_mut().zip(sources) {
             plane.extend(source.split_off(..width(self.ty.scalar))?);
         }
@@ -172,21 +241,32 @@ impl Found {
     }
 
     fn into_data(self, circuit: &mut Circuit) -> Data {
-        let (scalar, planes) = (self.ty.scalar, self.rows.planes.each_ref().map(Vec::as_slice));
+        let (scalar, planes) = (
+            self.ty.scalar,
+            self.rows.planes.each_ref().map(Vec::as_slice),
+        );
         let cells = planes[0].chunks(width(scalar));
         let column = if self.clear {
-            Column::clear(scalar, cells.map(|cell| bytes::get(cell, scalar)).collect())
+            Column::plaintext(scalar, cells.map(|cell| bytes::get(cell, scalar)).collect())
         } else {
             let mut wires = circuit.shared_rows(planes, cells.len(), width(scalar));
             wires.truncate(scalar.bits() as usize);
             Column::from_wires(scalar, cells.len(), wires)
         };
-        Data { nesting: self.lengths.into_iter().map(Segments::new).map(Arc::new).collect(), column }
+        Data {
+            nesting: self
+                .lengths
+                .into_iter()
+                .map(Segments::new)
+                .map(Arc::new)
+                .collect(),
+            column,
+        }
     }
 }
 
 /// What a stage leaves, in all its lanes. With each value goes whether it is clear.
-pub struct Bequest {
+pub struct NextCarry {
     /// Empty if the stage leaves the state alone.
     state: Vec<(Finished, bool)>,
     state_bytes: [usize; 2],
@@ -194,17 +274,34 @@ pub struct Bequest {
     ends_round: bool,
 }
 
-impl Bequest {
+impl NextCarry {
     pub fn new(compiled: &Compiled, stage: usize, effects: &Effects) -> Result<Self, Error> {
         let finish = |(data, (_, clear)): (&Data, (Type, bool))| {
-            Ok((if clear { Finished::clear(data)? } else { Finished::shared(data) }, clear))
+            Ok((
+                if clear {
+                    Finished::plaintext(data)?
+                } else {
+                    Finished::shared(data)
+                },
+                clear,
+            ))
         };
-        let kept: Vec<_> = effects.state.iter().flatten().cloned().map(Data::from).collect();
+        let kept: Vec<_> = effects
+            .state
+            .iter()
+            .flatten()
+            .cloned()
+            .map(Data::from)
+            .collect();
         if !kept.is_empty() && kept.len() != effects.state.len() {
             return Err(Error::Invalid("only some of the state is kept"));
         }
         Ok(Self {
-            state: kept.iter().zip(state(compiled)).map(finish).collect::<Result<_, Error>>()?,
+            state: kept
+                .iter()
+                .zip(state(compiled))
+                .map(finish)
+                .collect::<Result<_, Error>>()?,
             state_bytes: state_bytes(compiled),
             variables: effects
                 .carried
@@ -226,17 +323,17 @@ impl Bequest {
         }
     }
 
-    /// Appends one auction's secrets under one of this window's pads, which nothing else may be under.
-    /// `lane` is `None` if the auction has aborted.
+    /// Appends one auction's secrets under one of this window's pads, which nothing else may be
+    /// under. `lane` is `None` if the auction has aborted.
     pub fn write(
         &self,
-        inheritance: &Inheritance,
+        inheritance: &UnmaskedCarry,
         lane: Option<usize>,
         guilty: Option<Party>,
         pad_number: u64,
         masked: &mut Rows,
-        joint: &mut impl Joint,
-    ) -> Sealed<Range<usize>> {
+        mpc: &mut impl MpcBackend,
+    ) -> MaskedCarry<Range<usize>> {
         let (mut clear, start) = (Vec::new(), masked.bytes());
         if lane.is_none() || self.state.is_empty() {
             clear.extend(&inheritance.clear[..self.state_bytes[0]]);
@@ -244,22 +341,29 @@ impl Bequest {
                 plane.extend(&old[..self.state_bytes[1]]);
             }
         }
-        for (lane, (value, is_clear)) in
-            self.state.iter().chain(&self.variables).filter_map(|value| Some((lane?, value)))
+        for (lane, (value, is_plaintext)) in self
+            .state
+            .iter()
+            .chain(&self.variables)
+            .filter_map(|value| Some((lane?, value)))
         {
             value.visit(0, lane, &mut |piece| match piece {
                 Piece::Length(length) => bytes::put(&mut clear, Scalar::COUNT, length),
-                Piece::Scalar(place) if *is_clear => {
-                    bytes::put(&mut clear, value.scalar, value.planes[0][place])
+                Piece::Scalar(index) if *is_plaintext => {
+                    bytes::put(&mut clear, value.scalar, value.planes[0][index])
                 }
-                Piece::Scalar(place) => value.put_share(place, masked),
+                Piece::Scalar(index) => value.put_share(index, masked),
             });
         }
         let has_secret = masked.bytes() > start;
         if has_secret {
-            joint.add_carry_pad(Carry::Write, pad_number, masked.tail(masked.bytes() - start));
+            mpc.add_carry_pad(
+                WhichCarry::Write,
+                pad_number,
+                masked.tail(masked.bytes() - start),
+            );
         }
-        Sealed {
+        MaskedCarry {
             key: inheritance.key.clone(),
             guilty: if self.ends_round { None } else { guilty },
             clear,
@@ -269,11 +373,27 @@ impl Bequest {
     }
 }
 
-impl Sealed<Range<usize>> {
+impl MaskedCarry<Range<usize>> {
     /// Nothing at all, if there is nothing to leave.
     pub fn encode(self, opened: &[u8]) -> Vec<u8> {
-        let Self { key, guilty, clear, pad_number, secret } = self;
-        let sealed = Sealed { key, guilty, clear, pad_number, secret: opened[secret].to_vec() };
-        if sealed == Sealed::default() { Vec::new() } else { codec::encode(&sealed).into() }
+        let Self {
+            key,
+            guilty,
+            clear,
+            pad_number,
+            secret,
+        } = self;
+        let sealed = MaskedCarry {
+            key,
+            guilty,
+            clear,
+            pad_number,
+            secret: opened[secret].to_vec(),
+        };
+        if sealed == MaskedCarry::default() {
+            Vec::new()
+        } else {
+            codec::encode(&sealed).into()
+        }
     }
 }

@@ -10,7 +10,7 @@ use crate::{
 };
 use bulkhead_circuit::{Circuit, Route};
 use bulkhead_language::scalar::Scalar;
-use bulkhead_sharing::{Joint, Rows};
+use bulkhead_mpc_core::{MpcBackend, Rows};
 use std::sync::Arc;
 
 /// The bids for one input that still count.
@@ -27,15 +27,15 @@ struct Standing<'a> {
 }
 
 impl Engine {
-    /// The results of each input's statement, in the lanes of the auctions that are `running`. Adds the
-    /// openings of commitments to those auctions' public bytes.
+    /// The results of each input's statement, in the lanes of the auctions that are `running`. Adds
+    /// the openings of commitments to those auctions' public bytes.
     pub(super) async fn read_inputs(
         &self,
         batch: &Batch,
         running: &Route,
         publics: &mut [Vec<u8>],
         circuit: &mut Circuit,
-        joint: &mut impl Joint,
+        mpc: &mut impl MpcBackend,
     ) -> Result<Vec<Vec<Data>>, Error> {
         let (auctions, mut inputs) = (super::chosen(&batch.auctions, running), Vec::new());
         for (input, declared) in self.compiled.interface().inputs.iter().enumerate() {
@@ -43,13 +43,22 @@ impl Engine {
                 inputs.push(Vec::new());
                 continue;
             }
-            let bids = self.table(batch, input).ok_or(Error::Malformed("table of bids"))?;
+            let bids = self
+                .table(batch, input)
+                .ok_or(Error::Malformed("table of bids"))?;
             let (segments, rows) = Segments::new(bids.counts.iter().copied()).take(running);
-            let mut standing =
-                Standing { input, bids, auctions: &auctions, segments, rows, opened: Vec::new() };
+            let mut standing = Standing {
+                input,
+                bids,
+                auctions: &auctions,
+                segments,
+                rows,
+                opened: Vec::new(),
+            };
             standing.drop_equivocators();
             if self.layouts[input].opening_bytes() > 0 {
-                self.open_commitments(&mut standing, batch, publics, joint).await;
+                self.open_commitments(&mut standing, batch, publics, mpc)
+                    .await;
             }
             inputs.push(self.columns(standing, circuit));
         }
@@ -58,18 +67,27 @@ impl Engine {
 
     /// An input's table, if all its lengths are right.
     fn table<'a>(&self, batch: &'a Batch, input: usize) -> Option<&'a Bids> {
-        let (bids, sizes, interface) =
-            (batch.inputs.get(input)?, self.sizes(input), self.compiled.interface());
-        let most = if interface.is_single(&interface.inputs[input]) { 1 } else { u32::MAX };
-        let rows = bids
-            .counts
-            .iter()
-            .try_fold(0, |rows: u32, &count| rows.checked_add(count).filter(|_| count <= most))?;
+        let (bids, sizes, interface) = (
+            batch.inputs.get(input)?,
+            self.sizes(input),
+            self.compiled.interface(),
+        );
+        let most = if interface.is_single(&interface.inputs[input]) {
+            1
+        } else {
+            u32::MAX
+        };
+        let rows = bids.counts.iter().try_fold(0, |rows: u32, &count| {
+            rows.checked_add(count).filter(|_| count <= most)
+        })?;
         let rows = rows as usize;
         let fits = bids.counts.len() == batch.auctions.len()
             && [bids.senders.len(), bids.slots.len()] == [rows; 2]
-            && bids.clear.len() == rows * sizes.clear_bytes
-            && bids.sealed.iter().all(|plane| plane.len() == rows * sizes.sealed_bytes);
+            && bids.clear.len() == rows * sizes.plaintext_bytes
+            && bids
+                .sealed
+                .iter()
+                .all(|plane| plane.len() == rows * sizes.ciphertext_bytes);
         fits.then_some(bids)
     }
 
@@ -78,28 +96,51 @@ impl Engine {
         standing: &mut Standing<'_>,
         batch: &Batch,
         publics: &mut [Vec<u8>],
-        joint: &mut impl Joint,
+        mpc: &mut impl MpcBackend,
     ) {
         let Standing { input, bids, .. } = *standing;
         let (sizes, length) = (self.sizes(input), self.layouts[input].opening_bytes());
         let planes = bids.sealed.each_ref().map(|plane| {
-            let ends = standing.rows.indices().iter().map(|&row| (row as usize + 1) * sizes.sealed_bytes);
-            ends.map(|end| &plane[end - length..end]).collect::<Vec<_>>().concat()
+            let ends = standing
+                .rows
+                .indices()
+                .iter()
+                .map(|&row| (row as usize + 1) * sizes.ciphertext_bytes);
+            ends.map(|end| &plane[end - length..end])
+                .collect::<Vec<_>>()
+                .concat()
         });
-        let opened = bytes::open(&Rows { planes }, joint).await;
+        let opened = bytes::open(&Rows { planes }, mpc).await;
 
-        let (mut found, mut verdicts) =
-            (standing.rows.indices().iter().zip(opened.chunks(length)), Vec::new());
-        for ((auction, count), public) in
-            standing.auctions.iter().zip(standing.segments.lengths()).zip(publics)
+        let (mut found, mut verdicts) = (
+            standing.rows.indices().iter().zip(opened.chunks(length)),
+            Vec::new(),
+        );
+        for ((auction, count), public) in standing
+            .auctions
+            .iter()
+            .zip(standing.segments.lengths())
+            .zip(publics)
         {
-            bytes::put(public, TAG, (self.compiled.interface().outputs.len() + input) as u64);
+            bytes::put(
+                public,
+                TAG,
+                (self.compiled.interface().outputs.len() + input) as u64,
+            );
             bytes::put(public, Scalar::COUNT, count.into());
-            for (row, bytes) in found.by_ref().take(count as usize).map(|(&row, bytes)| (row as usize, bytes))
+            for (row, bytes) in found
+                .by_ref()
+                .take(count as usize)
+                .map(|(&row, bytes)| (row as usize, bytes))
             {
-                let claim =
-                    Opening { input, sender: bids.senders[row], slot: bids.slots[row], honest: true, bytes };
-                let clear = &bids.clear[row * sizes.clear_bytes..][..sizes.clear_bytes];
+                let claim = Opening {
+                    input,
+                    sender: bids.senders[row],
+                    slot: bids.slots[row],
+                    honest: true,
+                    bytes,
+                };
+                let clear = &bids.clear[row * sizes.plaintext_bytes..][..sizes.plaintext_bytes];
                 let honest = self.check_opening(batch.window, auction.number, &claim, clear);
                 Opening { honest, ..claim }.write(public);
                 standing.opened.extend(if honest { bytes } else { &[] });
@@ -110,26 +151,41 @@ impl Engine {
     }
 
     fn columns(&self, standing: Standing, circuit: &mut Circuit) -> Vec<Data> {
-        let Standing { input, bids, auctions, segments, rows, opened } = standing;
-        let (layout, clear_bytes) = (&self.layouts[input], self.sizes(input).clear_bytes);
+        let Standing {
+            input,
+            bids,
+            auctions,
+            segments,
+            rows,
+            opened,
+        } = standing;
+        let (layout, plaintext_bytes) = (&self.layouts[input], self.sizes(input).plaintext_bytes);
         let sealed = bids.sealed.each_ref().map(Vec::as_slice);
         let wires = circuit.shared_rows(sealed, rows.sources(), layout.bytes(Part::Shared));
-        let fields = layout.fields.iter().map(|&Field { scalar, part, offset }| match part {
-            Part::Clear => {
-                of_rows(scalar, &rows, |row| bytes::get(&bids.clear[row * clear_bytes + offset..], scalar))
-            }
-            Part::Shared => {
-                let number = wires[8 * offset..][..scalar.bits() as usize].to_vec();
-                Column::from_wires(scalar, rows.sources(), number).take(circuit, &rows)
-            }
-            Part::Committed => {
-                let openings = opened.chunks(layout.opening_bytes());
-                Column::clear(
-                    scalar,
-                    openings.map(|opening| bytes::get(&opening[offset..], scalar)).collect(),
-                )
-            }
-        });
+        let fields = layout.fields.iter().map(
+            |&Field {
+                 scalar,
+                 part,
+                 offset,
+             }| match part {
+                Part::Clear => of_rows(scalar, &rows, |row| {
+                    bytes::get(&bids.clear[row * plaintext_bytes + offset..], scalar)
+                }),
+                Part::Shared => {
+                    let number = wires[8 * offset..][..scalar.bits() as usize].to_vec();
+                    Column::from_wires(scalar, rows.sources(), number).take(circuit, &rows)
+                }
+                Part::Committed => {
+                    let openings = opened.chunks(layout.opening_bytes());
+                    Column::plaintext(
+                        scalar,
+                        openings
+                            .map(|opening| bytes::get(&opening[offset..], scalar))
+                            .collect(),
+                    )
+                }
+            },
+        );
         let mut fields: Vec<_> = fields.collect();
 
         let interface = self.compiled.interface();
@@ -138,23 +194,27 @@ impl Engine {
                 *field = super::parties::real_only(interface, circuit, field.clone());
             }
         }
-        let sole_giver =
-            |auction: &&Auction| interface.sole_giver(&interface.inputs[input], &auction.parameters);
+        let sole_sender = |auction: &&Auction| {
+            interface.sole_sender(&interface.inputs[input], &auction.parameters)
+        };
         if interface.is_single(&interface.inputs[input]) {
-            let givers =
-                auctions.iter().map(|auction| sole_giver(auction).map_or(0, |giver| giver.to_word()));
-            let gave = Column::clear(Scalar::Bool, segments.lengths().map(u64::from).collect());
+            let roles = auctions
+                .iter()
+                .map(|auction| sole_sender(auction).map_or(0, |sender| sender.to_word()));
+            let gave = Column::plaintext(Scalar::Bool, segments.lengths().map(u64::from).collect());
             let occupied = segments.occupied();
             let fields = fields.iter().map(|field| field.place(circuit, &occupied));
-            return [Column::clear(Scalar::Party, givers.collect()), gave]
+            return [Column::plaintext(Scalar::Party, roles.collect()), gave]
                 .into_iter()
                 .chain(fields)
                 .map(Data::from)
                 .collect();
         }
         let senders = of_rows(Scalar::Party, &rows, |row| bids.senders[row].to_word());
-        let (slots, segments) =
-            (of_rows(Scalar::SLOT, &rows, |row| bids.slots[row].into()), Arc::new(segments));
+        let (slots, segments) = (
+            of_rows(Scalar::SLOT, &rows, |row| bids.slots[row].into()),
+            Arc::new(segments),
+        );
         [senders, slots]
             .into_iter()
             .chain(fields)
@@ -164,23 +224,41 @@ impl Engine {
 }
 
 fn of_rows(scalar: Scalar, rows: &Route, word: impl Fn(usize) -> u64) -> Column {
-    Column::clear(scalar, rows.indices().iter().map(|&row| word(row as usize)).collect())
+    Column::plaintext(
+        scalar,
+        rows.indices()
+            .iter()
+            .map(|&row| word(row as usize))
+            .collect(),
+    )
 }
 
 impl Standing<'_> {
     fn drop_equivocators(&mut self) {
-        if self.auctions.iter().all(|auction| auction.equivocators.is_empty()) {
+        if self
+            .auctions
+            .iter()
+            .all(|auction| auction.equivocators.is_empty())
+        {
             return;
         }
-        let rows = self.rows.indices().iter().zip(self.segments.owners().indices());
+        let rows = self
+            .rows
+            .indices()
+            .iter()
+            .zip(self.segments.owners().indices());
         let innocent = rows.map(|(&row, &lane)| {
-            self.auctions[lane as usize].equivocators.binary_search(&self.bids.senders[row as usize]).is_err()
+            self.auctions[lane as usize]
+                .equivocators
+                .binary_search(&self.bids.senders[row as usize])
+                .is_err()
         });
         self.keep(&innocent.collect::<Vec<_>>());
     }
 
     fn keep(&mut self, verdicts: &[bool]) {
-        let kept = |run: std::ops::Range<u32>| run.filter(|&row| verdicts[row as usize]).count() as u32;
+        let kept =
+            |run: std::ops::Range<u32>| run.filter(|&row| verdicts[row as usize]).count() as u32;
         self.segments = Segments::new(self.segments.runs().map(kept));
         self.rows = self.rows.then(&Route::keeping(verdicts.iter().copied()));
     }

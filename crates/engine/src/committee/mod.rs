@@ -1,30 +1,31 @@
 //! The committee's side: one stage of a batch of auctions, from tables of bids to outcomes.
 //!
-//! 1. An auction that aborted in an earlier stage, or that the policy for equivocators aborts now, gets no
-//!    lane. Nothing of it is computed or opened.
+//! 1. An auction that aborted in an earlier stage, or that the policy for equivocators aborts now,
+//!    gets no lane. Nothing of it is computed or opened.
 //! 2. The other equivocators' bids are dropped, and then the commitments are opened ([`inputs`]).
 //! 3. The [`machine`] runs the stage.
-//! 4. Private outputs ([`outputs`]) and the secrets to be kept ([`carry`]) are masked by their pads while
-//!    still in shares, and all opened in one exchange.
+//! 4. Private outputs ([`outputs`]) and the secrets to be kept ([`carry`]) are masked by their pads
+//!    while still in shares, and all opened in one exchange.
 //!
-//! No batch is refused for its size. Whoever forms one keeps it within memory, by [`Engine::footprint`].
+//! No batch is refused for its size. Whoever forms one keeps it within memory, by
+//! [`Engine::footprint`].
 
 mod carry;
 mod inputs;
-mod lasting;
 mod outputs;
 mod parties;
+mod persistent;
 
-pub use lasting::Dormant;
+pub use persistent::Dormant;
 
 use crate::{
-    Auction, Batch, Cleared, Engine, Error, bytes,
+    Auction, Batch, ClearedAuction, Engine, Error, bytes,
     machine::{self, Effects, Given},
 };
 use bulkhead_circuit::{Circuit, Number, Route};
+use bulkhead_mpc_core::{MpcBackend, Rows};
 use bulkhead_primitives::{Outcome, Party};
-use bulkhead_sharing::{Joint, Rows};
-use carry::{Bequest, Inheritance, Sealed};
+use carry::{MaskedCarry, NextCarry, UnmaskedCarry};
 use outputs::Outputs;
 use std::{ops::Range, sync::atomic::Ordering};
 
@@ -34,54 +35,88 @@ struct Draft {
     guilty: Option<Party>,
     public: Vec<u8>,
     private: Vec<(Party, Range<usize>)>,
-    carry: Sealed<Range<usize>>,
+    carry: MaskedCarry<Range<usize>>,
 }
 
 impl Engine {
     /// Runs the stage of the batch's window, and gives each auction's ending in the batch's order.
     ///
-    /// It computes for long between its waits, so it belongs on a thread where that delays nothing else.
-    pub async fn clear(&self, batch: &Batch, joint: &mut impl Joint) -> Result<Vec<Cleared>, Error> {
+    /// It computes for long between its waits, so it belongs on a thread where that delays nothing
+    /// else.
+    pub async fn clear(
+        &self,
+        batch: &Batch,
+        mpc: &mut impl MpcBackend,
+    ) -> Result<Vec<ClearedAuction>, Error> {
         let (compiled, stage) = (&*self.compiled, usize::from(batch.window.stage));
         if stage >= compiled.program.stages.len() {
             return Err(Error::Malformed("window"));
         }
-        let inherit = |auction| Inheritance::receive(compiled, stage, auction, joint);
-        let inheritances: Vec<_> = batch.auctions.iter().map(inherit).collect::<Result<_, _>>()?;
-        self.clear_inherited(batch, &inheritances, joint).await
+        let inherit = |auction| UnmaskedCarry::receive(compiled, stage, auction, mpc);
+        let inheritances: Vec<_> = batch
+            .auctions
+            .iter()
+            .map(inherit)
+            .collect::<Result<_, _>>()?;
+        self.clear_inherited(batch, &inheritances, mpc).await
     }
 
     async fn clear_inherited(
         &self,
         batch: &Batch,
-        inheritances: &[Inheritance],
-        joint: &mut impl Joint,
-    ) -> Result<Vec<Cleared>, Error> {
+        inheritances: &[UnmaskedCarry],
+        mpc: &mut impl MpcBackend,
+    ) -> Result<Vec<ClearedAuction>, Error> {
         let (compiled, stage) = (&*self.compiled, usize::from(batch.window.stage));
-        let running = Route::keeping(inheritances.iter().map(|inheritance| inheritance.guilty.is_none()));
+        let running = Route::keeping(
+            inheritances
+                .iter()
+                .map(|inheritance| inheritance.guilty.is_none()),
+        );
         let mut publics = vec![Vec::new(); running.lanes()];
-        let effects = self.run_stage(batch, &running, inheritances, &mut publics, joint).await?;
+        let effects = self
+            .run_stage(batch, &running, inheritances, &mut publics, mpc)
+            .await?;
 
-        let (outputs, bequest) =
-            (Outputs::new(compiled, &effects)?, Bequest::new(compiled, stage, &effects)?);
+        let (outputs, bequest) = (
+            Outputs::new(compiled, &effects)?,
+            NextCarry::new(compiled, stage, &effects)?,
+        );
         let (mut masked, mut lanes) = (Rows::default(), publics.into_iter().enumerate());
-        let draft = |(auction, inheritance): (&Auction, &Inheritance)| {
+        let draft = |(auction, inheritance): (&Auction, &UnmaskedCarry)| {
             let ran = inheritance.guilty.is_none().then(|| lanes.next()).flatten();
-            let guilty = ran.as_ref().map_or(inheritance.guilty, |(lane, _)| effects.guilty[*lane]);
-            let (mut draft, survivor) =
-                (Draft { guilty, ..Draft::default() }, ran.filter(|_| guilty.is_none()));
+            let guilty = ran
+                .as_ref()
+                .map_or(inheritance.guilty, |(lane, _)| effects.guilty[*lane]);
+            let (mut draft, survivor) = (
+                Draft {
+                    guilty,
+                    ..Draft::default()
+                },
+                ran.filter(|_| guilty.is_none()),
+            );
             let lane = survivor.as_ref().map(|(lane, _)| *lane);
             if let Some((lane, openings)) = survivor {
                 draft.public = openings;
                 outputs.write_public(lane, &mut draft.public);
-                draft.private = outputs.write_private(lane, auction.number, &mut masked, joint);
+                draft.private = outputs.write_private(lane, auction.number, &mut masked, mpc);
             }
-            draft.carry = bequest.write(inheritance, lane, guilty, auction.number.into(), &mut masked, joint);
+            draft.carry = bequest.write(
+                inheritance,
+                lane,
+                guilty,
+                auction.number.into(),
+                &mut masked,
+                mpc,
+            );
             draft
         };
         let drafts: Vec<_> = batch.auctions.iter().zip(inheritances).map(draft).collect();
-        let opened = bytes::open(&masked, joint).await;
-        Ok(drafts.into_iter().map(|draft| draft.complete(&opened)).collect())
+        let opened = bytes::open(&masked, mpc).await;
+        Ok(drafts
+            .into_iter()
+            .map(|draft| draft.complete(&opened))
+            .collect())
     }
 
     /// What the stage leaves for the auctions that are `running`, with every gate of it run.
@@ -89,14 +124,20 @@ impl Engine {
         &self,
         batch: &Batch,
         running: &Route,
-        inheritances: &[Inheritance],
+        inheritances: &[UnmaskedCarry],
         publics: &mut [Vec<u8>],
-        joint: &mut impl Joint,
+        mpc: &mut impl MpcBackend,
     ) -> Result<Effects, Error> {
         let (stage, mut circuit) = (usize::from(batch.window.stage), Circuit::new(self.shape));
-        let inputs = self.read_inputs(batch, running, publics, &mut circuit, joint).await?;
-        let (state, carried) =
-            carry::restore(&self.compiled, stage, &chosen(inheritances, running), &mut circuit)?;
+        let inputs = self
+            .read_inputs(batch, running, publics, &mut circuit, mpc)
+            .await?;
+        let (state, carried) = carry::restore(
+            &self.compiled,
+            stage,
+            &chosen(inheritances, running),
+            &mut circuit,
+        )?;
         let given = Given {
             auctions: chosen(&batch.auctions, running),
             inputs,
@@ -105,34 +146,57 @@ impl Engine {
             loop_products_max: self.loop_products_max,
             gates_max: self.meter.gates_max.unwrap_or(u64::MAX),
         };
-        let effects = machine::run(&self.compiled, stage, given, &mut circuit, joint).await?;
-        self.most_rows.fetch_max(effects.most_rows as u64, Ordering::Relaxed);
+        let effects = machine::run(&self.compiled, stage, given, &mut circuit, mpc).await?;
+        self.most_rows
+            .fetch_max(effects.most_rows as u64, Ordering::Relaxed);
         let secrets = secrets(&effects, &mut circuit);
-        circuit.evaluate(&secrets, joint).await;
+        circuit.evaluate(&secrets, mpc).await;
         self.meter.note(&circuit);
         Ok(effects)
     }
 }
 
 fn chosen<'a, T>(items: &'a [T], route: &Route) -> Vec<&'a T> {
-    route.indices().iter().map(|&place| &items[place as usize]).collect()
+    route
+        .indices()
+        .iter()
+        .map(|&index| &items[index as usize])
+        .collect()
 }
 
 /// The wires of all that leaves a stage in shares.
 fn secrets(effects: &Effects, circuit: &mut Circuit) -> Number {
-    let sent = effects.deliveries.iter().flat_map(|delivery| &delivery.values).chain(&effects.carried);
-    let columns = sent.map(|data| &data.column).chain(effects.state.iter().flatten());
-    columns.filter(|column| column.is_shared()).flat_map(|column| column.wires(circuit)).collect()
+    let sent = effects
+        .deliveries
+        .iter()
+        .flat_map(|delivery| &delivery.values)
+        .chain(&effects.carried);
+    let columns = sent
+        .map(|data| &data.column)
+        .chain(effects.state.iter().flatten());
+    columns
+        .filter(|column| column.is_shared())
+        .flat_map(|column| column.wires(circuit))
+        .collect()
 }
 
 impl Draft {
-    fn complete(self, opened: &[u8]) -> Cleared {
-        let private =
-            self.private.into_iter().map(|(party, place)| (party, opened[place].to_vec())).collect();
+    fn complete(self, opened: &[u8]) -> ClearedAuction {
+        let private = self
+            .private
+            .into_iter()
+            .map(|(party, index)| (party, opened[index].to_vec()))
+            .collect();
         let outcome = match self.guilty {
             Some(guilty) => Outcome::Abort { guilty },
-            None => Outcome::Result { public: self.public, private },
+            None => Outcome::Result {
+                public: self.public,
+                private,
+            },
         };
-        Cleared { outcome, carry: self.carry.encode(opened) }
+        ClearedAuction {
+            outcome,
+            carry: self.carry.encode(opened),
+        }
     }
 }

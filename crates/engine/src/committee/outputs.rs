@@ -1,4 +1,5 @@
-//! From a stage's deliveries to the bytes of each auction's result, as [`crate::bidder`] reads them.
+//! From a stage's deliveries to the bytes of each auction's result, as [`crate::bidder`] reads
+//! them.
 
 use crate::{
     Error,
@@ -6,8 +7,8 @@ use crate::{
     machine::{Delivery, Effects},
 };
 use bulkhead_compiler::Compiled;
+use bulkhead_mpc_core::{MpcBackend, Rows};
 use bulkhead_primitives::{AuctionId, Party};
-use bulkhead_sharing::{Joint, Rows};
 use std::ops::Range;
 
 pub struct Outputs {
@@ -25,71 +26,110 @@ struct Parcel {
 
 impl Parcel {
     fn new(compiled: &Compiled, delivery: &Delivery) -> Result<Self, Error> {
-        let Delivery { output, to, when, values } = delivery;
+        let Delivery {
+            output,
+            to,
+            when,
+            values,
+        } = delivery;
         if compiled.interface().outputs[*output].public != to.is_none() {
             return Err(Error::Invalid("an output has the wrong recipient"));
         }
         let values = match to {
-            None => values.iter().map(Finished::clear).collect::<Result<_, _>>()?,
+            None => values
+                .iter()
+                .map(Finished::plaintext)
+                .collect::<Result<_, _>>()?,
             Some(_) => values.iter().map(Finished::shared).collect(),
         };
-        let [to, when] = [to, when].map(|data| data.as_ref().map(Finished::clear).transpose());
-        Ok(Self { output: *output, to: to?, when: when?, values })
+        let [to, when] = [to, when].map(|data| data.as_ref().map(Finished::plaintext).transpose());
+        Ok(Self {
+            output: *output,
+            to: to?,
+            when: when?,
+            values,
+        })
     }
 
-    /// 1 if each row of a list goes to its own party, and 0 if the whole lane goes to one or to all.
+    /// 1 if each row of a list goes to its own party, and 0 if the whole lane goes to one or to
+    /// all.
     fn level(&self) -> usize {
         self.to.as_ref().map_or(0, |to| to.nesting.len())
     }
 
     /// The lane itself, or its rows: those of them that are to be handed over.
     fn places(&self, lane: usize) -> impl Iterator<Item = usize> {
-        let rows = self.to.as_ref().and_then(|to| to.nesting.first()).map(|segments| segments.run(lane));
-        let places = rows.map_or(lane..lane + 1, |rows| rows.start as usize..rows.end as usize);
-        places.filter(|&place| self.when.as_ref().is_none_or(|when| when.planes[0][place] != 0))
+        let rows = self
+            .to
+            .as_ref()
+            .and_then(|to| to.nesting.first())
+            .map(|segments| segments.run(lane));
+        let indexes = rows.map_or(lane..lane + 1, |rows| {
+            rows.start as usize..rows.end as usize
+        });
+        indexes.filter(|&index| {
+            self.when
+                .as_ref()
+                .is_none_or(|when| when.planes[0][index] != 0)
+        })
     }
 }
 
 impl Outputs {
     pub fn new(compiled: &Compiled, effects: &Effects) -> Result<Self, Error> {
-        let parcels = effects.deliveries.iter().map(|delivery| Parcel::new(compiled, delivery));
-        Ok(Self { parcels: parcels.collect::<Result<_, _>>()? })
+        let parcels = effects
+            .deliveries
+            .iter()
+            .map(|delivery| Parcel::new(compiled, delivery));
+        Ok(Self {
+            parcels: parcels.collect::<Result<_, _>>()?,
+        })
     }
 
     pub fn write_public(&self, lane: usize, to: &mut Vec<u8>) {
-        for parcel in
-            self.parcels.iter().filter(|parcel| parcel.to.is_none() && parcel.places(lane).count() > 0)
+        for parcel in self
+            .parcels
+            .iter()
+            .filter(|parcel| parcel.to.is_none() && parcel.places(lane).count() > 0)
         {
             bytes::put(to, TAG, parcel.output as u64);
-            parcel.values.iter().for_each(|value| value.write_clear(lane, to));
+            parcel
+                .values
+                .iter()
+                .for_each(|value| value.write_clear(lane, to));
         }
     }
 
-    /// Appends one string for each recipient, under its pad, and says where each lies. A pad masks one string
-    /// only, so all that a party gets from an auction goes together.
+    /// Appends one string for each recipient, under its pad, and says where each lies. A pad masks
+    /// one string only, so all that a party gets from an auction goes together.
     pub fn write_private(
         &self,
         lane: usize,
         auction: AuctionId,
         masked: &mut Rows,
-        joint: &mut impl Joint,
+        mpc: &mut impl MpcBackend,
     ) -> Vec<(Party, Range<usize>)> {
         let mut entries = Vec::new();
         for parcel in &self.parcels {
             let Some(to) = &parcel.to else { continue };
             entries.extend(
-                parcel.places(lane).map(|place| (Party::from_word(to.planes[0][place]), parcel, place)),
+                parcel
+                    .places(lane)
+                    .map(|index| (Party::from_word(to.planes[0][index]), parcel, index)),
             );
         }
         entries.sort_by_key(|&(party, ..)| party);
 
         let write = |entries: &[(Party, &Parcel, usize)]| {
             let (recipient, start) = (entries[0].0, masked.bytes());
-            for &(_, parcel, place) in entries {
+            for &(_, parcel, index) in entries {
                 bytes::put_public(masked, TAG, parcel.output as u64);
-                parcel.values.iter().for_each(|value| value.write_shares(parcel.level(), place, masked));
+                parcel
+                    .values
+                    .iter()
+                    .for_each(|value| value.write_shares(parcel.level(), index, masked));
             }
-            joint.add_output_pad(recipient, auction, masked.tail(masked.bytes() - start));
+            mpc.add_output_pad(recipient, auction, masked.tail(masked.bytes() - start));
             (recipient, start..masked.bytes())
         };
         entries.chunk_by(|a, b| a.0 == b.0).map(write).collect()

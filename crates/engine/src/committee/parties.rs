@@ -1,13 +1,13 @@
 //! A `party` in a bid is the one type of which not every string of bits is a value.
 //!
-//! A dishonest client can send a role that the program does not have, or a second member of a role that has one.
-//! No honest bid holds such a word, and a rule is not written for it. It counts as the zero party, which the
-//! client could have named anyway.
+//! A dishonest client can send a role that the program does not have, or a second member of a role
+//! that has one. No honest bid holds such a word, and a rule is not written for it. It counts as
+//! the zero party, which the client could have named anyway.
 
 use crate::column::Column;
 use bulkhead_circuit::{Circuit, Wire};
 use bulkhead_language::{
-    interface::{Giver, Interface},
+    interface::{Interface, SenderRole},
     scalar::Scalar,
 };
 use bulkhead_primitives::Party;
@@ -20,9 +20,13 @@ pub fn real_only(interface: &Interface, circuit: &mut Circuit, column: Column) -
     if let Ok(words) = column.words() {
         let real = |&word: &u64| {
             let party = Party::from_word(word);
-            if interface.is_giver(Giver::Role(party.role), party, &[]) { word } else { 0 }
+            if interface.is_sender(SenderRole::Role(party.role), party, &[]) {
+                word
+            } else {
+                0
+            }
         };
-        return Column::clear(Scalar::Party, words.iter().map(real).collect());
+        return Column::plaintext(Scalar::Party, words.iter().map(real).collect());
     }
 
     let wires = column.wires(circuit);

@@ -1,20 +1,23 @@
 //! Adding up the rows of every list of a batch, in carry-save form (Wallace, 1964).
 //!
-//! A full adder turns three bits of a column into their parity, and a carry for the next column. The parity is an
-//! XOR, so it needs no exchange, and can go straight into the next adder of the same layer. So each list has a
-//! running sum, which passes through all its pairs of rows, and every layer halves the list. When one row is left,
-//! a single carry chain adds it to the running sum.
+//! A full adder turns three bits of a column into their parity, and a carry for the next column.
+//! The parity is an XOR, so it needs no exchange, and can go straight into the next adder of the
+//! same layer. So each list has a running sum, which passes through all its pairs of rows, and
+//! every layer halves the list. When one row is left, a single carry chain adds it to the running
+//! sum.
 //!
-//! With wide gates, a 7:3 counter takes the running sum's bit and three pairs, and leaves two rows where full adders
-//! would leave three. It costs forty times their products. So a batch fixes a number of layers, and a list uses
-//! counters only if it would not finish otherwise, and as late as it can, when it has the fewest rows.
+//! With wide gates, a 7:3 counter takes the running sum's bit and three pairs, and leaves two rows
+//! where full adders would leave three. It costs forty times their products. So a batch fixes a
+//! number of layers, and a list uses counters only if it would not finish otherwise, and as late as
+//! it can, when it has the fewest rows.
 
 use crate::segments::Segments;
-use bulkhead_circuit::{Circuit, Cost, Number, Route, Shape, Wire, resize};
-use bulkhead_sharing::Template;
+use bulkhead_circuit::{Circuit, Cost, CostModel, Number, Route, Wire, resize};
+use bulkhead_mpc_core::Template;
 use std::{collections::BTreeMap, ops::Range};
 
-/// Which rows meet in which layer. It follows from the lists' lengths alone, and serves any number of sums.
+/// Which rows meet in which layer. It follows from the lists' lengths alone, and serves any number
+/// of sums.
 pub struct Counters {
     layers: Vec<Layer>,
 }
@@ -32,7 +35,8 @@ struct Layer {
     /// From the rows to the later of each pair that has one, and from the pairs to those.
     later: Route,
     whole: Route,
-    /// From the pairs to those that go through full adders, and from the next layer's rows to their carries.
+    /// From the pairs to those that go through full adders, and from the next layer's rows to their
+    /// carries.
     added: Route,
     carries: Route,
     /// From the pairs to each of the three that a 7:3 counter takes.
@@ -53,7 +57,11 @@ fn counters_needed(pairs: u32, layers_left: u32) -> u32 {
 }
 
 /// What so many layers cost for one column. `None` if they are too few for the longest list.
-fn cost_of_layers(shape: Shape, lists_by_length: &BTreeMap<u32, usize>, layers: u32) -> Option<u64> {
+fn cost_of_layers(
+    shape: CostModel,
+    lists_by_length: &BTreeMap<u32, usize>,
+    layers: u32,
+) -> Option<u64> {
     let mut adders = 0;
     let mut counters = 0;
     for (&length, &lists) in lists_by_length {
@@ -80,7 +88,7 @@ fn cost_of_layers(shape: Shape, lists_by_length: &BTreeMap<u32, usize>, layers: 
 
 impl Counters {
     /// The cheapest way to compress lists of these lengths, with so many columns in all.
-    pub fn cheapest(shape: Shape, lengths: impl Iterator<Item = u32>, columns: usize) -> Cost {
+    pub fn cheapest(shape: CostModel, lengths: impl Iterator<Item = u32>, columns: usize) -> Cost {
         let mut lists_by_length = BTreeMap::new();
         let mut longest = 0;
         for length in lengths {
@@ -89,11 +97,16 @@ impl Counters {
         }
         let cost = |layers: u32| {
             let work = cost_of_layers(shape, &lists_by_length, layers)?;
-            Some(Cost { layers, work: work.saturating_mul(columns as u64) })
+            Some(Cost {
+                layers,
+                work: work.saturating_mul(columns as u64),
+            })
         };
         let halvings = longest.next_power_of_two().ilog2();
         let costs = (0..=halvings).filter_map(cost);
-        costs.min_by_key(|&cost| shape.total(cost)).expect("halving alone finishes every list")
+        costs
+            .min_by_key(|&cost| shape.total(cost))
+            .expect("halving alone finishes every list")
     }
 
     /// For lists that are these runs of so many rows, in as many layers as [`Self::cheapest`] gave.
@@ -110,7 +123,8 @@ impl Counters {
         Self { layers }
     }
 
-    /// Two numbers for each list, whose sum is that of its `start` and its rows. They are as wide as `start`, and wrap.
+    /// Two numbers for each list, whose sum is that of its `start` and its rows. They are as wide
+    /// as `start`, and wrap.
     pub fn compress(&self, circuit: &mut Circuit, start: &[Wire], rows: &[Wire]) -> [Number; 2] {
         let mut running = start.to_vec();
         let mut last = vec![Wire::ZERO; start.len()];
@@ -192,7 +206,8 @@ impl Layer {
         (layer, next)
     }
 
-    /// Adds one column of the rows to that of the running sums, and returns what it gives to the next two columns.
+    /// Adds one column of the rows to that of the running sums, and returns what it gives to the
+    /// next two columns.
     fn count(&self, circuit: &mut Circuit, running: &mut Wire, bits: &Wire) -> [Wire; 2] {
         if self.active.lanes() == 0 {
             return [Wire::ZERO, Wire::ZERO];
@@ -241,7 +256,10 @@ impl Chains {
         let chains = Segments::new(lists.lengths().filter(|&length| length > 0));
         Self {
             firsts: Route::new(chains.rows(), chains.runs().map(|run| run.start).collect()),
-            lasts: Route::new(chains.rows(), chains.runs().map(|run| run.end - 1).collect()),
+            lasts: Route::new(
+                chains.rows(),
+                chains.runs().map(|run| run.end - 1).collect(),
+            ),
             owners: chains.owners().clone(),
         }
     }
@@ -253,7 +271,8 @@ impl Chains {
         circuit.take(&after, &self.lasts)
     }
 
-    /// For each row, the XOR of its chain's `start` and the bits of the rows before it. It takes no exchange.
+    /// For each row, the XOR of its chain's `start` and the bits of the rows before it. It takes no
+    /// exchange.
     pub fn parities_before(&self, circuit: &mut Circuit, start: &Wire, bits: &Wire) -> Wire {
         let inclusive = circuit.running_parity(bits, self.owners.lanes());
         let exclusive = circuit.xor(&inclusive, bits);

@@ -9,8 +9,8 @@ use std::{
 
 type LazyRoute = LazyLock<Route, Box<dyn FnOnce() -> Route + Send>>;
 
-/// The outermost frame has a lane for each auction. The frame of a body has one for each time that the body
-/// is running at once, and each of those belongs to one lane of the frame around it.
+/// The outermost frame has a lane for each auction. The frame of a body has one for each time that
+/// the body is running at once, and each of those belongs to one lane of the frame around it.
 pub struct Frame {
     pub lanes: usize,
     pub depth: usize,
@@ -23,10 +23,17 @@ pub struct Frame {
 
 impl Frame {
     pub fn outermost(lanes: usize) -> Arc<Self> {
-        Arc::new(Self { lanes, depth: 0, parent: None, lists: None, routes: Vec::new() })
+        Arc::new(Self {
+            lanes,
+            depth: 0,
+            parent: None,
+            lists: None,
+            routes: Vec::new(),
+        })
     }
 
-    /// `owners` leads from this frame to the new one. It is called only if the body uses something from here.
+    /// `owners` leads from this frame to the new one. It is called only if the body uses something
+    /// from here.
     pub fn inner(
         self: &Arc<Self>,
         lanes: usize,
@@ -39,15 +46,29 @@ impl Frame {
     pub fn of_rows(self: &Arc<Self>, lists: &Arc<Segments>) -> Arc<Self> {
         let segments = lists.clone();
         let child = self.child(lists.rows(), move || segments.owners().clone());
-        Arc::new(Self { lists: Some(lists.clone()), ..child })
+        Arc::new(Self {
+            lists: Some(lists.clone()),
+            ..child
+        })
     }
 
-    fn child(self: &Arc<Self>, lanes: usize, owners: impl FnOnce() -> Route + Send + 'static) -> Self {
+    fn child(
+        self: &Arc<Self>,
+        lanes: usize,
+        owners: impl FnOnce() -> Route + Send + 'static,
+    ) -> Self {
         let parent = Some((self.clone(), LazyRoute::new(Box::new(owners))));
-        Self { lanes, depth: self.depth + 1, parent, lists: None, routes: vec![OnceLock::new(); self.depth] }
+        Self {
+            lanes,
+            depth: self.depth + 1,
+            parent,
+            lists: None,
+            routes: vec![OnceLock::new(); self.depth],
+        }
     }
 
-    /// Cuts the lanes into runs: the rows of each list in the body of a `Map`, and single lanes anywhere else.
+    /// Cuts the lanes into runs: the rows of each list in the body of a `Map`, and single lanes
+    /// anywhere else.
     pub fn runs(&self) -> Vec<Range<u32>> {
         match &self.lists {
             Some(lists) => lists.runs().filter(|run| !run.is_empty()).collect(),
@@ -55,9 +76,12 @@ impl Frame {
         }
     }
 
-    /// The lane of the outermost frame to which a lane belongs, and its row in each `Map` around it, outermost first.
+    /// The lane of the outermost frame to which a lane belongs, and its row in each `Map` around
+    /// it, outermost first.
     pub fn locate(&self, lane: u32) -> (usize, Vec<u32>) {
-        let Some((parent, owners)) = &self.parent else { return (lane as usize, Vec::new()) };
+        let Some((parent, owners)) = &self.parent else {
+            return (lane as usize, Vec::new());
+        };
         let owner = owners.indices()[lane as usize];
         let (outermost, mut rows) = parent.locate(owner);
         if let Some(lists) = &self.lists {

@@ -1,17 +1,18 @@
 //! Reductions that wide gates can do for several rows at once: `any`, `all`, `first` and `last`.
 //!
-//! In all of them a row may be repeated without changing the result. So a short group is filled up with its last row.
+//! In all of them a row may be repeated without changing the result. So a short group is filled up
+//! with its last row.
 
 use super::sums::operators;
 use crate::{column::Column, segments::Segments};
-use bulkhead_circuit::{Circuit, Cost, Number, Route, Shape, Wire};
+use bulkhead_circuit::{Circuit, Cost, CostModel, Number, Route, Wire};
 use bulkhead_language::{
     ir::{Block, Op},
     scalar::Binary,
 };
-use bulkhead_sharing::Template;
+use bulkhead_mpc_core::Template;
 
-const MOST_ROWS: u32 = Template::MAX_FAN_IN as u32;
+const ROWS_MAX: u32 = Template::FAN_IN_MAX as u32;
 
 pub enum Idempotent {
     /// For each column, [`Binary::And`] or [`Binary::Or`].
@@ -26,7 +27,9 @@ impl Idempotent {
     /// `None` also where public flags decide, since that takes no exchange anyway.
     pub fn recognise(body: &Block, rows: &[Column]) -> Option<Self> {
         if let Some(operators) = operators(body) {
-            let is_bitwise = operators.iter().all(|operator| matches!(operator, Binary::And | Binary::Or));
+            let is_bitwise = operators
+                .iter()
+                .all(|operator| matches!(operator, Binary::And | Binary::Or));
             if !is_bitwise || !rows.iter().any(Column::is_shared) {
                 return None;
             }
@@ -40,7 +43,9 @@ impl Idempotent {
                     then: preferred[column],
                     otherwise: other[column],
                 };
-                body.statements.iter().any(|it| it.results == [body.yields[column]] && it.op == choice)
+                body.statements
+                    .iter()
+                    .any(|it| it.results == [body.yields[column]] && it.op == choice)
             })
         };
         for flag in (0..rows.len()).filter(|&flag| rows[flag].is_shared()) {
@@ -59,13 +64,19 @@ impl Idempotent {
         let size = self.cheapest_group(circuit.shape(), lists, rows);
         let (next, groups) = lists.cut(|_| size);
         let member = |place: u32| {
-            let rows =
-                groups.runs().filter(|run| run.len() > 1).map(|run| (run.start + place).min(run.end - 1));
+            let rows = groups
+                .runs()
+                .filter(|run| run.len() > 1)
+                .map(|run| (run.start + place).min(run.end - 1));
             Route::new(groups.rows(), rows.collect())
         };
         let mut members = Vec::new();
         for route in (0..groups.longest()).map(member) {
-            members.push(rows.iter().map(|column| column.take(circuit, &route).wires(circuit)).collect());
+            members.push(
+                rows.iter()
+                    .map(|column| column.take(circuit, &route).wires(circuit))
+                    .collect(),
+            );
         }
         let combined = self.combine(circuit, members);
 
@@ -81,7 +92,7 @@ impl Idempotent {
     }
 
     /// It counts on the later stages' having the largest groups, since they have far fewer.
-    fn cheapest_group(&self, shape: Shape, lists: &Segments, rows: &[Column]) -> u32 {
+    fn cheapest_group(&self, shape: CostModel, lists: &Segments, rows: &[Column]) -> u32 {
         let bits = rows.iter().map(Column::varying_bits).sum::<u64>() as usize;
         let longest = lists.longest();
         let cost = |&size: &u32| {
@@ -93,17 +104,19 @@ impl Idempotent {
             let one_gate = |flags: u32| shape.price(Template::symmetric(flags as usize), groups);
             let work = match self {
                 Self::Bitwise(_) => one_gate(size) * bits as u64,
-                _ => (2..=size).map(|flags| one_gate(flags) + shape.keeping(1, bits, groups).work).sum(),
+                _ => (2..=size)
+                    .map(|flags| one_gate(flags) + shape.keeping(1, bits, groups).work)
+                    .sum(),
             };
             let mut layers = 1;
             let mut left = longest.div_ceil(size);
             while left > 1 {
                 layers += 1;
-                left = left.div_ceil(MOST_ROWS);
+                left = left.div_ceil(ROWS_MAX);
             }
             shape.total(Cost { layers, work })
         };
-        (2..=MOST_ROWS.min(longest)).min_by_key(cost).unwrap_or(2)
+        (2..=ROWS_MAX.min(longest)).min_by_key(cost).unwrap_or(2)
     }
 
     /// Each member is a row, with a number for each column.
@@ -114,7 +127,10 @@ impl Idempotent {
                 for (column, &operator) in operators.iter().enumerate() {
                     let mut number = Number::new();
                     for bit in 0..members[0][column].len() {
-                        let bits: Vec<_> = members.iter().map(|member| member[column][bit].clone()).collect();
+                        let bits: Vec<_> = members
+                            .iter()
+                            .map(|member| member[column][bit].clone())
+                            .collect();
                         number.push(if operator == Binary::Or {
                             circuit.any(&bits)
                         } else {
@@ -135,8 +151,13 @@ impl Idempotent {
 }
 
 fn first_flagged(circuit: &mut Circuit, members: &[Vec<Number>], flag: usize) -> Vec<Number> {
-    let flags: Vec<Wire> = members.iter().map(|member| member[flag][0].clone()).collect();
-    let none_before: Vec<Wire> = (1..members.len()).map(|place| !circuit.any(&flags[..place])).collect();
+    let flags: Vec<Wire> = members
+        .iter()
+        .map(|member| member[flag][0].clone())
+        .collect();
+    let none_before: Vec<Wire> = (1..members.len())
+        .map(|place| !circuit.any(&flags[..place]))
+        .collect();
     let mut row = members[0].clone();
     for (column, number) in row.iter_mut().enumerate() {
         let others = members[1..].iter().map(|member| member[column].clone());

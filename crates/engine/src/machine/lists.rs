@@ -7,15 +7,15 @@ use crate::{
     data::{Data, check_rows},
     segments::Segments,
 };
-use bulkhead_circuit::{Circuit, Cost, Route, Shape, Wire};
+use bulkhead_circuit::{Circuit, Cost, CostModel, Route, Wire};
 use bulkhead_language::{
     ir::{Type, Var},
     scalar::Scalar,
 };
-use bulkhead_sharing::Joint;
+use bulkhead_mpc_core::MpcBackend;
 use std::sync::Arc;
 
-impl<J: Joint> Machine<'_, J> {
+impl<J: MpcBackend> Machine<'_, J> {
     /// The shape that some parallel lists share, and their rows.
     pub(super) fn table(
         &mut self,
@@ -23,7 +23,11 @@ impl<J: Joint> Machine<'_, J> {
         frame: &Arc<Frame>,
     ) -> Result<(Arc<Segments>, Vec<Data>), Error> {
         let lists = self.read_all(lists, frame)?;
-        let segments = lists.first().ok_or(Error::Invalid("an operation has no list"))?.segments()?.clone();
+        let segments = lists
+            .first()
+            .ok_or(Error::Invalid("an operation has no list"))?
+            .segments()?
+            .clone();
         Ok((segments, lists.iter().map(Data::rows).collect()))
     }
 
@@ -36,16 +40,34 @@ impl<J: Joint> Machine<'_, J> {
         let (segments, rows) = self.table(lists, frame)?;
         let inner = frame.of_rows(&segments);
         let results = self.run_body(body, &inner, rows).await?;
-        Ok(results.into_iter().map(|rows| rows.nested(&segments)).collect())
+        Ok(results
+            .into_iter()
+            .map(|rows| rows.nested(&segments))
+            .collect())
     }
 
-    pub(super) fn list(&mut self, items: &[Var], ty: Type, frame: &Arc<Frame>) -> Result<Data, Error> {
+    pub(super) fn list(
+        &mut self,
+        items: &[Var],
+        ty: Type,
+        frame: &Arc<Frame>,
+    ) -> Result<Data, Error> {
         let (lanes, length) = (frame.lanes as u32, items.len() as u32);
         check_rows([u64::from(lanes) * u64::from(length)])?;
         let items = self.read_all(items, frame)?;
-        let item_by_item = Data::concatenate(self.circuit, Type { depth: ty.depth - 1, ..ty }, &items)?;
+        let item_by_item = Data::concatenate(
+            self.circuit,
+            Type {
+                depth: ty.depth - 1,
+                ..ty
+            },
+            &items,
+        )?;
         let order = (0..lanes).flat_map(|lane| (0..length).map(move |item| item * lanes + lane));
-        let rows = item_by_item.take(self.circuit, &Route::new(item_by_item.lanes(), order.collect()))?;
+        let rows = item_by_item.take(
+            self.circuit,
+            &Route::new(item_by_item.lanes(), order.collect()),
+        )?;
         Ok(rows.nested(&Arc::new(Segments::new((0..lanes).map(|_| length)))))
     }
 
@@ -53,14 +75,21 @@ impl<J: Joint> Machine<'_, J> {
         let count = self.read(count, frame)?.column;
         let counts = count.words()?;
         check_rows(counts.iter().copied())?;
-        let rows = Column::clear(Scalar::COUNT, counts.iter().flat_map(|&count| 0..count).collect());
-        Ok(Data::from(rows).nested(&Arc::new(Segments::new(counts.iter().map(|&count| count as u32)))))
+        let rows = Column::plaintext(
+            Scalar::COUNT,
+            counts.iter().flat_map(|&count| 0..count).collect(),
+        );
+        Ok(Data::from(rows).nested(&Arc::new(Segments::new(
+            counts.iter().map(|&count| count as u32),
+        ))))
     }
 
     pub(super) fn length(&mut self, list: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
         let (list, depth) = self.at_home(list)?;
-        let lengths =
-            Data::from(Column::clear(Scalar::COUNT, list.segments()?.lengths().map(u64::from).collect()));
+        let lengths = Data::from(Column::plaintext(
+            Scalar::COUNT,
+            list.segments()?.lengths().map(u64::from).collect(),
+        ));
         match frame.route_from(depth) {
             Some(route) => lengths.take(self.circuit, route),
             None => Ok(lengths),
@@ -71,29 +100,48 @@ impl<J: Joint> Machine<'_, J> {
         let list = self.read(list, frame)?;
         let (outer, rows) = (list.segments()?, list.rows());
         let inner = rows.segments()?.offsets();
-        let joined = Segments::from_offsets(outer.offsets().iter().map(|&row| inner[row as usize]).collect());
+        let joined = Segments::from_offsets(
+            outer
+                .offsets()
+                .iter()
+                .map(|&row| inner[row as usize])
+                .collect(),
+        );
         Ok(rows.rows().nested(&Arc::new(joined)))
     }
 
-    /// A clear index reads the list where it lies, so a `Map` of lookups does not copy it for every row.
-    pub(super) fn index(&mut self, list: Var, index: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
+    /// A clear index reads the list where it lies, so a `Map` of lookups does not copy it for every
+    /// row.
+    pub(super) fn index(
+        &mut self,
+        list: Var,
+        index: Var,
+        frame: &Arc<Frame>,
+    ) -> Result<Data, Error> {
         let index = self.read(index, frame)?.column;
         if index.is_shared() {
             let list = self.read(list, frame)?;
             return Ok(self.secret_index(&list, &index)?.into());
         }
         let ((list, depth), places) = (self.at_home(list)?, index.words()?);
-        let (segments, owners) = (list.segments()?, frame.route_from(depth).map(Route::indices));
+        let (segments, owners) = (
+            list.segments()?,
+            frame.route_from(depth).map(Route::indices),
+        );
         let row = |lane: usize| {
             let run = segments.run(owners.map_or(lane, |owners| owners[lane] as usize));
             (places[lane] < run.len() as u64).then(|| run.start + places[lane] as u32)
         };
         let rows = Route::new(segments.rows(), (0..frame.lanes).filter_map(row).collect());
         let found = Route::keeping((0..frame.lanes).map(|lane| row(lane).is_some()));
-        Ok(list.rows().take(self.circuit, &rows)?.place(self.circuit, &found))
+        Ok(list
+            .rows()
+            .take(self.circuit, &rows)?
+            .place(self.circuit, &found))
     }
 
-    /// Each bit of the index, from the lowest, halves the list, unless it is cheaper to match all of them at once.
+    /// Each bit of the index, from the lowest, halves the list, unless it is cheaper to match all
+    /// of them at once.
     fn secret_index(&mut self, list: &Data, index: &Column) -> Result<Column, Error> {
         let ([segments], circuit) = (&list.nesting[..], &mut *self.circuit) else {
             return Err(Error::Invalid("a secret decides a length"));
@@ -102,34 +150,59 @@ impl<J: Joint> Machine<'_, J> {
             return Ok(index_by_matching(circuit, segments, &list.column, index));
         }
         let flag = |wire: Wire| Column::from_wires(Scalar::Bool, index.lanes, vec![wire]);
-        let (mut segments, mut rows, mut bits) =
-            (segments.clone(), list.column.clone(), index.wires(circuit).into_iter());
+        let (mut segments, mut rows, mut bits) = (
+            segments.clone(),
+            list.column.clone(),
+            index.wires(circuit).into_iter(),
+        );
         while segments.longest() > 1 {
             let pairing = segments.pair_up();
             let odd = flag(bits.next().unwrap_or(Wire::ZERO)).take(circuit, pairing.next.owners());
             let even_rows = rows.take(circuit, &pairing.heads);
-            let odd_rows = rows.take(circuit, &pairing.tails).place(circuit, &pairing.paired);
+            let odd_rows = rows
+                .take(circuit, &pairing.tails)
+                .place(circuit, &pairing.paired);
             rows = scalars::select(circuit, &odd, &odd_rows, &even_rows)?;
             segments = pairing.next;
         }
-        let (beyond, row) = (flag(circuit.any(bits.as_slice())), rows.place(circuit, &segments.occupied()));
-        scalars::select(circuit, &beyond, &Column::uniform(row.scalar, row.lanes, 0), &row)
+        let (beyond, row) = (
+            flag(circuit.any(bits.as_slice())),
+            rows.place(circuit, &segments.occupied()),
+        );
+        scalars::select(
+            circuit,
+            &beyond,
+            &Column::uniform(row.scalar, row.lanes, 0),
+            &row,
+        )
     }
 }
 
-fn matching_pays(shape: Shape, lists: &Segments, rows: &Column) -> bool {
+fn matching_pays(shape: CostModel, lists: &Segments, rows: &Column) -> bool {
     let keeping = shape.keeping(1, rows.varying_bits() as usize, lists.rows());
-    let halving = Cost { layers: lists.levels() + 1, ..keeping };
+    let halving = Cost {
+        layers: lists.levels() + 1,
+        ..keeping
+    };
     let matching = shape.conjunction(lists.levels() as usize + 1, lists.rows()) + keeping;
     shape.total(matching) < shape.total(halving)
 }
 
-/// Keeps the row whose place equals the index. At most one does, so the XOR of a list is that row, or zero.
-fn index_by_matching(circuit: &mut Circuit, lists: &Segments, rows: &Column, index: &Column) -> Column {
+/// Keeps the row whose place equals the index. At most one does, so the XOR of a list is that row,
+/// or zero.
+fn index_by_matching(
+    circuit: &mut Circuit,
+    lists: &Segments,
+    rows: &Column,
+    index: &Column,
+) -> Column {
     let mut index = index.wires(circuit);
     let place_bits = lists.levels() as usize;
     index.resize(index.len().max(place_bits), Wire::ZERO);
-    let places: Vec<u64> = lists.lengths().flat_map(|length| 0..length.into()).collect();
+    let places: Vec<u64> = lists
+        .lengths()
+        .flat_map(|length| 0..length.into())
+        .collect();
     let places = circuit.public_number(&places, place_bits);
 
     let is_beyond = circuit.any(&index[place_bits..]);
@@ -144,6 +217,9 @@ fn index_by_matching(circuit: &mut Circuit, lists: &Segments, rows: &Column, ind
 
     let chains = Chains::new(lists);
     let occupied = lists.occupied();
-    let chosen = kept.iter().map(|bits| chains.parities(circuit, bits)).collect();
+    let chosen = kept
+        .iter()
+        .map(|bits| chains.parities(circuit, bits))
+        .collect();
     Column::from_wires(rows.scalar, occupied.lanes(), chosen).place(circuit, &occupied)
 }

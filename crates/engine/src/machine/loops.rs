@@ -4,11 +4,12 @@ use super::{Body, Machine, frame::Frame};
 use crate::{Error, data::Data};
 use bulkhead_circuit::{Circuit, Route};
 use bulkhead_language::ir::Var;
-use bulkhead_sharing::Joint;
+use bulkhead_mpc_core::MpcBackend;
 use std::sync::Arc;
 
-impl<J: Joint> Machine<'_, J> {
-    /// All lanes take each turn together. One whose list has run out retires, and costs nothing more.
+impl<J: MpcBackend> Machine<'_, J> {
+    /// All lanes take each turn together. One whose list has run out retires, and costs nothing
+    /// more.
     pub(super) async fn repeat(
         &mut self,
         lists: &[Var],
@@ -18,7 +19,10 @@ impl<J: Joint> Machine<'_, J> {
     ) -> Result<Vec<Data>, Error> {
         let (segments, rows) = self.table(lists, frame)?;
         let mut carried = self.read_all(initial, frame)?;
-        let (mut active, mut turn) = (Route::new(frame.lanes, (0..frame.lanes as u32).collect()), 0);
+        let (mut active, mut turn) = (
+            Route::new(frame.lanes, (0..frame.lanes as u32).collect()),
+            0,
+        );
         let (mut retired, mut retirement_order) = (vec![Vec::new(); carried.len()], Vec::new());
         let length = |lane: &u32| segments.run(*lane as usize).len() as u32;
 
@@ -30,7 +34,10 @@ impl<J: Joint> Machine<'_, J> {
                 if self.loops_have_spent_enough() {
                     self.circuit.set_shape(shape.narrowed());
                 }
-                let places = active.indices().iter().map(|&lane| segments.run(lane as usize).start + turn);
+                let places = active
+                    .indices()
+                    .iter()
+                    .map(|&lane| segments.run(lane as usize).start + turn);
                 carried.extend(take_all(
                     self.circuit,
                     &rows,
@@ -43,27 +50,42 @@ impl<J: Joint> Machine<'_, J> {
             turn = shortest;
 
             let [leaving, staying] = [true, false].map(|done| {
-                Route::keeping(active.indices().iter().map(|lane| (length(lane) == turn) == done))
+                Route::keeping(
+                    active
+                        .indices()
+                        .iter()
+                        .map(|lane| (length(lane) == turn) == done),
+                )
             });
             let results = take_all(self.circuit, &carried, &leaving)?;
-            retired.iter_mut().zip(results).for_each(|(parts, part)| parts.push(part));
+            retired
+                .iter_mut()
+                .zip(results)
+                .for_each(|(parts, part)| parts.push(part));
             retirement_order.extend(leaving.apply(active.indices()));
-            (carried, active) = (take_all(self.circuit, &carried, &staying)?, active.then(&staying));
+            (carried, active) = (
+                take_all(self.circuit, &carried, &staying)?,
+                active.then(&staying),
+            );
         }
 
         self.circuit.set_shape(shape);
 
         let mut places = vec![0; frame.lanes];
-        (0..).zip(retirement_order).for_each(|(place, lane)| places[lane as usize] = place);
+        (0..)
+            .zip(retirement_order)
+            .for_each(|(place, lane)| places[lane as usize] = place);
         let (back_in_order, program) = (Route::new(frame.lanes, places), &self.compiled.program);
         let result = |(parts, &var): (&Vec<Data>, &Var)| {
-            Data::concatenate(self.circuit, program[var].ty, parts)?.take(self.circuit, &back_in_order)
+            Data::concatenate(self.circuit, program[var].ty, parts)?
+                .take(self.circuit, &back_in_order)
         };
         retired.iter().zip(initial).map(result).collect()
     }
 
-    /// Wide gates halve a turn's exchanges, but their whole groups can take tens of times its products. That pays
-    /// for a short loop. A long one would drain any pool and fill the links, so it goes on with narrow gates.
+    /// Wide gates halve a turn's exchanges, but their whole groups can take tens of times its
+    /// products. That pays for a short loop. A long one would drain any pool and fill the links, so
+    /// it goes on with narrow gates.
     fn loops_have_spent_enough(&mut self) -> bool {
         let so_far = self.circuit.wide_products();
         let before_loops = *self.products_before_loops.get_or_insert(so_far);
@@ -72,5 +94,8 @@ impl<J: Joint> Machine<'_, J> {
 }
 
 fn take_all(circuit: &mut Circuit, values: &[Data], route: &Route) -> Result<Vec<Data>, Error> {
-    values.iter().map(|data| data.take(circuit, route)).collect()
+    values
+        .iter()
+        .map(|data| data.take(circuit, route))
+        .collect()
 }

@@ -1,8 +1,9 @@
 //! Runs one stage of the committee's program for all the auctions of a batch at once.
 //!
-//! Each statement is interpreted once, on whole columns. A `Map` is not a loop: its body runs once, in a
-//! [`Frame`] with a lane for every row of every auction. Work on clear columns is done at once. Work on
-//! shared ones only adds gates to a [`Circuit`], which runs when something has to be opened.
+//! Each statement is interpreted once, on whole columns. A `Map` is not a loop: its body runs once,
+//! in a [`Frame`] with a lane for every row of every auction. Work on plaintext columns is done at
+//! once. Work on shared ones only adds gates to a [`Circuit`], which runs when something has to be
+//! opened.
 
 mod counters;
 mod frame;
@@ -19,14 +20,14 @@ mod tournament;
 mod trees;
 
 use crate::{Auction, Error, column::Column, data::Data};
-use bulkhead_circuit::{Circuit, Number, Shape};
+use bulkhead_circuit::{Circuit, CostModel, Number};
 use bulkhead_compiler::Compiled;
 use bulkhead_language::{
     ir::{Block, Op, Statement, Var},
     scalar::Scalar,
 };
+use bulkhead_mpc_core::MpcBackend;
 use bulkhead_primitives::Party;
-use bulkhead_sharing::Joint;
 use frame::Frame;
 use futures::future::BoxFuture;
 use plan::{Plan, Step};
@@ -72,23 +73,34 @@ pub async fn run(
     stage: usize,
     mut given: Given<'_>,
     circuit: &mut Circuit,
-    joint: &mut impl Joint,
+    mpc: &mut impl MpcBackend,
 ) -> Result<Effects, Error> {
-    let (inherited, bequeathed) = (carried_into(compiled, stage), carried_into(compiled, stage + 1));
+    let (inherited, bequeathed) = (
+        carried_into(compiled, stage),
+        carried_into(compiled, stage + 1),
+    );
     let (plan, _) = Plan::new(inherited, &compiled.program.stages[stage], bequeathed);
-    let (frame, arguments) = (Frame::outermost(given.auctions.len()), std::mem::take(&mut given.carried));
+    let (frame, arguments) = (
+        Frame::outermost(given.auctions.len()),
+        std::mem::take(&mut given.carried),
+    );
     let effects = Effects {
         guilty: vec![None; frame.lanes],
         state: vec![None; given.state.len()],
         ..Effects::default()
     };
     let bindings = compiled.program.variables.iter().map(|_| None).collect();
-    let columns = given.inputs.iter().flatten().chain(&arguments).map(|data| data.column.lanes);
+    let columns = given
+        .inputs
+        .iter()
+        .flatten()
+        .chain(&arguments)
+        .map(|data| data.column.lanes);
     let mut machine = Machine {
         bids: columns.max().unwrap_or(0),
         compiled,
         circuit,
-        joint,
+        mpc,
         bindings,
         unopened: Vec::new(),
         turns: Vec::new(),
@@ -96,19 +108,27 @@ pub async fn run(
         given,
         effects,
     };
-    let carried = machine.run_plan(&plan, inherited, bequeathed, &frame, arguments).await?;
-    Ok(Effects { carried, ..machine.effects })
+    let carried = machine
+        .run_plan(&plan, inherited, bequeathed, &frame, arguments)
+        .await?;
+    Ok(Effects {
+        carried,
+        ..machine.effects
+    })
 }
 
 /// The variables that a stage gets from earlier ones.
 pub fn carried_into(compiled: &Compiled, stage: usize) -> &[Var] {
-    stage.checked_sub(1).and_then(|earlier| compiled.carried.get(earlier)).map_or(&[], Vec::as_slice)
+    stage
+        .checked_sub(1)
+        .and_then(|earlier| compiled.carried.get(earlier))
+        .map_or(&[], Vec::as_slice)
 }
 
 struct Machine<'a, J> {
     compiled: &'a Compiled,
     circuit: &'a mut Circuit,
-    joint: &'a mut J,
+    mpc: &'a mut J,
     /// For each variable, while it is alive.
     bindings: Vec<Option<Binding>>,
     /// Declassified, but still in shares. They are opened together, once any of them is read.
@@ -135,7 +155,7 @@ struct Binding {
 #[derive(Clone, Copy)]
 struct Body<'a>(&'a Block, &'a Plan<'a>);
 
-impl<J: Joint> Machine<'_, J> {
+impl<J: MpcBackend> Machine<'_, J> {
     fn run_body<'a>(
         &'a mut self,
         Body(block, plan): Body<'a>,
@@ -164,7 +184,7 @@ impl<J: Joint> Machine<'_, J> {
             if self.circuit.gates_built() > self.given.gates_max {
                 return Err(Error::TooLarge);
             }
-            self.circuit.relieve(self.joint).await;
+            self.circuit.relieve(self.mpc).await;
         }
         self.open_if_any(yields).await;
         let results = self.read_all(yields, frame);
@@ -174,24 +194,36 @@ impl<J: Joint> Machine<'_, J> {
 
     /// The variables that must be opened before a step, if they have been released.
     ///
-    /// An opening need not wait for its own flag. Until it is opened, that variable holds shares of the *released*
-    /// flag, already zeroed under every condition and abort around it. So the value can be zeroed under those
-    /// shares, and the two opened together. The flag from before its release would not do: it lacks those conditions.
+    /// An opening need not wait for its own flag. Until it is opened, that variable holds shares of
+    /// the *released* flag, already zeroed under every condition and abort around it. So the value
+    /// can be zeroed under those shares, and the two opened together. The flag from before its
+    /// release would not do: it lacks those conditions.
     fn read_in_the_clear(&self, step: &Step) -> Vec<Var> {
         let mut reads = step.reads.clone();
         if let Some(flag) = plan::flag_of_release(&step.statement.op)
-            && self.compiled.mechanism(step.statement.results[0]).is_clear()
+            && self
+                .compiled
+                .mechanism(step.statement.results[0])
+                .is_plaintext()
         {
             reads.retain(|&var| var != flag);
         }
         reads
     }
 
-    /// What does not depend on a body's row is computed around the body, where there are fewer lanes.
+    /// What does not depend on a body's row is computed around the body, where there are fewer
+    /// lanes.
     fn home<'f>(&self, step: &Step, frame: &'f Arc<Frame>) -> &'f Arc<Frame> {
-        let depths =
-            step.reads.iter().flat_map(|var| &self.bindings[var.index()]).map(|binding| binding.depth);
-        if step.movable { frame.narrowest(depths.max().unwrap_or(0)) } else { frame }
+        let depths = step
+            .reads
+            .iter()
+            .flat_map(|var| &self.bindings[var.index()])
+            .map(|binding| binding.depth);
+        if step.movable {
+            frame.narrowest(depths.max().unwrap_or(0))
+        } else {
+            frame
+        }
     }
 
     async fn execute(&mut self, step: &Step<'_>, frame: &Arc<Frame>) -> Result<Vec<Data>, Error> {
@@ -200,12 +232,21 @@ impl<J: Joint> Machine<'_, J> {
             Op::Map { lists, body } => self.map(lists, Body(body, &step.body), frame).await,
             Op::Reduce { lists, body } => self.reduce(lists, Body(body, &step.body), frame).await,
             Op::Scan { lists, body } => self.scan(lists, Body(body, &step.body), frame).await,
-            Op::Loop { lists, initial, body } => {
-                self.repeat(lists, initial, Body(body, &step.body), frame).await
+            Op::Loop {
+                lists,
+                initial,
+                body,
+            } => {
+                self.repeat(lists, initial, Body(body, &step.body), frame)
+                    .await
             }
-            &Op::Reach { keys, amounts, wanted } => {
-                Ok(vec![self.reach([keys, amounts, wanted], frame).await?.into()])
-            }
+            &Op::Reach {
+                keys,
+                amounts,
+                wanted,
+            } => Ok(vec![
+                self.reach([keys, amounts, wanted], frame).await?.into(),
+            ]),
             Op::Sort { keys, lists } => self.sort(keys, lists, frame).await,
             Op::Group { keys, lists } => self.group(keys, lists, frame),
             Op::Input { input, .. } => Ok(std::mem::take(&mut self.given.inputs[*input])),
@@ -213,11 +254,15 @@ impl<J: Joint> Machine<'_, J> {
                 self.effect(op, frame).map(|()| Vec::new())
             }
             _ if step.chained => {
-                let (operands, scalar) =
-                    (self.columns(&op.operands(), frame)?, self.compiled.program[results[0]].ty.scalar);
+                let (operands, scalar) = (
+                    self.columns(&op.operands(), frame)?,
+                    self.compiled.program[results[0]].ty.scalar,
+                );
                 Ok(vec![
                     self.circuit
-                        .in_shape(Shape::SMALL, |circuit| scalars::apply(circuit, op, scalar, &operands))?
+                        .in_shape(CostModel::SMALL, |circuit| {
+                            scalars::apply(circuit, op, scalar, &operands)
+                        })?
                         .into(),
                 ])
             }
@@ -229,7 +274,14 @@ impl<J: Joint> Machine<'_, J> {
     fn single(&mut self, op: &Op, result: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
         let ty = self.compiled.program[result].ty;
         let of_auctions = |word: &dyn Fn(&Auction) -> u64| {
-            Column::clear(ty.scalar, self.given.auctions.iter().map(|auction| word(auction)).collect())
+            Column::plaintext(
+                ty.scalar,
+                self.given
+                    .auctions
+                    .iter()
+                    .map(|auction| word(auction))
+                    .collect(),
+            )
         };
         let column = match op {
             Op::List(items) => return self.list(items, ty, frame),
@@ -243,7 +295,10 @@ impl<J: Joint> Machine<'_, J> {
             Op::Constant(word) => Column::uniform(ty.scalar, frame.lanes, *word),
             Op::Auction => of_auctions(&|auction| auction.number.into()),
             Op::Parameter(word) => of_auctions(&|auction| {
-                auction.parameters.get(*word).map_or(0, |word| word & ty.scalar.mask())
+                auction
+                    .parameters
+                    .get(*word)
+                    .map_or(0, |word| word & ty.scalar.mask())
             }),
             Op::Recall(state) => self.given.state[*state].clone(),
             Op::Random => self.random(result, frame),
@@ -258,14 +313,31 @@ impl<J: Joint> Machine<'_, J> {
 
     fn effect(&mut self, op: &Op, frame: &Arc<Frame>) -> Result<(), Error> {
         match op {
-            Op::Keep { state, value } => self.effects.state[*state] = Some(self.read(*value, frame)?.column),
-            Op::Output { output, to, when, values, .. } => {
-                let [to, when] = [to, when].map(|var| var.map(|var| self.read(var, frame)).transpose());
+            Op::Keep { state, value } => {
+                self.effects.state[*state] = Some(self.read(*value, frame)?.column)
+            }
+            Op::Output {
+                output,
+                to,
+                when,
+                values,
+                ..
+            } => {
+                let [to, when] =
+                    [to, when].map(|var| var.map(|var| self.read(var, frame)).transpose());
                 let values = self.read_all(values, frame)?;
-                self.effects.deliveries.push(Delivery { output: *output, to: to?, when: when?, values });
+                self.effects.deliveries.push(Delivery {
+                    output: *output,
+                    to: to?,
+                    when: when?,
+                    values,
+                });
             }
             Op::Abort { guilty, when } => {
-                let (named, holds) = (self.read(*guilty, frame)?.column, self.condition(*when, frame)?);
+                let (named, holds) = (
+                    self.read(*guilty, frame)?.column,
+                    self.condition(*when, frame)?,
+                );
                 let (named, holds) = (named.words()?, holds.words()?);
                 for (lane, guilty) in self.effects.guilty.iter_mut().enumerate() {
                     *guilty = guilty.or((holds[lane] != 0).then(|| Party::from_word(named[lane])));
@@ -284,10 +356,13 @@ impl<J: Joint> Machine<'_, J> {
         result: Var,
         frame: &Arc<Frame>,
     ) -> Result<Column, Error> {
-        let (value, when) = (self.read(value, frame)?.column, self.condition(when, frame)?);
+        let (value, when) = (
+            self.read(value, frame)?.column,
+            self.condition(when, frame)?,
+        );
         let zero = Column::uniform(value.scalar, frame.lanes, 0);
         let released = scalars::select(self.circuit, &when, &value, &zero)?;
-        if released.is_shared() && self.compiled.mechanism(result).is_clear() {
+        if released.is_shared() && self.compiled.mechanism(result).is_plaintext() {
             self.unopened.push(result);
         }
         Ok(released)
@@ -307,17 +382,29 @@ impl<J: Joint> Machine<'_, J> {
         }
         let vars = std::mem::take(&mut self.unopened);
         let secrets = vars.iter().flat_map(|var| &self.bindings[var.index()]);
-        let wires: Number = secrets.flat_map(|binding| binding.data.column.wires(self.circuit)).collect();
-        let mut opened = self.circuit.open(&wires, self.joint).await.into_iter();
+        let wires: Number = secrets
+            .flat_map(|binding| binding.data.column.wires(self.circuit))
+            .collect();
+        let mut opened = self.circuit.open(&wires, self.mpc).await.into_iter();
         for var in vars {
-            let Some(Binding { data: Data { column, .. }, lifted, .. }) = &mut self.bindings[var.index()]
+            let Some(Binding {
+                data: Data { column, .. },
+                lifted,
+                ..
+            }) = &mut self.bindings[var.index()]
             else {
                 continue;
             };
             // A copy that an inner frame took is still in shares.
             *lifted = None;
-            let wires: Number = opened.by_ref().take(column.scalar.bits() as usize).collect();
-            *column = Column::clear(column.scalar, bulkhead_circuit::public_values(&wires, column.lanes));
+            let wires: Number = opened
+                .by_ref()
+                .take(column.scalar.bits() as usize)
+                .collect();
+            *column = Column::plaintext(
+                column.scalar,
+                bulkhead_circuit::public_values(&wires, column.lanes),
+            );
         }
     }
 
@@ -325,15 +412,20 @@ impl<J: Joint> Machine<'_, J> {
         for (&var, mut data) in vars.iter().zip(values) {
             debug_assert_eq!(data.lanes(), frame.lanes);
             self.effects.most_rows = self.effects.most_rows.max(data.most_rows());
-            if self.compiled.options.naive && !self.compiled.mechanism(var).is_clear() {
+            if self.compiled.options.naive && !self.compiled.mechanism(var).is_plaintext() {
                 data.column = data.column.concealed(self.circuit);
             }
-            self.bindings[var.index()] = Some(Binding { data, depth: frame.depth, lifted: None });
+            self.bindings[var.index()] = Some(Binding {
+                data,
+                depth: frame.depth,
+                lifted: None,
+            });
         }
     }
 
     fn forget(&mut self, vars: &[Var]) {
-        vars.iter().for_each(|var| self.bindings[var.index()] = None);
+        vars.iter()
+            .for_each(|var| self.bindings[var.index()] = None);
         self.unopened.retain(|var| !vars.contains(var));
     }
 
@@ -346,13 +438,24 @@ impl<J: Joint> Machine<'_, J> {
     /// A variable in the lanes of `frame`.
     fn read(&mut self, var: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
         let binding = self.bindings[var.index()].as_mut().ok_or(UNDEFINED)?;
-        if let Some(word) = binding.data.column.as_uniform().filter(|_| binding.data.nesting.is_empty()) {
+        if let Some(word) = binding
+            .data
+            .column
+            .as_uniform()
+            .filter(|_| binding.data.nesting.is_empty())
+        {
             return Ok(Column::uniform(binding.data.column.scalar, frame.lanes, word).into());
         }
-        if let Some((_, lifted)) = binding.lifted.as_ref().filter(|(reader, _)| Arc::ptr_eq(reader, frame)) {
+        if let Some((_, lifted)) = binding
+            .lifted
+            .as_ref()
+            .filter(|(reader, _)| Arc::ptr_eq(reader, frame))
+        {
             return Ok(lifted.clone());
         }
-        let Some(route) = frame.route_from(binding.depth) else { return Ok(binding.data.clone()) };
+        let Some(route) = frame.route_from(binding.depth) else {
+            return Ok(binding.data.clone());
+        };
         let lifted = binding.data.take(self.circuit, route)?;
         self.effects.most_rows = self.effects.most_rows.max(lifted.most_rows());
         binding.lifted = Some((frame.clone(), lifted.clone()));
@@ -365,7 +468,9 @@ impl<J: Joint> Machine<'_, J> {
 
     /// The scalars of these variables, whatever lists they are in.
     fn columns(&mut self, vars: &[Var], frame: &Arc<Frame>) -> Result<Vec<Column>, Error> {
-        vars.iter().map(|&var| Ok(self.read(var, frame)?.column)).collect()
+        vars.iter()
+            .map(|&var| Ok(self.read(var, frame)?.column))
+            .collect()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The order in which a block's statements run, and when each variable is read for the last time.
 //!
-//! Letting go of a variable then does two things: its memory is freed, and gates that only it held die
-//! before they cost anything.
+//! Letting go of a variable then does two things: its memory is freed, and gates that only it held
+//! die before they cost anything.
 
 use bulkhead_language::{
     ir::{Op, Statement, Var},
@@ -26,15 +26,20 @@ pub struct Step<'a> {
     pub dying: Vec<Var>,
     /// Whether it may run in other lanes than its block's: it draws and reveals nothing.
     pub movable: bool,
-    /// Whether it is an addition whose sum goes straight into the next run of its block. Rippling carries overlap
-    /// along such a chain, so that the whole of it is no deeper than one, and shallow adders would make it deeper.
+    /// Whether it is an addition whose sum goes straight into the next run of its block. Rippling
+    /// carries overlap along such a chain, so that the whole of it is no deeper than one, and
+    /// shallow adders would make it deeper.
     pub chained: bool,
     pub body: Plan<'a>,
 }
 
 impl<'a> Plan<'a> {
     /// Also returns what the block uses from around it.
-    pub fn new(parameters: &[Var], statements: &'a [Statement], yields: &[Var]) -> (Self, BTreeSet<Var>) {
+    pub fn new(
+        parameters: &[Var],
+        statements: &'a [Statement],
+        yields: &[Var],
+    ) -> (Self, BTreeSet<Var>) {
         let results = statements.iter().flat_map(|statement| &statement.results);
         let own: BTreeSet<Var> = parameters.iter().chain(results).copied().collect();
         let mut live: BTreeSet<Var> = yields.iter().copied().collect();
@@ -46,16 +51,29 @@ impl<'a> Plan<'a> {
             .filter_map(|statement| Step::new(statement, &own, &mut live))
             .collect();
         steps.reverse();
-        let unused = parameters.iter().copied().filter(|parameter| !live.remove(parameter)).collect();
-        (Self { steps, unused, own_yields }, live)
+        let unused = parameters
+            .iter()
+            .copied()
+            .filter(|parameter| !live.remove(parameter))
+            .collect();
+        (
+            Self {
+                steps,
+                unused,
+                own_yields,
+            },
+            live,
+        )
     }
 }
 
 /// Puts off whatever reads a released value until all that does not has run.
 ///
-/// Reading such a value costs an exchange. This way more values share it, and so do the gates that are built by then.
+/// Reading such a value costs an exchange. This way more values share it, and so do the gates that
+/// are built by then.
 fn openings_last(statements: &[Statement]) -> Vec<&Statement> {
-    // For each variable: after how many openings it is defined, and whether reading it takes one more.
+    // For each variable: after how many openings it is defined, and whether reading it takes one
+    // more.
     let mut defined = BTreeMap::<Var, (u32, bool)>::new();
     let mut last_effect = 0;
     let mut ordered = Vec::with_capacity(statements.len());
@@ -75,32 +93,55 @@ fn openings_last(statements: &[Statement]) -> Vec<&Statement> {
             last_effect = openings;
         }
         for &result in &statement.results {
-            defined.insert(result, (openings, matches!(statement.op, Op::Declassify { .. })));
+            defined.insert(
+                result,
+                (openings, matches!(statement.op, Op::Declassify { .. })),
+            );
         }
         ordered.push((openings, statement));
     }
     ordered.sort_by_key(|&(openings, _)| openings);
-    ordered.into_iter().map(|(_, statement)| statement).collect()
+    ordered
+        .into_iter()
+        .map(|(_, statement)| statement)
+        .collect()
 }
 
 /// The flag under which a value is released, unless it is that value itself.
 pub fn flag_of_release(op: &Op) -> Option<Var> {
     match *op {
-        Op::Declassify { value, when: Some(when), .. } if when != value => Some(when),
+        Op::Declassify {
+            value,
+            when: Some(when),
+            ..
+        } if when != value => Some(when),
         _ => None,
     }
 }
 
 impl<'a> Step<'a> {
-    /// Turns what is `live` after the statement into what is live before it. `None` if it need not run.
-    fn new(statement: &'a Statement, own: &BTreeSet<Var>, live: &mut BTreeSet<Var>) -> Option<Self> {
-        let body =
-            statement.op.body().map(|body| Plan::new(&body.parameters, &body.statements, &body.yields));
+    /// Turns what is `live` after the statement into what is live before it. `None` if it need not
+    /// run.
+    fn new(
+        statement: &'a Statement,
+        own: &BTreeSet<Var>,
+        live: &mut BTreeSet<Var>,
+    ) -> Option<Self> {
+        let body = statement
+            .op
+            .body()
+            .map(|body| Plan::new(&body.parameters, &body.statements, &body.yields));
         let (mut body, mut reads) = body.unwrap_or_default();
-        if let Op::Reduce { body: block, .. } | Op::Scan { body: block, .. } | Op::Loop { body: block, .. } =
-            &statement.op
+        if let Op::Reduce { body: block, .. }
+        | Op::Scan { body: block, .. }
+        | Op::Loop { body: block, .. } = &statement.op
         {
-            for Step { statement: Statement { results, op, .. }, chained, .. } in &mut body.steps {
+            for Step {
+                statement: Statement { results, op, .. },
+                chained,
+                ..
+            } in &mut body.steps
+            {
                 *chained = matches!(op, Op::Binary(Binary::Add | Binary::Subtract, ..))
                     && block.yields.contains(&results[0]);
             }
@@ -115,9 +156,24 @@ impl<'a> Step<'a> {
         {
             return None;
         }
-        let mut dying: Vec<_> =
-            statement.results.iter().copied().filter(|result| !live.remove(result)).collect();
-        dying.extend(reads.iter().filter(|&&var| live.insert(var) && own.contains(&var)));
-        Some(Self { statement, reads: reads.into_iter().collect(), dying, movable, chained: false, body })
+        let mut dying: Vec<_> = statement
+            .results
+            .iter()
+            .copied()
+            .filter(|result| !live.remove(result))
+            .collect();
+        dying.extend(
+            reads
+                .iter()
+                .filter(|&&var| live.insert(var) && own.contains(&var)),
+        );
+        Some(Self {
+            statement,
+            reads: reads.into_iter().collect(),
+            dying,
+            movable,
+            chained: false,
+            body,
+        })
     }
 }

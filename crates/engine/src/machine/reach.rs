@@ -1,24 +1,27 @@
-//! [`Op::Reach`](bulkhead_language::ir::Op::Reach): a radix search for the key at which a total is reached.
+//! [`Op::Reach`](bulkhead_language::ir::Op::Reach): a radix search for the key at which a total is
+//! reached.
 //!
-//! Each step finds one digit of the key, from the highest. For every value of the digit but zero it adds up the
-//! amounts of the candidates below that value, and sees whether that falls short of what is still wanted.
-//! Wider digits mean fewer steps and more sums, so their width follows from the circuit's shape and the public sizes.
+//! Each step finds one digit of the key, from the highest. For every value of the digit but zero it
+//! adds up the amounts of the candidates below that value, and sees whether that falls short of
+//! what is still wanted. Wider digits mean fewer steps and more sums, so their width follows from
+//! the circuit's shape and the public sizes.
 //!
-//! **Invariant.** The width cannot change the result. Sums never wrap, and a digit is wider than one bit only if no
-//! amount can be negative. Then the sums rise with the value, and trying them all finds what bisection would.
+//! **Invariant.** The width cannot change the result. Sums never wrap, and a digit is wider than
+//! one bit only if no amount can be negative. Then the sums rise with the value, and trying them
+//! all finds what bisection would.
 
 use super::{Machine, counters::Counters, frame::Frame};
 use crate::{Error, column::Column, segments::Segments};
-use bulkhead_circuit::{Circuit, Number, Shape, Wire, constant, resize, significant_bits};
+use bulkhead_circuit::{Circuit, CostModel, Number, Wire, constant, resize, significant_bits};
 use bulkhead_language::ir::Var;
-use bulkhead_sharing::Joint;
+use bulkhead_mpc_core::MpcBackend;
 use std::sync::Arc;
 
 /// The number of gates doubles with each bit.
 const WIDEST_DIGIT: usize = 5;
 /// Bounds a step's memory: the bits that a row gives to all its sums together.
-const MOST_BITS_A_ROW: usize = 256;
-impl<J: Joint> Machine<'_, J> {
+const BITS_A_ROW_MAX: usize = 256;
+impl<J: MpcBackend> Machine<'_, J> {
     pub(super) async fn reach(
         &mut self,
         [keys, amounts, wanted]: [Var; 3],
@@ -29,16 +32,29 @@ impl<J: Joint> Machine<'_, J> {
         let wanted = self.read(wanted, frame)?.column;
         let amounts = &rows[1].column;
         let key_bits = keys.wires(self.circuit);
-        // Work in the clear takes no exchange, so there are none to save.
+        // Work in plaintext takes no exchange, so there are none to save.
         let is_secret = keys.is_shared() || amounts.is_shared() || wanted.is_shared();
-        let shape = if is_secret { self.circuit.shape().thrifty() } else { Shape::SMALL };
-        let mut search = Search::new(self.circuit, shape, &lists, key_bits.len(), amounts, &wanted);
+        let shape = if is_secret {
+            self.circuit.shape().thrifty()
+        } else {
+            CostModel::SMALL
+        };
+        let mut search = Search::new(
+            self.circuit,
+            shape,
+            &lists,
+            key_bits.len(),
+            amounts,
+            &wanted,
+        );
 
         let mut found = Number::new();
         for digits in key_bits.rchunks(search.digit_bits) {
-            let digit = self.circuit.in_shape(shape, |circuit| search.step(circuit, digits));
+            let digit = self
+                .circuit
+                .in_shape(shape, |circuit| search.step(circuit, digits));
             found.splice(..0, digit);
-            self.circuit.relieve(self.joint).await;
+            self.circuit.relieve(self.mpc).await;
         }
         Ok(Column::from_wires(keys.scalar, frame.lanes, found))
     }
@@ -52,14 +68,15 @@ struct Search<'a> {
     amounts: Number,
     /// For each row, whether its key starts with the digits that have been found.
     is_candidate: Wire,
-    /// For each list, the amounts of the rows below the candidates, less what is wanted. Signed, and too wide to wrap.
+    /// For each list, the amounts of the rows below the candidates, less what is wanted. Signed,
+    /// and too wide to wrap.
     balance: Number,
 }
 
 impl<'a> Search<'a> {
     fn new(
         circuit: &mut Circuit,
-        shape: Shape,
+        shape: CostModel,
         lists: &'a Segments,
         key_bits: usize,
         amounts: &Column,
@@ -75,8 +92,12 @@ impl<'a> Search<'a> {
 
         let row_bits = significant_bits(&amounts);
         let may_be_negative = row_bits == width;
-        let fitting = (MOST_BITS_A_ROW / row_bits.max(1) + 1).ilog2() as usize;
-        let widest = if may_be_negative { 1 } else { WIDEST_DIGIT.min(fitting) };
+        let fitting = (BITS_A_ROW_MAX / row_bits.max(1) + 1).ilog2() as usize;
+        let widest = if may_be_negative {
+            1
+        } else {
+            WIDEST_DIGIT.min(fitting)
+        };
         let counting = |sums: usize| Counters::cheapest(shape, lists.lengths(), sums * row_bits);
         let digit_bits = shape.cheapest_digit(key_bits, widest, |sums| {
             let masking = shape.keeping(1, row_bits, sums * lists.rows());
@@ -114,7 +135,8 @@ impl<'a> Search<'a> {
         found
     }
 
-    /// For each value of the digit from 1, the balance with the amounts of the candidates below that value.
+    /// For each value of the digit from 1, the balance with the amounts of the candidates below
+    /// that value.
     fn balances_below_each_value(&self, circuit: &mut Circuit, digits: &[Wire]) -> Vec<Number> {
         let has_value = circuit.one_hot(digits);
         let mut compressed = Vec::new();

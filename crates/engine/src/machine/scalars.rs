@@ -8,12 +8,21 @@ use bulkhead_language::{
 };
 
 /// `operands` are in the order of [`Op::operands`], and `scalar` is the result's type.
-pub fn apply(circuit: &mut Circuit, op: &Op, scalar: Scalar, operands: &[Column]) -> Result<Column, Error> {
+pub fn apply(
+    circuit: &mut Circuit,
+    op: &Op,
+    scalar: Scalar,
+    operands: &[Column],
+) -> Result<Column, Error> {
     match (op, operands) {
-        (Op::Select { .. }, [condition, then, otherwise]) => select(circuit, condition, then, otherwise),
-        _ if operands.iter().any(Column::is_shared) => {
-            Ok(Column::from_wires(scalar, operands[0].lanes, in_shares(circuit, op, scalar, operands)?))
+        (Op::Select { .. }, [condition, then, otherwise]) => {
+            select(circuit, condition, then, otherwise)
         }
+        _ if operands.iter().any(Column::is_shared) => Ok(Column::from_wires(
+            scalar,
+            operands[0].lanes,
+            in_shares(circuit, op, scalar, operands)?,
+        )),
         _ => in_the_clear(op, scalar, operands),
     }
 }
@@ -29,10 +38,18 @@ pub fn select(
     }
     let operands = [condition, then, otherwise];
     if !operands.iter().any(|operand| operand.is_shared()) {
-        return lane_by_lane(then.scalar, operands, |[holds, yes, no]| if holds != 0 { yes } else { no });
+        return lane_by_lane(
+            then.scalar,
+            operands,
+            |[holds, yes, no]| if holds != 0 { yes } else { no },
+        );
     }
     let [holds, yes, no] = operands.map(|operand| operand.wires(circuit));
-    Ok(Column::from_wires(then.scalar, then.lanes, circuit.select(&holds[0], &yes, &no)))
+    Ok(Column::from_wires(
+        then.scalar,
+        then.lanes,
+        circuit.select(&holds[0], &yes, &no),
+    ))
 }
 
 const NOT_SCALAR: Error = Error::Invalid("an operation has the wrong operands");
@@ -45,17 +62,22 @@ fn in_the_clear(op: &Op, scalar: Scalar, operands: &[Column]) -> Result<Column, 
         (Op::Binary(Binary::And, ..), [x, y]) => lane_by_lane(scalar, [x, y], |[x, y]| x & y),
         (Op::Binary(Binary::Or, ..), [x, y]) => lane_by_lane(scalar, [x, y], |[x, y]| x | y),
         (Op::Binary(Binary::Xor, ..), [x, y]) => lane_by_lane(scalar, [x, y], |[x, y]| x ^ y),
-        (Op::Binary(binary, ..), [x, y]) => lane_by_lane(scalar, [x, y], |[x, y]| binary.apply(scalar, x, y)),
+        (Op::Binary(binary, ..), [x, y]) => {
+            lane_by_lane(scalar, [x, y], |[x, y]| binary.apply(scalar, x, y))
+        }
         (Op::Less(_), [first, ..]) => {
             let tie = Column::uniform(scalar, first.lanes, 0);
-            operands.as_chunks().0.iter().rev().try_fold(tie, |tie, [left, right]| {
-                let less = |x, y| left.scalar.rank(x) < left.scalar.rank(y);
-                lane_by_lane(
-                    scalar,
-                    [left, right, &tie],
-                    |[x, y, tie]| if x == y { tie } else { less(x, y).into() },
-                )
-            })
+            operands
+                .as_chunks()
+                .0
+                .iter()
+                .rev()
+                .try_fold(tie, |tie, [left, right]| {
+                    let less = |x, y| left.scalar.rank(x) < left.scalar.rank(y);
+                    lane_by_lane(scalar, [left, right, &tie], |[x, y, tie]| {
+                        if x == y { tie } else { less(x, y).into() }
+                    })
+                })
         }
         _ => Err(NOT_SCALAR),
     }
@@ -68,28 +90,55 @@ fn lane_by_lane<const N: usize>(
 ) -> Result<Column, Error> {
     let (lanes, uniform) = (operands[0].lanes, operands.map(Column::as_uniform));
     if uniform.iter().all(Option::is_some) {
-        return Ok(Column::uniform(scalar, lanes, compute(uniform.map(Option::unwrap_or_default))));
+        return Ok(Column::uniform(
+            scalar,
+            lanes,
+            compute(uniform.map(Option::unwrap_or_default)),
+        ));
     }
     let varying = |operand: &&'_ Column| operand.as_uniform().is_none();
-    let words = operands.map(|operand| Some(operand).filter(varying).map(Column::words).transpose());
+    let words =
+        operands.map(|operand| Some(operand).filter(varying).map(Column::words).transpose());
     let mut slices = [&[][..]; N];
     for (slice, words) in slices.iter_mut().zip(&words) {
-        *slice = words.as_ref().map_err(Error::clone)?.as_deref().unwrap_or_default();
+        *slice = words
+            .as_ref()
+            .map_err(Error::clone)?
+            .as_deref()
+            .unwrap_or_default();
     }
-    let row =
-        |lane: usize| std::array::from_fn(|index| uniform[index].unwrap_or_else(|| slices[index][lane]));
-    Ok(Column::clear(scalar, (0..lanes).map(|lane| compute(row(lane))).collect()))
+    let row = |lane: usize| {
+        std::array::from_fn(|index| uniform[index].unwrap_or_else(|| slices[index][lane]))
+    };
+    Ok(Column::plaintext(
+        scalar,
+        (0..lanes).map(|lane| compute(row(lane))).collect(),
+    ))
 }
 
-fn in_shares(circuit: &mut Circuit, op: &Op, scalar: Scalar, operands: &[Column]) -> Result<Number, Error> {
+fn in_shares(
+    circuit: &mut Circuit,
+    op: &Op,
+    scalar: Scalar,
+    operands: &[Column],
+) -> Result<Number, Error> {
     if let Op::Less(_) = op {
         let mut side = |first: usize| -> Number {
-            operands.iter().skip(first).step_by(2).rev().flat_map(|operand| operand.ranks(circuit)).collect()
+            operands
+                .iter()
+                .skip(first)
+                .step_by(2)
+                .rev()
+                .flat_map(|operand| operand.ranks(circuit))
+                .collect()
         };
         let (left, right) = (side(0), side(1));
         return Ok(vec![circuit.less(&left, &right, &Wire::ZERO)]);
     }
-    let numbers: Vec<_> = operands.iter().map(|operand| operand.wires(circuit)).collect();
+    let numbers: Vec<_> = operands
+        .iter()
+        .map(|operand| operand.wires(circuit))
+        .collect();
     Ok(match (op, &numbers[..]) {
         (Op::Not(_), [x]) => x.iter().map(|wire| !wire).collect(),
         (Op::Cast(_), [x]) => resize(x, scalar.bits() as usize, operands[0].scalar.is_signed()),
@@ -99,7 +148,13 @@ fn in_shares(circuit: &mut Circuit, op: &Op, scalar: Scalar, operands: &[Column]
     })
 }
 
-fn arithmetic(circuit: &mut Circuit, binary: Binary, x: &[Wire], y: &[Wire], signed: bool) -> Number {
+fn arithmetic(
+    circuit: &mut Circuit,
+    binary: Binary,
+    x: &[Wire],
+    y: &[Wire],
+    signed: bool,
+) -> Number {
     match binary {
         Binary::Add => circuit.add(x, y),
         Binary::Subtract => circuit.subtract(x, y),
@@ -126,15 +181,16 @@ fn arithmetic(circuit: &mut Circuit, binary: Binary, x: &[Wire], y: &[Wire], sig
 mod tests {
     use super::*;
     use Binary::*;
-    use bulkhead_circuit::{Shape, public_values};
+    use bulkhead_circuit::{CostModel, public_values};
     use bulkhead_language::ir::Var;
-    use bulkhead_sharing::InTheClear;
+    use bulkhead_mpc_core::PlaintextBackend;
     use futures::executor::block_on;
 
     /// Every pair of values if the type is narrow, and else pairs from around each power of two.
     fn operands(scalar: Scalar) -> [Vec<u64>; 2] {
-        let near_powers =
-            (0..64).step_by(7).flat_map(|power| [(1u64 << power) - 1, 1 << power, 0x5bd1_e995 << power]);
+        let near_powers = (0..64)
+            .step_by(7)
+            .flat_map(|power| [(1u64 << power) - 1, 1 << power, 0x5bd1_e995 << power]);
         let mut words: Vec<_> = near_powers
             .flat_map(|word| [word, !word])
             .chain(0..32)
@@ -142,7 +198,10 @@ mod tests {
             .collect();
         words.sort_unstable();
         words.dedup();
-        let (x, y) = words.iter().flat_map(|&x| words.iter().map(move |&y| (x, y))).unzip();
+        let (x, y) = words
+            .iter()
+            .flat_map(|&x| words.iter().map(move |&y| (x, y)))
+            .unzip();
         [x, y]
     }
 
@@ -150,19 +209,37 @@ mod tests {
     fn check(op: &Op, scalar: Scalar, result: Scalar, expected: impl Fn(u64, u64) -> u64) {
         let [x, y] = operands(scalar);
         let constant = vec![y[y.len() / 3]; x.len()];
-        let cases =
-            [(&y, [true, true]), (&y, [true, false]), (&y, [false, true]), (&constant, [true, false])];
-        for (shape, (y, shared)) in [Shape::SMALL, Shape::SHALLOW, Shape::WIDEST, Shape::wide(2_000_000, 4)]
-            .into_iter()
-            .flat_map(|shape| cases.map(|case| (shape, case)))
+        let cases = [
+            (&y, [true, true]),
+            (&y, [true, false]),
+            (&y, [false, true]),
+            (&constant, [true, false]),
+        ];
+        for (shape, (y, shared)) in [
+            CostModel::SMALL,
+            CostModel::SHALLOW,
+            CostModel::WIDEST,
+            CostModel::wide(2_000_000, 4),
+        ]
+        .into_iter()
+        .flat_map(|shape| cases.map(|case| (shape, case)))
         {
             let mut circuit = Circuit::new(shape);
             let columns = [(&x, shared[0]), (y, shared[1])].map(|(words, shared)| {
-                let column = Column::clear(scalar, words.clone());
-                if shared { column.concealed(&mut circuit) } else { column }
+                let column = Column::plaintext(scalar, words.clone());
+                if shared {
+                    column.concealed(&mut circuit)
+                } else {
+                    column
+                }
             });
-            let wires = apply(&mut circuit, op, result, &columns).unwrap().wires(&mut circuit);
-            let got = public_values(&block_on(circuit.open(&wires, &mut InTheClear::default())), x.len());
+            let wires = apply(&mut circuit, op, result, &columns)
+                .unwrap()
+                .wires(&mut circuit);
+            let got = public_values(
+                &block_on(circuit.open(&wires, &mut PlaintextBackend::default())),
+                x.len(),
+            );
             for ((&x, &y), got) in x.iter().zip(y).zip(got) {
                 assert_eq!(
                     got,
@@ -182,10 +259,21 @@ mod tests {
 
     #[test]
     fn gates_do_the_languages_arithmetic() {
-        let wrapping = [Add, Subtract, Multiply, Divide, Remainder, And, Or, Xor, ShiftLeft, ShiftRight];
-        for binary in wrapping.into_iter().chain([SaturatingAdd, SaturatingSubtract, SaturatingMultiply]) {
+        let wrapping = [
+            Add, Subtract, Multiply, Divide, Remainder, And, Or, Xor, ShiftLeft, ShiftRight,
+        ];
+        for binary in
+            wrapping
+                .into_iter()
+                .chain([SaturatingAdd, SaturatingSubtract, SaturatingMultiply])
+        {
             for scalar in integers() {
-                check(&Op::Binary(binary, Var(0), Var(1)), scalar, scalar, |x, y| binary.apply(scalar, x, y));
+                check(
+                    &Op::Binary(binary, Var(0), Var(1)),
+                    scalar,
+                    scalar,
+                    |x, y| binary.apply(scalar, x, y),
+                );
             }
         }
     }
@@ -194,8 +282,15 @@ mod tests {
     fn gates_compare_as_the_language_does() {
         for scalar in integers() {
             let less = |x, y| (scalar.number(x) < scalar.number(y)).into();
-            check(&Op::Less(vec![(Var(0), Var(1))]), scalar, Scalar::Bool, less);
-            check(&Op::Equal(Var(0), Var(1)), scalar, Scalar::Bool, |x, y| (x == y).into());
+            check(
+                &Op::Less(vec![(Var(0), Var(1))]),
+                scalar,
+                Scalar::Bool,
+                less,
+            );
+            check(&Op::Equal(Var(0), Var(1)), scalar, Scalar::Bool, |x, y| {
+                (x == y).into()
+            });
         }
     }
 }

@@ -1,13 +1,13 @@
-//! Sorting and grouping. Clear keys only choose a route; shared ones take a sorting network.
+//! Sorting and grouping. Plaintext keys only choose a route; shared ones take a sorting network.
 
 use super::{Machine, frame::Frame};
 use crate::{Error, column::Column, data::Data, segments::Segments};
 use bulkhead_circuit::{Circuit, Number, Route, Wire};
 use bulkhead_language::ir::Var;
-use bulkhead_sharing::Joint;
+use bulkhead_mpc_core::MpcBackend;
 use std::sync::Arc;
 
-impl<J: Joint> Machine<'_, J> {
+impl<J: MpcBackend> Machine<'_, J> {
     pub(super) async fn sort(
         &mut self,
         keys: &[Var],
@@ -15,16 +15,30 @@ impl<J: Joint> Machine<'_, J> {
         frame: &Arc<Frame>,
     ) -> Result<Vec<Data>, Error> {
         let segments = self.table(keys, frame)?.0;
-        let others: Vec<_> = lists.iter().copied().filter(|list| !keys.contains(list)).collect();
-        let ties_show = self.columns(&others, frame)?.iter().any(|other| other.as_uniform().is_none());
+        let others: Vec<_> = lists
+            .iter()
+            .copied()
+            .filter(|list| !keys.contains(list))
+            .collect();
+        let ties_show = self
+            .columns(&others, frame)?
+            .iter()
+            .any(|other| other.as_uniform().is_none());
         let (keys, lists) = (self.columns(keys, frame)?, self.columns(lists, frame)?);
         let sorted = if keys.iter().any(Column::is_shared) {
-            self.sort_in_shares(&segments, &keys, &lists, ties_show).await
+            self.sort_in_shares(&segments, &keys, &lists, ties_show)
+                .await
         } else {
             let order = order(&segments, &keys)?;
-            lists.iter().map(|list| list.take(self.circuit, &order)).collect()
+            lists
+                .iter()
+                .map(|list| list.take(self.circuit, &order))
+                .collect()
         };
-        Ok(sorted.into_iter().map(|rows| Data::from(rows).nested(&segments)).collect())
+        Ok(sorted
+            .into_iter()
+            .map(|rows| Data::from(rows).nested(&segments))
+            .collect())
     }
 
     pub(super) fn group(
@@ -37,30 +51,41 @@ impl<J: Joint> Machine<'_, J> {
         let order = order(&segments, &keys)?;
 
         let mut starts_group = vec![false; segments.rows() + 1];
-        segments.offsets().iter().for_each(|&row| starts_group[row as usize] = true);
+        segments
+            .offsets()
+            .iter()
+            .for_each(|&row| starts_group[row as usize] = true);
         for key in &keys {
             let key = key.take(self.circuit, &order);
-            for (starts, [before, word]) in starts_group.iter_mut().skip(1).zip(key.words()?.array_windows())
+            for (starts, [before, word]) in starts_group
+                .iter_mut()
+                .skip(1)
+                .zip(key.words()?.array_windows())
             {
                 *starts |= before != word;
             }
         }
         let starts = Route::keeping(starts_group.into_iter()).indices().to_vec();
         let groups_before = |row: &u32| starts.partition_point(|start| start < row) as u32;
-        let outer = Arc::new(Segments::from_offsets(segments.offsets().iter().map(groups_before).collect()));
+        let outer = Arc::new(Segments::from_offsets(
+            segments.offsets().iter().map(groups_before).collect(),
+        ));
         let groups = Arc::new(Segments::from_offsets(starts));
 
         let lists = self.columns(lists, frame)?;
-        let grouped =
-            |list: &Column| Data::from(list.take(self.circuit, &order)).nested(&groups).nested(&outer);
+        let grouped = |list: &Column| {
+            Data::from(list.take(self.circuit, &order))
+                .nested(&groups)
+                .nested(&outer)
+        };
         Ok(lists.iter().map(grouped).collect())
     }
 
     /// Batcher's odd-even merge sort, cut off at each list's own length.
     ///
-    /// A network is not stable, so where ties could be told apart, each row's first place joins its key as the
-    /// least significant part. While blocks of 2^k rows are merged only k bits of that differ, and the others
-    /// fold away as public.
+    /// A network is not stable, so where ties could be told apart, each row's first place joins its
+    /// key as the least significant part. While blocks of 2^k rows are merged only k bits of that
+    /// differ, and the others fold away as public.
     async fn sort_in_shares(
         &mut self,
         segments: &Segments,
@@ -69,8 +94,13 @@ impl<J: Joint> Machine<'_, J> {
         ties_show: bool,
     ) -> Vec<Column> {
         let merges = segments.longest().next_power_of_two().ilog2();
-        let places: Vec<_> = segments.lengths().flat_map(|length| 0..length.into()).collect();
-        let mut wires = self.circuit.public_number(&places, if ties_show { merges as usize } else { 0 });
+        let places: Vec<_> = segments
+            .lengths()
+            .flat_map(|length| 0..length.into())
+            .collect();
+        let mut wires = self
+            .circuit
+            .public_number(&places, if ties_show { merges as usize } else { 0 });
         wires.extend(keys.iter().rev().flat_map(|key| key.ranks(self.circuit)));
         let key_width = wires.len();
         wires.extend(lists.iter().flat_map(|list| list.wires(self.circuit)));
@@ -79,7 +109,7 @@ impl<J: Joint> Machine<'_, J> {
             for distance in (0..=merge).rev().map(|level| 1 << level) {
                 let [lows, highs] = comparators(segments, 1 << merge, distance);
                 wires = exchange(self.circuit, &wires, key_width, &lows, &highs);
-                self.circuit.relieve(self.joint).await;
+                self.circuit.relieve(self.mpc).await;
             }
         }
         let mut wires = wires.into_iter().skip(key_width);
@@ -94,7 +124,8 @@ impl<J: Joint> Machine<'_, J> {
     }
 }
 
-/// The two ends of the comparators that are `distance` long, while sorted runs of `half` rows are merged.
+/// The two ends of the comparators that are `distance` long, while sorted runs of `half` rows are
+/// merged.
 fn comparators(segments: &Segments, half: u32, distance: u32) -> [Route; 2] {
     let lows = segments.rows_where(|place, length| {
         let (partner, first_step) = (place + distance, distance == half);
@@ -103,14 +134,28 @@ fn comparators(segments: &Segments, half: u32, distance: u32) -> [Route; 2] {
         let merging = (block + half < length) & (partner < length.min(block + 2 * half));
         merging & ((place & distance == 0) == first_step)
     });
-    let highs = Route::new(segments.rows(), lows.indices().iter().map(|row| row + distance).collect());
+    let highs = Route::new(
+        segments.rows(),
+        lows.indices().iter().map(|row| row + distance).collect(),
+    );
     [lows, highs]
 }
 
-/// Swaps the rows at the ends of each comparator where their keys, the first wires, are out of order.
-fn exchange(circuit: &mut Circuit, wires: &[Wire], key_width: usize, lows: &Route, highs: &Route) -> Number {
-    let [low, high] =
-        [lows, highs].map(|ends| wires.iter().map(|wire| circuit.take(wire, ends)).collect::<Number>());
+/// Swaps the rows at the ends of each comparator where their keys, the first wires, are out of
+/// order.
+fn exchange(
+    circuit: &mut Circuit,
+    wires: &[Wire],
+    key_width: usize,
+    lows: &Route,
+    highs: &Route,
+) -> Number {
+    let [low, high] = [lows, highs].map(|ends| {
+        wires
+            .iter()
+            .map(|wire| circuit.take(wire, ends))
+            .collect::<Number>()
+    });
     let swap = circuit.less(&high[..key_width], &low[..key_width], &Wire::ZERO);
     let differences = circuit.bitwise(&low, &high, Circuit::xor);
     let changes = circuit.keep(&swap, &differences);
@@ -122,9 +167,10 @@ fn exchange(circuit: &mut Circuit, wires: &[Wire], key_width: usize, lows: &Rout
     })
 }
 
-/// The route that sorts each segment stably by clear keys.
+/// The route that sorts each segment stably by plaintext keys.
 fn order(segments: &Segments, keys: &[Column]) -> Result<Route, Error> {
-    let (mut order, mut ranked): (Vec<u32>, _) = ((0..segments.rows() as u32).collect(), Vec::new());
+    let (mut order, mut ranked): (Vec<u32>, _) =
+        ((0..segments.rows() as u32).collect(), Vec::new());
     for key in keys.iter().rev().filter(|key| key.as_uniform().is_none()) {
         let words = key.words()?;
         let rank = |row: &u32| key.scalar.rank(words[*row as usize]);
@@ -133,7 +179,9 @@ fn order(segments: &Segments, keys: &[Column]) -> Result<Route, Error> {
             if !rows.is_sorted_by_key(rank) {
                 ranked.extend(rows.iter().map(|row| (rank(row), *row)));
                 ranked.sort_by_key(|&(rank, _)| rank);
-                rows.iter_mut().zip(ranked.drain(..)).for_each(|(row, (_, sorted))| *row = sorted);
+                rows.iter_mut()
+                    .zip(ranked.drain(..))
+                    .for_each(|(row, (_, sorted))| *row = sorted);
             }
         }
     }

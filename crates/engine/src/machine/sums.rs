@@ -2,20 +2,26 @@
 
 use super::counters::{Chains, Counters};
 use crate::{column::Column, segments::Segments};
-use bulkhead_circuit::{Circuit, Cost, Number, Route, Shape, Wire, resize, significant_bits};
+use bulkhead_circuit::{Circuit, Cost, CostModel, Number, Route, Wire, resize, significant_bits};
 use bulkhead_language::{
     ir::{Block, Op},
     scalar::Binary,
 };
-use bulkhead_sharing::Template;
+use bulkhead_mpc_core::Template;
 
-/// For each column, the operator that combines its earlier and its later row. `None` if the body does anything else.
+/// For each column, the operator that combines its earlier and its later row. `None` if the body
+/// does anything else.
 pub fn operators(body: &Block) -> Option<Vec<Binary>> {
     let (earlier, later) = body.parameters.split_at(body.yields.len());
     let mut operators = Vec::new();
     for (column, &result) in body.yields.iter().enumerate() {
-        let definition = body.statements.iter().find(|statement| statement.results == [result])?;
-        let Op::Binary(operator, left, right) = definition.op else { return None };
+        let definition = body
+            .statements
+            .iter()
+            .find(|statement| statement.results == [result])?;
+        let Op::Binary(operator, left, right) = definition.op else {
+            return None;
+        };
         if [left, right] != [earlier[column], later[column]] {
             return None;
         }
@@ -24,62 +30,95 @@ pub fn operators(body: &Block) -> Option<Vec<Binary>> {
     Some(operators)
 }
 
-/// The sum of each list. `None` if a tree of adders would cost less, as it does for very short lists.
+/// The sum of each list. `None` if a tree of adders would cost less, as it does for very short
+/// lists.
 pub fn totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column]) -> Option<Vec<Column>> {
     let numbers: Vec<_> = columns.iter().map(|column| column.wires(circuit)).collect();
     let shape = circuit.shape().thrifty();
     // A list's first row is where its running sum starts.
     let others = lists.runs().map(|run| run.end.min(run.start + 1)..run.end);
     let row_bits = numbers.iter().map(|rows| significant_bits(rows)).sum();
-    let counting = Counters::cheapest(shape, others.clone().map(|run| run.end - run.start), row_bits);
+    let counting = Counters::cheapest(
+        shape,
+        others.clone().map(|run| run.end - run.start),
+        row_bits,
+    );
     if !counters_pay(shape, counting, lists, &numbers) {
         return None;
     }
 
     let counters = Counters::new(others.collect(), lists.rows(), counting.layers);
-    let firsts = lists.runs().filter(|run| !run.is_empty()).map(|run| run.start);
+    let firsts = lists
+        .runs()
+        .filter(|run| !run.is_empty())
+        .map(|run| run.start);
     let firsts = Route::new(lists.rows(), firsts.collect());
     let occupied = lists.occupied();
     let mut totals = Vec::new();
     for (column, rows) in columns.iter().zip(numbers) {
-        let start = column.take(circuit, &firsts).place(circuit, &occupied).wires(circuit);
+        let start = column
+            .take(circuit, &firsts)
+            .place(circuit, &occupied)
+            .wires(circuit);
         let [running, last] = counters.compress(circuit, &start[..total_bits(lists, &rows)], &rows);
         let total = circuit.add(&running, &last);
-        totals.push(Column::from_wires(column.scalar, lists.lanes(), resize(&total, rows.len(), false)));
+        totals.push(Column::from_wires(
+            column.scalar,
+            lists.lanes(),
+            resize(&total, rows.len(), false),
+        ));
     }
     Some(totals)
 }
 
-/// In a tree the adders' rippling carries overlap, so it has about one layer for each bit of the total.
-fn counters_pay(shape: Shape, counting: Cost, lists: &Segments, numbers: &[Number]) -> bool {
+/// In a tree the adders' rippling carries overlap, so it has about one layer for each bit of the
+/// total.
+fn counters_pay(shape: CostModel, counting: Cost, lists: &Segments, numbers: &[Number]) -> bool {
     let mut tree = Cost::default();
     let mut last_adder = Cost::default();
     for rows in numbers {
         let row_bits = significant_bits(rows);
         let total_bits = total_bits(lists, rows);
         for level in 0..lists.levels() {
-            let adders: usize = lists.lengths().map(|length| length.div_ceil(1 << level) as usize / 2).sum();
-            tree.work += shape.price(Template::AND, adders * total_bits.min(row_bits + level as usize));
+            let adders: usize = lists
+                .lengths()
+                .map(|length| length.div_ceil(1 << level) as usize / 2)
+                .sum();
+            tree.work += shape.price(
+                Template::AND,
+                adders * total_bits.min(row_bits + level as usize),
+            );
         }
         tree.layers = tree.layers.max(total_bits as u32);
         // Above the rows' own bits there are only carries, which are known early.
         let adder = shape.addition(row_bits, lists.lanes());
-        last_adder.work += adder.work + shape.price(Template::AND, lists.lanes() * (total_bits - row_bits));
+        last_adder.work +=
+            adder.work + shape.price(Template::AND, lists.lanes() * (total_bits - row_bits));
         last_adder.layers = last_adder.layers.max(adder.layers);
     }
-    // Counters are never the deeper of the two: their last adder can ripple along with them, as a tree's do.
+    // Counters are never the deeper of the two: their last adder can ripple along with them, as a
+    // tree's do.
     let mut counters = counting + last_adder;
     counters.layers = counters.layers.min(tree.layers);
     shape.total(counters) <= shape.total(tree)
 }
 
-/// Each row's total so far. `None` if a tree of adders would cost less, as it does for very short lists.
+/// Each row's total so far. `None` if a tree of adders would cost less, as it does for very short
+/// lists.
 ///
-/// Every row has one adder, which adds it to the total before it. A column of all those totals is a running
-/// parity, so the adders of a list ripple side by side, in one layer for each bit.
-pub fn running_totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column]) -> Option<Vec<Column>> {
+/// Every row has one adder, which adds it to the total before it. A column of all those totals is a
+/// running parity, so the adders of a list ripple side by side, in one layer for each bit.
+pub fn running_totals(
+    circuit: &mut Circuit,
+    lists: &Segments,
+    columns: &[Column],
+) -> Option<Vec<Column>> {
     let in_tree = |length: u32| u64::from(2 * length - 2 - length.ilog2());
-    let tree_adders: u64 = lists.lengths().filter(|&length| length > 0).map(in_tree).sum();
+    let tree_adders: u64 = lists
+        .lengths()
+        .filter(|&length| length > 0)
+        .map(in_tree)
+        .sum();
     if tree_adders < lists.rows() as u64 {
         return None;
     }
@@ -96,12 +135,17 @@ pub fn running_totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column
             total.push(circuit.xor(&before, &differ));
             carry = circuit.pick(&differ, &before, bit);
         }
-        totals.push(Column::from_wires(column.scalar, column.lanes, resize(&total, rows.len(), false)));
+        totals.push(Column::from_wires(
+            column.scalar,
+            column.lanes,
+            resize(&total, rows.len(), false),
+        ));
     }
     Some(totals)
 }
 
 /// Above these, the bits of a total are zero or wrap away.
 fn total_bits(lists: &Segments, rows: &[Wire]) -> usize {
-    rows.len().min(significant_bits(rows) + lists.levels() as usize)
+    rows.len()
+        .min(significant_bits(rows) + lists.levels() as usize)
 }

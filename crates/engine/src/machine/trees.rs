@@ -1,4 +1,5 @@
-//! Reductions and scans, as trees whose every level is one run of the body for all the lists of a batch.
+//! Reductions and scans, as trees whose every level is one run of the body for all the lists of a
+//! batch.
 
 use super::{Body, Machine, frame::Frame, idempotent::Idempotent, sums, tournament::Merge};
 use crate::{
@@ -9,12 +10,12 @@ use crate::{
 };
 use bulkhead_circuit::Route;
 use bulkhead_language::{ir::Var, scalar::Binary};
-use bulkhead_sharing::Joint;
+use bulkhead_mpc_core::MpcBackend;
 use std::sync::Arc;
 
-impl<J: Joint> Machine<'_, J> {
-    /// A list of n rows takes exactly n - 1 lanes of the body, however uneven the lists are, unless some
-    /// levels are played as [heats](super::tournament).
+impl<J: MpcBackend> Machine<'_, J> {
+    /// A list of n rows takes exactly n - 1 lanes of the body, however uneven the lists are, unless
+    /// some levels are played as [heats](super::tournament).
     pub(super) async fn reduce(
         &mut self,
         lists: &[Var],
@@ -36,19 +37,33 @@ impl<J: Joint> Machine<'_, J> {
             }
         }
         if let Some(merge) = self.secret_merge(body, &segments, &rows) {
-            segments = self.play_tournament(&merge, body, segments, &mut rows, frame).await?;
+            segments = self
+                .play_tournament(&merge, body, segments, &mut rows, frame)
+                .await?;
         }
         while segments.longest() > 1 {
             segments = self.play_pairs(body, &segments, &mut rows, frame).await?;
         }
         let occupied = segments.occupied();
-        Ok(rows.iter().map(|rows| rows.place(self.circuit, &occupied).into()).collect())
+        Ok(rows
+            .iter()
+            .map(|rows| rows.place(self.circuit, &occupied).into())
+            .collect())
     }
 
     /// An order that is public takes no layers, so there are none to save.
-    fn secret_merge(&self, Body(block, _): Body<'_>, segments: &Segments, rows: &[Column]) -> Option<Merge> {
+    fn secret_merge(
+        &self,
+        Body(block, _): Body<'_>,
+        segments: &Segments,
+        rows: &[Column],
+    ) -> Option<Merge> {
         let merge = (segments.levels() > 1).then(|| Merge::recognise(block, rows))??;
-        merge.keys.iter().any(|key| rows[key[0]].is_shared()).then_some(merge)
+        merge
+            .keys
+            .iter()
+            .any(|key| rows[key[0]].is_shared())
+            .then_some(merge)
     }
 
     /// One level. Returns the shape of the rows that are left.
@@ -59,17 +74,24 @@ impl<J: Joint> Machine<'_, J> {
         rows: &mut Vec<Column>,
         frame: &Arc<Frame>,
     ) -> Result<Arc<Segments>, Error> {
-        let Pairing { next, heads, paired, tails } = segments.pair_up();
+        let Pairing {
+            next,
+            heads,
+            paired,
+            tails,
+        } = segments.pair_up();
         let later = self.take_columns(rows, &tails);
         *rows = self.take_columns(rows, &heads);
         let earlier = self.take_columns(rows, &paired);
-        let combined = self.combine(body, &pair_frame(frame, &next, &paired), &earlier, &later).await?;
+        let combined = self
+            .combine(body, &pair_frame(frame, &next, &paired), &earlier, &later)
+            .await?;
         self.replace_columns(rows, &paired, &earlier, &combined);
         Ok(next)
     }
 
-    /// Brent and Kung's scan: totals of ever longer blocks on the way up, and the places between on the way
-    /// down. A list of n rows takes under 2n lanes of the body.
+    /// Brent and Kung's scan: totals of ever longer blocks on the way up, and the places between on
+    /// the way down. A list of n rows takes under 2n lanes of the body.
     pub(super) async fn scan(
         &mut self,
         lists: &[Var],
@@ -81,22 +103,41 @@ impl<J: Joint> Machine<'_, J> {
         if only_adds_secrets(body, &rows)
             && let Some(totals) = sums::running_totals(self.circuit, &segments, &rows)
         {
-            return Ok(totals.into_iter().map(|rows| Data::from(rows).nested(&segments)).collect());
+            return Ok(totals
+                .into_iter()
+                .map(|rows| Data::from(rows).nested(&segments))
+                .collect());
         }
         let strides = (0..segments.longest().max(1).ilog2()).map(|level| 1u32 << level);
         let up = strides.clone().map(|stride| (stride, 2 * stride - 1));
-        let steps: Vec<_> = up.chain(strides.rev().map(|stride| (stride, 3 * stride - 1))).collect();
+        let steps: Vec<_> = up
+            .chain(strides.rev().map(|stride| (stride, 3 * stride - 1)))
+            .collect();
         for (stride, first) in steps {
-            let targets =
-                segments.rows_where(|place, _| place >= first && (place - first) & (2 * stride - 1) == 0);
-            let sources =
-                Route::new(segments.rows(), targets.indices().iter().map(|row| row - stride).collect());
-            let (earlier, later) = (self.take_columns(&rows, &sources), self.take_columns(&rows, &targets));
-            let combined =
-                self.combine(body, &pair_frame(frame, &segments, &targets), &earlier, &later).await?;
+            let targets = segments
+                .rows_where(|place, _| place >= first && (place - first) & (2 * stride - 1) == 0);
+            let sources = Route::new(
+                segments.rows(),
+                targets.indices().iter().map(|row| row - stride).collect(),
+            );
+            let (earlier, later) = (
+                self.take_columns(&rows, &sources),
+                self.take_columns(&rows, &targets),
+            );
+            let combined = self
+                .combine(
+                    body,
+                    &pair_frame(frame, &segments, &targets),
+                    &earlier,
+                    &later,
+                )
+                .await?;
             self.replace_columns(&mut rows, &targets, &later, &combined);
         }
-        Ok(rows.into_iter().map(|rows| Data::from(rows).nested(&segments)).collect())
+        Ok(rows
+            .into_iter()
+            .map(|rows| Data::from(rows).nested(&segments))
+            .collect())
     }
 
     pub(super) async fn combine(
@@ -106,12 +147,25 @@ impl<J: Joint> Machine<'_, J> {
         earlier: &[Column],
         later: &[Column],
     ) -> Result<Vec<Column>, Error> {
-        let arguments = earlier.iter().chain(later).cloned().map(Data::from).collect();
-        Ok(self.run_body(body, frame, arguments).await?.into_iter().map(|data| data.column).collect())
+        let arguments = earlier
+            .iter()
+            .chain(later)
+            .cloned()
+            .map(Data::from)
+            .collect();
+        Ok(self
+            .run_body(body, frame, arguments)
+            .await?
+            .into_iter()
+            .map(|data| data.column)
+            .collect())
     }
 
     pub(super) fn take_columns(&mut self, columns: &[Column], route: &Route) -> Vec<Column> {
-        columns.iter().map(|column| column.take(self.circuit, route)).collect()
+        columns
+            .iter()
+            .map(|column| column.take(self.circuit, route))
+            .collect()
     }
 
     pub(super) fn replace_columns(
@@ -128,7 +182,8 @@ impl<J: Joint> Machine<'_, J> {
 }
 
 fn only_adds_secrets(Body(block, _): Body<'_>, rows: &[Column]) -> bool {
-    rows.iter().all(Column::is_shared) && sums::operators(block) == Some(vec![Binary::Add; rows.len()])
+    rows.iter().all(Column::is_shared)
+        && sums::operators(block) == Some(vec![Binary::Add; rows.len()])
 }
 
 /// A frame with a lane for each of some rows.

@@ -1,15 +1,17 @@
 //! The most time that an auction can take, from the program alone.
 //!
-//! The [footprint](crate::footprint) bounds the lanes of every statement and the turns of every loop, whatever the
-//! bids say. Here each statement gets the cost of the engine's own circuit for it, on narrow gates. Layers add up along
-//! the longest path through a block, and the turns of a loop are taken never to overlap.
+//! The [footprint](crate::footprint) bounds the lanes of every statement and the turns of every
+//! loop, whatever the bids say. Here each statement gets the cost of the engine's own circuit for
+//! it, on narrow gates. Layers add up along the longest path through a block, and the turns of a
+//! loop are taken never to overlap.
 //!
-//! Separate administrators must arrive at the same motion. So this uses only arithmetic that IEEE 754 fixes exactly.
+//! Separate administrators must arrive at the same motion. So this uses only arithmetic that IEEE
+//! 754 fixes exactly.
 
 mod gadgets;
 
 use crate::{
-    Engine, Shape,
+    CostModel, Engine,
     footprint::{BIDS_MAX, Extent, reads},
 };
 use bulkhead_circuit::PENDING_GATES;
@@ -18,7 +20,7 @@ use bulkhead_language::{
     ir::{Op, Statement, Var},
     scalar::Binary,
 };
-use bulkhead_sharing::GROUP_BITS;
+use bulkhead_mpc_core::GROUP_BITS;
 use gadgets::Gadget;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -58,7 +60,8 @@ pub struct WorstCase {
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub struct Price {
     pub exchanges: f64,
-    /// Those of them that loops take. Only these can grow faster than some power of the logarithm of the bids.
+    /// Those of them that loops take. Only these can grow faster than some power of the logarithm
+    /// of the bids.
     pub loop_exchanges: f64,
     /// In all lanes.
     pub ands: f64,
@@ -84,21 +87,40 @@ impl Price {
 }
 
 impl Engine {
-    /// For each stage, if so many auctions run together and no input has more than so many bids in any of them.
+    /// For each stage, if so many auctions run together and no input has more than so many bids in
+    /// any of them.
     pub fn prices(&self, auctions: u64, bids: u64) -> Vec<Price> {
         let stages = &self.compiled.program.stages;
-        let Some(extents) = self.extents(bids) else { return vec![Price::UNBOUNDED; stages.len()] };
-        let pricing = Pricing { compiled: &self.compiled, shape: self.shape.narrowed(), extents };
-        let runs = Runs { times: 1.0, copies: auctions as f64 };
-        stages.iter().map(|stage| pricing.block(stage, runs)).collect()
+        let Some(extents) = self.extents(bids) else {
+            return vec![Price::UNBOUNDED; stages.len()];
+        };
+        let pricing = Pricing {
+            compiled: &self.compiled,
+            shape: self.shape.narrowed(),
+            extents,
+        };
+        let runs = Runs {
+            times: 1.0,
+            copies: auctions as f64,
+        };
+        stages
+            .iter()
+            .map(|stage| pricing.block(stage, runs))
+            .collect()
     }
 
-    /// The most time that any stage of such an auction takes, apart from the exchanges outside its loops.
+    /// The most time that any stage of such an auction takes, apart from the exchanges outside its
+    /// loops.
     ///
-    /// Those are left out since no bidder can add many, and since a price on narrow gates would overstate them tenfold.
+    /// Those are left out since no bidder can add many, and since a price on narrow gates would
+    /// overstate them tenfold.
     pub fn auction_time(&self, bids: u64) -> Duration {
         let prices = self.prices(1, bids);
-        prices.iter().map(|price| self.time_of(price, price.loop_exchanges)).max().unwrap_or_default()
+        prices
+            .iter()
+            .map(|price| self.time_of(price, price.loop_exchanges))
+            .max()
+            .unwrap_or_default()
     }
 
     /// Of the dearest stage of an auction in which no input has more than so many bids.
@@ -110,7 +132,9 @@ impl Engine {
             // Commitments are opened before the program runs, and masked outputs after it.
             let exchanges = price.exchanges + 2.0;
             worst.exchanges = worst.exchanges.max(exchanges as u64);
-            worst.memory_bytes = worst.memory_bytes.max(row_bytes.saturating_add(gate_bytes as u64));
+            worst.memory_bytes = worst
+                .memory_bytes
+                .max(row_bytes.saturating_add(gate_bytes as u64));
             worst.time = worst.time.max(self.time_of(&price, exchanges));
         }
         worst
@@ -142,7 +166,8 @@ impl Engine {
         while too_many - fitting > 1 {
             let bids = fitting.midpoint(too_many);
             let footprint = self.footprint(bids);
-            let fits_memory = footprint.rows < BIDS_MAX && footprint.memory_bytes <= budget.memory_bytes;
+            let fits_memory =
+                footprint.rows < BIDS_MAX && footprint.memory_bytes <= budget.memory_bytes;
             if fits_memory && self.auction_time(bids) <= budget.time {
                 fitting = bids;
             } else {
@@ -165,13 +190,16 @@ struct Runs {
 impl Runs {
     /// Of a body that each of these runs repeats in so many steps.
     fn repeated(self, steps: f64, copies: f64) -> Self {
-        Self { times: (self.times * steps).min(COUNT_MAX), copies: self.copies * copies }
+        Self {
+            times: (self.times * steps).min(COUNT_MAX),
+            copies: self.copies * copies,
+        }
     }
 }
 
 struct Pricing<'a> {
     compiled: &'a Compiled,
-    shape: Shape,
+    shape: CostModel,
     /// By a statement's first result.
     extents: Vec<Extent>,
 }
@@ -185,17 +213,26 @@ impl Pricing<'_> {
     /// Of all its runs together.
     fn block(&self, statements: &[Statement], runs: Runs) -> Price {
         let mut total = Price::default();
-        // After how many exchanges each variable is ready, and before how many nothing further can start.
+        // After how many exchanges each variable is ready, and before how many nothing further can
+        // start.
         let mut ready = BTreeMap::<Var, f64>::new();
         let mut barrier = 0f64;
         for statement in statements {
             let price = self.statement(statement, runs);
-            // An opening waits for the gates that were built before it, and so does a loop once they pile up.
-            let waits_for_all = price.loop_exchanges > 0.0 || matches!(statement.op, Op::Declassify { .. });
+            // An opening waits for the gates that were built before it, and so does a loop once
+            // they pile up.
+            let waits_for_all =
+                price.loop_exchanges > 0.0 || matches!(statement.op, Op::Declassify { .. });
             let operands = reads(statement);
-            let operands_ready =
-                operands.iter().filter_map(|var| ready.get(var).copied()).fold(barrier, f64::max);
-            let start = if waits_for_all { total.exchanges } else { operands_ready };
+            let operands_ready = operands
+                .iter()
+                .filter_map(|var| ready.get(var).copied())
+                .fold(barrier, f64::max);
+            let start = if waits_for_all {
+                total.exchanges
+            } else {
+                operands_ready
+            };
             let end = start + price.exchanges;
             if waits_for_all {
                 barrier = end;
@@ -211,8 +248,11 @@ impl Pricing<'_> {
     }
 
     fn statement(&self, statement: &Statement, runs: Runs) -> Price {
-        let Some(&result) = statement.results.first() else { return Price::default() };
-        // The footprint does not enter the body of a tree, whose statements have one lane for each pair.
+        let Some(&result) = statement.results.first() else {
+            return Price::default();
+        };
+        // The footprint does not enter the body of a tree, whose statements have one lane for each
+        // pair.
         let extent = self.extents[result.index()];
         let lanes = extent.lanes.max(1) as f64;
         let rows = extent.rows as f64;
@@ -220,18 +260,24 @@ impl Pricing<'_> {
 
         let mut price = match &statement.op {
             Op::Map { body, .. } => self.block(&body.statements, runs),
-            Op::Reduce { body, .. } => {
-                self.block(&body.statements, runs.repeated(depth, rows / depth.max(1.0)))
-            }
-            Op::Scan { body, .. } => {
-                self.block(&body.statements, runs.repeated(2.0 * depth, rows / depth.max(1.0)))
-            }
+            Op::Reduce { body, .. } => self.block(
+                &body.statements,
+                runs.repeated(depth, rows / depth.max(1.0)),
+            ),
+            Op::Scan { body, .. } => self.block(
+                &body.statements,
+                runs.repeated(2.0 * depth, rows / depth.max(1.0)),
+            ),
             Op::Loop { body, .. } => {
                 let turns = extent.longest as f64;
-                // A lane retires when its list runs out, so groups that share their rows cannot all take every turn.
+                // A lane retires when its list runs out, so groups that share their rows cannot all
+                // take every turn.
                 let active = (rows / (turns * lanes).max(1.0)).min(1.0);
                 let body = self.block(&body.statements, runs.repeated(turns, active));
-                Price { loop_exchanges: body.exchanges, ..body }
+                Price {
+                    loop_exchanges: body.exchanges,
+                    ..body
+                }
             }
             Op::Sort { keys, lists } if self.any_shared(keys) => {
                 // Batcher's network. A row's first place joins its key.
@@ -240,15 +286,27 @@ impl Pricing<'_> {
                 let comparing = self.comparison(key_bits, steps.copies);
                 let swapped_bits = key_bits + self.bits(lists);
                 let step = Gadget::new(comparing.layers + 1.0, comparing.ands + swapped_bits);
-                self.gadget(Gadget { gates: 2.0 * step.gates, ..step }, steps)
+                self.gadget(
+                    Gadget {
+                        gates: 2.0 * step.gates,
+                        ..step
+                    },
+                    steps,
+                )
             }
-            &Op::Reach { keys, amounts, wanted } if self.any_shared(&[keys, amounts, wanted]) => {
-                // For each bit of the key the candidates' amounts are kept, and counted up in a tree.
+            &Op::Reach {
+                keys,
+                amounts,
+                wanted,
+            } if self.any_shared(&[keys, amounts, wanted]) => {
+                // For each bit of the key the candidates' amounts are kept, and counted up in a
+                // tree.
                 let steps = runs.repeated(self.bits(&[keys]), rows);
                 let amount_bits = self.bits(&[amounts]);
                 let step = Gadget::new(amount_bits + 3.0 * depth + 2.0, 2.0 * amount_bits + 2.0);
                 let mut price = self.gadget(step, steps);
-                // Each level has gates of its own, and a small batch tries up to 31 values of a digit at once.
+                // Each level has gates of its own, and a small batch tries up to 31 values of a
+                // digit at once.
                 price.gates *= 6.0 * depth;
                 price
             }
@@ -271,7 +329,11 @@ impl Pricing<'_> {
         let mut moved = statement.op.operands();
         moved.extend(&statement.results);
         moved.retain(|&var| self.compiled.program[var].ty.depth > 0);
-        let shared: Vec<_> = moved.iter().copied().filter(|&var| self.any_shared(&[var])).collect();
+        let shared: Vec<_> = moved
+            .iter()
+            .copied()
+            .filter(|&var| self.any_shared(&[var]))
+            .collect();
         let all_rows = lanes + moved.len() as f64 * rows.max(extent.result_rows as f64);
         price.processor_s +=
             runs.times * (steps * SECONDS_A_STATEMENT + runs.copies * all_rows * SECONDS_A_ROW);
@@ -308,35 +370,55 @@ impl Pricing<'_> {
             // Zeroing it where it is not released, and opening it.
             Op::Declassify { .. } => Gadget::new(2.0, bits),
             Op::Less(_) => self.comparison(self.bits(&operands) / 2.0, lanes),
-            Op::Equal(left, _) => Gadget::new(levels(self.bits(&[left]) as u64), self.bits(&[left])),
+            Op::Equal(left, _) => {
+                Gadget::new(levels(self.bits(&[left]) as u64), self.bits(&[left]))
+            }
             Op::Select { condition, .. } if self.any_shared(&[condition]) => Gadget::new(1.0, bits),
             Op::Select { .. } => Gadget::local(3.0 * bits),
             Op::Binary(Binary::Xor, ..) => Gadget::local(bits),
             Op::Binary(Binary::And | Binary::Or, left, right) => {
                 let is_product = self.any_shared(&[left]) && self.any_shared(&[right]);
-                if is_product { Gadget::new(1.0, bits) } else { Gadget::local(bits) }
+                if is_product {
+                    Gadget::new(1.0, bits)
+                } else {
+                    Gadget::local(bits)
+                }
             }
-            Op::Binary(Binary::ShiftLeft | Binary::ShiftRight, _, amount) if !self.any_shared(&[amount]) => {
+            Op::Binary(Binary::ShiftLeft | Binary::ShiftRight, _, amount)
+                if !self.any_shared(&[amount]) =>
+            {
                 Gadget::local(3.0 * bits * levels(bits as u64))
             }
-            Op::Binary(binary, ..) => {
-                Gadget::arithmetic(binary, self.compiled.program[result].ty.scalar, self.shape, whole(lanes))
-            }
+            Op::Binary(binary, ..) => Gadget::arithmetic(
+                binary,
+                self.compiled.program[result].ty.scalar,
+                self.shape,
+                whole(lanes),
+            ),
             _ => Gadget::default(),
         }
     }
 
     fn comparison(&self, bits: f64, lanes: f64) -> Gadget {
         let lanes = whole(lanes);
-        Gadget::of(self.shape.comparison(bits as usize, lanes, 0), self.shape, lanes)
+        Gadget::of(
+            self.shape.comparison(bits as usize, lanes, 0),
+            self.shape,
+            lanes,
+        )
     }
 
     fn any_shared(&self, variables: &[Var]) -> bool {
-        variables.iter().any(|&var| !self.compiled.mechanism(var).is_clear())
+        variables
+            .iter()
+            .any(|&var| !self.compiled.mechanism(var).is_plaintext())
     }
 
     fn bits(&self, variables: &[Var]) -> f64 {
-        variables.iter().map(|&var| f64::from(self.compiled.program[var].ty.scalar.bits())).sum()
+        variables
+            .iter()
+            .map(|&var| f64::from(self.compiled.program[var].ty.scalar.bits()))
+            .sum()
     }
 }
 

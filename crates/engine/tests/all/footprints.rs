@@ -1,4 +1,5 @@
-//! The bound on an auction's rows against the rows that the engine really builds, on random programs.
+//! The bound on an auction's rows against the rows that the engine really builds, on random
+//! programs.
 
 use crate::{examples::engine, generator::Generator, list_programs};
 use bulkhead_engine::{Engine, rehearse};
@@ -18,7 +19,15 @@ fn programs() -> u64 {
 pub fn most_bids(engine: &Engine, workload: &Workload) -> u64 {
     let mut most = 0;
     for stage in 0..engine.interface().stages.len() as u8 {
-        let batch = engine.batch_of(workload, Window { stage, ..Window::first(0) }).unwrap();
+        let batch = engine
+            .batch_of(
+                workload,
+                Window {
+                    stage,
+                    ..Window::first(0)
+                },
+            )
+            .unwrap();
         for input in &batch.inputs {
             most = most.max(input.senders.len() as u64);
         }
@@ -29,9 +38,11 @@ pub fn most_bids(engine: &Engine, workload: &Workload) -> u64 {
 /// The outputs of the first stage's one auction.
 fn first_result_bytes(engine: &Engine, workload: &Workload) -> u64 {
     let batch = engine.batch_of(workload, Window::first(0)).unwrap();
-    let mut joint = bulkhead_sharing::InTheClear::default();
-    let cleared = futures::executor::block_on(engine.clear(&batch, &mut joint)).unwrap();
-    let bulkhead_primitives::Outcome::Result { public, private } = &cleared[0].outcome else { return 0 };
+    let mut mpc = bulkhead_mpc_core::PlaintextBackend::default();
+    let cleared = futures::executor::block_on(engine.clear(&batch, &mut mpc)).unwrap();
+    let bulkhead_primitives::Outcome::Result { public, private } = &cleared[0].outcome else {
+        return 0;
+    };
     let private_bytes: usize = private.iter().map(|(_, bytes)| bytes.len()).sum();
     (public.len() - engine.openings_bytes(public).unwrap() + private_bytes) as u64
 }
@@ -43,7 +54,13 @@ fn assert_bounded(program: impl Fn(u64) -> Engine) {
     for seed in 0..programs() {
         let engine = program(seed);
         let members = [1, 3, 8][seed as usize % 3];
-        let plan = Arbitrary { rounds: 1, auctions: 1, members, seed, ..Arbitrary::default() };
+        let plan = Arbitrary {
+            rounds: 1,
+            auctions: 1,
+            members,
+            seed,
+            ..Arbitrary::default()
+        };
         let workload = plan.generate(engine.interface());
         let bids = most_bids(&engine, &workload);
         let bound = engine.footprint(bids).rows;
@@ -54,12 +71,16 @@ fn assert_bounded(program: impl Fn(u64) -> Engine) {
         rehearse(&engine, &workload).unwrap();
         let rows = engine.most_rows_built();
         if rows > bound {
-            too_low.push(format!("seed {seed}: {bids} bids made {rows} rows, and the bound is {bound}"));
+            too_low.push(format!(
+                "seed {seed}: {bids} bids made {rows} rows, and the bound is {bound}"
+            ));
         }
         let bytes = first_result_bytes(&engine, &workload);
         let price = engine.result_price(bids);
         if bytes > price.bytes_an_auction + bids * price.bytes_a_bid {
-            too_low.push(format!("seed {seed}: {bids} bids made {bytes} bytes of results, at {price:?}"));
+            too_low.push(format!(
+                "seed {seed}: {bids} bids made {bytes} bytes of results, at {price:?}"
+            ));
         }
         if rows > bids && 2 * rows > bound {
             tight += 1;
@@ -67,7 +88,8 @@ fn assert_bounded(program: impl Fn(u64) -> Engine) {
     }
     println!("{tight} bounds are within a factor of two");
     assert!(too_low.is_empty(), "{too_low:#?}");
-    // Else a bound that is always far too high would pass, and so would programs that build nothing.
+    // Else a bound that is always far too high would pass, and so would programs that build
+    // nothing.
     assert!(tight > programs() / 10);
 }
 
@@ -92,13 +114,24 @@ fn lists_that_are_alive_together_all_count() {
             let list0 = (endorse offers to {trust: all}).map(|offer| offer.value);"
         .to_string();
     for list in 0..LISTS {
-        source += &format!("let list{} = list{list}.running_totals(|x| x).map(|(_, sum)| sum);", list + 1);
+        source += &format!(
+            "let list{} = list{list}.running_totals(|x| x).map(|(_, sum)| sum);",
+            list + 1
+        );
     }
-    let sums: Vec<_> = (0..=LISTS).map(|list| format!("list{list}.sum()")).collect();
-    source += &format!("output total to all = declassify [{}].sum() to {{read: all}}; }}", sums.join(", "));
+    let sums: Vec<_> = (0..=LISTS)
+        .map(|list| format!("list{list}.sum()"))
+        .collect();
+    source += &format!(
+        "output total to all = declassify [{}].sum() to {{read: all}}; }}",
+        sums.join(", ")
+    );
 
     // A share of 32 bits has three planes.
     let share_bytes = LISTS * BIDS * 3 * 4;
     let footprint = engine(&source, false).footprint(BIDS);
-    assert!((share_bytes..4 * share_bytes).contains(&footprint.memory_bytes), "{footprint:?}");
+    assert!(
+        (share_bytes..4 * share_bytes).contains(&footprint.memory_bytes),
+        "{footprint:?}"
+    );
 }

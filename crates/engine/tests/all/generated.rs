@@ -1,7 +1,7 @@
 //! The engine against the central interpreter, on random programs.
 
 use crate::{generator::Generator, scattered::Scattered};
-use bulkhead_engine::{Engine, Shape, rehearse_with};
+use bulkhead_engine::{CostModel, Engine, rehearse_with};
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -13,20 +13,42 @@ fn random_programs_give_the_central_results() {
     for seed in 0..PROGRAMS {
         let compiled = Arc::new(Generator::program(seed));
         let (auctions, members) = [(1, 3), (5, 2), (70, 2), (9, 7)][seed as usize % 4];
-        let plan = Arbitrary { auctions, members, equivocate: 0.02, seed, ..Arbitrary::default() };
+        let plan = Arbitrary {
+            auctions,
+            members,
+            equivocate: 0.02,
+            seed,
+            ..Arbitrary::default()
+        };
         let workload = plan.generate(compiled.interface());
-        let shapes = [Shape::SMALL, Shape::SHALLOW, Shape::narrow(30), Shape::WIDEST, Shape::wide(5_000, 4)];
+        let shapes = [
+            CostModel::SMALL,
+            CostModel::SHALLOW,
+            CostModel::narrow(30),
+            CostModel::WIDEST,
+            CostModel::wide(5_000, 4),
+        ];
         let shape = shapes[seed as usize % shapes.len()];
         let engine = Engine::new(compiled.clone()).with_shape(shape);
-        let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().lines;
-        if let Some(difference) = compare(&evaluate(&compiled.program, &workload, 0), &lines).first() {
+        let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask)
+            .unwrap()
+            .lines;
+        if let Some(difference) =
+            compare(&evaluate(&compiled.program, &workload, 0), &lines).first()
+        {
             panic!("seed {seed}:\n{difference}");
         }
 
         compiled.program.visit(|statement| {
-            let name: String =
-                format!("{:?}", statement.op).chars().take_while(char::is_ascii_alphabetic).collect();
-            let shared = statement.op.operands().iter().any(|&var| !compiled.mechanism(var).is_clear());
+            let name: String = format!("{:?}", statement.op)
+                .chars()
+                .take_while(char::is_ascii_alphabetic)
+                .collect();
+            let shared = statement
+                .op
+                .operands()
+                .iter()
+                .any(|&var| !compiled.mechanism(var).is_plaintext());
             *reached.entry((name, shared)).or_insert(0) += 1;
         });
         aborts += lines.iter().filter(|line| line.guilty().is_some()).count();

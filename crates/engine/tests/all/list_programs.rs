@@ -1,4 +1,5 @@
-//! Random source programs whose lists grow in every way that the library allows, by lengths that bids decide.
+//! Random source programs whose lists grow in every way that the library allows, by lengths that
+//! bids decide.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -46,12 +47,24 @@ impl Writer {
             1 => format!("(0..min({}, {most}))", self.number(depth)),
             2 => format!("{}.concat({})", self.list(depth), self.list(depth)),
             3 => format!("{}.push({})", self.list(depth), self.number(depth)),
-            4 => format!("{}.map({})", self.list(depth), self.of_row(depth, Self::number)),
-            5 | 6 => format!("{}.map({}).flatten()", self.list(depth), self.of_row(depth, Self::list)),
+            4 => format!(
+                "{}.map({})",
+                self.list(depth),
+                self.of_row(depth, Self::number)
+            ),
+            5 | 6 => format!(
+                "{}.map({}).flatten()",
+                self.list(depth),
+                self.of_row(depth, Self::list)
+            ),
             7 => format!("{}.take({})", self.list(depth), self.number(depth)),
             8 => {
                 let test = format!("{} < {most}", self.number(depth));
-                format!("(if {test} {{ {} }} else {{ {} }})", self.list(depth), self.list(depth))
+                format!(
+                    "(if {test} {{ {} }} else {{ {} }})",
+                    self.list(depth),
+                    self.list(depth)
+                )
             }
             9 => self.groups(depth, most),
             _ => self.fold(depth),
@@ -61,7 +74,11 @@ impl Writer {
     fn number(&mut self, depth: u32) -> String {
         let constant = self.random.random_range(1..12);
         let Some(depth) = depth.checked_sub(1) else {
-            return self.numbers.choose(&mut self.random).cloned().unwrap_or(format!("({constant} as u32)"));
+            return self
+                .numbers
+                .choose(&mut self.random)
+                .cloned()
+                .unwrap_or(format!("({constant} as u32)"));
         };
         match self.random.random_range(0..8) {
             0 | 1 => self.number(0),

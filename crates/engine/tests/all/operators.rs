@@ -1,13 +1,13 @@
 //! Real shares: five of seven operators, with sealed bids, triples, proofs and pads.
 
 use crate::generator::Generator;
-use bulkhead_engine::{Batch, Cleared, Engine};
+use bulkhead_engine::{Batch, ClearedAuction, Engine};
 use bulkhead_host::Host;
-use bulkhead_joint::{Computation, Config, Sink};
+use bulkhead_mpc_core::{Evidence, PadCache, PadKeys, Rows, Seeds, TripleLayout};
+use bulkhead_mpc_net::{Computation, Config, Sink};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Party, Roster, SecretKey, Window};
-use bulkhead_sharing::{Evidence, PadBook, PadKeys, Rows, Seeds, Shape};
 use bulkhead_simulator::Simulation;
-use bulkhead_workload::{Arbitrary, Line, Workload, compare, evaluate};
+use bulkhead_workload::{Arbitrary, ResultRow, Workload, compare, evaluate};
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc, future::join_all};
 use std::sync::Arc;
@@ -37,13 +37,22 @@ struct Operators {
 
 impl Operators {
     fn new(host: Host) -> Self {
-        let keys = (0..7).map(|seed| SecretKey::from_seed(&[seed; 32])).collect();
-        let seeds = Seeds::dealt(Digest::ZERO, Committee::Seven, 0, 1).into_iter().map(Arc::new).collect();
+        let keys = (0..7)
+            .map(|seed| SecretKey::from_seed(&[seed; 32]))
+            .collect();
+        let seeds = Seeds::dealt(Digest::ZERO, Committee::Seven, 0, 1)
+            .into_iter()
+            .map(Arc::new)
+            .collect();
         Self { host, keys, seeds }
     }
 
     fn pad_keys(&self, party: Party) -> PadKeys {
-        let answers: Vec<_> = self.seeds.iter().map(|seeds| seeds.pad_keys(0, party)).collect();
+        let answers: Vec<_> = self
+            .seeds
+            .iter()
+            .map(|seeds| seeds.pad_keys(0, party))
+            .collect();
         PadKeys::agreed(Committee::Seven, Committee::Seven.operators().zip(&answers)).unwrap()
     }
 
@@ -51,13 +60,20 @@ impl Operators {
     fn deal(&self, engine: &Engine, plain: &Batch) -> Vec<Batch> {
         let mut batches = vec![plain.clone(); PRESENT];
         for (input, bids) in plain.inputs.iter().enumerate() {
-            let (length, mut tables) = (engine.sizes(input).sealed_bytes, vec![Rows::default(); PRESENT]);
+            let (length, mut tables) = (
+                engine.sizes(input).ciphertext_bytes,
+                vec![Rows::default(); PRESENT],
+            );
             for (row, &sender) in bids.senders.iter().enumerate() {
-                let (header, mut sealed) =
-                    (Digest::of("header", &(input, row)), bids.sealed[0][row * length..][..length].to_vec());
-                self.pad_keys(sender).seal(&header, &mut sealed);
+                let (header, mut sealed) = (
+                    Digest::of("header", &(input, row)),
+                    bids.sealed[0][row * length..][..length].to_vec(),
+                );
+                self.pad_keys(sender).encrypt(&header, &mut sealed);
                 for (seeds, table) in self.seeds.iter().zip(&mut tables) {
-                    seeds.pad_shares(0, sender).share_sheet(&header, &sealed, table);
+                    seeds
+                        .pad_shares(0, sender)
+                        .share_sheet(&header, &sealed, table);
                 }
             }
             batches
@@ -68,13 +84,20 @@ impl Operators {
         batches
     }
 
-    async fn clear(&self, engine: &Engine, plain: &Batch) -> Vec<Cleared> {
-        let roster =
-            Roster::new(Digest::ZERO, self.keys.iter().map(|key| key.public().clone()).collect()).unwrap();
+    async fn clear(&self, engine: &Engine, plain: &Batch) -> Vec<ClearedAuction> {
+        let roster = Roster::new(
+            Digest::ZERO,
+            self.keys.iter().map(|key| key.public().clone()).collect(),
+        )
+        .unwrap();
         let (frames, mut post) = mpsc::unbounded();
         let start = |(key, seeds): (&SecretKey, &Arc<Seeds>)| {
-            let (host, roster, key, shard) =
-                (self.host.clone(), roster.clone(), key.clone(), plain.window.shard(0));
+            let (host, roster, key, shard) = (
+                self.host.clone(),
+                roster.clone(),
+                key.clone(),
+                plain.window.shard(0),
+            );
             let config = Config {
                 host,
                 roster,
@@ -82,16 +105,29 @@ impl Operators {
                 seeds: seeds.clone(),
                 shard,
                 serial: Default::default(),
-                shape: Shape::SMALL,
-                cursor: bulkhead_sharing::StockCursor::founding(shard.window),
+                shape: TripleLayout::SMALL,
+                cursor: bulkhead_mpc_core::StockCursor::founding(shard.window),
                 products_max: u64::MAX,
-                network: bulkhead_joint::Network::LOCAL,
+                network: bulkhead_mpc_net::Network::LOCAL,
                 prefix: Bytes::new(),
                 spool: bulkhead_host::Spool::in_memory(),
             };
-            Computation::start(config, None, Post { from: seeds.operator(), frames: frames.clone() })
+            Computation::start(
+                config,
+                None,
+                Post {
+                    from: seeds.operator(),
+                    frames: frames.clone(),
+                },
+            )
         };
-        let computations: Arc<[_]> = self.keys.iter().zip(&self.seeds).take(PRESENT).map(start).collect();
+        let computations: Arc<[_]> = self
+            .keys
+            .iter()
+            .zip(&self.seeds)
+            .take(PRESENT)
+            .map(start)
+            .collect();
         let addressees = computations.clone();
         let _postman = self.host.spawn(async move {
             while let Some((from, to, frame)) = post.next().await {
@@ -104,36 +140,67 @@ impl Operators {
 
         let previous = plain.window.previous(engine.interface().stages.len() as u8);
         let run = |((computation, seeds), batch): ((&Computation, &Arc<Seeds>), Batch)| {
-            let (pads, engine) = (Arc::new(PadBook::new(seeds.clone(), 0)), engine.clone());
+            let (pads, engine) = (Arc::new(PadCache::new(seeds.clone(), 0)), engine.clone());
             let mut streams = computation
-                .evaluate(Digest::ZERO, pads, previous.map(|window| seeds.carry_pads(window)))
+                .evaluate(
+                    Digest::ZERO,
+                    pads,
+                    previous.map(|window| seeds.carry_pads(window)),
+                )
                 .unwrap();
-            self.host.spawn_heavy(async move { engine.clear(&batch, &mut streams[0]).await.unwrap() })
+            self.host
+                .spawn_heavy(async move { engine.clear(&batch, &mut streams[0]).await.unwrap() })
         };
-        let mut views =
-            join_all(computations.iter().zip(&self.seeds).zip(self.deal(engine, plain)).map(run)).await;
-        assert!(views.iter().all(|view| *view == views[0]), "every operator gets the same bytes");
+        let mut views = join_all(
+            computations
+                .iter()
+                .zip(&self.seeds)
+                .zip(self.deal(engine, plain))
+                .map(run),
+        )
+        .await;
+        assert!(
+            views.iter().all(|view| *view == views[0]),
+            "every operator gets the same bytes"
+        );
         views.remove(0)
     }
 
-    async fn play(&self, engine: &Engine, workload: &Workload) -> Vec<Line> {
+    async fn play(&self, engine: &Engine, workload: &Workload) -> Vec<ResultRow> {
         let (interface, mut lines, mut carries) = (&workload.interface, Vec::new(), Vec::new());
         for round in 0..workload.rounds {
-            let mut of_round: Vec<_> =
-                workload.listings(round).iter().map(|listing| Line::new(round, listing.auction)).collect();
-            for window in
-                (0..interface.stages.len() as u8).map(|stage| Window { deployment: 0, round, stage })
-            {
+            let mut of_round: Vec<_> = workload
+                .listings(round)
+                .iter()
+                .map(|listing| ResultRow::new(round, listing.auction))
+                .collect();
+            for window in (0..interface.stages.len() as u8).map(|stage| Window {
+                deployment: 0,
+                round,
+                stage,
+            }) {
                 let mut batch = engine.batch_of(workload, window).unwrap();
                 // With two rounds, no key that is left over comes back.
-                engine.hand_out(std::mem::take(&mut carries), &mut batch.auctions).unwrap();
-                for ((cleared, auction), line) in
-                    self.clear(engine, &batch).await.into_iter().zip(&batch.auctions).zip(&mut of_round)
+                engine
+                    .hand_out(std::mem::take(&mut carries), &mut batch.auctions)
+                    .unwrap();
+                for ((cleared, auction), line) in self
+                    .clear(engine, &batch)
+                    .await
+                    .into_iter()
+                    .zip(&batch.auctions)
+                    .zip(&mut of_round)
                 {
                     let unmask = |party, bytes: &mut [u8]| {
-                        self.pad_keys(party).open_output(window, auction.number, bytes)
+                        self.pad_keys(party)
+                            .open_output(window, auction.number, bytes)
                     };
-                    line.record(interface, engine.verdict(window, auction, cleared.outcome, unmask).unwrap());
+                    line.record(
+                        interface,
+                        engine
+                            .verdict(window, auction, cleared.outcome, unmask)
+                            .unwrap(),
+                    );
                     carries.push(cleared.carry);
                 }
             }
@@ -147,11 +214,23 @@ impl Operators {
 fn five_operators_give_the_central_results() {
     for seed in 0..8 {
         let engine = Engine::new(Arc::new(Generator::program(seed)));
-        let engine = if seed % 2 == 0 { engine } else { engine.with_shape(bulkhead_engine::Shape::WIDEST) };
-        let workload =
-            Arbitrary { seed, equivocate: 0.02, ..Arbitrary::default() }.generate(engine.interface());
+        let engine = if seed % 2 == 0 {
+            engine
+        } else {
+            engine.with_shape(bulkhead_engine::CostModel::WIDEST)
+        };
+        let workload = Arbitrary {
+            seed,
+            equivocate: 0.02,
+            ..Arbitrary::default()
+        }
+        .generate(engine.interface());
         let lines = Simulation::new(seed)
             .run(async |world| Operators::new(world.host()).play(&engine, &workload).await);
-        assert_eq!(compare(&evaluate(&engine.program().program, &workload, 0), &lines), [], "seed {seed}");
+        assert_eq!(
+            compare(&evaluate(&engine.program().program, &workload, 0), &lines),
+            [],
+            "seed {seed}"
+        );
     }
 }

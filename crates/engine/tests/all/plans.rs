@@ -1,16 +1,17 @@
 //! Nothing that is published may depend on the circuits, or on how auctions are dealt into batches.
 //!
-//! A window is computed a second time if its deployment moves to other circuits meanwhile. The pads on private
-//! outputs and on carries are the same both times, so two different results would put one pad on two values.
+//! A window is computed a second time if its deployment moves to other circuits meanwhile. The pads
+//! on private outputs and on carries are the same both times, so two different results would put
+//! one pad on two values.
 
 use crate::{
     examples::{engine, folder, programs},
     generator::Generator,
 };
 use bulkhead_compiler::Compiled;
-use bulkhead_engine::{Cleared, Engine, Shape, rehearse};
+use bulkhead_engine::{ClearedAuction, CostModel, Engine, rehearse};
+use bulkhead_mpc_core::PlaintextBackend;
 use bulkhead_primitives::{Digest, Window};
-use bulkhead_sharing::InTheClear;
 use bulkhead_workload::{Arbitrary, Workload};
 use futures::executor::block_on;
 use std::{collections::BTreeSet, sync::Arc};
@@ -39,24 +40,35 @@ program draws(lot: u8) {
     output drawn to all = declassify drawn to {read: all};
 }";
 
-/// Every window's endings, byte for byte, when each batch has so many auctions and a stream of its own.
-fn endings(engine: &Engine, workload: &Workload, batch_size: usize) -> Vec<Cleared> {
+/// Every window's endings, byte for byte, when each batch has so many auctions and a stream of its
+/// own.
+fn endings(engine: &Engine, workload: &Workload, batch_size: usize) -> Vec<ClearedAuction> {
     let mut all = Vec::new();
     let mut carries = Vec::new();
     let mut windows = 0;
     for round in 0..workload.rounds {
         for stage in 0..engine.interface().stages.len() as u8 {
-            let window = Window { deployment: 0, round, stage };
+            let window = Window {
+                deployment: 0,
+                round,
+                stage,
+            };
             let mut whole = engine.batch_of(workload, window).unwrap();
-            engine.hand_out(std::mem::take(&mut carries), &mut whole.auctions).unwrap();
-            for (listings, auctions) in
-                workload.listings(round).chunks(batch_size).zip(whole.auctions.chunks(batch_size))
+            engine
+                .hand_out(std::mem::take(&mut carries), &mut whole.auctions)
+                .unwrap();
+            for (listings, auctions) in workload
+                .listings(round)
+                .chunks(batch_size)
+                .zip(whole.auctions.chunks(batch_size))
             {
                 let mut part = workload.keeping(|_| true);
                 part.auctions = listings.to_vec();
                 let mut batch = engine.batch_of(&part, window).unwrap();
                 batch.auctions = auctions.to_vec();
-                for cleared in block_on(engine.clear(&batch, &mut InTheClear::new(windows))).unwrap() {
+                for cleared in
+                    block_on(engine.clear(&batch, &mut PlaintextBackend::new(windows))).unwrap()
+                {
                     carries.push(cleared.carry.clone());
                     all.push(cleared);
                 }
@@ -68,15 +80,28 @@ fn endings(engine: &Engine, workload: &Workload, batch_size: usize) -> Vec<Clear
 }
 
 fn workload(engine: &Engine, seed: u64) -> Workload {
-    let plan = Arbitrary { rounds: 2, auctions: 5, members: 3, seed, ..Arbitrary::default() };
+    let plan = Arbitrary {
+        rounds: 2,
+        auctions: 5,
+        members: 3,
+        seed,
+        ..Arbitrary::default()
+    };
     plan.generate(engine.interface())
 }
 
 fn assert_plans_agree(name: &str, engine: &Engine, workload: &Workload) {
-    let expected = endings(&engine.clone().with_shape(Shape::SMALL), workload, usize::MAX);
-    for (shape, batch_size) in [(Shape::SHALLOW, 1), (Shape::wide(2_000_000, 2), 2)] {
+    let expected = endings(
+        &engine.clone().with_shape(CostModel::SMALL),
+        workload,
+        usize::MAX,
+    );
+    for (shape, batch_size) in [(CostModel::SHALLOW, 1), (CostModel::wide(2_000_000, 2), 2)] {
         let found = endings(&engine.clone().with_shape(shape), workload, batch_size);
-        assert!(found == expected, "{name} ends otherwise with {shape:?}, in batches of {batch_size}");
+        assert!(
+            found == expected,
+            "{name} ends otherwise with {shape:?}, in batches of {batch_size}"
+        );
     }
 }
 
@@ -115,22 +140,34 @@ fn random_programs_end_the_same_under_every_plan() {
     }
 }
 
-/// The hash of the circuits cannot tell a retuning from a change of results. A release of the second kind must
-/// refuse the deployments that are running, which raising the version brings about. A change to these rules or to
-/// their workloads calls only for a new fingerprint.
+/// The hash of the circuits cannot tell a retuning from a change of results. A release of the
+/// second kind must refuse the deployments that are running, which raising the version brings
+/// about. A change to these rules or to their workloads calls only for a new fingerprint.
 #[test]
 fn results_and_carries_change_only_with_the_version_of_compiled_programs() {
     let mut sources = vec![DRAWS.to_owned()];
-    for name in ["lane", "capacity", "market", "tender", "budget", "best_and_final", "business/dock_slots"] {
+    for name in [
+        "lane",
+        "capacity",
+        "market",
+        "tender",
+        "budget",
+        "best_and_final",
+        "business/dock_slots",
+    ] {
         sources.push(crate::examples::rule(name));
     }
     let mut all = Vec::new();
     for source in sources {
         let engine = engine(&source, false);
-        for Cleared { outcome, carry } in endings(&engine, &workload(&engine, 2), usize::MAX) {
+        for ClearedAuction { outcome, carry } in endings(&engine, &workload(&engine, 2), usize::MAX)
+        {
             all.push((outcome, carry));
         }
     }
     let fingerprint = Digest::of("endings", &all).to_string();
-    assert_eq!((Compiled::VERSION, &fingerprint[..16]), (16, "d4e5a30ef342afb7"));
+    assert_eq!(
+        (Compiled::VERSION, &fingerprint[..16]),
+        (16, "d4e5a30ef342afb7")
+    );
 }

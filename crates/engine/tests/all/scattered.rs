@@ -1,14 +1,15 @@
 //! A committee of one whose shares fill all three planes.
 //!
-//! With `InTheClear`, two planes stay zero, and a gate that mishandles them goes unseen. Here a bit is the XOR of
-//! its three planes, which obeys the same linear rules as a real share, and every fresh share is random.
+//! With `PlaintextBackend`, two planes stay zero, and a gate that mishandles them goes unseen. Here
+//! a bit is the XOR of its three planes, which obeys the same linear rules as a real share, and
+//! every fresh share is random.
 
+use bulkhead_mpc_core::{Gates, Layer, MpcBackend, Outcome, PlaintextBackend, Shares, WhichCarry};
 use bulkhead_primitives::{AuctionId, Digest, Party};
-use bulkhead_sharing::{Carry, Gates, InTheClear, Joint, Layer, Outcome, Shares};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 pub struct Scattered {
-    pub plain: InTheClear,
+    pub plain: PlaintextBackend,
     /// The length of every call so far, and what each opening revealed.
     pub transcript: Vec<(usize, Vec<u64>)>,
     rng: StdRng,
@@ -16,7 +17,11 @@ pub struct Scattered {
 
 impl Scattered {
     pub fn new(window: u64) -> Self {
-        Self { plain: InTheClear::new(window), transcript: Vec::new(), rng: StdRng::seed_from_u64(window) }
+        Self {
+            plain: PlaintextBackend::new(window),
+            transcript: Vec::new(),
+            rng: StdRng::seed_from_u64(window),
+        }
     }
 
     pub fn unmask(&self, recipient: Party, auction: AuctionId, bytes: &mut [u8]) {
@@ -53,9 +58,12 @@ fn gather(shares: &Shares) -> Shares {
     )
 }
 
-impl Joint for Scattered {
+impl MpcBackend for Scattered {
     async fn exchange(&mut self, layer: Layer) -> Outcome {
-        let mut plain = Layer { gates: Vec::new(), reveal: gather(&layer.reveal) };
+        let mut plain = Layer {
+            gates: Vec::new(),
+            reveal: gather(&layer.reveal),
+        };
         for Gates { template, inputs } in layer.gates {
             let inputs: Vec<_> = inputs.iter().map(gather).collect();
             self.transcript.push((inputs[0].words(), Vec::new()));
@@ -63,7 +71,8 @@ impl Joint for Scattered {
         }
         let mut outcome = self.plain.exchange(plain).await;
         if !outcome.revealed.is_empty() {
-            self.transcript.push((outcome.revealed.len(), outcome.revealed.clone()));
+            self.transcript
+                .push((outcome.revealed.len(), outcome.revealed.clone()));
         }
         for output in outcome.outputs.iter_mut().flatten() {
             *output = self.scatter(std::mem::take(output));
@@ -77,12 +86,14 @@ impl Joint for Scattered {
     }
 
     fn add_output_pad(&mut self, recipient: Party, auction: AuctionId, mut to: [&mut [u8]; 3]) {
-        self.plain.add_output_pad(recipient, auction, to.each_mut().map(|plane| &mut **plane));
+        self.plain
+            .add_output_pad(recipient, auction, to.each_mut().map(|plane| &mut **plane));
         self.scatter_bytes(to);
     }
 
-    fn add_carry_pad(&mut self, which: Carry, number: u64, mut to: [&mut [u8]; 3]) {
-        self.plain.add_carry_pad(which, number, to.each_mut().map(|plane| &mut **plane));
+    fn add_carry_pad(&mut self, which: WhichCarry, number: u64, mut to: [&mut [u8]; 3]) {
+        self.plain
+            .add_carry_pad(which, number, to.each_mut().map(|plane| &mut **plane));
         self.scatter_bytes(to);
     }
 }

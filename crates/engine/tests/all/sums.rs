@@ -1,7 +1,7 @@
 //! Sums, running totals and searches over ragged lists, against the central interpreter.
 
 use crate::{examples::engine, scattered::Scattered};
-use bulkhead_engine::{Shape, rehearse, rehearse_with};
+use bulkhead_engine::{CostModel, rehearse, rehearse_with};
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 
 pub fn program(answer: &str) -> String {
@@ -19,23 +19,35 @@ pub fn program(answer: &str) -> String {
 }
 
 /// From the fewest ANDs to the fewest layers. Between them, digits and groups have every width.
-fn shapes() -> Vec<Shape> {
-    let narrow = [0, 400, 2_000, u64::MAX].map(Shape::narrow);
-    let wide = [0, 10_000, 100_000, 1_000_000, u64::MAX].map(|exchange| Shape::wide(exchange, 2));
+fn shapes() -> Vec<CostModel> {
+    let narrow = [0, 400, 2_000, u64::MAX].map(CostModel::narrow);
+    let wide =
+        [0, 10_000, 100_000, 1_000_000, u64::MAX].map(|exchange| CostModel::wide(exchange, 2));
     [&narrow[..], &wide].concat()
 }
 
 fn agrees_in_every_shape(answer: &str) {
     let source = program(answer);
     let central = bulkhead_language::lower(&source).unwrap();
-    for (seed, (auctions, members, slots)) in (0..).zip([(40, 2, 2), (12, 9, 9), (2, 40, 9), (3, 1, 1)]) {
+    for (seed, (auctions, members, slots)) in
+        (0..).zip([(40, 2, 2), (12, 9, 9), (2, 40, 9), (3, 1, 1)])
+    {
         let engine = engine(&source, seed == 1);
-        let plan = Arbitrary { rounds: 1, auctions, members, slots, seed, ..Arbitrary::default() };
+        let plan = Arbitrary {
+            rounds: 1,
+            auctions,
+            members,
+            slots,
+            seed,
+            ..Arbitrary::default()
+        };
         let workload = plan.generate(engine.interface());
         let expected = evaluate(&central, &workload, 0);
         for shape in shapes() {
             let engine = engine.clone().with_shape(shape);
-            let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().lines;
+            let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask)
+                .unwrap()
+                .lines;
             if let Some(difference) = compare(&expected, &lines).first() {
                 panic!("{answer}\nseed {seed}, {shape:?}:\n{difference}");
             }
@@ -60,8 +72,15 @@ fn sums_are_the_same_in_every_shape() {
 
 #[test]
 fn running_totals_are_the_same_in_every_shape() {
-    for amount in ["row.loads", "row.loads as u32", "row.loads as u12 | 0x109", "row.change as i16"] {
-        agrees_in_every_shape(&format!("rows.running_totals(|row| {amount}).map(|(_, total)| total)"));
+    for amount in [
+        "row.loads",
+        "row.loads as u32",
+        "row.loads as u12 | 0x109",
+        "row.change as i16",
+    ] {
+        agrees_in_every_shape(&format!(
+            "rows.running_totals(|row| {amount}).map(|(_, total)| total)"
+        ));
     }
 }
 
@@ -103,7 +122,8 @@ fn the_width_of_a_digit_does_not_change_the_key_that_is_found() {
     }
 }
 
-/// Here the totals do not rise with the key, so trying all values of a digit would find another key than bisection.
+/// Here the totals do not rise with the key, so trying all values of a digit would find another key
+/// than bisection.
 #[test]
 fn nor_does_it_when_amounts_are_negative_or_outgrow_their_type() {
     agrees_in_every_shape("some.key_reaching(3, |row| row.key, |row| row.change)");
@@ -115,15 +135,29 @@ fn nor_does_it_when_amounts_are_negative_or_outgrow_their_type() {
 fn a_slow_network_gets_sums_and_searches_in_few_exchanges() {
     for (answer, most) in [
         ("rows.sum_by(|row| row.key as u32 * 0x10001)", [13, 11]),
-        ("rows.key_reaching(wanted, |row| row.key, |row| row.loads)", [32, 23]),
+        (
+            "rows.key_reaching(wanted, |row| row.key, |row| row.loads)",
+            [32, 23],
+        ),
         ("rows.any(|row| row.luck == 0)", [10, 5]),
         ("some.last().map(|row| row.key)", [11, 7]),
     ] {
-        for (shape, most) in [Shape::SHALLOW, Shape::WIDEST].into_iter().zip(most) {
+        for (shape, most) in [CostModel::SHALLOW, CostModel::WIDEST]
+            .into_iter()
+            .zip(most)
+        {
             let engine = engine(&program(answer), false).with_shape(shape);
-            let plan = Arbitrary { rounds: 1, auctions: 4, members: 40, slots: 9, ..Arbitrary::default() };
-            let exchanges =
-                rehearse(&engine, &plan.generate(engine.interface())).unwrap().joints[0].exchanges;
+            let plan = Arbitrary {
+                rounds: 1,
+                auctions: 4,
+                members: 40,
+                slots: 9,
+                ..Arbitrary::default()
+            };
+            let exchanges = rehearse(&engine, &plan.generate(engine.interface()))
+                .unwrap()
+                .joints[0]
+                .exchanges;
             assert!(exchanges <= most, "{answer}, {shape:?}: {exchanges}");
         }
     }

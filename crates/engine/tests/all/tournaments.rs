@@ -1,7 +1,7 @@
 //! Tournaments whose levels are played at once, against the central interpreter.
 
 use crate::{examples::engine, scattered::Scattered};
-use bulkhead_engine::{Shape, rehearse, rehearse_with};
+use bulkhead_engine::{CostModel, rehearse, rehearse_with};
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 
 /// Keys are narrow, so that many are equal, and the sender and slot show which row was taken.
@@ -43,20 +43,34 @@ fn every_shape_chooses_the_same_rows() {
         "few.min_of_each_sender(|offer| offer.price).smallest(2, |offer| offer.score)",
         "(some.first(), few.last())",
     ];
-    for source in CHOICES.map(|(choice, _)| choice).into_iter().chain(others).map(program) {
+    for source in CHOICES
+        .map(|(choice, _)| choice)
+        .into_iter()
+        .chain(others)
+        .map(program)
+    {
         let central = bulkhead_language::lower(&source).unwrap();
-        for (seed, (auctions, members, slots)) in (0..).zip([(40, 3, 2), (12, 9, 9), (1, 40, 9), (3, 2, 100)])
+        for (seed, (auctions, members, slots)) in
+            (0..).zip([(40, 3, 2), (12, 9, 9), (1, 40, 9), (3, 2, 100)])
         {
             let engine = engine(&source, seed == 1);
-            let plan = Arbitrary { rounds: 1, auctions, members, slots, seed, ..Arbitrary::default() };
+            let plan = Arbitrary {
+                rounds: 1,
+                auctions,
+                members,
+                slots,
+                seed,
+                ..Arbitrary::default()
+            };
             let workload = plan.generate(engine.interface());
             let expected = evaluate(&central, &workload, 0);
-            let narrow = [0, 30, 100, 300, 1_000, u64::MAX].map(Shape::narrow);
-            let wide = [500, 5_000, 50_000, u64::MAX].map(|exchange| Shape::wide(exchange, 2));
+            let narrow = [0, 30, 100, 300, 1_000, u64::MAX].map(CostModel::narrow);
+            let wide = [500, 5_000, 50_000, u64::MAX].map(|exchange| CostModel::wide(exchange, 2));
             for shape in narrow.into_iter().chain(wide) {
                 let engine = engine.clone().with_shape(shape);
-                let lines =
-                    rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().lines;
+                let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask)
+                    .unwrap()
+                    .lines;
                 if let Some(difference) = compare(&expected, &lines).first() {
                     panic!("{source}\nseed {seed}, {shape:?}:\n{difference}");
                 }
@@ -68,9 +82,18 @@ fn every_shape_chooses_the_same_rows() {
 #[test]
 fn heats_take_fewer_exchanges_than_pairs() {
     for (choice, in_pairs) in CHOICES {
-        let engine = engine(&program(choice), false).with_shape(Shape::SHALLOW);
-        let plan = Arbitrary { rounds: 1, auctions: 12, members: 9, slots: 9, ..Arbitrary::default() };
-        let exchanges = rehearse(&engine, &plan.generate(engine.interface())).unwrap().joints[0].exchanges;
+        let engine = engine(&program(choice), false).with_shape(CostModel::SHALLOW);
+        let plan = Arbitrary {
+            rounds: 1,
+            auctions: 12,
+            members: 9,
+            slots: 9,
+            ..Arbitrary::default()
+        };
+        let exchanges = rehearse(&engine, &plan.generate(engine.interface()))
+            .unwrap()
+            .joints[0]
+            .exchanges;
         assert!(exchanges < in_pairs, "{choice}: {exchanges}");
     }
 }

@@ -1,5 +1,5 @@
-//! Commonware's runtime traits over a [`Host`], so that its journals and its consensus engine run on
-//! the same clock, disk and threads as the rest of a node, also in the simulator.
+//! Commonware's runtime traits over a [`Host`], so that its journals and its consensus engine run
+//! on the same clock, disk and threads as the rest of a node, also in the simulator.
 
 mod storage;
 mod supervision;
@@ -25,8 +25,8 @@ use supervision::Branch;
 
 /// A place in a tree of tasks. When a task ends or is aborted, so are all those spawned below it.
 ///
-/// Metrics are counted but not collected. Dropping a [`Handle`] lets its task run on, unless the handle
-/// was being awaited: then the task is aborted.
+/// Metrics are counted but not collected. Dropping a [`Handle`] lets its task run on, unless the
+/// handle was being awaited: then the task is aborted.
 pub struct Context {
     host: Host,
     name: Name,
@@ -83,10 +83,14 @@ impl Supervisor for Context {
 
 impl Spawner for Context {
     fn shared(self, blocking: bool) -> Self {
-        Self { heavy: blocking, ..self }
+        Self {
+            heavy: blocking,
+            ..self
+        }
     }
 
-    /// No task gets a thread to itself. One that asks for it wants to be prompt, as light tasks are.
+    /// No task gets a thread to itself. One that asks for it wants to be prompt, as light tasks
+    /// are.
     fn dedicated(self) -> Self {
         self.shared(false)
     }
@@ -100,14 +104,23 @@ impl Spawner for Context {
         let (host, branch, heavy) = (self.host.clone(), self.branch.clone(), self.heavy);
         (self.branch, self.heavy) = (branch.fork(), false);
         let (task, handle) = branch.supervise(Box::pin(work(self)));
-        if heavy { host.spawn_heavy(task) } else { host.spawn(task) }.detach();
+        if heavy {
+            host.spawn_heavy(task)
+        } else {
+            host.spawn(task)
+        }
+        .detach();
         handle
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
         let stopped = self.stopper.lock().stop(value);
         let outcome = match timeout {
-            Some(span) => self.host.timeout(span, stopped).await.ok_or(Error::Timeout)?,
+            Some(span) => self
+                .host
+                .timeout(span, stopped)
+                .await
+                .ok_or(Error::Timeout)?,
             None => stopped.await,
         };
         outcome.map_err(|_| Error::Closed)
@@ -119,7 +132,12 @@ impl Spawner for Context {
 }
 
 impl Metrics for Context {
-    fn register<N: Into<String>, H: Into<String>, M: Metric>(&self, _: N, _: H, metric: M) -> Registered<M> {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(
+        &self,
+        _: N,
+        _: H,
+        metric: M,
+    ) -> Registered<M> {
         Registered::detached(metric)
     }
 
@@ -138,8 +156,12 @@ impl Clock for Context {
         self.host.sleep(span)
     }
 
-    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
-        self.host.sleep(deadline.duration_since(self.current()).unwrap_or_default())
+    fn sleep_until(
+        &self,
+        deadline: SystemTime,
+    ) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.host
+            .sleep(deadline.duration_since(self.current()).unwrap_or_default())
     }
 }
 

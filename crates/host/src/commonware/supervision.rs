@@ -31,7 +31,10 @@ impl Branch {
         let mut growth = self.growth.lock();
         let fork = Arc::new(Self {
             _parent: Some(self.clone()),
-            growth: Mutex::new(Growth { cut: growth.cut, ..Growth::default() }),
+            growth: Mutex::new(Growth {
+                cut: growth.cut,
+                ..Growth::default()
+            }),
         });
         if growth.forks.len() == growth.forks.capacity() {
             growth.forks.retain(|fork| fork.strong_count() > 0);
@@ -41,9 +44,19 @@ impl Branch {
     }
 
     fn cut(&self) {
-        let growth = std::mem::replace(&mut *self.growth.lock(), Growth { cut: true, ..Growth::default() });
+        let growth = std::mem::replace(
+            &mut *self.growth.lock(),
+            Growth {
+                cut: true,
+                ..Growth::default()
+            },
+        );
         growth.task.iter().for_each(AbortHandle::abort);
-        growth.forks.iter().filter_map(Weak::upgrade).for_each(|fork| fork.cut());
+        growth
+            .forks
+            .iter()
+            .filter_map(Weak::upgrade)
+            .for_each(|fork| fork.cut());
     }
 
     /// Ties `work` to this branch. Gives the task to run and the handle on it.
@@ -67,9 +80,10 @@ impl Branch {
         (task, self.handle(value))
     }
 
-    /// Outside Commonware a handle can only be made from a future, and aborting such a handle does no
-    /// more than wake whoever polled it last. So the first poll is ours, with a waker that cuts the
-    /// branch. Once somebody else has polled, their waker is in its place, and we cut when they let go.
+    /// Outside Commonware a handle can only be made from a future, and aborting such a handle does
+    /// no more than wake whoever polled it last. So the first poll is ours, with a waker that cuts
+    /// the branch. Once somebody else has polled, their waker is in its place, and we cut when they
+    /// let go.
     fn handle<T: Send + 'static>(self: Arc<Self>, value: oneshot::Receiver<T>) -> Handle<T> {
         let waker = Waker::from(self.clone());
         let mut handle = Handle::from_future(async move {

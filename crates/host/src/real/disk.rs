@@ -14,7 +14,8 @@ use std::{
 };
 use tokio::runtime::Handle;
 
-/// The threads on which calls to the disk block. Nothing else runs on them, so no flush waits behind other work.
+/// The threads on which calls to the disk block. Nothing else runs on them, so no flush waits
+/// behind other work.
 #[derive(Clone)]
 pub struct DiskThreads(pub Handle);
 
@@ -40,8 +41,11 @@ impl Folder {
         call: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> Attempt<'_, T> {
         let path = self.root.as_ref().map(|root| root.join(folder));
-        self.threads
-            .run(move || call(&std::path::absolute(path.ok_or(io::Error::other("this host has no disk"))?)?))
+        self.threads.run(move || {
+            call(&std::path::absolute(
+                path.ok_or(io::Error::other("this host has no disk"))?,
+            )?)
+        })
     }
 }
 
@@ -53,14 +57,26 @@ impl Disk for Folder {
             make_folder(folder)?;
             let path = folder.join(name);
             let mut options = fs::File::options();
-            options.read(true).write(true).create(true).truncate(false).mode(0o600);
+            options
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .mode(0o600);
             let file = with_descriptor(|| options.open(&path))?;
             lock(&file)?;
-            // A process that was killed leaves writes that can be read, yet would not survive a power cut.
+            // A process that was killed leaves writes that can be read, yet would not survive a
+            // power cut.
             file.sync_all()?;
             folder.ancestors().take(2).try_for_each(sync_folder)?;
             let length = file.metadata()?.len();
-            Ok((Arc::new(OpenFile { file: Arc::new(file), threads }) as Arc<dyn File>, length))
+            Ok((
+                Arc::new(OpenFile {
+                    file: Arc::new(file),
+                    threads,
+                }) as Arc<dyn File>,
+                length,
+            ))
         })
     }
 
@@ -78,21 +94,32 @@ impl Disk for Folder {
     }
 
     fn folders(&self) -> Attempt<'_, Vec<String>> {
-        self.at("", |root| make_folder(root).and_then(|()| entries(root, fs::FileType::is_dir)))
+        self.at("", |root| {
+            make_folder(root).and_then(|()| entries(root, fs::FileType::is_dir))
+        })
     }
 
     fn scratch(&self) -> io::Result<Arc<dyn ScratchFile>> {
-        let root = self.root.as_ref().ok_or(io::Error::other("this host has no disk"))?;
+        let root = self
+            .root
+            .as_ref()
+            .ok_or(io::Error::other("this host has no disk"))?;
         Ok(Arc::new(Scratch::create(root)?))
     }
 }
 
-/// Waits while the process or the machine is out of file descriptors. That passes, and a disk error stops the node.
+/// Waits while the process or the machine is out of file descriptors. That passes, and a disk error
+/// stops the node.
 fn with_descriptor<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
     let mut has_warned = false;
     loop {
         match call() {
-            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+            Err(error)
+                if matches!(
+                    Errno::from_io_error(&error),
+                    Some(Errno::MFILE | Errno::NFILE)
+                ) =>
+            {
                 if !has_warned {
                     tracing::warn!(%error, "the disk waits for a file descriptor");
                     has_warned = true;
@@ -105,9 +132,14 @@ fn with_descriptor<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
 }
 
 fn make_folder(folder: &Path) -> io::Result<()> {
-    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else {
+        return Ok(());
+    };
     make_folder(parent)?;
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(folder)?;
     sync_folder(parent)
 }
 
@@ -136,7 +168,10 @@ fn lock(file: &fs::File) -> io::Result<()> {
             Err(TryLockError::Error(error)) => return Err(error),
         }
     }
-    Err(io::Error::new(io::ErrorKind::ResourceBusy, "it is open already, in this process or another"))
+    Err(io::Error::new(
+        io::ErrorKind::ResourceBusy,
+        "it is open already, in this process or another",
+    ))
 }
 
 struct OpenFile {

@@ -38,7 +38,8 @@ use tokio::{
     sync::{Notify, Semaphore},
 };
 
-/// How many threads each kind of task has. The disk and name lookups each have threads of their own besides.
+/// How many threads each kind of task has. The disk and name lookups each have threads of their own
+/// besides.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Threads {
     pub light: usize,
@@ -49,7 +50,10 @@ impl Default for Threads {
     /// For a process that has the machine to itself.
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(2, usize::from);
-        Self { light: (cores / 2).clamp(2, 8), heavy: cores }
+        Self {
+            light: (cores / 2).clamp(2, 8),
+            heavy: cores,
+        }
     }
 }
 
@@ -84,7 +88,9 @@ impl Runtime {
             started: std::time::Instant::now(),
             origin: Instant::LONG_AGO + since_1970(),
         };
-        let disk = runtime::Builder::new_current_thread().thread_name("disk").build()?;
+        let disk = runtime::Builder::new_current_thread()
+            .thread_name("disk")
+            .build()?;
         let network = network::Internet {
             names: names::Names::new(resolver),
             sockets: sockets::Sockets::new(open_file_limit() / 4 * 3),
@@ -101,14 +107,18 @@ impl Runtime {
         })
     }
 
-    /// Has each heavy thread call `tidy` whenever it has run out of work for a while. Only the first is kept.
+    /// Has each heavy thread call `tidy` whenever it has run out of work for a while. Only the
+    /// first is kept.
     pub fn on_idle(&self, tidy: fn()) {
         self.scheduler.heavy.on_idle.set(tidy).ok();
     }
 
-    /// Lets as many busy bidders' links move to QUIC as this much memory can hold. Until it is called, none does.
+    /// Lets as many busy bidders' links move to QUIC as this much memory can hold. Until it is
+    /// called, none does.
     pub fn allow_quic_from_bidders(&self, memory_bytes: usize) {
-        self.network.bidders_room.add_permits(memory_bytes / quic::Profile::BIDDER_BYTES_MAX);
+        self.network
+            .bidders_room
+            .add_permits(memory_bytes / quic::Profile::BIDDER_BYTES_MAX);
     }
 
     /// A host that keeps its journals in `folder`, which is made when it is first needed.
@@ -122,8 +132,15 @@ impl Runtime {
     }
 
     fn host_on(&self, root: Option<PathBuf>) -> Host {
-        let disk = Arc::new(disk::Folder { root, threads: self.disk_threads.clone() });
-        Host::new(Backends { scheduler: self.scheduler.clone(), disk, network: self.network.clone() })
+        let disk = Arc::new(disk::Folder {
+            root,
+            threads: self.disk_threads.clone(),
+        });
+        Host::new(Backends {
+            scheduler: self.scheduler.clone(),
+            disk,
+            network: self.network.clone(),
+        })
     }
 
     /// Runs `main` on this thread, inside Tokio. If any task panics meanwhile, so does this call.
@@ -166,12 +183,15 @@ fn raise_open_file_limit() {
 /// How many files this process may have open. Making a [`Runtime`] raises it as far as is allowed.
 pub fn open_file_limit() -> usize {
     let limit = getrlimit(Resource::Nofile).current;
-    limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
+    limit
+        .and_then(|limit| limit.try_into().ok())
+        .unwrap_or(usize::MAX)
 }
 
 struct Threaded {
     started: std::time::Instant,
-    /// The monotonic clock starts from the wall clock, so that an echo from an earlier process passes for an old one.
+    /// The monotonic clock starts from the wall clock, so that an echo from an earlier process
+    /// passes for an old one.
     origin: Instant,
     light: runtime::Handle,
     heavy: Arc<HeavyPool>,

@@ -1,8 +1,9 @@
 //! Looking up host names, which other operators choose.
 //!
-//! The system's resolver blocks a thread, cannot be cancelled, and may take as long as the name's owner likes. So each
-//! lookup has a thread of its own, which nothing else ever needs, and each peer has only so many at once. A lookup keeps
-//! its place until the resolver returns, even if nobody waits for it any more.
+//! The system's resolver blocks a thread, cannot be cancelled, and may take as long as the name's
+//! owner likes. So each lookup has a thread of its own, which nothing else ever needs, and each
+//! peer has only so many at once. A lookup keeps its place until the resolver returns, even if
+//! nobody waits for it any more.
 
 use bulkhead_primitives::PublicKey;
 use parking_lot::Mutex;
@@ -37,11 +38,19 @@ pub struct Names {
 
 impl Names {
     pub fn new(resolver: Resolver) -> Arc<Self> {
-        Arc::new(Self { resolver, running: Mutex::default(), finished: Notify::new() })
+        Arc::new(Self {
+            resolver,
+            running: Mutex::default(),
+            finished: Notify::new(),
+        })
     }
 
     /// Where `address` is. The lookup counts against `peer`, who is said to be there.
-    pub async fn look_up(self: &Arc<Self>, address: &str, peer: &PublicKey) -> io::Result<Vec<SocketAddr>> {
+    pub async fn look_up(
+        self: &Arc<Self>,
+        address: &str,
+        peer: &PublicKey,
+    ) -> io::Result<Vec<SocketAddr>> {
         if let Ok(numeric) = address.parse() {
             return Ok(vec![numeric]);
         }
@@ -52,15 +61,24 @@ impl Names {
             }
             finished.await;
         };
-        let answer = answer.wait_for(Option::is_some).await.map_err(io::Error::other)?.clone();
+        let answer = answer
+            .wait_for(Option::is_some)
+            .await
+            .map_err(io::Error::other)?
+            .clone();
         answer.unwrap_or(Ok(Vec::new())).map_err(io::Error::other)
     }
 
     /// `None` if the peer has as many lookups running as it may.
-    fn join_or_start(self: &Arc<Self>, address: &str, peer: &PublicKey) -> io::Result<Option<Answer>> {
+    fn join_or_start(
+        self: &Arc<Self>,
+        address: &str,
+        peer: &PublicKey,
+    ) -> io::Result<Option<Answer>> {
         let mut running = self.running.lock();
         let lookups = running.entry(peer.clone()).or_default();
-        // All links to one worker share a lookup, so an honest operator's one dead name takes one place.
+        // All links to one worker share a lookup, so an honest operator's one dead name takes one
+        // place.
         if let Some(answer) = lookups.get(address) {
             return Ok(Some(answer.clone()));
         }
@@ -71,12 +89,14 @@ impl Names {
         let names = self.clone();
         let name = address.to_owned();
         let owner = peer.clone();
-        thread::Builder::new().name("lookup".into()).spawn(move || {
-            let found = (names.resolver)(&name).map_err(|error| error.to_string());
-            names.running.lock().entry(owner).or_default().remove(&name);
-            publish.send_replace(Some(found));
-            names.finished.notify_waiters();
-        })?;
+        thread::Builder::new()
+            .name("lookup".into())
+            .spawn(move || {
+                let found = (names.resolver)(&name).map_err(|error| error.to_string());
+                names.running.lock().entry(owner).or_default().remove(&name);
+                publish.send_replace(Some(found));
+                names.finished.notify_waiters();
+            })?;
         lookups.insert(address.into(), answer.clone());
         Ok(Some(answer))
     }

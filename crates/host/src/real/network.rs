@@ -35,7 +35,7 @@ const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// They are rare, since a gateway has thousands of idle links.
 const SILENCE_BEFORE_PROBES: Duration = Duration::from_secs(60);
 /// How long what was sent may go unacknowledged.
-pub const ACKNOWLEDGEMENT_PATIENCE: Duration = Duration::from_secs(15);
+pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Internet {
     pub names: Arc<Names>,
@@ -56,11 +56,19 @@ impl Internet {
 }
 
 impl Network for Internet {
-    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
+    fn listen<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+    ) -> Attempt<'a, Box<dyn Acceptor>> {
         Box::pin(async move {
             let addresses = self.names.look_up(address, key.public()).await?;
             let address = *addresses.first().ok_or(io::ErrorKind::AddrNotAvailable)?;
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            let socket = if address.is_ipv4() {
+                TcpSocket::new_v4()
+            } else {
+                TcpSocket::new_v6()
+            }?;
             socket.set_reuseaddr(true)?;
             socket.bind(address)?;
             let listener = socket.listen(STRANGERS_MAX as u32)?;
@@ -75,7 +83,7 @@ impl Network for Internet {
                     }
                 }
             }
-            Ok(Box::new(Door {
+            Ok(Box::new(TlsListener {
                 address: address.to_string(),
                 listener,
                 quic,
@@ -103,7 +111,8 @@ impl Network for Internet {
             let tls = tls::client(key, peer, kind).map_err(io::Error::other)?;
             let socket = Duplex(self.sockets.open(socket, Class::Dialled));
             let start = Instant::now();
-            let handshake = TlsConnector::from(tls.clone()).connect(ServerName::from(address.ip()), socket);
+            let handshake =
+                TlsConnector::from(tls.clone()).connect(ServerName::from(address.ip()), socket);
             let (Duplex(socket), session) = handshake.await?.into_inner();
             let round_trip = start.elapsed();
 
@@ -112,7 +121,12 @@ impl Network for Internet {
                 if profile == quic::Profile::Operator {
                     let transport = Transport::Tcp { congestion_control };
                     self.note_dialled(
-                        LinkReport { peer: peer.clone(), kind, round_trip, transport },
+                        LinkReport {
+                            peer: peer.clone(),
+                            kind,
+                            round_trip,
+                            transport,
+                        },
                         &link.upgrade,
                     );
                 }
@@ -122,9 +136,12 @@ impl Network for Internet {
                     let ticket = link.ticket;
                     link.upgrade.start(async move {
                         due.await;
-                        let called = Box::pin(dialler.call(address, tls, ticket, profile, round_trip)).await;
+                        let called =
+                            Box::pin(dialler.call(address, tls, ticket, profile, round_trip)).await;
                         called
-                            .inspect_err(|error| tracing::warn!(%address, %error, "a link stays on TCP"))
+                            .inspect_err(
+                                |error| tracing::warn!(%address, %error, "a link stays on TCP"),
+                            )
                             .ok()
                     });
                 }
@@ -137,7 +154,9 @@ impl Network for Internet {
     fn links(&self) -> Vec<LinkReport> {
         let mut reports = Vec::new();
         for (report, upgrade) in self.dialled.lock().iter() {
-            let Some(upgrade) = upgrade.upgrade() else { continue };
+            let Some(upgrade) = upgrade.upgrade() else {
+                continue;
+            };
             let mut report = report.clone();
             if let Some(path) = upgrade.path() {
                 report.round_trip = path.rtt;
@@ -153,8 +172,8 @@ impl Network for Internet {
     }
 }
 
-/// Within one machine nothing is lost, and the kernel's TCP costs less than QUIC does. The rest of 127.0.0.0/8 counts
-/// as remote, so that QUIC can be tried on one machine.
+/// Within one machine nothing is lost, and the kernel's TCP costs less than QUIC does. The rest of
+/// 127.0.0.0/8 counts as remote, so that QUIC can be tried on one machine.
 fn can_lose_packets(address: SocketAddr) -> bool {
     address.ip() != Ipv4Addr::LOCALHOST && address.ip() != Ipv6Addr::LOCALHOST
 }
@@ -171,20 +190,23 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     let is_remote = can_lose_packets(socket.peer_addr()?) || can_lose_packets(socket.local_addr()?);
     let socket = SockRef::from(socket);
-    // Unlike Cubic, BBR does not slow to a crawl over a few lost packets. The host may not allow it.
+    // Unlike Cubic, BBR does not slow to a crawl over a few lost packets. The host may not allow
+    // it.
     #[cfg(target_os = "linux")]
     if is_remote {
         socket.set_tcp_congestion(b"bbr").ok();
     }
     // Without this a connection backs off for minutes during a partition, and idles long after it.
     #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_PATIENCE))?;
+    socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
     socket.set_tcp_keepalive(
-        &TcpKeepalive::new().with_time(SILENCE_BEFORE_PROBES).with_interval(Duration::from_secs(2)),
+        &TcpKeepalive::new()
+            .with_time(SILENCE_BEFORE_PROBES)
+            .with_interval(Duration::from_secs(2)),
     )
 }
 
-struct Door {
+struct TlsListener {
     address: String,
     listener: TcpListener,
     quic: Option<Arc<quic::Listener>>,
@@ -194,7 +216,7 @@ struct Door {
     rest: Option<Pin<Box<Sleep>>>,
 }
 
-impl Door {
+impl TlsListener {
     fn poll_socket(&mut self, context: &mut Context) -> Poll<TcpStream> {
         loop {
             if let Some(rest) = &mut self.rest {
@@ -219,15 +241,16 @@ impl Door {
         let quic = self.quic.clone();
         self.handshakes.spawn(async move {
             tuned?;
-            let (Duplex(socket), session) =
-                timeout(HANDSHAKE_TIME_MAX, tls.accept(socket)).await??.into_inner();
+            let (Duplex(socket), session) = timeout(HANDSHAKE_TIME_MAX, tls.accept(socket))
+                .await??
+                .into_inner();
             let peer = tls::peer(&session).map_err(io::Error::other)?;
             Ok(stream::Established::new(peer, socket, session.into())?.split(quic))
         });
     }
 }
 
-impl Acceptor for Door {
+impl Acceptor for TlsListener {
     fn address(&self) -> String {
         self.address.clone()
     }
@@ -237,7 +260,9 @@ impl Acceptor for Door {
             match self.handshakes.poll_join_next(context) {
                 Poll::Ready(Some(Ok(Ok(connection)))) => return Poll::Ready(connection),
                 Poll::Ready(Some(Ok(Err(error)))) => tracing::debug!(%error, "a handshake failed"),
-                Poll::Ready(Some(Err(error))) => tracing::warn!(%error, "a handshake was cut short"),
+                Poll::Ready(Some(Err(error))) => {
+                    tracing::warn!(%error, "a handshake was cut short")
+                }
                 Poll::Ready(None) | Poll::Pending => {
                     let socket = ready!(self.poll_socket(context));
                     self.begin_handshake(socket);

@@ -1,4 +1,5 @@
-//! A port without TLS, for the monitor and the agent, whose callers prove nothing before they hold a descriptor.
+//! A port without TLS, for the monitor and the agent, whose callers prove nothing before they hold
+//! a descriptor.
 
 use super::{
     open_file_limit,
@@ -14,9 +15,13 @@ pub struct PlainListener {
 }
 
 impl PlainListener {
-    /// It never takes more than an eighth of the process's descriptors, which is half of what links leave.
+    /// It never takes more than an eighth of the process's descriptors, which is half of what links
+    /// leave.
     pub fn new(listener: TcpListener, connections_max: usize) -> Self {
-        Self { listener, sockets: Sockets::new(connections_max.min(open_file_limit() / 8)) }
+        Self {
+            listener,
+            sockets: Sockets::new(connections_max.min(open_file_limit() / 8)),
+        }
     }
 
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
@@ -26,7 +31,9 @@ impl PlainListener {
     pub async fn accept(&self) -> (Duplex, SocketAddr) {
         loop {
             match self.listener.accept().await {
-                Ok((stream, caller)) => return (Duplex(self.sockets.open(stream, Class::Stranger)), caller),
+                Ok((stream, caller)) => {
+                    return (Duplex(self.sockets.open(stream, Class::Stranger)), caller);
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     tokio::time::sleep(Duration::from_millis(100)).await;

@@ -1,10 +1,10 @@
 //! The threads of heavy tasks: one queue, first come first served.
 //!
-//! Tokio would not do here. It keeps a newly woken task on the waker's own thread, where it waits out
-//! that thread's long computation while other threads sleep.
+//! Tokio would not do here. It keeps a newly woken task on the waker's own thread, where it waits
+//! out that thread's long computation while other threads sleep.
 //!
-//! The thread that went to sleep last is woken first. Each thread has a heap and caches of its own, so work
-//! that needs four threads should keep finding the same four, however many there are.
+//! The thread that went to sleep last is woken first. Each thread has a heap and caches of its own,
+//! so work that needs four threads should keep finding the same four, however many there are.
 
 use async_task::Runnable;
 use parking_lot::Mutex;
@@ -35,8 +35,11 @@ struct Queue {
 
 impl HeavyPool {
     pub fn start(threads: usize, light: &Handle) -> io::Result<Arc<Self>> {
-        let pool =
-            Arc::new(Self { queue: Mutex::new(Some(Queue::default())), threads, on_idle: OnceLock::new() });
+        let pool = Arc::new(Self {
+            queue: Mutex::new(Some(Queue::default())),
+            threads,
+            on_idle: OnceLock::new(),
+        });
         for _ in 0..threads {
             let (pool, light) = (pool.clone(), light.clone());
             thread::Builder::new().name("heavy".into()).spawn(move || {
@@ -62,7 +65,10 @@ impl HeavyPool {
 
     pub fn stop(&self) {
         let abandoned = self.queue.lock().take();
-        abandoned.iter().flat_map(|queue| &queue.sleepers).for_each(Thread::unpark);
+        abandoned
+            .iter()
+            .flat_map(|queue| &queue.sleepers)
+            .for_each(Thread::unpark);
     }
 
     fn push(&self, task: Runnable) {
@@ -78,7 +84,11 @@ impl HeavyPool {
     }
 
     fn is_asleep(&self, thread: &Thread) -> bool {
-        self.queue.lock().iter().flat_map(|queue| &queue.sleepers).any(|sleeper| sleeper.id() == thread.id())
+        self.queue
+            .lock()
+            .iter()
+            .flat_map(|queue| &queue.sleepers)
+            .any(|sleeper| sleeper.id() == thread.id())
     }
 
     fn next(&self) -> Option<Runnable> {

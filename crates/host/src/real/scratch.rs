@@ -1,5 +1,5 @@
-//! A file without a name, encrypted under a key that is never stored. Shares may go into it, and no trace of them
-//! can be read from the disk once the process has ended.
+//! A file without a name, encrypted under a key that is never stored. Shares may go into it, and no
+//! trace of them can be read from the disk once the process has ended.
 
 use crate::backend::ScratchFile;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
@@ -28,9 +28,18 @@ impl Scratch {
         let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &*key).map_err(io::Error::other)?);
 
         let path = folder.join(format!("scratch-{}", hex::encode(name)));
-        let file = fs::File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
+        let file = fs::File::options()
+            .read(true)
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(&path)?;
         fs::remove_file(path)?;
-        Ok(Self { file, key, end: AtomicU64::new(0) })
+        Ok(Self {
+            file,
+            key,
+            end: AtomicU64::new(0),
+        })
     }
 }
 
@@ -57,7 +66,9 @@ impl ScratchFile for Scratch {
     fn read(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length + TAG_BYTES];
         self.file.read_exact_at(&mut bytes, offset)?;
-        let opened = self.key.open_in_place(nonce(offset), Aad::empty(), &mut bytes);
+        let opened = self
+            .key
+            .open_in_place(nonce(offset), Aad::empty(), &mut bytes);
         opened.map_err(|_| io::Error::other("the disk gave back other bytes than were written"))?;
         bytes.truncate(length);
         Ok(bytes)

@@ -1,11 +1,13 @@
 //! Sharing out the process's file descriptors.
 //!
-//! Callers may have three quarters of them, less those of the links that we dialled. The rest are for the disk, for
-//! name lookups and for plain HTTP, which therefore never run out because of a caller.
+//! Callers may have three quarters of them, less those of the links that we dialled. The rest are
+//! for the disk, for name lookups and for plain HTTP, which therefore never run out because of a
+//! caller.
 //!
-//! When the callers' share is used up, a new caller is not turned away, since a flood would then keep everybody out.
-//! It displaces an old one, by max-min fairness: of the [`Class`] that has the most sockets, the key that has the most
-//! loses its oldest. So a class keeps a third of the share against any flood, and a key as many as any other of its class.
+//! When the callers' share is used up, a new caller is not turned away, since a flood would then
+//! keep everybody out. It displaces an old one, by max-min fairness: of the [`Class`] that has the
+//! most sockets, the key that has the most loses its oldest. So a class keeps a third of the share
+//! against any flood, and a key as many as any other of its class.
 
 use bulkhead_primitives::PublicKey;
 use futures::task::AtomicWaker;
@@ -88,8 +90,12 @@ impl Table {
         } else {
             return None;
         };
-        // Among keys that have equally many, the earliest goes, so that a newcomer has time to do its business.
-        let of_class = self.owned.range((class, None)..).take_while(|(owner, _)| owner.0 == class);
+        // Among keys that have equally many, the earliest goes, so that a newcomer has time to do
+        // its business.
+        let of_class = self
+            .owned
+            .range((class, None)..)
+            .take_while(|(owner, _)| owner.0 == class);
         let (owner, sockets) =
             of_class.max_by_key(|(_, sockets)| (sockets.len(), Reverse(sockets.keys().next())))?;
         let oldest = *sockets.keys().next()?;
@@ -99,7 +105,10 @@ impl Table {
 
 impl Sockets {
     pub fn new(sockets_max: usize) -> Arc<Self> {
-        Arc::new(Self { sockets_max, table: Mutex::default() })
+        Arc::new(Self {
+            sockets_max,
+            table: Mutex::default(),
+        })
     }
 
     /// Counts a new socket, and closes another if that is needed to make room.
@@ -117,7 +126,8 @@ impl Sockets {
             outward: Half::new(outward),
         });
         table.insert((class, None), serial, Arc::downgrade(&socket));
-        // If we come to hold the last reference to the displaced socket, dropping it takes this lock.
+        // If we come to hold the last reference to the displaced socket, dropping it takes this
+        // lock.
         drop(table);
         if let Some(displaced) = displaced.and_then(|displaced| displaced.upgrade()) {
             tracing::debug!("closing a caller's connection to make room for another");
@@ -148,15 +158,18 @@ impl Socket {
     }
 
     pub fn poll_read(&self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        self.inward.poll(context, |half, context| half.poll_read(context, buffer))
+        self.inward
+            .poll(context, |half, context| half.poll_read(context, buffer))
     }
 
     pub fn poll_write(&self, context: &mut Context, pieces: &[IoSlice]) -> Poll<io::Result<usize>> {
-        self.outward.poll(context, |half, context| half.poll_write_vectored(context, pieces))
+        self.outward.poll(context, |half, context| {
+            half.poll_write_vectored(context, pieces)
+        })
     }
 
-    /// For a connection that carries nothing any more. Under a limit on unacknowledged data, Linux would end it as soon
-    /// as one keep-alive probe is lost.
+    /// For a connection that carries nothing any more. Under a limit on unacknowledged data, Linux
+    /// would end it as soon as one keep-alive probe is lost.
     pub fn forgive_lost_probes(&self) -> io::Result<()> {
         #[cfg(target_os = "linux")]
         if let Some(half) = &*self.outward.stream.lock() {
@@ -178,7 +191,10 @@ impl Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        self.sockets.table.lock().remove(self.owner.get_mut(), self.serial);
+        self.sockets
+            .table
+            .lock()
+            .remove(self.owner.get_mut(), self.serial);
     }
 }
 
@@ -190,7 +206,10 @@ struct Half<Stream> {
 
 impl<Stream: Unpin> Half<Stream> {
     fn new(stream: Stream) -> Self {
-        Self { stream: Mutex::new(Some(stream)), user: AtomicWaker::new() }
+        Self {
+            stream: Mutex::new(Some(stream)),
+            user: AtomicWaker::new(),
+        }
     }
 
     fn poll<T>(
@@ -220,13 +239,21 @@ impl<Stream: Unpin> Half<Stream> {
 pub struct Duplex(pub(super) Arc<Socket>);
 
 impl AsyncRead for Duplex {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
         self.0.poll_read(context, buffer)
     }
 }
 
 impl AsyncWrite for Duplex {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         self.0.poll_write(context, &[IoSlice::new(bytes)])
     }
 
@@ -258,14 +285,25 @@ mod tests {
     use bulkhead_primitives::SecretKey;
 
     fn owner(class: Class, number: u8) -> Owner {
-        (class, Some(SecretKey::from_seed(&[number; 32]).public().clone()))
+        (
+            class,
+            Some(SecretKey::from_seed(&[number; 32]).public().clone()),
+        )
     }
 
     #[test]
     fn floods_displace_only_themselves() {
         const SOCKETS_MAX: usize = 60;
-        let honest = [(owner(Class::Node, 0), 4), (owner(Class::Bidder, 1), 1), ((Class::Dialled, None), 10)];
-        let floods = [(Class::Stranger, None), owner(Class::Node, 6), owner(Class::Bidder, 7)];
+        let honest = [
+            (owner(Class::Node, 0), 4),
+            (owner(Class::Bidder, 1), 1),
+            ((Class::Dialled, None), 10),
+        ];
+        let floods = [
+            (Class::Stranger, None),
+            owner(Class::Node, 6),
+            owner(Class::Bidder, 7),
+        ];
         let mut table = Table::default();
         let mut serials = 0..;
         let mut arrive = |owner: &Owner| {
@@ -286,6 +324,9 @@ mod tests {
         for (owner, sockets) in &honest {
             assert_eq!(table.owned[owner].len(), *sockets);
         }
-        assert!(table.count(Class::Stranger) >= 16, "a newcomer needs time for its handshake");
+        assert!(
+            table.count(Class::Stranger) >= 16,
+            "a newcomer needs time for its handshake"
+        );
     }
 }

@@ -1,7 +1,7 @@
 //! Frames over a TLS session: each is its length, in four little-endian bytes, and then its bytes.
 //!
-//! The two halves share the session, and never hold it while they wait. They read and write the socket
-//! in large pieces, and an idle connection holds no buffer of ours.
+//! The two halves share the session, and never hold it while they wait. They read and write the
+//! socket in large pieces, and an idle connection holds no buffer of ours.
 
 use super::{
     quic::{self, Sending, Upgrade},
@@ -29,7 +29,8 @@ use tokio::{
 };
 
 const LENGTH_BYTES: usize = 4;
-/// In place of a length, the last thing on TCP: all later frames come over QUIC. No frame is that long.
+/// In place of a length, the last thing on TCP: all later frames come over QUIC. No frame is that
+/// long.
 const MOVE_MARK: [u8; LENGTH_BYTES] = [0xff; LENGTH_BYTES];
 /// How much is read or written with one system call.
 const PIECE_BYTES: usize = 256 << 10;
@@ -56,7 +57,11 @@ pub struct Established {
 }
 
 impl Established {
-    pub fn new(peer: PublicKey, socket: Arc<Socket>, mut session: rustls::Connection) -> io::Result<Self> {
+    pub fn new(
+        peer: PublicKey,
+        socket: Arc<Socket>,
+        mut session: rustls::Connection,
+    ) -> io::Result<Self> {
         let kind = tls::kind(&session).map_err(io::Error::other)?;
         let ticket = quic::ticket(&session)?;
         session.set_buffer_limit(None);
@@ -74,11 +79,25 @@ impl Established {
             invitation: None,
             upgrade: upgrade.clone(),
         };
-        let outward = Outward { socket, session, quic_ready, quic: None, upgrade: upgrade.clone() };
-        Ok(Self { ticket, upgrade, peer, kind, inward, outward })
+        let outward = Outward {
+            socket,
+            session,
+            quic_ready,
+            quic: None,
+            upgrade: upgrade.clone(),
+        };
+        Ok(Self {
+            ticket,
+            upgrade,
+            peer,
+            kind,
+            inward,
+            outward,
+        })
     }
 
-    /// If we were called, `listener` is where the peer may call again over QUIC, once its key is recognised.
+    /// If we were called, `listener` is where the peer may call again over QUIC, once its key is
+    /// recognised.
     pub fn split(mut self, listener: Option<Arc<quic::Listener>>) -> Connection {
         self.inward.invitation = listener.map(|listener| (Arc::downgrade(&listener), self.ticket));
         Connection {
@@ -90,20 +109,28 @@ impl Established {
     }
 }
 
-/// Plaintext on its way to becoming frames. Each frame gets an allocation of its own, so that keeping
-/// a small one does not keep its neighbours.
+/// Plaintext on its way to becoming frames. Each frame gets an allocation of its own, so that
+/// keeping a small one does not keep its neighbours.
 #[derive(Default)]
 struct Frames {
     whole: VecDeque<Bytes>,
     /// The frame being filled, and its full length.
     current: Option<(Vec<u8>, usize)>,
-    /// All from a length that is incomplete, or over the limit. The limit may be raised before its turn.
+    /// All from a length that is incomplete, or over the limit. The limit may be raised before its
+    /// turn.
     undecided: Vec<u8>,
 }
 
 impl Frames {
-    fn absorb(&mut self, session: &mut rustls::Connection, frame_bytes_max: usize) -> io::Result<()> {
-        let mut waiting = session.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
+    fn absorb(
+        &mut self,
+        session: &mut rustls::Connection,
+        frame_bytes_max: usize,
+    ) -> io::Result<()> {
+        let mut waiting = session
+            .process_new_packets()
+            .map_err(io::Error::other)?
+            .plaintext_bytes_to_read();
         let mut plaintext = session.reader();
         while waiting > 0 {
             let chunk = plaintext.fill_buf()?;
@@ -147,9 +174,14 @@ impl Frames {
     fn next(&mut self, frame_bytes_max: usize) -> io::Result<Option<Bytes>> {
         if self.whole.is_empty() && self.undecided != MOVE_MARK {
             self.whole.shrink_to(4);
-            if let Some(length) = length_of(&self.undecided).filter(|length| *length > frame_bytes_max) {
+            if let Some(length) =
+                length_of(&self.undecided).filter(|length| *length > frame_bytes_max)
+            {
                 tracing::warn!(length, frame_bytes_max, "a peer's frame is over the limit");
-                return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame is over the limit"));
+                return Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    "a frame is over the limit",
+                ));
             }
             let undecided = std::mem::take(&mut self.undecided);
             self.cut(&undecided, frame_bytes_max);
@@ -159,7 +191,9 @@ impl Frames {
 }
 
 fn length_of(frame: &[u8]) -> Option<usize> {
-    frame.first_chunk().map(|length| u32::from_le_bytes(*length) as usize)
+    frame
+        .first_chunk()
+        .map(|length| u32::from_le_bytes(*length) as usize)
 }
 
 struct Inward {
@@ -175,7 +209,10 @@ struct Inward {
 impl Inward {
     fn poll_quic(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<()>> {
         if let Poll::Ready(stretch) = self.quic_stream.poll_recv(context) {
-            self.frames.cut(&stretch.ok_or(io::ErrorKind::UnexpectedEof)?, frame_bytes_max);
+            self.frames.cut(
+                &stretch.ok_or(io::ErrorKind::UnexpectedEof)?,
+                frame_bytes_max,
+            );
             return Poll::Ready(Ok(()));
         }
         // All that can still come on TCP is its end.
@@ -208,24 +245,42 @@ impl Inward {
 
 impl Reader for Inward {
     fn buffered_bytes(&self) -> usize {
-        let Frames { whole, current, undecided } = &self.frames;
-        // One read can bring tens of thousands of tiny frames, each of which takes far more than its bytes.
-        let whole_bytes = if whole.is_empty() { 0 } else { whole.capacity() * SMALL_FRAME_BYTES };
+        let Frames {
+            whole,
+            current,
+            undecided,
+        } = &self.frames;
+        // One read can bring tens of thousands of tiny frames, each of which takes far more than
+        // its bytes.
+        let whole_bytes = if whole.is_empty() {
+            0
+        } else {
+            whole.capacity() * SMALL_FRAME_BYTES
+        };
         whole_bytes + current.as_ref().map_or(0, |(_, length)| *length) + undecided.len()
     }
 
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
-        let class = if kind == LinkKind::Bidder { Class::Bidder } else { Class::Node };
+        let class = if kind == LinkKind::Bidder {
+            Class::Bidder
+        } else {
+            Class::Node
+        };
         self.socket.recognise(class, peer);
         if let Some((listener, ticket)) = &self.invitation
             && let Some(listener) = listener.upgrade()
             && let Some(profile) = quic::Profile::of(kind)
         {
-            self.upgrade.start(listener.expect(*ticket, peer.clone(), kind, profile));
+            self.upgrade
+                .start(listener.expect(*ticket, peer.clone(), kind, profile));
         }
     }
 
-    fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
+    fn poll_read(
+        &mut self,
+        context: &mut Context,
+        frame_bytes_max: usize,
+    ) -> Poll<io::Result<Bytes>> {
         loop {
             if let Some(frame) = self.frames.next(frame_bytes_max)? {
                 return Poll::Ready(Ok(frame));
@@ -256,7 +311,10 @@ struct Outward {
 
 impl Outward {
     fn poll_records(&self, context: &mut Context) -> Poll<io::Result<usize>> {
-        match self.session.lock().write_tls(&mut Unwaiting { socket: &self.socket, context }) {
+        match self.session.lock().write_tls(&mut Unwaiting {
+            socket: &self.socket,
+            context,
+        }) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Poll::Pending,
             outcome => Poll::Ready(outcome),
         }
@@ -283,7 +341,8 @@ impl Drop for Outward {
     }
 }
 
-/// Lets rustls hand its records straight to the kernel. After `WouldBlock` the task is woken once there is room.
+/// Lets rustls hand its records straight to the kernel. After `WouldBlock` the task is woken once
+/// there is room.
 struct Unwaiting<'a, 'b> {
     socket: &'a Socket,
     context: &'a mut Context<'b>,
@@ -319,7 +378,11 @@ impl Writer for Outward {
 
             let mut gathered = Vec::new();
             for frame in frames {
-                gathered.extend(u32::try_from(frame.len()).map_err(io::Error::other)?.to_le_bytes());
+                gathered.extend(
+                    u32::try_from(frame.len())
+                        .map_err(io::Error::other)?
+                        .to_le_bytes(),
+                );
                 for piece in frame.chunks(PIECE_BYTES) {
                     if piece.len() < RECORD_BYTES && gathered.len() < PIECE_BYTES {
                         gathered.extend_from_slice(piece);
@@ -335,7 +398,9 @@ impl Writer for Outward {
     fn finish(&mut self) -> Attempt<'_, ()> {
         Box::pin(async move {
             // What went over TCP is in the kernel's care.
-            let Some(quic) = &mut self.quic else { return Ok(()) };
+            let Some(quic) = &mut self.quic else {
+                return Ok(());
+            };
             quic.finish().await
         })
     }

@@ -36,12 +36,18 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
-pub fn client(key: &SecretKey, server: &PublicKey, kind: LinkKind) -> Result<Arc<ClientConfig>, Error> {
+pub fn client(
+    key: &SecretKey,
+    server: &PublicKey,
+    kind: LinkKind,
+) -> Result<Arc<ClientConfig>, Error> {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(Only(server.clone())))
-        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity(key)?)));
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity(
+            key,
+        )?)));
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
     config.alpn_protocols = vec![kind.alpn().into()];
@@ -52,7 +58,9 @@ pub fn server(key: &SecretKey) -> Result<Arc<ServerConfig>, Error> {
     let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(Arc::new(Anyone))
-        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity(key)?)));
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity(
+            key,
+        )?)));
     config.alpn_protocols = LinkKind::ALL.map(|kind| kind.alpn().into()).into();
     config.send_tls13_tickets = 0;
     config.session_storage = Arc::new(NoServerSessionStorage {});
@@ -61,13 +69,22 @@ pub fn server(key: &SecretKey) -> Result<Arc<ServerConfig>, Error> {
 
 /// The key that the other end of a finished handshake proved to hold.
 pub fn peer(session: &CommonState) -> Result<PublicKey, Error> {
-    parse(session.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented)?)
+    parse(
+        session
+            .peer_certificates()
+            .and_then(<[_]>::first)
+            .ok_or(Error::NoCertificatesPresented)?,
+    )
 }
 
-/// What the two ends of a finished handshake agreed on. TLS itself lets a peer name nothing, and we do not.
+/// What the two ends of a finished handshake agreed on. TLS itself lets a peer name nothing, and we
+/// do not.
 pub fn kind(session: &CommonState) -> Result<LinkKind, Error> {
     let is_agreed = |kind: &LinkKind| session.alpn_protocol() == Some(kind.alpn().as_bytes());
-    LinkKind::ALL.into_iter().find(is_agreed).ok_or(Error::NoApplicationProtocol)
+    LinkKind::ALL
+        .into_iter()
+        .find(is_agreed)
+        .ok_or(Error::NoApplicationProtocol)
 }
 
 fn identity(key: &SecretKey) -> Result<Arc<CertifiedKey>, Error> {
@@ -78,7 +95,9 @@ fn identity(key: &SecretKey) -> Result<Arc<CertifiedKey>, Error> {
 }
 
 pub fn parse(presented: &CertificateDer) -> Result<PublicKey, Error> {
-    let key = presented.strip_prefix(PUBLIC_PREFIX).and_then(|bytes| PublicKey::from_bytes(bytes).ok());
+    let key = presented
+        .strip_prefix(PUBLIC_PREFIX)
+        .and_then(|bytes| PublicKey::from_bytes(bytes).ok());
     key.ok_or(CertificateError::BadEncoding.into())
 }
 
@@ -101,7 +120,12 @@ macro_rules! demand_proof_of_key {
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
             let algorithms = &PROVIDER.signature_verification_algorithms;
-            verify_tls13_signature_with_raw_key(transcript, &key.as_ref().into(), signature, algorithms)
+            verify_tls13_signature_with_raw_key(
+                transcript,
+                &key.as_ref().into(),
+                signature,
+                algorithms,
+            )
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -131,7 +155,10 @@ impl ServerCertVerifier for Only {
         if presented.strip_prefix(PUBLIC_PREFIX) == Some(&self.0.to_bytes()) {
             Ok(ServerCertVerified::assertion())
         } else {
-            Err(Error::General(format!("whoever answered does not have the key {}", self.0)))
+            Err(Error::General(format!(
+                "whoever answered does not have the key {}",
+                self.0
+            )))
         }
     }
 }

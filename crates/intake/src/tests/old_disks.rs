@@ -1,7 +1,8 @@
-//! Several operators restart at once on copies of their disks, which look whole, and report to each other.
+//! Several operators restart at once on copies of their disks, which look whole, and report to each
+//! other.
 //!
-//! Operators 0 to 4 sign for a sheet. The first few of them cheat, the next few go back to copies from before the
-//! sheet, and the rest stay sound.
+//! Operators 0 to 4 sign for a sheet. The first few of them cheat, the next few go back to copies
+//! from before the sheet, and the rest stay sound.
 
 use super::*;
 use std::ops::Range;
@@ -44,10 +45,17 @@ fn three_operators_that_cheat_or_are_on_copies_lose_no_saved_sheet() {
     for cheaters in 0..3 {
         let (mut bench, sheet) = restore_copies(cheaters, 3 - cheaters);
         bench.wait(200);
-        assert!(bench.nodes[cheaters..3].iter().all(|node| node.intake.is_recovering()));
+        assert!(
+            bench.nodes[cheaters..3]
+                .iter()
+                .all(|node| node.intake.is_recovering())
+        );
         connect(&mut bench, 3..4, true);
         bench.wait(200);
-        assert!(agreed_without(&mut bench, 3..SIGNERS).contains(&sheet), "{cheaters} cheaters");
+        assert!(
+            agreed_without(&mut bench, 3..SIGNERS).contains(&sheet),
+            "{cheaters} cheaters"
+        );
     }
 }
 
@@ -83,16 +91,29 @@ fn wait_losing(bench: &mut Bench, passes: impl Fn(usize, usize, &Message) -> boo
         }
         while let Some((from, to, message)) = bench.in_flight.pop() {
             if passes(from.index(), to.index(), &message) {
-                bench.nodes[to.index()].intake.receive(from, message, &bench.ledger, &mut bench.random);
+                bench.nodes[to.index()].intake.receive(
+                    from,
+                    message,
+                    &bench.ledger,
+                    &mut bench.random,
+                );
                 bench.drive(to.index());
             }
         }
-        assert!(bench.nodes.iter().filter(|node| node.intake.is_recovering()).count() <= 2);
+        assert!(
+            bench
+                .nodes
+                .iter()
+                .filter(|node| node.intake.is_recovering())
+                .count()
+                <= 2
+        );
     }
 }
 
-/// Nobody cheats, there is no grace period, and at most two operators are ever recovering at once. While one signer
-/// recovers, the others lose the sheet in turn. Each tells it so and catches up, and is not heard from again.
+/// Nobody cheats, there is no grace period, and at most two operators are ever recovering at once.
+/// While one signer recovers, the others lose the sheet in turn. Each tells it so and catches up,
+/// and is not heard from again.
 fn lose_disks_in_turn(start: Start) {
     let mut bench = Bench::new(0);
     let sheet = bench.sheet(0, 1);
@@ -118,7 +139,10 @@ fn lose_disks_in_turn(start: Start) {
         bench.wait(20);
         assert!(!bench.nodes[victim].intake.is_recovering());
     }
-    assert!(agreed_without(&mut bench, 3..SIGNERS).contains(&bench.id(&sheet)), "the saved sheet is lost");
+    assert!(
+        agreed_without(&mut bench, 3..SIGNERS).contains(&bench.id(&sheet)),
+        "the saved sheet is lost"
+    );
 }
 
 #[test]
@@ -131,7 +155,8 @@ fn reports_from_peers_that_were_on_old_copies_in_turn_lose_no_saved_sheet() {
     lose_disks_in_turn(RESTARTED);
 }
 
-/// Operators 0 and 1 cheat. They show their seal's book to 2, 3 and 4 alone, and fall silent once it is in the log.
+/// Operators 0 and 1 cheat. They show their seal's book to 2, 3 and 4 alone, and fall silent once
+/// it is in the log.
 #[test]
 fn a_sealed_book_outlives_a_move_of_all_its_honest_holders() {
     let mut bench = Bench::new(0);
@@ -141,13 +166,21 @@ fn a_sealed_book_outlives_a_move_of_all_its_honest_holders() {
     bench.submit(&sheet, [0]);
     bench.close(0..5);
     bench.wait(10);
-    assert!(bench.ledger.seals(SHARD).iter().any(|seal| seal.signer == OperatorId(0)));
+    assert!(
+        bench
+            .ledger
+            .seals(SHARD)
+            .iter()
+            .any(|seal| seal.signer == OperatorId(0))
+    );
 
     connect(&mut bench, 0..2, false);
     for holder in 2..5 {
         let journal = bench.nodes[holder].disk.clone();
         bench.restart(holder, 0, Start::Rebuilding);
-        bench.nodes[holder].intake.inherit(&[journal], Some(Duration::ZERO), &bench.ledger);
+        bench.nodes[holder]
+            .intake
+            .inherit(&[journal], Some(Duration::ZERO), &bench.ledger);
     }
     connect(&mut bench, 5..7, true);
     bench.log_takes_from = (2..7).collect();

@@ -1,4 +1,5 @@
-//! A party signs far more than its quota, and cheating operators spread those sheets while honest ones recover.
+//! A party signs far more than its quota, and cheating operators spread those sheets while honest
+//! ones recover.
 
 use super::*;
 use bulkhead_protocol::{
@@ -13,24 +14,38 @@ const FULL_BOOK: u64 = 7 * 20;
 
 /// Has a cheater report a book that is full of party 0's sheets, which no other operator has seen.
 fn report_full_book(bench: &mut Bench, cheater: u8, to: usize) {
-    let your_life = bench.ledger.life(Scope::of(SHARD), OperatorId(to as u8));
+    let your_incarnation = bench
+        .ledger
+        .incarnation(Scope::of(SHARD), OperatorId(to as u8));
     let first_version = 1000 * (1 + u64::from(cheater) + 10 * to as u64);
-    let sheets: Vec<_> = (0..FULL_BOOK).map(|number| bench.sheet(0, first_version + number)).collect();
+    let sheets: Vec<_> = (0..FULL_BOOK)
+        .map(|number| bench.sheet(0, first_version + number))
+        .collect();
     let ids: Vec<_> = sheets.iter().map(|sheet| bench.id(sheet)).collect();
-    let book = BookName { author: OperatorId(cheater), life: 0 };
+    let book = BookName {
+        author: OperatorId(cheater),
+        incarnation: 0,
+    };
     let my_sheets = ids.len() as u32;
     let report = Report {
-        your_life,
+        your_incarnation,
         asked_tick: 0,
-        my_life: 0,
+        my_incarnation: 0,
         my_sheets,
         rebuilding: false,
         recovering: false,
         your_sheets: 0,
     };
-    let page = Message::Page { book, start: 0, ids, sheets: my_sheets };
+    let page = Message::Page {
+        book,
+        start: 0,
+        ids,
+        sheets: my_sheets,
+    };
     for message in [page, Message::Sheets(sheets), Message::Report(report)] {
-        bench.nodes[to].intake.receive(book.author, message, &bench.ledger, &mut bench.random);
+        bench.nodes[to]
+            .intake
+            .receive(book.author, message, &bench.ledger, &mut bench.random);
     }
 }
 
@@ -75,7 +90,8 @@ fn one_cheater_cannot_swell_the_books_of_those_who_recover() {
     assert!(agreed.len() as u64 <= FULL_BOOK);
 }
 
-/// No operator cheats. Every operator follows the others' books, so it holds seven quotas of each flooding party.
+/// No operator cheats. Every operator follows the others' books, so it holds seven quotas of each
+/// flooding party.
 #[test]
 fn parties_that_send_each_operator_other_sheets_cost_another_party_none_of_its_quota() {
     let mut bench = Bench::new(0);
@@ -90,7 +106,9 @@ fn parties_that_send_each_operator_other_sheets_cost_another_party_none_of_its_q
     bench.wait(10);
     assert_eq!(bench.nodes[0].intake.sheets().len() as u64, 3 * FULL_BOOK);
 
-    let honest: Vec<_> = (0..QUOTA.sheets).map(|version| bench.sheet(3, version)).collect();
+    let honest: Vec<_> = (0..QUOTA.sheets)
+        .map(|version| bench.sheet(3, version))
+        .collect();
     for sheet in &honest {
         bench.submit(sheet, 0..7);
         assert!(bench.is_saved(sheet));
@@ -105,10 +123,22 @@ fn bids_are_counted_apart_from_sheets() {
     let mut bench = Bench::new(0);
     let mut withdraw = |first_version: u64, count: u64| {
         let mut header = header(SHARD, party(0), 0);
-        let withdrawal = Bid { withdrawn: true, ..header.bids[0] };
-        header.bids =
-            (first_version..first_version + count).map(|version| Bid { version, ..withdrawal }).collect();
-        let sheet = Sheet::sign(header, Bytes::new(), bench.ledger.roster().genesis(), &bidder_key(party(0)));
+        let withdrawal = Bid {
+            withdrawn: true,
+            ..header.bids[0]
+        };
+        header.bids = (first_version..first_version + count)
+            .map(|version| Bid {
+                version,
+                ..withdrawal
+            })
+            .collect();
+        let sheet = Sheet::sign(
+            header,
+            Bytes::new(),
+            bench.ledger.roster().genesis(),
+            &bidder_key(party(0)),
+        );
         bench.submit(&sheet, 0..7);
         bench.refusals.get(&bench.id(&sheet)).copied()
     };
@@ -117,16 +147,33 @@ fn bids_are_counted_apart_from_sheets() {
     assert_eq!(withdraw(200, 1), None);
 }
 
-/// The books are twenty times the new quota. Judged by that, no peer would follow them, and the window would stall.
+/// The books are twenty times the new quota. Judged by that, no peer would follow them, and the
+/// window would stall.
 #[test]
 fn a_quota_that_is_lowered_while_a_round_is_open_leaves_its_books_whole() {
     let mut bench = Bench::new(0);
-    let sheets: Vec<_> = (0..QUOTA.sheets).map(|version| bench.sheet(0, version)).collect();
+    let sheets: Vec<_> = (0..QUOTA.sheets)
+        .map(|version| bench.sheet(0, version))
+        .collect();
     for sheet in &sheets[..10] {
         bench.submit(sheet, 0..7);
     }
-    let quotas = vec![(party(0), Quota { bids: 1, sheets: 1, slots: 1 })];
-    let lowering = motion(&bench.ledger, Change::Limit { deployment: 0, capacity: None, quotas });
+    let quotas = vec![(
+        party(0),
+        Quota {
+            bids: 1,
+            sheets: 1,
+            slots: 1,
+        },
+    )];
+    let lowering = motion(
+        &bench.ledger,
+        Change::Limit {
+            deployment: 0,
+            capacity: None,
+            quotas,
+        },
+    );
     bench.ledger.apply(&lowering).unwrap();
     for sheet in &sheets[10..] {
         bench.submit(sheet, 0..7);

@@ -8,15 +8,34 @@ const HOLDER: usize = 1;
 /// Operator 0 shows the holder a book of these sheets and seals it, but hands no sheet over.
 fn show_book(bench: &mut Bench, sheets: &[Sheet]) {
     let ids: Vec<_> = sheets.iter().map(|sheet| bench.id(sheet)).collect();
-    let seal = Seal { shard: SHARD, life: 0, moves: 0, book: Extent::of(&ids) };
-    let book = BookName { author: AUTHOR, life: 0 };
-    let page = Message::Page { book, start: 0, ids, sheets: seal.book.sheets };
+    let seal = Seal {
+        shard: SHARD,
+        incarnation: 0,
+        moves: 0,
+        book: BookPrefix::of(&ids),
+    };
+    let book = BookName {
+        author: AUTHOR,
+        incarnation: 0,
+    };
+    let page = Message::Page {
+        book,
+        start: 0,
+        ids,
+        sheets: seal.book.sheets,
+    };
     tell(bench, AUTHOR, page);
-    tell(bench, AUTHOR, Message::Sealed(fixtures::sign(&bench.ledger, AUTHOR, seal)));
+    tell(
+        bench,
+        AUTHOR,
+        Message::Sealed(fixtures::sign(&bench.ledger, AUTHOR, seal)),
+    );
 }
 
 fn tell(bench: &mut Bench, from: OperatorId, message: Message) {
-    bench.nodes[HOLDER].intake.receive(from, message, &bench.ledger, &mut bench.random);
+    bench.nodes[HOLDER]
+        .intake
+        .receive(from, message, &bench.ledger, &mut bench.random);
     bench.drive(HOLDER);
 }
 
@@ -27,30 +46,45 @@ fn closed_holder() -> Bench {
 }
 
 fn has_held(bench: &Bench) -> bool {
-    bench.in_flight.iter().any(|(_, _, message)| matches!(message, Message::Held(_)))
+    bench
+        .in_flight
+        .iter()
+        .any(|(_, _, message)| matches!(message, Message::Ack(_)))
 }
 
 fn has_fetched(bench: &Bench) -> bool {
-    bench.in_flight.iter().any(|(_, _, message)| matches!(message, Message::WantSheets(_)))
+    bench
+        .in_flight
+        .iter()
+        .any(|(_, _, message)| matches!(message, Message::WantSheets(_)))
 }
 
 fn empty_seal() -> Seal {
-    Seal { shard: SHARD, life: 0, moves: 0, book: Extent::of(&[]) }
+    Seal {
+        shard: SHARD,
+        incarnation: 0,
+        moves: 0,
+        book: BookPrefix::of(&[]),
+    }
 }
 
-fn hold(bench: &Bench, author: u8, holder: u8) -> Message {
+fn ack(bench: &Bench, author: u8, holder: u8) -> Message {
     let holder = OperatorId(holder);
-    let life = bench.ledger.life(Scope::of(SHARD), holder);
-    let hold = Hold { author: OperatorId(author), seal: empty_seal(), life };
-    Message::Held(fixtures::sign(&bench.ledger, holder, hold))
+    let incarnation = bench.ledger.incarnation(Scope::of(SHARD), holder);
+    let ack = AvailabilityAck {
+        author: OperatorId(author),
+        seal: empty_seal(),
+        incarnation,
+    };
+    Message::Ack(fixtures::sign(&bench.ledger, holder, ack))
 }
 
 /// Operators 2 to 6 seal empty books, and each is held by the first `holders` of the other four.
 fn hear_five_seals(bench: &mut Bench, holders: usize) {
     for author in 2..7 {
-        // The holds overtake the seal.
+        // The acks overtake the seal.
         for holder in (2..7).filter(|holder| *holder != author).take(holders) {
-            tell(bench, OperatorId(holder), hold(bench, author, holder));
+            tell(bench, OperatorId(holder), ack(bench, author, holder));
         }
         let seal = fixtures::sign(&bench.ledger, OperatorId(author), empty_seal());
         tell(bench, OperatorId(author), Message::Sealed(seal));
@@ -71,7 +105,9 @@ fn take_requests(bench: &mut Bench) -> Vec<SheetId> {
 #[test]
 fn a_peer_that_is_slow_to_hand_over_sheets_is_not_asked_for_them_all_again() {
     let mut bench = closed_holder();
-    let sheets: Vec<_> = (0..400).map(|number| bench.sheet(number % 4, 1 + u64::from(number))).collect();
+    let sheets: Vec<_> = (0..400)
+        .map(|number| bench.sheet(number % 4, 1 + u64::from(number)))
+        .collect();
     show_book(&mut bench, &sheets);
     assert_eq!(take_requests(&mut bench).len(), sheets.len());
 
@@ -80,13 +116,22 @@ fn a_peer_that_is_slow_to_hand_over_sheets_is_not_asked_for_them_all_again() {
         bench.drive(HOLDER);
     }
     let repeated = take_requests(&mut bench);
-    assert!(!repeated.is_empty() && repeated.len() < sheets.len(), "{} asked again", repeated.len());
+    assert!(
+        !repeated.is_empty() && repeated.len() < sheets.len(),
+        "{} asked again",
+        repeated.len()
+    );
 
-    // The first request was lost after all. Answering the repeats leads to the rest, with no further tick.
+    // The first request was lost after all. Answering the repeats leads to the rest, with no
+    // further tick.
     let mut wanted = repeated;
     while !has_held(&bench) {
         assert!(!wanted.is_empty());
-        let answer = sheets.iter().filter(|sheet| wanted.contains(&bench.id(sheet))).cloned().collect();
+        let answer = sheets
+            .iter()
+            .filter(|sheet| wanted.contains(&bench.id(sheet)))
+            .cloned()
+            .collect();
         tell(&mut bench, AUTHOR, Message::Sheets(answer));
         if !has_held(&bench) {
             wanted = take_requests(&mut bench);
@@ -129,7 +174,8 @@ fn a_late_sheet_is_not_booked_and_gets_a_receipt_only_if_the_log_counts_it() {
     bench.nodes[6].is_up = false;
     bench.submit(&straddling, [0]);
     for node in &mut bench.nodes {
-        // No seal is signed before the book is synced, so the late sheets could still slip into one.
+        // No seal is signed before the book is synced, so the late sheets could still slip into
+        // one.
         node.is_disk_stalled = true;
     }
     bench.submit(&bench.sheet(2, 1), 0..5);
@@ -145,7 +191,12 @@ fn a_late_sheet_is_not_booked_and_gets_a_receipt_only_if_the_log_counts_it() {
     assert!(bench.is_saved(&straddling));
     assert!(!bench.tallies.contains_key(&bench.id(&late)));
     assert_eq!(bench.refusals, [(bench.id(&late), Refusal::Late)].into());
-    assert!(bench.nodes.iter().all(|node| !node.intake.has(&bench.id(&late))));
+    assert!(
+        bench
+            .nodes
+            .iter()
+            .all(|node| !node.intake.has(&bench.id(&late)))
+    );
 }
 
 #[test]
@@ -166,13 +217,17 @@ fn late_sheets_have_a_quota_of_their_own() {
         bench.submit(&bench.sheet(0, version), [HOLDER]);
     }
     bench.nodes[HOLDER].intake.close(&bench.ledger);
-    let mut late: Vec<_> = (0..2 * QUOTA_SHEETS).map(|version| bench.sheet(0, 100 + version)).collect();
+    let mut late: Vec<_> = (0..2 * QUOTA_SHEETS)
+        .map(|version| bench.sheet(0, 100 + version))
+        .collect();
     late.push(bench.sheet(1, 1));
     for sheet in &late {
         bench.submit(sheet, [HOLDER]);
     }
     show_book(&mut bench, &late);
-    let kept = late.iter().filter(|sheet| bench.nodes[HOLDER].intake.has(&bench.id(sheet)));
+    let kept = late
+        .iter()
+        .filter(|sheet| bench.nodes[HOLDER].intake.has(&bench.id(sheet)));
     assert_eq!(kept.count() as u64, QUOTA_SHEETS + 1);
 }
 
@@ -190,7 +245,9 @@ fn nobody_holds_a_book_before_its_own_close() {
 fn the_ledger_takes_what_any_operator_assembles() {
     let mut bench = closed_holder();
     hear_five_seals(&mut bench, 4);
-    let [(_, seals)] = &bench.offers[..] else { panic!("there is not exactly one offer") };
+    let [(_, seals)] = &bench.offers[..] else {
+        panic!("there is not exactly one offer")
+    };
     for held in seals {
         bench.ledger.apply(&Entry::Seal(held.clone())).unwrap();
     }
@@ -216,14 +273,21 @@ fn a_leader_passes_on_no_forged_seal_and_no_forged_hold() {
     forged_seal.signer = AUTHOR;
     tell(&mut bench, AUTHOR, Message::Sealed(forged_seal));
     for peer in 2..7 {
-        let true_hold = hold(&bench, AUTHOR.0, peer);
-        tell(&mut bench, OperatorId(peer), true_hold);
-        let Message::Held(mut forged_hold) = hold(&bench, peer, HOLDER as u8) else { unreachable!() };
-        forged_hold.signer = AUTHOR;
-        tell(&mut bench, AUTHOR, Message::Held(forged_hold));
+        let true_ack = ack(&bench, AUTHOR.0, peer);
+        tell(&mut bench, OperatorId(peer), true_ack);
+        let Message::Ack(mut forged_ack) = ack(&bench, peer, HOLDER as u8) else {
+            unreachable!()
+        };
+        forged_ack.signer = AUTHOR;
+        tell(&mut bench, AUTHOR, Message::Ack(forged_ack));
     }
     hear_five_seals(&mut bench, 4);
-    assert!(bench.offers[0].1.iter().all(|held| bench.ledger.is_signed(&Entry::Seal(held.clone()))));
+    assert!(
+        bench.offers[0]
+            .1
+            .iter()
+            .all(|held| bench.ledger.is_signed(&Entry::Seal(held.clone())))
+    );
 }
 
 /// The author does not wait for its timer, either.
@@ -231,17 +295,27 @@ fn a_leader_passes_on_no_forged_seal_and_no_forged_hold() {
 fn an_author_submits_again_when_a_cheater_voids_the_hold_that_was_picked() {
     let mut bench = closed_holder();
     let mut submitted = Vec::new();
-    let holds = [0, 2, 3, 4, 5].map(|holder| (OperatorId(holder), hold(&bench, HOLDER as u8, holder)));
+    let acks =
+        [0, 2, 3, 4, 5].map(|holder| (OperatorId(holder), ack(&bench, HOLDER as u8, holder)));
     let author = &mut bench.nodes[HOLDER].intake;
-    for (holder, hold) in holds {
-        author.receive(holder, hold, &bench.ledger, &mut bench.random);
+    for (holder, ack) in acks {
+        author.receive(holder, ack, &bench.ledger, &mut bench.random);
     }
-    bench.ledger.apply(&fixtures::restart(&bench.ledger, SHARD, OperatorId(0))).unwrap();
+    bench
+        .ledger
+        .apply(&fixtures::restart(&bench.ledger, SHARD, OperatorId(0)))
+        .unwrap();
     author.ledger_changed(&bench.ledger);
     for effect in author.effects() {
         if let Effect::ToLog(held) = effect {
             submitted.push(bench.ledger.apply(&Entry::Seal(held)));
         }
     }
-    assert_eq!(submitted, [Err(bulkhead_protocol::ledger::Rejection::Superseded), Ok(())]);
+    assert_eq!(
+        submitted,
+        [
+            Err(bulkhead_protocol::ledger::Rejection::Superseded),
+            Ok(())
+        ]
+    );
 }

@@ -1,9 +1,10 @@
 //! Seals two books. It shows one to just enough peers to have it held, and the other to the rest.
 //!
-//! From then on it serves neither, so the rest have to find the book under the log's seal among its holders.
+//! From then on it serves neither, so the rest have to find the book under the log's seal among its
+//! holders.
 
 use super::books::{Book, Books, closing, is_about_true_book};
-use crate::intercept::{Insider, Line, Meddler, Message};
+use crate::intercept::{Insider, Meddler, Message, TappedLink};
 use bulkhead_primitives::{OperatorId, Shard};
 use bulkhead_protocol::feed::Feed;
 
@@ -11,7 +12,12 @@ use bulkhead_protocol::feed::Feed;
 pub struct DoubleSeal(Books);
 
 impl Meddler for DoubleSeal {
-    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         self.0.hear(insider, line, &message);
         // A seal that is waiting at the close has the best chance of being among the first five.
         if let Message::Feed(_, Feed::Tick) = message {
@@ -19,19 +25,35 @@ impl Meddler for DoubleSeal {
                 let seen = self.0.seen.get(&shard).filter(|seen| seen.len() > 1);
                 if let Some(seen) = seen.filter(|_| !self.0.sealed.contains_key(&shard)) {
                     insider.confess("sealed two books");
-                    let books =
-                        [&seen[..1], &seen[1..]].map(|sheets| Book::new(insider, shard, sheets.to_vec()));
-                    self.0.sealed.insert(shard, books.into_iter().flatten().collect());
-                    insider.peers().into_iter().for_each(|peer| self.show(insider, shard, peer));
+                    let books = [&seen[..1], &seen[1..]]
+                        .map(|sheets| Book::new(insider, shard, sheets.to_vec()));
+                    self.0
+                        .sealed
+                        .insert(shard, books.into_iter().flatten().collect());
+                    insider
+                        .peers()
+                        .into_iter()
+                        .for_each(|peer| self.show(insider, shard, peer));
                 }
             }
         }
         vec![message]
     }
 
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
-        closing(line, &message).into_iter().for_each(|(shard, peer)| self.show(insider, shard, peer));
-        if is_about_true_book(&message) { vec![] } else { vec![message] }
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        closing(line, &message)
+            .into_iter()
+            .for_each(|(shard, peer)| self.show(insider, shard, peer));
+        if is_about_true_book(&message) {
+            vec![]
+        } else {
+            vec![message]
+        }
     }
 }
 
@@ -39,7 +61,11 @@ impl DoubleSeal {
     fn show(&self, insider: &Insider, shard: Shard, peer: OperatorId) {
         let peers = insider.peers();
         let is_left_out = peers[2 * peers.len() / 3..].contains(&peer);
-        let book = self.0.sealed.get(&shard).and_then(|books| books.get(usize::from(is_left_out)));
+        let book = self
+            .0
+            .sealed
+            .get(&shard)
+            .and_then(|books| books.get(usize::from(is_left_out)));
         book.into_iter().for_each(|book| book.show(insider, peer));
     }
 }

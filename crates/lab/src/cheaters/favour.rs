@@ -1,16 +1,23 @@
 //! Shows its products to a few operators only, and proves and answers nothing.
 //!
-//! Those few see everybody's products agree, and would never need a proof. The rest cannot finish without theirs.
+//! Those few see everybody's products agree, and would never need a proof. The rest cannot finish
+//! without theirs.
 
-use crate::intercept::{Insider, Line, Meddler, Message, Peer};
-use bulkhead_joint::wire::{Message as Joint, Part};
+use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
+use bulkhead_mpc_net::wire::{Message as Mpc, Part};
 
 #[derive(Default)]
 pub struct Favour;
 
 impl Meddler for Favour {
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
-        let (Message::Joint(_, Joint::Block { part, .. }), Peer::Operator(peer)) = (&message, &line.peer)
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        let (Message::Mpc(_, Mpc::Block { part, .. }), Peer::Operator(peer)) =
+            (&message, &line.peer)
         else {
             return vec![message];
         };

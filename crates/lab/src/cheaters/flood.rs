@@ -1,13 +1,13 @@
-//! Sends, on every kind of link, a stream of whatever costs its receiver most: requests that read the disk or
-//! start proofs, signatures that have to be checked, and entries for the log.
+//! Sends, on every kind of link, a stream of whatever costs its receiver most: requests that read
+//! the disk or start proofs, signatures that have to be checked, and entries for the log.
 
-use crate::intercept::{Insider, Line, Meddler, Message};
+use crate::intercept::{Insider, Meddler, Message, TappedLink};
+use bulkhead_consensus::Message as Log;
 use bulkhead_control::message::Message as Control;
 use bulkhead_intake::{BookName, Message as Intake};
-use bulkhead_joint::wire::{Message as Joint, Part, Want};
-use bulkhead_log::Message as Log;
+use bulkhead_mpc_net::wire::{Message as Mpc, Part, Want};
 use bulkhead_primitives::{Certificate, Digest, OperatorId, Shard, Window};
-use bulkhead_protocol::{feed::Feed, incarnation::Scope, results::Cleared};
+use bulkhead_protocol::{feed::Feed, incarnation::Scope, results::ShardResult};
 use bulkhead_worker::wire::Note;
 use rand::RngExt;
 
@@ -18,9 +18,18 @@ const REPEATS: usize = 12;
 pub struct Flood;
 
 impl Meddler for Flood {
-    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         if let Message::Feed(_, Feed::Tick) = message {
-            for (shard, peer) in insider.open_shards().into_iter().zip(insider.peers().into_iter().cycle()) {
+            for (shard, peer) in insider
+                .open_shards()
+                .into_iter()
+                .zip(insider.peers().into_iter().cycle())
+            {
                 insider.confess("flooded a worker");
                 let notes = notes(insider, shard, peer).unwrap_or_default();
                 burst(notes).for_each(|note| insider.tell(peer, shard, note));
@@ -29,27 +38,64 @@ impl Meddler for Flood {
         vec![message]
     }
 
-    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         let flood = match &message {
-            Message::Log(Log::Pulse(pulse)) => {
+            Message::Log(Log::Heartbeat(heartbeat)) => {
                 insider.confess("flooded the log");
                 let entry = insider.random.random::<[u8; 32]>().to_vec().into();
-                [Log::Since(0), Log::Entry { tip: pulse.tip, entry }].map(Message::Log).into()
+                [
+                    Log::Since(0),
+                    Log::Entry {
+                        tip: heartbeat.tip,
+                        entry,
+                    },
+                ]
+                .map(Message::Log)
+                .into()
             }
             Message::Control(Control::Standing(standings)) => {
                 let requests = |window: Window| {
                     let first = Control::WantPublished(Window::first(window.deployment));
-                    [first, Control::WantSeeds(0)].into_iter().chain(false_certificate(insider, window))
+                    [first, Control::WantSeeds(0)]
+                        .into_iter()
+                        .chain(false_certificate(insider, window))
                 };
-                standings.iter().flat_map(|it| requests(it.unpublished)).map(Message::Control).collect()
+                standings
+                    .iter()
+                    .flat_map(|it| requests(it.unpublished))
+                    .map(Message::Control)
+                    .collect()
             }
-            &Message::Joint(address, Joint::Block { series, index, part: Part::Products { .. } }) => {
-                let want = |index, want| Joint::Block { series, index, part: Part::Want(want) };
-                let vectors = Joint::WantVectors { stream: series.stream, first: 0, count: u8::MAX };
-                let requests =
-                    [want(index, Want::Answers { stuck: true }), want(u32::MAX, Want::Claim), vectors];
+            &Message::Mpc(
+                address,
+                Mpc::Block {
+                    series,
+                    index,
+                    part: Part::Products { .. },
+                },
+            ) => {
+                let want = |index, want| Mpc::Block {
+                    series,
+                    index,
+                    part: Part::Want(want),
+                };
+                let vectors = Mpc::WantVectors {
+                    stream: series.stream,
+                    first: 0,
+                    count: u8::MAX,
+                };
+                let requests = [
+                    want(index, Want::Answers { stuck: true }),
+                    want(u32::MAX, Want::TripleProof),
+                    vectors,
+                ];
                 return requests
-                    .map(|request| Message::Joint(address, request))
+                    .map(|request| Message::Mpc(address, request))
                     .into_iter()
                     .chain([message])
                     .collect();
@@ -66,17 +112,40 @@ fn burst<T: Clone>(messages: Vec<T>) -> impl Iterator<Item = T> {
 
 fn notes(insider: &Insider, shard: Shard, peer: OperatorId) -> Option<Vec<Note>> {
     let (ledger, scope) = (insider.ledger.as_ref()?, Scope::of(shard));
-    let page = Intake::WantPage { book: BookName { author: peer, life: ledger.life(scope, peer) }, start: 0 };
-    let report = Intake::WantReport { life: ledger.life(scope, insider.me), tick: 0 };
+    let page = Intake::WantPage {
+        book: BookName {
+            author: peer,
+            incarnation: ledger.incarnation(scope, peer),
+        },
+        start: 0,
+    };
+    let report = Intake::WantReport {
+        incarnation: ledger.incarnation(scope, insider.me),
+        tick: 0,
+    };
     let piece = Note::WantPiece(Window::first(shard.window.deployment), 0);
-    Some(vec![Note::Intake(shard.window, page), Note::Intake(shard.window, report), piece])
+    Some(vec![
+        Note::Intake(shard.window, page),
+        Note::Intake(shard.window, report),
+        piece,
+    ])
 }
 
 fn false_certificate(insider: &Insider, window: Window) -> Option<Control> {
     let (committee, zero) = (insider.ledger.as_ref()?.roster().committee(), Digest::ZERO);
-    let vote =
-        insider.sign(Cleared { shard: window.shard(0), agreed_set: zero, results: zero, carry: zero })?;
-    let signatures =
-        committee.operators().take(committee.quorum()).map(|signer| (signer, vote.signature)).collect();
-    Some(Control::Cleared(Certificate { statement: vote.statement, signatures }))
+    let vote = insider.sign(ShardResult {
+        shard: window.shard(0),
+        agreed_set: zero,
+        results: zero,
+        carry: zero,
+    })?;
+    let signatures = committee
+        .operators()
+        .take(committee.quorum())
+        .map(|signer| (signer, vote.signature))
+        .collect();
+    Some(Control::Cleared(Certificate {
+        statement: vote.statement,
+        signatures,
+    }))
 }

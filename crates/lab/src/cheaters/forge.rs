@@ -1,10 +1,11 @@
 //! Puts a sheet in its book that no bidder signed for this window, and seals it.
 //!
-//! It is an honest ciphertext under a higher version, a withdrawal in an honest bidder's name, a copy under
-//! another party's name, or a sheet of an earlier round. Each would change a result or frame a bidder.
+//! It is an honest ciphertext under a higher version, a withdrawal in an honest bidder's name, a
+//! copy under another party's name, or a sheet of an earlier round. Each would change a result or
+//! frame a bidder.
 
 use super::books::{Book, Books, closing, is_about_true_book};
-use crate::intercept::{Insider, Line, Meddler, Message};
+use crate::intercept::{Insider, Meddler, Message, TappedLink};
 use bulkhead_primitives::Shard;
 use bulkhead_protocol::sheet::Sheet;
 use bytes::Bytes;
@@ -13,22 +14,39 @@ use bytes::Bytes;
 pub struct Forge(Books);
 
 impl Meddler for Forge {
-    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         self.0.hear(insider, line, &message);
         vec![message]
     }
 
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         if let Some((shard, peer)) = closing(line, &message) {
             if !self.0.sealed.contains_key(&shard) {
-                let book =
-                    self.forgery(insider, shard).and_then(|sheet| Book::new(insider, shard, vec![sheet]));
+                let book = self
+                    .forgery(insider, shard)
+                    .and_then(|sheet| Book::new(insider, shard, vec![sheet]));
                 book.as_ref().and_then(|book| book.submit(insider));
                 self.0.sealed.insert(shard, book.into_iter().collect());
             }
-            self.0.sealed[&shard].iter().for_each(|book| book.show(insider, peer));
+            self.0.sealed[&shard]
+                .iter()
+                .for_each(|book| book.show(insider, peer));
         }
-        if is_about_true_book(&message) { vec![] } else { vec![message] }
+        if is_about_true_book(&message) {
+            vec![]
+        } else {
+            vec![message]
+        }
     }
 }
 
@@ -38,7 +56,11 @@ impl Forge {
         match (shard.window.round + u64::from(insider.me.0)) % 4 {
             0 => {
                 insider.confess("forged a header");
-                sheet.header.bids.iter_mut().for_each(|bid| bid.version += 1);
+                sheet
+                    .header
+                    .bids
+                    .iter_mut()
+                    .for_each(|bid| bid.version += 1);
             }
             1 => {
                 insider.confess("forged a withdrawal");

@@ -1,52 +1,69 @@
 //! Holds nobody's book, and keeps its own seal back until the results are known.
 //!
-//! If the log took it then, a round would have a second set of inputs. It takes the log's own door for this,
-//! since its control node would not pass the seal on.
+//! If the log took it then, a round would have a second set of inputs. It takes the log's own door
+//! for this, since its control node would not pass the seal on.
 
-use crate::intercept::{Insider, Line, Meddler, Message};
+use crate::intercept::{Insider, Meddler, Message, TappedLink};
+use bulkhead_consensus::Message as Log;
 use bulkhead_intake::Message as Intake;
-use bulkhead_log::Message as Log;
 use bulkhead_primitives::{Digest, codec};
-use bulkhead_protocol::{feed::Report, ledger::Entry, seal::HeldSeal};
+use bulkhead_protocol::{feed::Report, ledger::Entry, seal::CertifiedSeal};
 use bulkhead_worker::wire::Note;
 
 #[derive(Default)]
 pub struct LateSeal {
-    kept: Vec<HeldSeal>,
+    kept: Vec<CertifiedSeal>,
 }
 
 impl Meddler for LateSeal {
-    fn incoming(&mut self, _: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+    fn incoming(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
         if let Message::Report(Report::Seals(_)) = message {
             return vec![];
         }
-        let Message::Report(Report::Submit(Entry::Seal(seal))) = message else { return vec![message] };
+        let Message::Report(Report::Submit(Entry::Seal(seal))) = message else {
+            return vec![message];
+        };
         self.kept.retain(|kept| kept.seal != seal.seal);
         self.kept.push(seal);
         vec![]
     }
 
-    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         match message {
-            Message::Note(Note::Intake(_, Intake::Held(_))) => vec![],
+            Message::Note(Note::Intake(_, Intake::Ack(_))) => vec![],
             Message::Note(Note::Intake(window, Intake::Sealed(mut seal))) => {
-                // Peers still hold the book, but with this signature none of them can put the seal in the log.
+                // Peers still hold the book, but with this signature none of them can put the seal
+                // in the log.
                 seal.signature = insider.identity.key.sign(&Digest::ZERO);
                 vec![Message::Note(Note::Intake(window, Intake::Sealed(seal)))]
             }
-            Message::Log(Log::Pulse(ref pulse)) => {
-                let is_over = |held: &mut HeldSeal| {
+            Message::Log(Log::Heartbeat(ref heartbeat)) => {
+                let is_over = |held: &mut CertifiedSeal| {
                     let window = held.seal.statement.shard.window;
-                    let deployment = insider.ledger.as_ref().and_then(|it| it.deployment(window.deployment));
+                    let deployment = insider
+                        .ledger
+                        .as_ref()
+                        .and_then(|it| it.deployment(window.deployment));
                     deployment.is_some_and(|deployment| window < deployment.first_open())
                 };
                 let late: Vec<_> = self.kept.extract_if(.., is_over).collect();
                 if !late.is_empty() {
                     insider.confess("submitted a seal after the agreement");
                 }
-                let (tip, entries) =
-                    (pulse.tip, late.into_iter().map(|held| codec::encode(&Entry::Seal(held))));
-                entries.map(|entry| Message::Log(Log::Entry { tip, entry })).chain([message]).collect()
+                let (tip, entries) = (
+                    heartbeat.tip,
+                    late.into_iter()
+                        .map(|held| codec::encode(&Entry::Seal(held))),
+                );
+                entries
+                    .map(|entry| Message::Log(Log::Entry { tip, entry }))
+                    .chain([message])
+                    .collect()
             }
             _ => vec![message],
         }

@@ -2,23 +2,28 @@
 //!
 //! It changes one bit of a message, which is as hard to notice as a lie can be.
 
-use crate::intercept::{Insider, Line, Meddler, Message};
-use bulkhead_joint::wire::{Message as Joint, Part};
+use crate::intercept::{Insider, Meddler, Message, TappedLink};
+use bulkhead_mpc_core::{
+    opening::Vector,
+    proof::{TripleProof, VerifierShares},
+};
+use bulkhead_mpc_net::wire::{Message as Mpc, Part};
 use bulkhead_primitives::Digest;
 use bulkhead_protocol::bidder::Reply;
-use bulkhead_sharing::{
-    opening::Vector,
-    proof::{Answer, Claim},
-};
 use bytes::Bytes;
 
 #[derive(Default)]
 pub struct Lie;
 
 impl Meddler for Lie {
-    fn outgoing(&mut self, insider: &mut Insider, _: &Line, mut message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        mut message: Message,
+    ) -> Vec<Message> {
         match &mut message {
-            Message::Joint(_, joint) => falsify(insider, joint).unwrap_or(()),
+            Message::Mpc(_, mpc) => falsify(insider, mpc).unwrap_or(()),
             Message::Reply(Reply::PadKeys { keys, .. }) => {
                 insider.confess("gave a wrong pad key");
                 flip_a_bit(keys);
@@ -29,21 +34,42 @@ impl Meddler for Lie {
     }
 }
 
-fn falsify(insider: &Insider, message: &mut Joint) -> Option<()> {
+fn falsify(insider: &Insider, message: &mut Mpc) -> Option<()> {
     flip_a_bit(message.bulk_mut().unwrap_or(&mut Bytes::new()));
     match message {
-        Joint::Vector { name, signature, shares } => {
-            *signature = insider.sign(Vector::of(*name, shares))?.signature
-        }
-        Joint::Block { part: Part::Claim { claim, products }, .. } => {
-            *claim = insider
-                .sign(Claim { products: Digest::of_bytes(products), ..claim.statement.clone() })?
+        Mpc::Vector {
+            name,
+            signature,
+            shares,
+        } => *signature = insider.sign(Vector::of(*name, shares))?.signature,
+        Mpc::Block {
+            part:
+                Part::TripleProof {
+                    triple_proof,
+                    products,
+                },
+            ..
+        } => {
+            *triple_proof = insider
+                .sign(TripleProof {
+                    products: Digest::of_bytes(products),
+                    ..triple_proof.statement.clone()
+                })?
                 .into();
         }
-        Joint::Block { part: Part::Answers(answers), .. } => {
+        Mpc::Block {
+            part: Part::Answers(answers),
+            ..
+        } => {
             for (_, answer) in answers {
-                let Answer { claim, shares: [a, b, c] } = answer.statement;
-                *answer = insider.sign(Answer { claim, shares: [b, c, a] })?;
+                let VerifierShares {
+                    claim,
+                    shares: [a, b, c],
+                } = answer.statement;
+                *answer = insider.sign(VerifierShares {
+                    claim,
+                    shares: [b, c, a],
+                })?;
             }
         }
         _ => {}
@@ -54,7 +80,11 @@ fn falsify(insider: &Insider, message: &mut Joint) -> Option<()> {
 /// Which bit follows from the bytes, so that every peer is told the same lie.
 fn flip_a_bit(bytes: &mut Bytes) {
     let mut changed = bytes.to_vec();
-    let choice = changed.iter().rev().take(4).fold(0, |choice, byte| choice << 8 | usize::from(*byte));
+    let choice = changed
+        .iter()
+        .rev()
+        .take(4)
+        .fold(0, |choice, byte| choice << 8 | usize::from(*byte));
     if let Some(place) = choice.checked_rem(changed.len()) {
         changed[place] ^= 1;
     }

@@ -1,8 +1,8 @@
 //! Ways for an operator to cheat, one file each.
 //!
-//! To add one, write a [`Meddler`] and give it a line below, with a first seed above all that are kept as
-//! tests. The simulator then draws it by itself, and `bulkhead-lab run --fault` takes its name.
-//! Each process of the operator gets a meddler of its own.
+//! To add one, write a [`Meddler`] and give it a line below, with a first seed above all that are
+//! kept as tests. The simulator then draws it by itself, and `bulkhead-lab run --fault` takes its
+//! name. Each process of the operator gets a meddler of its own.
 //!
 //! Cheating [`bidders`] act in simulations only.
 

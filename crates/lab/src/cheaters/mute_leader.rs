@@ -1,9 +1,11 @@
-//! Answers every pulse at once, so that nobody passes over it, and then neither proposes nor votes.
+//! Answers every heartbeat at once, so that nobody passes over it, and then neither proposes nor
+//! votes.
 //!
-//! Each peer gets its first vote, since the engine does not wait for a leader that it has never heard from.
+//! Each peer gets its first vote, since the engine does not wait for a leader that it has never
+//! heard from.
 
-use crate::intercept::{Insider, Line, Meddler, Message, Peer};
-use bulkhead_log::{Channel, Message as Log};
+use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
+use bulkhead_consensus::{Channel, Message as Log};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
@@ -12,10 +14,17 @@ pub struct MuteLeader {
 }
 
 impl Meddler for MuteLeader {
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         match message {
             Message::Log(Log::Block(_)) => insider.confess("kept its block to itself"),
-            Message::Log(Log::Engine(_, Channel::Votes, _)) if self.heard_by.insert(line.peer.clone()) => {
+            Message::Log(Log::Engine(_, Channel::Votes, _))
+                if self.heard_by.insert(line.peer.clone()) =>
+            {
                 return vec![message];
             }
             Message::Log(Log::Engine(..) | Log::Finals(_)) => {}

@@ -1,9 +1,10 @@
 //! Gives receipts for bids, and then denies having them.
 //!
-//! It signs each receipt itself and hides the sheet from its node. So the node's book stays empty, and the
-//! node seals it promptly and in good faith, which gives that seal a fine chance of being among the first five.
+//! It signs each receipt itself and hides the sheet from its node. So the node's book stays empty,
+//! and the node seals it promptly and in good faith, which gives that seal a fine chance of being
+//! among the first five.
 
-use crate::intercept::{Insider, Line, Meddler, Message};
+use crate::intercept::{Insider, Meddler, Message, TappedLink};
 use bulkhead_intake::Message as Intake;
 use bulkhead_protocol::{
     bidder::{Reply, Request},
@@ -18,8 +19,15 @@ use std::collections::BTreeMap;
 pub struct Omit;
 
 impl Meddler for Omit {
-    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
-        let Message::Request(Request::Submit(sheets)) = message else { return vec![message] };
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        let Message::Request(Request::Submit(sheets)) = message else {
+            return vec![message];
+        };
         for receipt in receipts(insider, &sheets).unwrap_or_default() {
             insider.confess("gave a receipt and kept no sheet");
             line.send(&Message::Reply(Reply::Receipt(Box::new(receipt))));
@@ -27,7 +35,7 @@ impl Meddler for Omit {
         vec![]
     }
 
-    fn outgoing(&mut self, _: &mut Insider, _: &Line, mut message: Message) -> Vec<Message> {
+    fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, mut message: Message) -> Vec<Message> {
         match &mut message {
             Message::Note(Note::Intake(_, Intake::Sheets(sheets)))
             | Message::Reply(Reply::MySheets { sheets, .. }) => sheets.clear(),
@@ -40,16 +48,33 @@ impl Meddler for Omit {
     }
 }
 
-/// They show no peer's new life, so that a stale receipt beside them goes unnoticed.
+/// They show no peer's new incarnation, so that a stale receipt beside them goes unnoticed.
 fn receipts(insider: &Insider, sheets: &[Sheet]) -> Option<Vec<Receipt>> {
     let ledger = insider.ledger.as_ref()?;
     let mut by_shard: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for sheet in sheets {
-        by_shard.entry(sheet.header.shard).or_default().push(((), sheet.id(ledger.roster().genesis())));
+        by_shard
+            .entry(sheet.header.shard)
+            .or_default()
+            .push(((), sheet.id(ledger.roster().genesis())));
     }
     let issue = |(shard, sheets)| {
-        let basis = Basis::Book { life: ledger.life(Scope::of(shard), insider.me), seen: Vec::new() };
-        Receipt::issue(sheets, shard, basis, (ledger.roster(), insider.me, &insider.identity.key))
+        let basis = Basis::Book {
+            incarnation: ledger.incarnation(Scope::of(shard), insider.me),
+            seen: Vec::new(),
+        };
+        Receipt::issue(
+            sheets,
+            shard,
+            basis,
+            (ledger.roster(), insider.me, &insider.identity.key),
+        )
     };
-    Some(by_shard.into_iter().flat_map(issue).map(|((), receipt)| receipt).collect())
+    Some(
+        by_shard
+            .into_iter()
+            .flat_map(issue)
+            .map(|((), receipt)| receipt)
+            .collect(),
+    )
 }

@@ -1,12 +1,12 @@
 //! Says in each window what was said in an earlier one, and passes off others' words as its own.
 //!
-//! Every signature that it shows is real, and was made for something else. Among them is an honest prover's
-//! claim with one product changed: a single answer to that would give the triples away.
+//! Every signature that it shows is real, and was made for something else. Among them is an honest
+//! prover's claim with one product changed: a single answer to that would give the triples away.
 
-use crate::intercept::{Insider, JointAddress, Line, Meddler, Message};
+use crate::intercept::{Insider, Meddler, Message, MpcAddress, TappedLink};
 use bulkhead_control::message::Message as Control;
 use bulkhead_intake::Message as Intake;
-use bulkhead_joint::wire::{Message as Joint, Part};
+use bulkhead_mpc_net::wire::{Message as Mpc, Part};
 use bulkhead_protocol::bidder::Reply;
 use bulkhead_worker::wire::Note;
 use std::collections::BTreeMap;
@@ -16,13 +16,13 @@ pub struct Replay {
     /// The first message of each kind that the node sent or got.
     first: BTreeMap<&'static str, Message>,
     /// The latest claim that it got.
-    claim: Option<Joint>,
+    claim: Option<Mpc>,
 }
 
 fn kind(message: &Message) -> Option<&'static str> {
     Some(match message {
-        Message::Joint(_, Joint::Vector { .. }) => "replayed a vector",
-        Message::Note(Note::Intake(_, Intake::Held(_))) => "replayed a hold",
+        Message::Mpc(_, Mpc::Vector { .. }) => "replayed a vector",
+        Message::Note(Note::Intake(_, Intake::Ack(_))) => "replayed a hold",
         Message::Note(Note::Vote(_)) => "replayed a vote",
         Message::Control(Control::Head(_)) => "replayed a head",
         Message::Reply(Reply::Receipt(_)) => "replayed a receipt",
@@ -32,24 +32,45 @@ fn kind(message: &Message) -> Option<&'static str> {
 }
 
 impl Meddler for Replay {
-    fn incoming(&mut self, _: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        if let Message::Joint(_, claim @ Joint::Block { part: Part::Claim { .. }, .. }) = &message {
+    fn incoming(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+        if let Message::Mpc(
+            _,
+            claim @ Mpc::Block {
+                part: Part::TripleProof { .. },
+                ..
+            },
+        ) = &message
+        {
             self.claim = Some(claim.clone());
         }
         kind(&message).map(|kind| self.first.entry(kind).or_insert_with(|| message.clone()));
         vec![message]
     }
 
-    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        if let Message::Joint(
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        if let Message::Mpc(
             address,
-            Joint::Block { part: Part::Products { .. } | Part::Claim { .. }, .. },
+            Mpc::Block {
+                part: Part::Products { .. } | Part::TripleProof { .. },
+                ..
+            },
         ) = message
         {
             return self.altered_claim(insider, address).into_iter().collect();
         }
-        let Some(kind) = kind(&message) else { return vec![message] };
-        let mut old = self.first.entry(kind).or_insert_with(|| message.clone()).clone();
+        let Some(kind) = kind(&message) else {
+            return vec![message];
+        };
+        let mut old = self
+            .first
+            .entry(kind)
+            .or_insert_with(|| message.clone())
+            .clone();
         if old.encode() != message.encode() {
             insider.confess(kind);
             readdress(&mut old, message);
@@ -59,12 +80,12 @@ impl Meddler for Replay {
 }
 
 impl Replay {
-    fn altered_claim(&self, insider: &mut Insider, address: JointAddress) -> Option<Message> {
+    fn altered_claim(&self, insider: &mut Insider, address: MpcAddress) -> Option<Message> {
         let mut claim = self.claim.clone()?;
         let products = claim.bulk_mut()?;
         *products = [&[!products.first()?], &products[1..]].concat().into();
         insider.confess("relayed an altered claim");
-        Some(Message::Joint(address, claim))
+        Some(Message::Mpc(address, claim))
     }
 }
 
@@ -72,13 +93,15 @@ impl Replay {
 fn readdress(old: &mut Message, new: Message) {
     match (old, new) {
         (
-            Message::Joint(address, Joint::Vector { name, .. }),
-            Message::Joint(now, Joint::Vector { name: new, .. }),
+            Message::Mpc(address, Mpc::Vector { name, .. }),
+            Message::Mpc(now, Mpc::Vector { name: new, .. }),
         ) => {
             *address = now;
             *name = new;
         }
-        (Message::Note(Note::Intake(window, _)), Message::Note(Note::Intake(now, _))) => *window = now,
+        (Message::Note(Note::Intake(window, _)), Message::Note(Note::Intake(now, _))) => {
+            *window = now
+        }
         (Message::Note(Note::Vote(vote)), Message::Note(Note::Vote(new))) => {
             vote.statement.shard = new.statement.shard
         }
@@ -86,7 +109,8 @@ fn readdress(old: &mut Message, new: Message) {
             head.statement.window = new.statement.window;
         }
         (Message::Reply(Reply::Receipt(receipt)), Message::Reply(Reply::Receipt(new))) => {
-            (receipt.sheets, receipt.promise.statement.shard) = (new.sheets, new.promise.statement.shard);
+            (receipt.sheets, receipt.promise.statement.shard) =
+                (new.sheets, new.promise.statement.shard);
         }
         (Message::Reply(Reply::Results(excerpt)), Message::Reply(Reply::Results(new))) => {
             excerpt.attestation = new.attestation;

@@ -1,18 +1,18 @@
 //! Accuses honest operators: to the log, of lying, and to themselves, of having an old disk.
 //!
-//! Its evidence is as near to the real thing as it can get. It signs a wrong vector itself, makes the true
-//! evidence of that, and puts an honest name on it.
+//! Its evidence is as near to the real thing as it can get. It signs a wrong vector itself, makes
+//! the true evidence of that, and puts an honest name on it.
 
-use crate::intercept::{Insider, Line, Meddler, Message, Peer};
+use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
+use bulkhead_consensus::Message as Log;
 use bulkhead_intake::Message as Intake;
-use bulkhead_joint::wire::Message as Joint;
-use bulkhead_log::Message as Log;
-use bulkhead_primitives::{OperatorId, Signature, codec};
-use bulkhead_protocol::ledger::Entry;
-use bulkhead_sharing::{
+use bulkhead_mpc_core::{
     Evidence,
     opening::{Vector, VectorName},
 };
+use bulkhead_mpc_net::wire::Message as Mpc;
+use bulkhead_primitives::{OperatorId, Signature, codec};
+use bulkhead_protocol::ledger::Entry;
 use bulkhead_worker::wire::Note;
 use bytes::Bytes;
 
@@ -27,12 +27,27 @@ pub struct Slander {
 }
 
 impl Meddler for Slander {
-    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
-        if let (Message::Joint(_, Joint::Vector { name, signature, shares }), Peer::Operator(sender)) =
-            (&message, &line.peer)
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        if let (
+            Message::Mpc(
+                _,
+                Mpc::Vector {
+                    name,
+                    signature,
+                    shares,
+                },
+            ),
+            Peer::Operator(sender),
+        ) = (&message, &line.peer)
             && (name.stream, name.index) == (0, 0)
         {
-            self.opening.take_if(|(known, _)| known.shard.window < name.shard.window);
+            self.opening
+                .take_if(|(known, _)| known.shard.window < name.shard.window);
             let (known, vectors) = self.opening.get_or_insert((*name, Vec::new()));
             if known == name && vectors.iter().all(|(other, ..)| other != sender) {
                 vectors.push((*sender, *signature, shares.clone()));
@@ -42,13 +57,20 @@ impl Meddler for Slander {
         vec![message]
     }
 
-    fn outgoing(&mut self, insider: &mut Insider, _: &Line, mut message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        mut message: Message,
+    ) -> Vec<Message> {
         match &mut message {
             Message::Note(Note::Intake(_, Intake::Report(report))) => {
                 insider.confess("called a current disk old");
                 (report.my_sheets, report.your_sheets) = (u32::MAX, u32::MAX);
             }
-            Message::Log(Log::Pulse(pulse)) => std::mem::swap(&mut pulse.your_vote, &mut self.vote),
+            Message::Log(Log::Heartbeat(heartbeat)) => {
+                std::mem::swap(&mut heartbeat.your_vote, &mut self.vote)
+            }
             _ => {}
         }
         vec![message]
@@ -57,10 +79,20 @@ impl Meddler for Slander {
 
 fn accuse(insider: &mut Insider, name: VectorName, vectors: &[Received]) -> Option<()> {
     let wrong = vec![0xff; vectors.first()?.2.len()];
-    let lie = (insider.me, insider.sign(Vector::of(name, &wrong))?.signature, &wrong[..]);
-    let others = vectors.iter().map(|(sender, signature, shares)| (*sender, *signature, &shares[..]));
-    let evidence =
-        codec::encode(&Evidence::of_opening(insider.ledger.as_ref()?.roster(), name, lie, others)?);
+    let lie = (
+        insider.me,
+        insider.sign(Vector::of(name, &wrong))?.signature,
+        &wrong[..],
+    );
+    let others = vectors
+        .iter()
+        .map(|(sender, signature, shares)| (*sender, *signature, &shares[..]));
+    let evidence = codec::encode(&Evidence::of_opening(
+        insider.ledger.as_ref()?.roster(),
+        name,
+        lie,
+        others,
+    )?);
     // Evidence begins with the name of the accused.
     let victim = codec::encode(&vectors.last()?.0);
     let forged: Evidence = codec::decode(&[&victim, &evidence[victim.len()..]].concat()).ok()?;

@@ -1,17 +1,18 @@
-//! Takes part until it sees how things are going, and walks away from a window that it does not like.
+//! Takes part until it sees how things are going, and walks away from a window that it does not
+//! like.
 //!
-//! It judges each value that is opened, and last of all the results themselves. What it likes is arbitrary, but
-//! accomplices like the same, so they leave at the same moment.
+//! It judges each value that is opened, and last of all the results themselves. What it likes is
+//! arbitrary, but accomplices like the same, so they leave at the same moment.
 
-use crate::intercept::{Insider, Line, Meddler, Message, Peer};
+use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
 use bulkhead_control::message::Message as Control;
-use bulkhead_joint::wire::Message as Joint;
-use bulkhead_primitives::{OperatorId, Window};
-use bulkhead_protocol::bidder::Reply;
-use bulkhead_sharing::{
+use bulkhead_mpc_core::{
     folding,
     opening::{self, VectorName},
 };
+use bulkhead_mpc_net::wire::Message as Mpc;
+use bulkhead_primitives::{OperatorId, Window};
+use bulkhead_protocol::bidder::Reply;
 use bulkhead_worker::wire::Note;
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -27,19 +28,28 @@ pub struct SoreLoser {
 }
 
 impl Meddler for SoreLoser {
-    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
-        if let (Message::Joint(_, Joint::Vector { name, shares, .. }), Peer::Operator(sender)) =
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        if let (Message::Mpc(_, Mpc::Vector { name, shares, .. }), Peer::Operator(sender)) =
             (&message, &line.peer)
             && let Some(ledger) = insider.ledger.as_ref().filter(|_| name.stream == 0)
         {
-            self.opening
-                .take_if(|(known, _)| (known.shard.window, known.index) < (name.shard.window, name.index));
+            self.opening.take_if(|(known, _)| {
+                (known.shard.window, known.index) < (name.shard.window, name.index)
+            });
             let (known, vectors) = self.opening.get_or_insert((*name, Vec::new()));
             vectors.extend((known == name).then(|| (*sender, shares.clone())));
-            let points: Vec<_> = vectors.iter().map(|(sender, shares)| (*sender, &shares[..])).collect();
+            let points: Vec<_> = vectors
+                .iter()
+                .map(|(sender, shares)| (*sender, &shares[..]))
+                .collect();
             let committee = ledger.roster().committee();
-            let opened =
-                opening::open(committee, &points).or_else(|| folding::first_half(committee, &points));
+            let opened = opening::open(committee, &points)
+                .or_else(|| folding::first_half(committee, &points));
             let first = opened.and_then(|it| it.words().next());
             if first.is_some_and(|word| word % DISLIKED_OPENINGS == 0) {
                 insider.confess("walked away from what it saw");
@@ -49,14 +59,27 @@ impl Meddler for SoreLoser {
         vec![message]
     }
 
-    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         let (window, outcome) = match &message {
-            Message::Joint(address, _) => (address.shard.window, None),
-            Message::Note(Note::Vote(vote)) => (vote.statement.shard.window, Some(vote.statement.results)),
+            Message::Mpc(address, _) => (address.shard.window, None),
+            Message::Note(Note::Vote(vote)) => {
+                (vote.statement.shard.window, Some(vote.statement.results))
+            }
             Message::Note(Note::Piece(piece)) => (piece.shard.window, None),
-            Message::Control(Control::Head(head)) => (head.statement.window, Some(head.statement.shards)),
-            Message::Reply(Reply::Results(excerpt)) => (excerpt.attestation.cleared.shard.window, None),
-            Message::Reply(Reply::Contents { attestation, .. }) => (attestation.cleared.shard.window, None),
+            Message::Control(Control::Head(head)) => {
+                (head.statement.window, Some(head.statement.shards))
+            }
+            Message::Reply(Reply::Results(excerpt)) => {
+                (excerpt.attestation.cleared.shard.window, None)
+            }
+            Message::Reply(Reply::Contents { attestation, .. }) => {
+                (attestation.cleared.shard.window, None)
+            }
             Message::Reply(Reply::Certified(head)) => (head.statement.window, None),
             Message::Reply(Reply::Page { name, .. }) => (name.shard.window, None),
             _ => return vec![message],
@@ -65,6 +88,10 @@ impl Meddler for SoreLoser {
             insider.confess("walked away from what it saw");
             self.abandoned.insert(window);
         }
-        if self.abandoned.contains(&window) { vec![] } else { vec![message] }
+        if self.abandoned.contains(&window) {
+            vec![]
+        } else {
+            vec![message]
+        }
     }
 }

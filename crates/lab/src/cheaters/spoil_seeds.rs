@@ -1,17 +1,24 @@
-//! Gives each holder another contribution to a new seed, and wrong seeds to whoever has lost its own.
+//! Gives each holder another contribution to a new seed, and wrong seeds to whoever has lost its
+//! own.
 //!
-//! It leaves the first ceremony alone, since nobody promises a cluster that has not been founded anything.
+//! It leaves the first ceremony alone, since nobody promises a cluster that has not been founded
+//! anything.
 
-use crate::intercept::{Insider, Line, Meddler, Message};
+use crate::intercept::{Insider, Meddler, Message, TappedLink};
 use bulkhead_control::message::Message as Control;
+use bulkhead_mpc_core::Seed;
 use bulkhead_primitives::Digest;
-use bulkhead_sharing::Seed;
 
 #[derive(Default)]
 pub struct SpoilSeeds;
 
 impl Meddler for SpoilSeeds {
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, mut message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        mut message: Message,
+    ) -> Vec<Message> {
         let wrong = || Seed::from_bytes(Digest::of_bytes(format!("{:?}", line.peer).as_bytes()).0);
         match &mut message {
             Message::Control(Control::Renewing { part, .. }) => {

@@ -1,14 +1,14 @@
 //! Tells half of its peers the truth, and the other half something else, all of it properly signed.
 
 use super::lie::Lie;
-use crate::intercept::{Insider, Line, Meddler, Message, Peer};
+use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
 use bulkhead_control::message::Message as Control;
 use bulkhead_intake::Message as Intake;
 use bulkhead_primitives::{Digest, Party, Shard, codec};
 use bulkhead_protocol::{
     bidder::Reply,
-    results::{Cleared, Excerpt, Head},
-    seal::{Extent, Seal},
+    results::{Head, ProvedResults, ShardResult},
+    seal::{BookPrefix, Seal},
 };
 use bulkhead_worker::wire::Note;
 use std::collections::BTreeSet;
@@ -20,8 +20,14 @@ pub struct TwoFaced {
 }
 
 impl Meddler for TwoFaced {
-    /// Once it is named it gets no vectors in time to compute. So it votes on the results that its peers show it.
-    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+    /// Once it is named it gets no vectors in time to compute. So it votes on the results that its
+    /// peers show it.
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         if let Message::Note(Note::Vote(vote)) = &message
             // A fellow cheater's false vote would leave us only one result to vote for.
             && vote.statement.results != Digest::ZERO
@@ -41,7 +47,12 @@ impl Meddler for TwoFaced {
         vec![message]
     }
 
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, mut message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        mut message: Message,
+    ) -> Vec<Message> {
         let is_deceived = match &line.peer {
             Peer::Own => false,
             Peer::Operator(operator) => operator.0 % 2 == 1,
@@ -60,30 +71,51 @@ impl Meddler for TwoFaced {
 
 fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
     match message {
-        Message::Log(bulkhead_log::Message::Block(block)) => block.entries.push("another block".into()),
+        Message::Log(bulkhead_consensus::Message::Block(block)) => {
+            block.entries.push("another block".into())
+        }
         Message::Control(Control::Head(head)) => {
-            *head = insider.sign(Head { shards: Digest::ZERO, ..head.statement.clone() })?;
+            *head = insider.sign(Head {
+                shards: Digest::ZERO,
+                ..head.statement.clone()
+            })?;
         }
         Message::Note(Note::Vote(vote)) => {
-            *vote = insider.sign(Cleared { results: Digest::ZERO, ..vote.statement.clone() })?;
+            *vote = insider.sign(ShardResult {
+                results: Digest::ZERO,
+                ..vote.statement.clone()
+            })?;
         }
         Message::Note(Note::Intake(_, Intake::Page { ids, .. })) => ids.reverse(),
         Message::Note(Note::Intake(_, Intake::Sealed(seal))) => {
-            *seal = insider.sign(Seal { book: Extent::of(&[]), ..seal.statement })?;
+            *seal = insider.sign(Seal {
+                book: BookPrefix::of(&[]),
+                ..seal.statement
+            })?;
         }
         Message::Reply(Reply::Auctions { auctions, .. } | Reply::Selection { auctions, .. }) => {
-            auctions.iter_mut().flat_map(|(_, parameters)| parameters).for_each(|word| *word ^= 1);
+            auctions
+                .iter_mut()
+                .flat_map(|(_, parameters)| parameters)
+                .for_each(|word| *word ^= 1);
         }
-        Message::Reply(Reply::Results(excerpt)) => {
-            excerpt.results.iter_mut().for_each(|result| result.auction ^= 1)
-        }
+        Message::Reply(Reply::Results(excerpt)) => excerpt
+            .results
+            .iter_mut()
+            .for_each(|result| result.auction ^= 1),
         Message::Reply(Reply::Contents { attestation, .. }) => {
-            let other = Head { shards: Digest::ZERO, ..attestation.head.statement.clone() };
+            let other = Head {
+                shards: Digest::ZERO,
+                ..attestation.head.statement.clone()
+            };
             attestation.head = insider.sign(other)?.into();
         }
         Message::Reply(Reply::Page { bytes, .. }) => {
-            let mut excerpt: Excerpt = codec::decode(bytes).ok()?;
-            excerpt.results.iter_mut().for_each(|result| result.named.push(Party::from_word(0)));
+            let mut excerpt: ProvedResults = codec::decode(bytes).ok()?;
+            excerpt
+                .results
+                .iter_mut()
+                .for_each(|result| result.blamed.push(Party::from_word(0)));
             *bytes = codec::encode(&excerpt);
         }
         _ => {}

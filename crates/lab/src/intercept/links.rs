@@ -17,28 +17,34 @@ use std::{
 
 /// One link of a node. A meddler may keep it, to send on it later.
 #[derive(Clone)]
-pub struct Line {
+pub struct TappedLink {
     pub peer: Peer,
     host: Host,
     writer: Weak<Mutex<Box<dyn Writer>>>,
 }
 
-impl Line {
+impl TappedLink {
     pub fn is_same(&self, other: &Self) -> bool {
         self.writer.ptr_eq(&other.writer)
     }
 
-    /// Sends the peer a message of the meddler's own, unless the link has ended. No meddler sees it.
+    /// Sends the peer a message of the meddler's own, unless the link has ended. No meddler sees
+    /// it.
     pub fn send(&self, message: &Message) {
         if let Some(writer) = self.writer.upgrade() {
             let frame = message.encode();
-            self.host.spawn(async move { writer.lock().await.write(vec![frame]).await }).detach();
+            self.host
+                .spawn(async move { writer.lock().await.write(vec![frame]).await })
+                .detach();
         }
     }
 
-    /// The same for many frames. It waits while the peer is slow to take them, and says whether the link still stands.
+    /// The same for many frames. It waits while the peer is slow to take them, and says whether the
+    /// link still stands.
     pub async fn write(&self, frames: Vec<Bytes>) -> bool {
-        let Some(writer) = self.writer.upgrade() else { return false };
+        let Some(writer) = self.writer.upgrade() else {
+            return false;
+        };
         writer.lock().await.write(frames).await.is_ok()
     }
 }
@@ -54,13 +60,22 @@ impl Intercepted {
     /// `dialled` is the address, for a connection that this node made.
     fn wrap(
         &self,
-        Connection { peer: key, kind, reader, writer }: Connection,
+        Connection {
+            peer: key,
+            kind,
+            reader,
+            writer,
+        }: Connection,
         dialled: Option<&str>,
     ) -> Connection {
         let peer = self.identity.peer(&key);
         let (outward, inward) = self.streams(&peer, dialled);
         let writer = Arc::new(Mutex::new(writer));
-        let line = Line { peer, host: self.host.clone(), writer: Arc::downgrade(&writer) };
+        let line = TappedLink {
+            peer,
+            host: self.host.clone(),
+            writer: Arc::downgrade(&writer),
+        };
         let way = |direction, stream| Way {
             interceptor: self.interceptor.clone(),
             line: line.clone(),
@@ -75,14 +90,24 @@ impl Intercepted {
                 reader,
                 passed: VecDeque::new(),
             }),
-            writer: Box::new(Outward { way: way(Direction::Outgoing, outward), writer }),
+            writer: Box::new(Outward {
+                way: way(Direction::Outgoing, outward),
+                writer,
+            }),
         }
     }
 
     /// What the node sends on such a link, and what it gets.
     fn streams(&self, peer: &Peer, dialled: Option<&str>) -> (Stream, Stream) {
-        let Identity { cluster, is_worker, .. } = &*self.identity;
-        let is_control = |address| cluster.operators.iter().any(|contact| contact.control == address);
+        let Identity {
+            cluster, is_worker, ..
+        } = &*self.identity;
+        let is_control = |address| {
+            cluster
+                .operators
+                .iter()
+                .any(|contact| contact.control == address)
+        };
         match (is_worker, peer) {
             (false, Peer::Operator(_)) => (Stream::ControlGreeting, Stream::ControlGreeting),
             (false, Peer::Own) => (Stream::Feed, Stream::Reports),
@@ -99,12 +124,18 @@ impl Network for Intercepted {
         self.host.links()
     }
 
-    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
+    fn listen<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+    ) -> Attempt<'a, Box<dyn Acceptor>> {
         Box::pin(async move {
             let acceptor = self.host.backends().network.listen(address, key).await?;
             let network = self.clone();
-            Ok(Box::new(Door { acceptor, wrap: move |accepted| network.wrap(accepted, None) })
-                as Box<dyn Acceptor>)
+            Ok(Box::new(WrappedAcceptor {
+                acceptor,
+                wrap: move |accepted| network.wrap(accepted, None),
+            }) as Box<dyn Acceptor>)
         })
     }
 
@@ -116,19 +147,25 @@ impl Network for Intercepted {
         kind: LinkKind,
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
-            Ok(self
-                .wrap(self.host.backends().network.connect(address, key, peer, kind).await?, Some(address)))
+            Ok(self.wrap(
+                self.host
+                    .backends()
+                    .network
+                    .connect(address, key, peer, kind)
+                    .await?,
+                Some(address),
+            ))
         })
     }
 }
 
 /// An acceptor each of whose connections is wrapped.
-pub struct Door<Wrap> {
+pub struct WrappedAcceptor<Wrap> {
     pub acceptor: Box<dyn Acceptor>,
     pub wrap: Wrap,
 }
 
-impl<Wrap: Fn(Connection) -> Connection + Send + Sync> Acceptor for Door<Wrap> {
+impl<Wrap: Fn(Connection) -> Connection + Send + Sync> Acceptor for WrappedAcceptor<Wrap> {
     fn address(&self) -> String {
         self.acceptor.address()
     }
@@ -141,7 +178,7 @@ impl<Wrap: Fn(Connection) -> Connection + Send + Sync> Acceptor for Door<Wrap> {
 /// One direction of one link.
 struct Way {
     interceptor: Interceptor,
-    line: Line,
+    line: TappedLink,
     direction: Direction,
     stream: Stream,
 }
@@ -150,7 +187,10 @@ impl Way {
     fn pass(&mut self, frame: Bytes) -> Vec<Bytes> {
         let next = self.stream.after(&frame);
         let stream = std::mem::replace(&mut self.stream, next);
-        work::uncharged(|| self.interceptor.pass(self.direction, &self.line, stream, frame))
+        work::uncharged(|| {
+            self.interceptor
+                .pass(self.direction, &self.line, stream, frame)
+        })
     }
 }
 
@@ -165,12 +205,19 @@ impl Reader for Inward {
         self.reader.recognise(peer, kind);
     }
 
-    fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
+    fn poll_read(
+        &mut self,
+        context: &mut Context,
+        frame_bytes_max: usize,
+    ) -> Poll<io::Result<Bytes>> {
         loop {
             if let Some(frame) = self.passed.pop_front() {
                 return Poll::Ready(Ok(frame));
             }
-            self.passed = self.way.pass(ready!(self.reader.poll_read(context, frame_bytes_max))?).into();
+            self.passed = self
+                .way
+                .pass(ready!(self.reader.poll_read(context, frame_bytes_max))?)
+                .into();
         }
     }
 }
@@ -182,7 +229,10 @@ struct Outward {
 
 impl Writer for Outward {
     fn write(&mut self, frames: Vec<Bytes>) -> Attempt<'_, ()> {
-        let frames = frames.into_iter().flat_map(|frame| self.way.pass(frame)).collect();
+        let frames = frames
+            .into_iter()
+            .flat_map(|frame| self.way.pass(frame))
+            .collect();
         Box::pin(async { self.writer.lock().await.write(frames).await })
     }
 

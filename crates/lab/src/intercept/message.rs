@@ -14,14 +14,14 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone)]
 pub enum Message {
     /// Between control nodes.
-    Log(bulkhead_log::Message),
+    Log(bulkhead_consensus::Message),
     Control(control::Message),
     /// Between a control node and its workers.
     Feed(u64, Feed),
     Report(Report),
     /// Between workers of different operators.
     Note(wire::Note),
-    Joint(JointAddress, bulkhead_joint::wire::Message),
+    Mpc(MpcAddress, bulkhead_mpc_net::wire::Message),
     /// Between a worker and a bidder.
     Request(Request),
     Reply(Reply),
@@ -31,7 +31,7 @@ pub enum Message {
 
 /// Which computation a frame belongs to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct JointAddress {
+pub struct MpcAddress {
     pub shard: Shard,
     pub serial: CircuitsSerial,
     /// Of the stock that the sender draws on.
@@ -50,7 +50,7 @@ pub enum Stream {
     Reports,
     Notes,
     /// For the shard of this index.
-    Joint(u16),
+    Mpc(u16),
     Requests,
     Replies,
     Other,
@@ -67,7 +67,7 @@ impl Stream {
             },
             Self::WorkerGreeting => match codec::decode(frame) {
                 Ok(wire::Greeting::Counterpart { .. }) => Self::Notes,
-                Ok(wire::Greeting::Joint { index, .. }) => Self::Joint(index),
+                Ok(wire::Greeting::Mpc { index, .. }) => Self::Mpc(index),
                 _ => Self::Other,
             },
             settled => settled,
@@ -78,16 +78,21 @@ impl Stream {
         let message = match self {
             Self::Log => codec::decode(&frame).ok().map(Message::Log),
             Self::Control => codec::decode(&frame).ok().map(Message::Control),
-            Self::Feed => codec::decode(&frame).ok().map(|(sequence, feed)| Message::Feed(sequence, feed)),
+            Self::Feed => codec::decode(&frame)
+                .ok()
+                .map(|(sequence, feed)| Message::Feed(sequence, feed)),
             Self::Reports => codec::decode(&frame).ok().map(Message::Report),
             Self::Notes => codec::decode(&frame).ok().map(Message::Note),
-            Self::Joint(index) => wire::JointHeader::split(&frame).and_then(|(header, rest)| {
-                let address = JointAddress {
+            Self::Mpc(index) => wire::MpcHeader::split(&frame).and_then(|(header, rest)| {
+                let address = MpcAddress {
                     shard: header.window.shard(index),
                     serial: header.serial,
                     founder: header.founder,
                 };
-                Some(Message::Joint(address, bulkhead_joint::wire::Message::decode(rest).ok()?))
+                Some(Message::Mpc(
+                    address,
+                    bulkhead_mpc_net::wire::Message::decode(rest).ok()?,
+                ))
             }),
             Self::Requests => codec::decode(&frame).ok().map(Message::Request),
             Self::Replies => codec::decode(&frame).ok().map(Message::Reply),
@@ -105,8 +110,8 @@ impl Message {
             Self::Feed(sequence, feed) => codec::encode(&(sequence, feed)),
             Self::Report(report) => codec::encode(report),
             Self::Note(note) => codec::encode(note),
-            Self::Joint(address, message) => {
-                let header = wire::JointHeader {
+            Self::Mpc(address, message) => {
+                let header = wire::MpcHeader {
                     window: address.shard.window,
                     serial: address.serial,
                     founder: address.founder,

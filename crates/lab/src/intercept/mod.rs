@@ -1,19 +1,21 @@
 //! Stands between a node and its links, and lets [`Meddler`]s see and change every message.
 //!
-//! The node runs the product's own code and knows nothing of this. A meddler has the operator's key, so it
-//! can sign whatever a corrupt operator could.
+//! The node runs the product's own code and knows nothing of this. A meddler has the operator's
+//! key, so it can sign whatever a corrupt operator could.
 
 mod links;
 mod message;
 
-pub(crate) use links::Door;
-pub use links::Line;
-pub use message::{JointAddress, Message};
+pub use links::TappedLink;
+pub(crate) use links::WrappedAcceptor;
+pub use message::{Message, MpcAddress};
 
 use message::Stream;
 
 use bulkhead_host::{Host, Rng, backend::Backends};
-use bulkhead_primitives::{DeploymentId, OperatorId, PublicKey, SecretKey, Shard, Signed, Statement, codec};
+use bulkhead_primitives::{
+    DeploymentId, OperatorId, PublicKey, SecretKey, Shard, Signed, Statement, codec,
+};
 use bulkhead_protocol::{
     feed::{Feed, Report},
     genesis::Cluster,
@@ -30,12 +32,22 @@ use std::{
 /// Each method gives the messages that go on in the place of the one that it was shown.
 pub trait Meddler: Send {
     /// The node is sending this on that line.
-    fn outgoing(&mut self, _insider: &mut Insider, _line: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        _insider: &mut Insider,
+        _line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         vec![message]
     }
 
     /// This has arrived on that line, and the node has not seen it yet.
-    fn incoming(&mut self, _insider: &mut Insider, _line: &Line, message: Message) -> Vec<Message> {
+    fn incoming(
+        &mut self,
+        _insider: &mut Insider,
+        _line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         vec![message]
     }
 }
@@ -60,7 +72,11 @@ pub struct Identity {
 
 impl Identity {
     pub fn operator(&self, key: &PublicKey) -> Option<OperatorId> {
-        let place = self.cluster.operators.iter().position(|contact| contact.key == *key)?;
+        let place = self
+            .cluster
+            .operators
+            .iter()
+            .position(|contact| contact.key == *key)?;
         Some(OperatorId(place as u8))
     }
 
@@ -81,37 +97,52 @@ pub struct Insider {
     pub random: Rng,
     /// As the feed between control node and workers shows it. `None` until that has begun.
     pub ledger: Option<Ledger>,
-    /// A worker's latest lines to its control node, and to its counterpart in each shard at each operator.
-    control: Option<Line>,
-    counterparts: BTreeMap<(DeploymentId, u16, OperatorId), Line>,
+    /// A worker's latest lines to its control node, and to its counterpart in each shard at each
+    /// operator.
+    control: Option<TappedLink>,
+    counterparts: BTreeMap<(DeploymentId, u16, OperatorId), TappedLink>,
     confessed: BTreeSet<&'static str>,
 }
 
 impl Insider {
     /// `None` while the cluster's genesis is not known.
     pub fn sign<T: Statement>(&self, statement: T) -> Option<Signed<T>> {
-        Some(Signed::new(statement, self.ledger.as_ref()?.roster(), self.me, &self.identity.key))
+        Some(Signed::new(
+            statement,
+            self.ledger.as_ref()?.roster(),
+            self.me,
+            &self.identity.key,
+        ))
     }
 
     /// Sends a note to another operator's worker for this shard, if this worker serves it.
     pub fn tell(&self, peer: OperatorId, shard: Shard, note: Note) {
-        if let Some(line) = self.counterparts.get(&(shard.window.deployment, shard.index, peer)) {
+        if let Some(line) = self
+            .counterparts
+            .get(&(shard.window.deployment, shard.index, peer))
+        {
             line.send(&Message::Note(note));
         }
     }
 
     /// The index of the shard whose counterpart is at the other end of a line.
-    pub fn shard_served_on(&self, line: &Line) -> Option<u16> {
-        let (&(_, index, _), _) = self.counterparts.iter().find(|(_, known)| known.is_same(line))?;
+    pub fn shard_served_on(&self, line: &TappedLink) -> Option<u16> {
+        let (&(_, index, _), _) = self
+            .counterparts
+            .iter()
+            .find(|(_, known)| known.is_same(line))?;
         Some(index)
     }
 
     /// From a worker to the log. The control node checks no signatures of its own workers'.
     pub fn submit(&self, entry: Entry) {
-        self.control.iter().for_each(|line| line.send(&Message::Report(Report::Submit(entry.clone()))));
+        self.control
+            .iter()
+            .for_each(|line| line.send(&Message::Report(Report::Submit(entry.clone()))));
     }
 
-    /// Counts a misdeed among a simulation's paths, once for each process, so that a test can tell that it was done.
+    /// Counts a misdeed among a simulation's paths, once for each process, so that a test can tell
+    /// that it was done.
     pub fn confess(&mut self, misdeed: &'static str) {
         if self.confessed.insert(misdeed) {
             tracing::info!(path = format!("cheated: {misdeed}"));
@@ -125,21 +156,28 @@ impl Insider {
 
     /// The shards that this worker has served, in every window that is open.
     pub fn open_shards(&self) -> Vec<Shard> {
-        let posts: BTreeSet<_> = self.counterparts.keys().map(|&(id, index, _)| (id, index)).collect();
+        let posts: BTreeSet<_> = self
+            .counterparts
+            .keys()
+            .map(|&(id, index, _)| (id, index))
+            .collect();
         let open = |(id, index)| {
             let deployment = self.ledger.as_ref()?.deployment(id)?;
-            let windows = deployment.windows().filter(|window| *window >= deployment.first_open());
+            let windows = deployment
+                .windows()
+                .filter(|window| *window >= deployment.first_open());
             Some(windows.map(move |window| window.shard(index)))
         };
         posts.into_iter().filter_map(open).flatten().collect()
     }
 
-    fn note_line(&mut self, line: &Line, stream: Stream, frame: &Bytes) {
+    fn note_line(&mut self, line: &TappedLink, stream: Stream, frame: &Bytes) {
         match (stream, &line.peer) {
             (Stream::Reports, _) => self.control = Some(line.clone()),
             (Stream::WorkerGreeting, Peer::Operator(peer)) => {
                 if let Ok(Greeting::Counterpart { deployment, index }) = codec::decode(frame) {
-                    self.counterparts.insert((deployment, index, *peer), line.clone());
+                    self.counterparts
+                        .insert((deployment, index, *peer), line.clone());
                 }
             }
             _ => {}
@@ -149,7 +187,10 @@ impl Insider {
     fn follow(&mut self, feed: &Feed) {
         match (feed, &mut self.ledger) {
             (Feed::Start { ledger: start, .. }, known) => {
-                let ledgers = known.take().into_iter().chain(Ledger::restore((**start).clone()));
+                let ledgers = known
+                    .take()
+                    .into_iter()
+                    .chain(Ledger::restore((**start).clone()));
                 *known = ledgers.max_by_key(Ledger::height);
             }
             (Feed::Entry(entry), Some(ledger)) => ledger.replay(entry).unwrap_or(()),
@@ -187,13 +228,22 @@ impl Interceptor {
             counterparts: BTreeMap::new(),
             confessed: BTreeSet::new(),
         };
-        let interceptor = Self(Arc::new(Mutex::new(Plot { insider, meddlers: Vec::new() })));
+        let interceptor = Self(Arc::new(Mutex::new(Plot {
+            insider,
+            meddlers: Vec::new(),
+        })));
         let links = links::Intercepted {
             host: host.clone(),
             identity: Arc::new(identity),
             interceptor: interceptor.clone(),
         };
-        Some((interceptor, Host::new(Backends { network: Arc::new(links), ..host.backends().clone() })))
+        Some((
+            interceptor,
+            Host::new(Backends {
+                network: Arc::new(links),
+                ..host.backends().clone()
+            }),
+        ))
     }
 
     /// A message passes through them in order.
@@ -201,8 +251,20 @@ impl Interceptor {
         self.0.lock().meddlers = meddlers;
     }
 
-    fn pass(&self, direction: Direction, line: &Line, stream: Stream, frame: Bytes) -> Vec<Bytes> {
-        if matches!((direction, stream), (Direction::Outgoing, Stream::Reports | Stream::WorkerGreeting)) {
+    fn pass(
+        &self,
+        direction: Direction,
+        line: &TappedLink,
+        stream: Stream,
+        frame: Bytes,
+    ) -> Vec<Bytes> {
+        if matches!(
+            (direction, stream),
+            (
+                Direction::Outgoing,
+                Stream::Reports | Stream::WorkerGreeting
+            )
+        ) {
             self.0.lock().insider.note_line(line, stream, &frame);
         }
         let is_idle = self.0.lock().meddlers.is_empty();

@@ -1,10 +1,11 @@
 //! What a power cut looks like from the other end of a connection.
 //!
-//! When a process is killed, its kernel closes its sockets, and a machine without power does no such thing. So the
-//! peers of a blacked-out operator, bidders included, hide the close from their own code and act as TCP would.
+//! When a process is killed, its kernel closes its sockets, and a machine without power does no
+//! such thing. So the peers of a blacked-out operator, bidders included, hide the close from their
+//! own code and act as TCP would.
 
 use super::fault::Group;
-use crate::intercept::Door;
+use crate::intercept::WrappedAcceptor;
 use bulkhead_host::{
     Host, LinkKind,
     backend::{Acceptor, Attempt, Backends, Connection, Network, Reader, Writer},
@@ -24,7 +25,8 @@ use std::{
     time::Duration,
 };
 
-/// Linux doubles its pauses between resends from these, and the product's sockets give up after those.
+/// Linux doubles its pauses between resends from these, and the product's sockets give up after
+/// those.
 const FIRST_RESEND: Duration = Duration::from_millis(200);
 const RESEND_TIME_MAX: Duration = Duration::from_secs(15);
 const FIRST_CONNECT_RESEND: Duration = Duration::from_secs(1);
@@ -51,12 +53,26 @@ impl Grid {
 
     /// `operators` are the operators' keys, in order.
     pub fn wrap(&self, host: &Host, operators: Vec<PublicKey>) -> Host {
-        let network = Arc::new(Wired { grid: self.clone(), host: host.clone(), operators: operators.into() });
-        Host::new(Backends { network, ..host.backends().clone() })
+        let network = Arc::new(Wired {
+            grid: self.clone(),
+            host: host.clone(),
+            operators: operators.into(),
+        });
+        Host::new(Backends {
+            network,
+            ..host.backends().clone()
+        })
     }
 
-    /// Resends at doubling pauses until a packet finds the operator with power. False if it gives up first.
-    async fn reaches(&self, host: &Host, operator: OperatorId, mut pause: Duration, limit: Duration) -> bool {
+    /// Resends at doubling pauses until a packet finds the operator with power. False if it gives
+    /// up first.
+    async fn reaches(
+        &self,
+        host: &Host,
+        operator: OperatorId,
+        mut pause: Duration,
+        limit: Duration,
+    ) -> bool {
         let resending = async {
             while self.0.lock().dark.contains(operator) {
                 host.sleep(pause).await;
@@ -81,7 +97,9 @@ impl Wired {
     }
 
     fn watch(&self, connection: Connection) -> Connection {
-        let Some(operator) = self.operator(&connection.peer) else { return connection };
+        let Some(operator) = self.operator(&connection.peer) else {
+            return connection;
+        };
         let socket = Arc::new(Socket {
             grid: self.grid.clone(),
             host: self.host.clone(),
@@ -90,10 +108,21 @@ impl Wired {
             is_reset: AtomicBool::new(false),
             reader: AtomicWaker::new(),
         });
-        let reader =
-            Box::new(Inward { socket: socket.clone(), reader: connection.reader, is_probing: false });
-        let writer = Box::new(Outward { socket, writer: connection.writer, is_resending: false });
-        Connection { reader, writer, ..connection }
+        let reader = Box::new(Inward {
+            socket: socket.clone(),
+            reader: connection.reader,
+            is_probing: false,
+        });
+        let writer = Box::new(Outward {
+            socket,
+            writer: connection.writer,
+            is_resending: false,
+        });
+        Connection {
+            reader,
+            writer,
+            ..connection
+        }
     }
 }
 
@@ -102,11 +131,18 @@ impl Network for Wired {
         self.host.links()
     }
 
-    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
+    fn listen<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+    ) -> Attempt<'a, Box<dyn Acceptor>> {
         Box::pin(async move {
             let acceptor = self.host.backends().network.listen(address, key).await?;
             let wired = self.clone();
-            Ok(Box::new(Door { acceptor, wrap: move |accepted| wired.watch(accepted) }) as Box<dyn Acceptor>)
+            Ok(Box::new(WrappedAcceptor {
+                acceptor,
+                wrap: move |accepted| wired.watch(accepted),
+            }) as Box<dyn Acceptor>)
         })
     }
 
@@ -119,11 +155,20 @@ impl Network for Wired {
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
             if let Some(operator) = self.operator(peer)
-                && !self.grid.reaches(&self.host, operator, FIRST_CONNECT_RESEND, CONNECT_TIME_MAX).await
+                && !self
+                    .grid
+                    .reaches(&self.host, operator, FIRST_CONNECT_RESEND, CONNECT_TIME_MAX)
+                    .await
             {
                 return Err(io::ErrorKind::TimedOut.into());
             }
-            Ok(self.watch(self.host.backends().network.connect(address, key, peer, kind).await?))
+            Ok(self.watch(
+                self.host
+                    .backends()
+                    .network
+                    .connect(address, key, peer, kind)
+                    .await?,
+            ))
         })
     }
 }
@@ -142,12 +187,16 @@ impl Socket {
         self.grid.0.lock().cuts[self.operator.index()] != self.cuts_before
     }
 
-    /// The connection ends when a packet meets the machine that has forgotten it, or when none has for too long.
+    /// The connection ends when a packet meets the machine that has forgotten it, or when none has
+    /// for too long.
     fn send_packet_after(self: &Arc<Self>, delay: Duration) {
         let socket = self.clone();
         let sending = async move {
             socket.host.sleep(delay).await;
-            socket.grid.reaches(&socket.host, socket.operator, FIRST_RESEND, RESEND_TIME_MAX).await;
+            socket
+                .grid
+                .reaches(&socket.host, socket.operator, FIRST_RESEND, RESEND_TIME_MAX)
+                .await;
             socket.is_reset.store(true, Relaxed);
             socket.reader.wake();
         };
@@ -166,7 +215,11 @@ impl Reader for Inward {
         self.reader.recognise(peer, kind);
     }
 
-    fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
+    fn poll_read(
+        &mut self,
+        context: &mut Context,
+        frame_bytes_max: usize,
+    ) -> Poll<io::Result<Bytes>> {
         self.socket.reader.register(context.waker());
         if !self.socket.is_dead() {
             return self.reader.poll_read(context, frame_bytes_max);

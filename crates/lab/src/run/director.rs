@@ -8,13 +8,13 @@ use super::{
     stall::Staller,
 };
 use anyhow::{Context, Result, ensure};
-use bulkhead_harness::{
+use bulkhead_devnet::{
     local::{Launcher, LocalCluster, Node},
     run::{Director, Scene},
 };
 use bulkhead_host::Host;
+use bulkhead_mpc_core::Cpu;
 use bulkhead_primitives::OperatorId;
-use bulkhead_sharing::Cpu;
 use futures::{
     FutureExt,
     future::{LocalBoxFuture, try_join_all},
@@ -32,16 +32,17 @@ use tempfile::TempDir;
 
 /// Enough for a node to have read its new orders.
 const TIME_TO_OBEY: Duration = Duration::from_millis(100);
-/// A stall acts only on seals, so it can lie in wait, and must: seals follow the close within milliseconds.
+/// A stall acts only on seals, so it can lie in wait, and must: seals follow the close within
+/// milliseconds.
 const STALL_LEAD: Duration = Duration::from_millis(500);
 
-pub struct Saboteur {
+pub struct FaultInjector {
     faults: Vec<Fault>,
     /// Those of a node that no fault has struck.
     conditions: Conditions,
     /// For the nodes' orders and the backups of their disks.
     folder: TempDir,
-    /// By its place among the faults, the victims of each that has struck. None, once it is over.
+    /// By its index among the faults, the victims of each that has struck. None, once it is over.
     struck: Mutex<BTreeMap<usize, Vec<Node>>>,
     /// The backups, by fault and node, of folders that have not been replaced since.
     unretired_backups: Mutex<BTreeSet<(usize, Node)>>,
@@ -51,7 +52,10 @@ pub struct Saboteur {
 }
 
 fn local(scene: &Scene) -> Result<&LocalCluster> {
-    scene.local.as_deref().context("faults need a cluster that the run starts itself")
+    scene
+        .local
+        .as_deref()
+        .context("faults need a cluster that the run starts itself")
 }
 
 fn members(cluster: &LocalCluster, group: Group) -> Result<Vec<Node>> {
@@ -60,7 +64,11 @@ fn members(cluster: &LocalCluster, group: Group) -> Result<Vec<Node>> {
         group == Group::ALL || group.members().all(exists),
         "the cluster lacks an operator of a fault's list"
     );
-    Ok(cluster.nodes().into_iter().filter(|node| group.contains(node.operator)).collect())
+    Ok(cluster
+        .nodes()
+        .into_iter()
+        .filter(|node| group.contains(node.operator))
+        .collect())
 }
 
 fn operators_of(nodes: &[Node]) -> Group {
@@ -75,7 +83,7 @@ fn file_name(node: Node) -> String {
     node.to_string().replace('/', "-")
 }
 
-impl Saboteur {
+impl FaultInjector {
     pub fn new(faults: Vec<Fault>, conditions: Conditions) -> Result<Self> {
         let saboteur = Self {
             faults,
@@ -86,7 +94,13 @@ impl Saboteur {
             power: Mutex::default(),
             grid: Grid::default(),
         };
-        saboteur.write("all", &Orders { conditions, ..Orders::default() })?;
+        saboteur.write(
+            "all",
+            &Orders {
+                conditions,
+                ..Orders::default()
+            },
+        )?;
         Ok(saboteur)
     }
 
@@ -97,7 +111,8 @@ impl Saboteur {
             let mut command = Command::new(&executable);
             command.args(arguments);
             if let Some(orders) = node.map(|node| folder.join(file_name(node))) {
-                // This fails if the node has orders of its own by now. If it fails otherwise, so does the node.
+                // This fails if the node has orders of its own by now. If it fails otherwise, so
+                // does the node.
                 fs::hard_link(folder.join("all"), &orders).ok();
                 command.env(ORDERS_VARIABLE, orders);
                 if let Some(kernels) = kernels {
@@ -126,10 +141,16 @@ impl Saboteur {
 
     fn staller(&self, place: usize) -> Option<Staller> {
         match self.faults[place] {
-            Fault { kind: Kind::Stall, target: Target::Leader, .. } => {
-                Some(Staller::FirstToCreate(self.folder.path().join(format!("stalled-{place}"))))
-            }
-            Fault { kind: Kind::Stall, .. } => Some(Staller::Each),
+            Fault {
+                kind: Kind::Stall,
+                target: Target::Leader,
+                ..
+            } => Some(Staller::FirstToCreate(
+                self.folder.path().join(format!("stalled-{place}")),
+            )),
+            Fault {
+                kind: Kind::Stall, ..
+            } => Some(Staller::Each),
             _ => None,
         }
     }
@@ -148,8 +169,13 @@ impl Saboteur {
             Target::Leader => (scene.admin.agreed(|status| status.leader).await, None),
         };
         let mut nodes = local(scene)?.nodes();
-        nodes.retain(|node| node.operator == operator && (worker.is_none() || node.worker == worker));
-        ensure!(!nodes.is_empty(), "the cluster has no such operator or worker as {target:?}");
+        nodes.retain(|node| {
+            node.operator == operator && (worker.is_none() || node.worker == worker)
+        });
+        ensure!(
+            !nodes.is_empty(),
+            "the cluster has no such operator or worker as {target:?}"
+        );
         Ok(nodes)
     }
 
@@ -159,7 +185,14 @@ impl Saboteur {
         let mut victims;
         if kind == Kind::Stall {
             victims = self
-                .victims(scene, if target == Target::Leader { Target::Group(Group::ALL) } else { target })
+                .victims(
+                    scene,
+                    if target == Target::Leader {
+                        Target::Group(Group::ALL)
+                    } else {
+                        target
+                    },
+                )
                 .await?;
             victims.retain(|node| node.worker.is_none());
             tracing::info!(fault = ?kind, ?target, at = at(), "lies in wait");
@@ -183,7 +216,10 @@ impl Saboteur {
         for &node in &victims {
             if kind == Kind::Wipe && self.faults.iter().any(|fault| fault.kind == Kind::Revive) {
                 fs::remove_dir_all(replaced_folder(cluster, node)).ok();
-                fs::rename(cluster.layout().folder(node), replaced_folder(cluster, node))?;
+                fs::rename(
+                    cluster.layout().folder(node),
+                    replaced_folder(cluster, node),
+                )?;
             }
             if matches!(kind, Kind::Wipe | Kind::Rollback) {
                 cluster.wipe(node)?;
@@ -191,7 +227,8 @@ impl Saboteur {
             if kind == Kind::Rollback {
                 copy_folder(&self.backup_of(place, node), &cluster.layout().folder(node))?;
             }
-            // A backup from before a wipe is of a retired folder, on which no node starts without its operator's word.
+            // A backup from before a wipe is of a retired folder, on which no node starts without
+            // its operator's word.
             let is_retired =
                 kind == Kind::Rollback && !self.unretired_backups.lock().contains(&(place, node));
             if is_retired {
@@ -215,7 +252,11 @@ impl Saboteur {
     /// Tells the bidders, and every node but these, who has power now.
     fn announce_power(&self, cluster: &LocalCluster, victims: &[Node]) -> Result<()> {
         let mut dark = cluster.nodes();
-        dark.retain(|node| self.holding(*node).iter().any(|fault| fault.kind == Kind::Blackout));
+        dark.retain(|node| {
+            self.holding(*node)
+                .iter()
+                .any(|fault| fault.kind == Kind::Blackout)
+        });
         self.power.lock().dark = operators_of(&dark);
         self.grid.set(*self.power.lock());
         let mut others = cluster.nodes();
@@ -225,18 +266,32 @@ impl Saboteur {
 
     /// Puts nodes in the state that follows from all the faults that hold them now.
     fn enforce(&self, cluster: &LocalCluster, nodes: &[Node]) -> Result<()> {
-        let holds = |node, kinds: &[Kind]| self.holding(node).iter().any(|fault| kinds.contains(&fault.kind));
-        let (dead, living): (Vec<_>, Vec<_>) = nodes
-            .iter()
-            .partition(|node| holds(**node, &[Kind::Kill, Kind::Blackout, Kind::Wipe, Kind::Rollback]));
+        let holds = |node, kinds: &[Kind]| {
+            self.holding(node)
+                .iter()
+                .any(|fault| kinds.contains(&fault.kind))
+        };
+        let (dead, living): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| {
+            holds(
+                **node,
+                &[Kind::Kill, Kind::Blackout, Kind::Wipe, Kind::Rollback],
+            )
+        });
         cluster.kill(&dead);
         for node in living {
             self.write(&file_name(node), &self.orders(node))?;
             cluster.start(node)?;
-            if let Some(process) = cluster.process_id(node).and_then(|id| Pid::from_raw(id as i32)) {
+            if let Some(process) = cluster
+                .process_id(node)
+                .and_then(|id| Pid::from_raw(id as i32))
+            {
                 kill_process(process, ORDERS_CHANGED)?;
             }
-            if holds(node, &[Kind::Pause]) { cluster.pause(node) } else { cluster.resume(node) }
+            if holds(node, &[Kind::Pause]) {
+                cluster.pause(node)
+            } else {
+                cluster.resume(node)
+            }
         }
         Ok(())
     }
@@ -253,7 +308,11 @@ impl Saboteur {
     fn orders(&self, node: Node) -> Orders {
         let (mut conditions, mut cheats) = (self.conditions, Vec::new());
         for Fault { kind, target, .. } in self.holding(node) {
-            let reach = if matches!(target, Target::Worker(..)) { Reach::Everywhere } else { Reach::Outside };
+            let reach = if matches!(target, Target::Worker(..)) {
+                Reach::Everywhere
+            } else {
+                Reach::Outside
+            };
             match kind {
                 Kind::Isolate => conditions.isolated = conditions.isolated.max(reach),
                 Kind::Slow => conditions.slow = conditions.slow.max(reach),
@@ -275,30 +334,47 @@ impl Saboteur {
             }
             if self.faults[*place].kind == Kind::Partition && victims.contains(&node) {
                 let side = operators_of(victims);
-                for operator in Group::ALL.members().filter(|operator| !side.contains(*operator)) {
+                for operator in Group::ALL
+                    .members()
+                    .filter(|operator| !side.contains(*operator))
+                {
                     conditions.beyond.insert(operator);
                 }
             }
         }
-        Orders { conditions, power: *self.power.lock(), cheats, stalls }
+        Orders {
+            conditions,
+            power: *self.power.lock(),
+            cheats,
+            stalls,
+        }
     }
 
     fn backup_of(&self, place: usize, node: Node) -> PathBuf {
-        self.folder.path().join(format!("backup-{place}-{}", file_name(node)))
+        self.folder
+            .path()
+            .join(format!("backup-{place}-{}", file_name(node)))
     }
 
     /// Copies the disks that a rollback will bring back, each while its node stands still.
     async fn back_up(&self, scene: &Scene, place: usize) -> Result<()> {
         let (cluster, target) = (local(scene)?, self.faults[place].target);
-        let nodes =
-            if target == Target::Leader { cluster.nodes() } else { self.victims(scene, target).await? };
+        let nodes = if target == Target::Leader {
+            cluster.nodes()
+        } else {
+            self.victims(scene, target).await?
+        };
         for node in nodes {
             let backup = self.backup_of(place, node);
             fs::remove_dir_all(&backup).ok();
             cluster.pause(node);
             copy_folder(&cluster.layout().folder(node), &backup)?;
             self.unretired_backups.lock().insert((place, node));
-            if self.holding(node).iter().all(|fault| fault.kind != Kind::Pause) {
+            if self
+                .holding(node)
+                .iter()
+                .all(|fault| fault.kind != Kind::Pause)
+            {
                 cluster.resume(node);
             }
         }
@@ -306,16 +382,28 @@ impl Saboteur {
     }
 
     async fn play(&self, scene: &Scene, place: usize) -> Result<()> {
-        let (Fault { kind, target, start, span }, host) = (self.faults[place], &scene.host);
+        let (
+            Fault {
+                kind,
+                target,
+                start,
+                span,
+            },
+            host,
+        ) = (self.faults[place], &scene.host);
         if let Start::ResultOf(round) = start {
             scene.first_result_of(round).await;
             self.strike(scene, place).await?;
         }
         if let Start::Seconds(start_s) = start {
             let moment = Fault::moment(start_s, scene.first_close().await);
-            // A backup from halfway has some of the round's bids, which is harder to tell from a current disk.
+            // A backup from halfway has some of the round's bids, which is harder to tell from a
+            // current disk.
             let halfway = moment.since(host.wall_clock()) / 2;
-            if kind == Kind::Rollback && target != Target::Leader && halfway > Duration::from_secs(1) {
+            if kind == Kind::Rollback
+                && target != Target::Leader
+                && halfway > Duration::from_secs(1)
+            {
                 host.sleep(halfway).await;
                 self.back_up(scene, place).await?;
             }
@@ -331,7 +419,11 @@ impl Saboteur {
         let Some(span) = span else { return Ok(()) };
         host.sleep(span).await;
         tracing::info!(fault = ?kind, ?target, at = host.wall_clock().unix_micros, "ends");
-        let victims = self.struck.lock().insert(place, Vec::new()).unwrap_or_default();
+        let victims = self
+            .struck
+            .lock()
+            .insert(place, Vec::new())
+            .unwrap_or_default();
         if kind == Kind::Blackout {
             self.announce_power(local(scene)?, &victims)?;
         }
@@ -342,7 +434,7 @@ impl Saboteur {
     }
 }
 
-impl Director for Saboteur {
+impl Director for FaultInjector {
     fn founded<'a>(&'a self, scene: &'a Scene) -> LocalBoxFuture<'a, Result<()>> {
         async move {
             for (place, fault) in self.faults.iter().enumerate() {
@@ -352,7 +444,8 @@ impl Director for Saboteur {
                     self.back_up(scene, place).await?;
                 }
             }
-            for place in (0..self.faults.len()).filter(|place| self.faults[*place].holds_from_the_ceremony())
+            for place in
+                (0..self.faults.len()).filter(|place| self.faults[*place].holds_from_the_ceremony())
             {
                 self.strike(scene, place).await?;
                 scene.host.sleep(TIME_TO_OBEY).await;
@@ -389,7 +482,10 @@ fn swap_with_replaced_folders(cluster: &LocalCluster, nodes: &[Node]) -> Result<
     for &node in nodes {
         let current = cluster.layout().folder(node);
         let replaced = replaced_folder(cluster, node);
-        ensure!(replaced.exists(), "{node} cannot be revived, since it has not been wiped");
+        ensure!(
+            replaced.exists(),
+            "{node} cannot be revived, since it has not been wiped"
+        );
         let spare = current.with_extension("spare");
         fs::rename(&current, &spare)?;
         fs::rename(&replaced, &current)?;

@@ -41,7 +41,8 @@ pub enum Kind {
     Stall,
     Wipe,
     Rollback,
-    /// The folder that the last wipe replaced is started again, and its successor is away meanwhile.
+    /// The folder that the last wipe replaced is started again, and its successor is away
+    /// meanwhile.
     Revive,
     Cheat(Cheat),
 }
@@ -51,7 +52,8 @@ pub enum Target {
     Operator(OperatorId),
     Group(Group),
     Worker(OperatorId, u16),
-    /// Whoever is to make the log's next block when the fault strikes. For a stall, the next block of seals.
+    /// Whoever is to make the log's next block when the fault strikes. For a stall, the next block
+    /// of seals.
     Leader,
 }
 
@@ -72,7 +74,9 @@ impl Group {
     }
 
     pub fn members(self) -> impl Iterator<Item = OperatorId> {
-        (0..8).map(OperatorId).filter(move |operator| self.contains(*operator))
+        (0..8)
+            .map(OperatorId)
+            .filter(move |operator| self.contains(*operator))
     }
 }
 
@@ -83,7 +87,10 @@ impl FromStr for Group {
         let mut group = Self::default();
         for number in text.split(',') {
             let operator = OperatorId(number.parse()?);
-            ensure!(Committee::Seven.contains(operator), "no cluster has an operator {number}");
+            ensure!(
+                Committee::Seven.contains(operator),
+                "no cluster has an operator {number}"
+            );
             group.insert(operator);
         }
         Ok(group)
@@ -91,7 +98,8 @@ impl FromStr for Group {
 }
 
 impl Fault {
-    /// There are no seals before the first close, so a stall up to then may as well be ready from the start.
+    /// There are no seals before the first close, so a stall up to then may as well be ready from
+    /// the start.
     pub fn holds_from_the_ceremony(&self) -> bool {
         match self.start {
             Start::Ceremony => true,
@@ -102,7 +110,11 @@ impl Fault {
 
     pub fn moment(start_s: f64, first_close: Time) -> Time {
         let distance = Duration::try_from_secs_f64(start_s.abs()).unwrap_or(Duration::MAX);
-        if start_s < 0.0 { first_close - distance } else { first_close + distance }
+        if start_s < 0.0 {
+            first_close - distance
+        } else {
+            first_close + distance
+        }
     }
 }
 
@@ -120,11 +132,18 @@ impl Kind {
             ("rollback", Self::Rollback),
             ("revive", Self::Revive),
         ];
-        mishaps.into_iter().chain(Cheat::ALL.iter().map(|&cheat| (cheat.name(), Self::Cheat(cheat))))
+        mishaps.into_iter().chain(
+            Cheat::ALL
+                .iter()
+                .map(|&cheat| (cheat.name(), Self::Cheat(cheat))),
+        )
     }
 
     pub fn names() -> String {
-        Self::all().map(|(name, _)| name).collect::<Vec<_>>().join(", ")
+        Self::all()
+            .map(|(name, _)| name)
+            .collect::<Vec<_>>()
+            .join(", ")
     }
 }
 
@@ -148,7 +167,9 @@ impl FromStr for Target {
             None if text == "all" => Self::Group(Group::ALL),
             None if text.contains(',') => Self::Group(text.parse()?),
             None => Self::Operator(OperatorId(text.parse()?)),
-            Some((operator, worker)) => Self::Worker(OperatorId(operator.parse()?), worker.parse()?),
+            Some((operator, worker)) => {
+                Self::Worker(OperatorId(operator.parse()?), worker.parse()?)
+            }
         })
     }
 }
@@ -170,32 +191,48 @@ impl FromStr for Fault {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let (name, rest) = text.split_once(':').context("a fault is KIND:OPERATOR[@SECONDS[+DURATION]]")?;
+        let (name, rest) = text
+            .split_once(':')
+            .context("a fault is KIND:OPERATOR[@SECONDS[+DURATION]]")?;
         let kind: Kind = name.parse()?;
         let (target, times) = split(rest, '@');
-        let (start, span) = times.map(|times| split(times.trim_start_matches('+'), '+')).unzip();
+        let (start, span) = times
+            .map(|times| split(times.trim_start_matches('+'), '+'))
+            .unzip();
         let start = start
             .map_or(Ok(Start::Ceremony), str::parse)
             .context("SECONDS must be a number, or like `result1`")?;
-        let span = span.flatten().map(|span| anyhow::Ok(Duration::try_from_secs_f64(span.parse()?)?));
-        let span = span.transpose().context("DURATION must be a number of seconds")?;
+        let span = span
+            .flatten()
+            .map(|span| anyhow::Ok(Duration::try_from_secs_f64(span.parse()?)?));
+        let span = span
+            .transpose()
+            .context("DURATION must be a number of seconds")?;
         let target = target.parse().context(
             "OPERATOR is a number, `leader`, `all`, a list like `0,1,2`, or like `3.1` for a worker",
         )?;
         let is_worker = matches!(target, Target::Worker(..));
-        ensure!(!(is_worker && kind == Kind::Blackout), "a blackout strikes whole operators");
-        ensure!(!(is_worker && kind == Kind::Stall), "no worker leads the log, so none can stall it");
+        ensure!(
+            !(is_worker && kind == Kind::Blackout),
+            "a blackout strikes whole operators"
+        );
+        ensure!(
+            !(is_worker && kind == Kind::Stall),
+            "no worker leads the log, so none can stall it"
+        );
         Ok(Self {
             kind,
             target,
             start,
-            span: span.or(matches!(kind, Kind::Wipe | Kind::Rollback).then_some(TIME_TO_REPLACE_A_DISK)),
+            span: span
+                .or(matches!(kind, Kind::Wipe | Kind::Rollback).then_some(TIME_TO_REPLACE_A_DISK)),
         })
     }
 }
 
 fn split(text: &str, at: char) -> (&str, Option<&str>) {
-    text.split_once(at).map_or((text, None), |(before, after)| (before, Some(after)))
+    text.split_once(at)
+        .map_or((text, None), |(before, after)| (before, Some(after)))
 }
 
 #[cfg(test)]
@@ -204,16 +241,36 @@ mod tests {
 
     #[test]
     fn every_part_of_a_fault_is_read() {
-        let Fault { kind, target, start, span } = "two-faced:3.1@-0.5+2".parse().unwrap();
-        assert_eq!((kind, target), (Kind::Cheat(Cheat::TwoFaced), Target::Worker(OperatorId(3), 1)));
-        assert_eq!((start, span), (Start::Seconds(-0.5), Some(Duration::from_secs(2))));
-        assert_eq!("kill:all@result1+2".parse::<Fault>().unwrap().start, Start::ResultOf(1));
+        let Fault {
+            kind,
+            target,
+            start,
+            span,
+        } = "two-faced:3.1@-0.5+2".parse().unwrap();
+        assert_eq!(
+            (kind, target),
+            (
+                Kind::Cheat(Cheat::TwoFaced),
+                Target::Worker(OperatorId(3), 1)
+            )
+        );
+        assert_eq!(
+            (start, span),
+            (Start::Seconds(-0.5), Some(Duration::from_secs(2)))
+        );
+        assert_eq!(
+            "kill:all@result1+2".parse::<Fault>().unwrap().start,
+            Start::ResultOf(1)
+        );
     }
 
     #[test]
     fn only_a_lost_disk_comes_back_by_itself() {
         let span = |text: &str| text.parse::<Fault>().unwrap().span;
-        assert_eq!((span("kill:leader@1"), span("wipe:2")), (None, Some(TIME_TO_REPLACE_A_DISK)));
+        assert_eq!(
+            (span("kill:leader@1"), span("wipe:2")),
+            (None, Some(TIME_TO_REPLACE_A_DISK))
+        );
     }
 
     #[test]

@@ -4,7 +4,7 @@ use super::{
     fault::Group,
     wire::{Departure, LinkId, Passage, Wire},
 };
-use crate::intercept::{Door, Identity, Peer};
+use crate::intercept::{Identity, Peer, WrappedAcceptor};
 use bulkhead_host::{
     Host, LinkKind,
     backend::{Acceptor, Attempt, Backends, Connection, Network, Reader, Writer},
@@ -49,7 +49,8 @@ pub struct Conditions {
     /// The operators on the other side of a partition.
     pub beyond: Group,
     pub slow: Reach,
-    /// One way, between operators, and between a bidder and an operator. Administrators are not delayed.
+    /// One way, between operators, and between a bidder and an operator. Administrators are not
+    /// delayed.
     pub delay: Duration,
     /// For all that leaves the operator from this process.
     pub bytes_a_second: Option<f64>,
@@ -76,7 +77,10 @@ impl Impairment {
     /// A host for a bidder, from which all that is sent takes so long to arrive.
     pub fn distant_bidder(host: &Host, delay: Duration) -> Host {
         let (impairment, host) = Self::new(host, None);
-        impairment.set(Conditions { delay, ..Conditions::default() });
+        impairment.set(Conditions {
+            delay,
+            ..Conditions::default()
+        });
         host
     }
 
@@ -88,7 +92,13 @@ impl Impairment {
             wire: Mutex::default(),
             next_link: AtomicU64::new(0),
         }));
-        (impairment.clone(), Host::new(Backends { network: Arc::new(impairment), ..host.backends().clone() }))
+        (
+            impairment.clone(),
+            Host::new(Backends {
+                network: Arc::new(impairment),
+                ..host.backends().clone()
+            }),
+        )
     }
 
     pub fn set(&self, conditions: Conditions) {
@@ -106,13 +116,36 @@ impl Impairment {
             },
         };
         let link = self.0.next_link.fetch_add(1, Relaxed);
-        Route { shared: self.0.clone(), link, peer, is_distant, damaged: AtomicBool::new(false) }
+        Route {
+            shared: self.0.clone(),
+            link,
+            peer,
+            is_distant,
+            damaged: AtomicBool::new(false),
+        }
     }
 
-    fn impair(&self, Connection { peer, kind, reader, writer }: Connection) -> Connection {
+    fn impair(
+        &self,
+        Connection {
+            peer,
+            kind,
+            reader,
+            writer,
+        }: Connection,
+    ) -> Connection {
         let route = Arc::new(self.route(&peer));
-        let writer = Box::new(Outward { route: route.clone(), direct: Some(writer), delayed: None });
-        Connection { peer, kind, reader: Box::new(Inward { route, reader }), writer }
+        let writer = Box::new(Outward {
+            route: route.clone(),
+            direct: Some(writer),
+            delayed: None,
+        });
+        Connection {
+            peer,
+            kind,
+            reader: Box::new(Inward { route, reader }),
+            writer,
+        }
     }
 }
 
@@ -121,12 +154,18 @@ impl Network for Impairment {
         self.0.host.links()
     }
 
-    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
+    fn listen<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+    ) -> Attempt<'a, Box<dyn Acceptor>> {
         Box::pin(async move {
             let acceptor = self.0.host.backends().network.listen(address, key).await?;
             let impairment = self.clone();
-            Ok(Box::new(Door { acceptor, wrap: move |accepted| impairment.impair(accepted) })
-                as Box<dyn Acceptor>)
+            Ok(Box::new(WrappedAcceptor {
+                acceptor,
+                wrap: move |accepted| impairment.impair(accepted),
+            }) as Box<dyn Acceptor>)
         })
     }
 
@@ -147,7 +186,14 @@ impl Network for Impairment {
             if !round_trip.is_zero() {
                 self.0.host.sleep(HANDSHAKE_ROUND_TRIPS * round_trip).await;
             }
-            Ok(self.impair(self.0.host.backends().network.connect(address, key, peer, kind).await?))
+            Ok(self.impair(
+                self.0
+                    .host
+                    .backends()
+                    .network
+                    .connect(address, key, peer, kind)
+                    .await?,
+            ))
         })
     }
 }
@@ -162,44 +208,71 @@ struct Route {
 
 impl Route {
     fn is_within(&self, reach: Reach) -> bool {
-        reach >= if self.peer == Peer::Own { Reach::Everywhere } else { Reach::Outside }
+        reach
+            >= if self.peer == Peer::Own {
+                Reach::Everywhere
+            } else {
+                Reach::Outside
+            }
     }
 
-    /// A cut swallows frames without a sign. A connection that has lost any breaks once the cut is over.
+    /// A cut swallows frames without a sign. A connection that has lost any breaks once the cut is
+    /// over.
     fn carries(&self) -> io::Result<bool> {
-        let Conditions { isolated, beyond, .. } = *self.shared.conditions.lock();
+        let Conditions {
+            isolated, beyond, ..
+        } = *self.shared.conditions.lock();
         let is_beyond = matches!(self.peer, Peer::Operator(operator) if beyond.contains(operator));
         if self.is_within(isolated) || is_beyond {
             self.damaged.store(true, Relaxed);
             return Ok(false);
         }
-        if self.damaged.load(Relaxed) { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(true) }
+        if self.damaged.load(Relaxed) {
+            Err(io::ErrorKind::ConnectionReset.into())
+        } else {
+            Ok(true)
+        }
     }
 
     fn distance(&self) -> Duration {
-        if self.is_distant { self.shared.conditions.lock().delay } else { Duration::ZERO }
+        if self.is_distant {
+            self.shared.conditions.lock().delay
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// How long a frame travels once it has left.
     fn delay(&self) -> Duration {
         let slow = self.shared.conditions.lock().slow;
-        if self.is_within(slow) { self.distance() + SLOW_BY } else { self.distance() }
+        if self.is_within(slow) {
+            self.distance() + SLOW_BY
+        } else {
+            self.distance()
+        }
     }
 
     /// The rate of the wire, if this link must share it.
     fn bytes_a_second(&self) -> Option<f64> {
-        if self.peer == Peer::Own { None } else { self.shared.conditions.lock().bytes_a_second }
+        if self.peer == Peer::Own {
+            None
+        } else {
+            self.shared.conditions.lock().bytes_a_second
+        }
     }
 
     async fn await_room(&self, bytes_a_second: f64) {
         let Shared { host, wire, .. } = &*self.shared;
         loop {
-            let excess =
-                wire.lock().backlog(host.wall_clock(), bytes_a_second, self.link) - SEND_BUFFER_BYTES;
+            let excess = wire
+                .lock()
+                .backlog(host.wall_clock(), bytes_a_second, self.link)
+                - SEND_BUFFER_BYTES;
             if excess <= 0.0 {
                 return;
             }
-            host.sleep(Duration::from_secs_f64(excess / bytes_a_second)).await;
+            host.sleep(Duration::from_secs_f64(excess / bytes_a_second))
+                .await;
         }
     }
 
@@ -208,13 +281,20 @@ impl Route {
         loop {
             let departure = match &parcel.leaving {
                 Leaving::At(time) => Departure::At(*time),
-                Leaving::OnWire { passage, bytes_a_second } => {
-                    wire.lock().departure(host.wall_clock(), *bytes_a_second, passage)
-                }
+                Leaving::OnWire {
+                    passage,
+                    bytes_a_second,
+                } => wire
+                    .lock()
+                    .departure(host.wall_clock(), *bytes_a_second, passage),
             };
             match departure {
-                Departure::At(time) => return host.sleep_until_wall_clock(time + parcel.delay).await,
-                Departure::NotBefore(time) => host.sleep_until_wall_clock(time + parcel.delay).await,
+                Departure::At(time) => {
+                    return host.sleep_until_wall_clock(time + parcel.delay).await;
+                }
+                Departure::NotBefore(time) => {
+                    host.sleep_until_wall_clock(time + parcel.delay).await
+                }
             }
         }
     }
@@ -229,7 +309,10 @@ struct Parcel {
 
 enum Leaving {
     At(Time),
-    OnWire { passage: Passage, bytes_a_second: f64 },
+    OnWire {
+        passage: Passage,
+        bytes_a_second: f64,
+    },
 }
 
 struct Inward {
@@ -242,7 +325,11 @@ impl Reader for Inward {
         self.reader.recognise(peer, kind);
     }
 
-    fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
+    fn poll_read(
+        &mut self,
+        context: &mut Context,
+        frame_bytes_max: usize,
+    ) -> Poll<io::Result<Bytes>> {
         loop {
             let frame = ready!(self.reader.poll_read(context, frame_bytes_max))?;
             if self.route.carries()? {
@@ -252,14 +339,16 @@ impl Reader for Inward {
     }
 }
 
-/// Writes directly until something is delayed. From then on all goes through one queue, to keep its order.
+/// Writes directly until something is delayed. From then on all goes through one queue, to keep its
+/// order.
 struct Outward {
     route: Arc<Route>,
     direct: Option<Box<dyn Writer>>,
     delayed: Option<DelayLine>,
 }
 
-/// The task that writes delayed parcels. It finishes its writer once the queue is dropped and empty.
+/// The task that writes delayed parcels. It finishes its writer once the queue is dropped and
+/// empty.
 struct DelayLine {
     queue: mpsc::Sender<Parcel>,
     finished: oneshot::Receiver<io::Result<()>>,
@@ -293,8 +382,16 @@ impl Outward {
                 route.link,
                 bytes,
             );
-            let leaving = Leaving::OnWire { passage, bytes_a_second };
-            self.enqueue(Parcel { frames: together, leaving, delay: route.delay() }).await?;
+            let leaving = Leaving::OnWire {
+                passage,
+                bytes_a_second,
+            };
+            self.enqueue(Parcel {
+                frames: together,
+                leaving,
+                delay: route.delay(),
+            })
+            .await?;
         }
         Ok(())
     }
@@ -332,7 +429,12 @@ impl Writer for Outward {
                 return writer.write(frames).await;
             }
             let leaving = Leaving::At(self.route.shared.host.wall_clock());
-            self.enqueue(Parcel { frames, leaving, delay }).await
+            self.enqueue(Parcel {
+                frames,
+                leaving,
+                delay,
+            })
+            .await
         })
     }
 
@@ -341,7 +443,8 @@ impl Writer for Outward {
             if let Some(writer) = &mut self.direct {
                 return writer.finish().await;
             }
-            let DelayLine { queue, finished } = self.delayed.take().ok_or(io::ErrorKind::BrokenPipe)?;
+            let DelayLine { queue, finished } =
+                self.delayed.take().ok_or(io::ErrorKind::BrokenPipe)?;
             drop(queue);
             finished.await.map_err(|_| io::ErrorKind::BrokenPipe)?
         })
@@ -372,11 +475,18 @@ mod tests {
         let runtime = Runtime::new(Threads { light: 1, heavy: 1 }).unwrap();
         for delay in [Duration::ZERO, Duration::from_millis(20)] {
             let (impairment, _) = Impairment::new(&runtime.host_without_disk(), None);
-            impairment.set(Conditions { delay, ..Conditions::default() });
+            impairment.set(Conditions {
+                delay,
+                ..Conditions::default()
+            });
             let route = Arc::new(impairment.route(SecretKey::from_seed(&[1; 32]).public()));
             let calls = Arc::default();
             let direct = Box::new(Recorder(Arc::clone(&calls)));
-            let mut writer = Outward { route, direct: Some(direct), delayed: None };
+            let mut writer = Outward {
+                route,
+                direct: Some(direct),
+                delayed: None,
+            };
             runtime.block_on(async {
                 writer.write(vec!["last".into()]).await.unwrap();
                 writer.finish().await.unwrap();

@@ -1,7 +1,8 @@
 //! `bulkhead-lab run`: the product's `run`, with faults.
 //!
-//! Killing, pausing and swapping disks are done to the processes from outside. For the rest, each node is
-//! this very program, running the product's own code on a host whose network has been wrapped.
+//! Killing, pausing and swapping disks are done to the processes from outside. For the rest, each
+//! node is this very program, running the product's own code on a host whose network has been
+//! wrapped.
 
 mod blackout;
 mod director;
@@ -15,9 +16,9 @@ pub use node::{Misconduct, ORDERS_VARIABLE, Orders};
 
 use anyhow::Result;
 use bulkhead::commands::run as product;
-use bulkhead_sharing::Cpu;
+use bulkhead_mpc_core::Cpu;
 use clap::error::ErrorKind;
-use director::Saboteur;
+use director::FaultInjector;
 use fault::{Fault, Kind, Start};
 use impairment::Conditions;
 use std::time::Duration;
@@ -39,7 +40,8 @@ pub struct Arguments {
     /// Have links use QUIC, as those between machines do
     #[arg(long, conflicts_with = "cluster")]
     quic: bool,
-    /// Have the operators compute with these kernels: portable, avx2 or avx512 [default: the best at hand]
+    /// Have the operators compute with these kernels: portable, avx2 or avx512 [default: the best
+    /// at hand]
     #[arg(long, value_name = "NAME", conflicts_with = "cluster", value_parser = node::kernels)]
     kernels: Option<Cpu>,
 }
@@ -54,12 +56,25 @@ fn fault_help() -> String {
     )
 }
 
-pub fn run(Arguments { mut product, faults, rtt_ms, mbit, quic, kernels }: Arguments) -> Result<()> {
+pub fn run(
+    Arguments {
+        mut product,
+        faults,
+        rtt_ms,
+        mbit,
+        quic,
+        kernels,
+    }: Arguments,
+) -> Result<()> {
     let options = &mut product.options;
-    let is_before_the_close = |fault: &Fault| matches!(fault.start, Start::Seconds(start_s) if start_s < 0.0);
+    let is_before_the_close =
+        |fault: &Fault| matches!(fault.start, Start::Seconds(start_s) if start_s < 0.0);
     if options.window.is_none() && faults.iter().any(is_before_the_close) {
-        clap::Error::raw(ErrorKind::MissingRequiredArgument, "a fault before the close needs --window\n")
-            .exit();
+        clap::Error::raw(
+            ErrorKind::MissingRequiredArgument,
+            "a fault before the close needs --window\n",
+        )
+        .exit();
     }
     options.compilation.selection.for_rtt_ms = options.compilation.selection.for_rtt_ms.or(rtt_ms);
     options.compilation.selection.for_mbit = options.compilation.selection.for_mbit.or(mbit);
@@ -69,7 +84,7 @@ pub fn run(Arguments { mut product, faults, rtt_ms, mbit, quic, kernels }: Argum
         bytes_a_second: mbit.map(|mbit| f64::from(mbit) * 125_000.0 / f64::from(options.workers)),
         ..Conditions::default()
     };
-    let saboteur = Saboteur::new(faults, conditions)?;
+    let saboteur = FaultInjector::new(faults, conditions)?;
     product::run_with(product, saboteur.launcher(kernels)?, &saboteur)?;
     for Fault { kind, target, .. } in saboteur.unused() {
         tracing::warn!(fault = ?kind, ?target, "the run was over before this fault's time");

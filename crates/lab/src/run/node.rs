@@ -1,7 +1,8 @@
 //! A node of a run: the product's own code, on a host that does what the run's director says.
 //!
-//! The director writes each node's [`Orders`] to a file, and signals the node when they change.
-//! A node that is started by hand, on a machine of its own, takes its faults from the command line instead.
+//! The director writes each node's [`Orders`] to a file, and signals the node when they change. A
+//! node that is started by hand, on a machine of its own, takes its faults from the command line
+//! instead.
 
 use super::{
     blackout::{Grid, Power},
@@ -15,9 +16,9 @@ use crate::{
 };
 use anyhow::{Context, Result, bail};
 use bulkhead_host::Host;
+use bulkhead_mpc_core::Cpu;
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::operator::Operator;
-use bulkhead_sharing::Cpu;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -40,8 +41,8 @@ pub struct Orders {
 /// What the lab's `control` and `worker` take besides the product's arguments.
 #[derive(Debug, clap::Args)]
 pub struct Misconduct {
-    /// `slow`, `stall` or a cheater's name, from start to stop. Give `stall` to every control node: only the one
-    /// that leads the log at the close will act
+    /// `slow`, `stall` or a cheater's name, from start to stop. Give `stall` to every control node:
+    /// only the one that leads the log at the close will act
     #[arg(long = "fault", value_name = "KIND")]
     faults: Vec<Kind>,
     /// Compute with these kernels, and not the best that the processor has
@@ -87,14 +88,19 @@ impl Misconduct {
                 Kind::Slow => orders.conditions.slow = Reach::Outside,
                 Kind::Stall => orders.stalls.push(Staller::IdleLeader),
                 Kind::Cheat(cheat) => orders.cheats.push(*cheat),
-                _ => bail!("a node can be slow, stall or cheat. Other faults are done to it from outside"),
+                _ => bail!(
+                    "a node can be slow, stall or cheat. Other faults are done to it from outside"
+                ),
             }
         }
         Ok(Some(Source::CommandLine(orders)))
     }
 
     /// Gives what makes, of the real host, the one that a node runs on.
-    pub fn adopt(self, is_worker: bool) -> Result<impl FnOnce(Host, &SecretKey, &Operator) -> Host> {
+    pub fn adopt(
+        self,
+        is_worker: bool,
+    ) -> Result<impl FnOnce(Host, &SecretKey, &Operator) -> Host> {
         if let Some(kernels) = self.kernels {
             kernels.choose();
             tracing::info!(%kernels, "computing with chosen kernels");
@@ -102,9 +108,15 @@ impl Misconduct {
         let source = self.source()?;
         Ok(move |host: Host, key: &SecretKey, operator: &Operator| {
             let Some(source) = source else { return host };
-            let identity = |cluster| Identity { cluster, key: key.clone(), is_worker };
+            let identity = |cluster| Identity {
+                cluster,
+                key: key.clone(),
+                is_worker,
+            };
             let cluster = bulkhead::files::read_toml(&operator.cluster);
-            cluster.and_then(|cluster| obey(&host, identity(cluster), source)).expect(DISOBEDIENCE)
+            cluster
+                .and_then(|cluster| obey(&host, identity(cluster), source))
+                .expect(DISOBEDIENCE)
         })
     }
 }
@@ -117,7 +129,12 @@ fn obey(host: &Host, identity: Identity, source: Source) -> Result<Host> {
         Interceptor::wrap(&impaired, identity).context("the key is no operator's")?;
     let mut cheating = (Vec::new(), Vec::new());
     let mut read = move || {
-        let Orders { conditions, power, cheats, stalls } = source.read()?;
+        let Orders {
+            conditions,
+            power,
+            cheats,
+            stalls,
+        } = source.read()?;
         impairment.set(conditions);
         grid.set(power);
         if cheats != cheating.0 || stalls != cheating.1 {
@@ -132,7 +149,8 @@ fn obey(host: &Host, identity: Identity, source: Source) -> Result<Host> {
     };
     read()?;
     host.spawn(async move {
-        let mut changes = signal(SignalKind::from_raw(ORDERS_CHANGED.as_raw())).expect(DISOBEDIENCE);
+        let mut changes =
+            signal(SignalKind::from_raw(ORDERS_CHANGED.as_raw())).expect(DISOBEDIENCE);
         loop {
             read().expect(DISOBEDIENCE);
             changes.recv().await;

@@ -1,23 +1,26 @@
 //! A leader of the log that stalls at the close.
 //!
-//! It is honest until it is about to propose a window's seals. It keeps that block to itself, and from then on
-//! neither proposes nor votes. It still answers every pulse at once, so nobody passes over it.
+//! It is honest until it is about to propose a window's seals. It keeps that block to itself, and
+//! from then on neither proposes nor votes. It still answers every heartbeat at once, so nobody
+//! passes over it.
 
-use crate::intercept::{Insider, Line, Meddler, Message};
-use bulkhead_log::{Block, Message as Log, Pulse, View};
+use crate::intercept::{Insider, Meddler, Message, TappedLink};
+use bulkhead_consensus::{Block, Heartbeat, Message as Log, View};
 use bulkhead_primitives::{Instant, codec};
 use bulkhead_protocol::ledger::Entry;
 use serde::{Deserialize, Serialize};
 use std::{fs::File, path::PathBuf, time::Duration};
 
-/// A view that has lasted this long began before the close, on any network that is not much slower than a real one.
+/// A view that has lasted this long began before the close, on any network that is not much slower
+/// than a real one.
 const IDLE_VIEW: Duration = Duration::from_secs(1);
 
 /// Which of the operators that have these orders stalls.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Staller {
     Each,
-    /// The first to create this file. Nobody can tell beforehand who will lead the view that orders the seals.
+    /// The first to create this file. Nobody can tell beforehand who will lead the view that orders
+    /// the seals.
     FirstToCreate(PathBuf),
     /// The one whose view the idle log was waiting in. This is for operators that share no disk.
     IdleLeader,
@@ -26,35 +29,54 @@ pub enum Staller {
 pub struct Stall {
     staller: Staller,
     has_stalled: bool,
-    /// The view that our pulses tell of, and when the first of them was sent.
+    /// The view that our heartbeats tell of, and when the first of them was sent.
     view: Option<(View, Instant)>,
 }
 
 impl Stall {
     pub fn new(staller: Staller) -> Self {
-        Self { staller, has_stalled: false, view: None }
+        Self {
+            staller,
+            has_stalled: false,
+            view: None,
+        }
     }
 
     fn is_chosen(&self, block: &Block, now: Instant) -> bool {
         match &self.staller {
             Staller::Each => true,
             Staller::FirstToCreate(path) => File::create_new(path).is_ok(),
-            Staller::IdleLeader => {
-                self.view.is_some_and(|(view, since)| view == block.view && now.since(since) >= IDLE_VIEW)
-            }
+            Staller::IdleLeader => self
+                .view
+                .is_some_and(|(view, since)| view == block.view && now.since(since) >= IDLE_VIEW),
         }
     }
 }
 
 fn proposes_seals(insider: &Insider, block: &Block) -> bool {
-    let Some(ledger) = &insider.ledger else { return false };
-    let is_own = bulkhead_log::leader(ledger.roster().committee(), block.view) == insider.me;
-    is_own && block.entries.iter().any(|entry| matches!(codec::decode(entry), Ok(Entry::Seal(_))))
+    let Some(ledger) = &insider.ledger else {
+        return false;
+    };
+    let is_own = bulkhead_consensus::leader(ledger.roster().committee(), block.view) == insider.me;
+    is_own
+        && block
+            .entries
+            .iter()
+            .any(|entry| matches!(codec::decode(entry), Ok(Entry::Seal(_))))
 }
 
 impl Meddler for Stall {
-    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        if let Message::Log(Log::Pulse(Pulse { view: Some(view), sent, .. })) = &message
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        if let Message::Log(Log::Heartbeat(Heartbeat {
+            view: Some(view),
+            sent,
+            ..
+        })) = &message
             && self.view.is_none_or(|(known, _)| known != *view)
         {
             self.view = Some((*view, *sent));
@@ -68,7 +90,9 @@ impl Meddler for Stall {
             insider.confess("stalled the view that would have ordered the seals");
         }
         match message {
-            Message::Log(Log::Block(_) | Log::Engine(..) | Log::Finals(_)) if self.has_stalled => vec![],
+            Message::Log(Log::Block(_) | Log::Engine(..) | Log::Finals(_)) if self.has_stalled => {
+                vec![]
+            }
             _ => vec![message],
         }
     }

@@ -1,7 +1,9 @@
-//! One process's way out to the network, of a fixed rate, which its links share as TCP flows would. No I/O.
+//! One process's way out to the network, of a fixed rate, which its links share as TCP flows would.
+//! No I/O.
 //!
-//! The model is generalised processor sharing (Parekh and Gallager, 1993): at every moment, each link that has
-//! bytes to send gets an equal part of the rate. A small frame therefore waits for its own link's bytes alone.
+//! The model is generalised processor sharing (Parekh and Gallager, 1993): at every moment, each
+//! link that has bytes to send gets an equal part of the rate. A small frame therefore waits for
+//! its own link's bytes alone.
 
 use bulkhead_primitives::Time;
 use std::{
@@ -12,7 +14,8 @@ use std::{
 
 pub type LinkId = u64;
 
-/// A place in the stream of a link that had never been idle, in bytes. It is the model's virtual time.
+/// A place in the stream of a link that had never been idle, in bytes. It is the model's virtual
+/// time.
 type Mark = u64;
 
 #[derive(Default)]
@@ -46,10 +49,17 @@ impl Wire {
     /// Queues bytes behind those of the same link.
     pub fn send(&mut self, now: Time, bytes_a_second: f64, link: LinkId, bytes: usize) -> Passage {
         self.advance(now, bytes_a_second);
-        let end = self.busy.entry(link).or_insert(self.progress.ceil() as Mark);
+        let end = self
+            .busy
+            .entry(link)
+            .or_insert(self.progress.ceil() as Mark);
         *end += bytes.max(1) as Mark;
-        let passage = Passage { end: *end, departure: Arc::default() };
-        self.waiting.insert((passage.end, link), passage.departure.clone());
+        let passage = Passage {
+            end: *end,
+            departure: Arc::default(),
+        };
+        self.waiting
+            .insert((passage.end, link), passage.departure.clone());
         passage
     }
 
@@ -66,7 +76,9 @@ impl Wire {
     /// How many of a link's bytes have yet to leave.
     pub fn backlog(&mut self, now: Time, bytes_a_second: f64, link: LinkId) -> f64 {
         self.advance(now, bytes_a_second);
-        self.busy.get(&link).map_or(0.0, |end| *end as f64 - self.progress)
+        self.busy
+            .get(&link)
+            .map_or(0.0, |end| *end as f64 - self.progress)
     }
 
     fn advance(&mut self, now: Time, bytes_a_second: f64) {
@@ -80,7 +92,8 @@ impl Wire {
                 self.progress += (now_s - self.elapsed_s) * share;
                 break;
             }
-            next.remove().get_or_init(|| epoch + Duration::from_secs_f64(done_s));
+            next.remove()
+                .get_or_init(|| epoch + Duration::from_secs_f64(done_s));
             self.progress = end as f64;
             self.elapsed_s = done_s;
             if self.busy.get(&link) == Some(&end) {
@@ -113,16 +126,24 @@ mod tests {
         );
         assert_eq!(wire.departure(at(500), RATE, &small), Departure::At(at(12)));
         assert_eq!(wire.departure(at(500), RATE, &bulk), Departure::At(at(101)));
-        assert_eq!(wire.departure(at(500), RATE, &behind_it), Departure::At(at(102)));
+        assert_eq!(
+            wire.departure(at(500), RATE, &behind_it),
+            Departure::At(at(102))
+        );
     }
 
     #[test]
     fn links_together_get_the_rate_and_an_idle_wire_saves_none_up() {
         let mut wire = Wire::default();
         wire.send(at(0), RATE, 0, 1024);
-        let passages: Vec<_> = (0..4).map(|link| wire.send(at(50), RATE, link, 1024)).collect();
+        let passages: Vec<_> = (0..4)
+            .map(|link| wire.send(at(50), RATE, link, 1024))
+            .collect();
         for passage in passages {
-            assert_eq!(wire.departure(at(99), RATE, &passage), Departure::At(at(54)));
+            assert_eq!(
+                wire.departure(at(99), RATE, &passage),
+                Departure::At(at(54))
+            );
         }
     }
 }

@@ -1,4 +1,5 @@
-//! A bidder: the real client, driven through one party's part of a workload, however often it restarts.
+//! A bidder: the real client, driven through one party's part of a workload, however often it
+//! restarts.
 
 use super::{
     exchange::Exchange,
@@ -33,15 +34,35 @@ impl Bidder {
         let (workload, stages) = (&exchange.workload, exchange.program.form.stages);
         let mut bidders = BTreeMap::new();
         for party in workload.parties() {
-            // The checks piece an auction's result together from all views, and need one that is whole.
-            let focus = if bidders.is_empty() { Focus::EVERYTHING } else { Focus::OWN };
+            // The checks piece an auction's result together from all views, and need one that is
+            // whole.
+            let focus = if bidders.is_empty() {
+                Focus::EVERYTHING
+            } else {
+                Focus::OWN
+            };
             let (exchange, forgetful) = (exchange.clone(), random.random_bool(0.3) && !punctual);
-            bidders.insert(party, Self { exchange, party, forgetful, focus, agenda: BTreeMap::new() });
+            bidders.insert(
+                party,
+                Self {
+                    exchange,
+                    party,
+                    forgetful,
+                    focus,
+                    agenda: BTreeMap::new(),
+                },
+            );
         }
         let mut moments = BTreeMap::new();
         for row in &workload.rows {
-            let window = Window { deployment: exchange.id, round: row.round, stage: workload.stage(row) };
-            let Some(bidder) = bidders.get_mut(&row.party) else { continue };
+            let window = Window {
+                deployment: exchange.id,
+                round: row.round,
+                stage: workload.stage(row),
+            };
+            let Some(bidder) = bidders.get_mut(&row.party) else {
+                continue;
+            };
             let moments = moments.entry((window, row.party)).or_insert_with(|| {
                 let close = schedule.close_of(window, stages);
                 match punctual {
@@ -49,13 +70,19 @@ impl Bidder {
                     false => [(); 3].map(|()| draw_moment(close, schedule, random)),
                 }
             });
-            bidder.agenda.entry(window).or_default().entry(pick(moments, random)).or_default().push(Order {
-                auction: row.auction,
-                input: row.input as u8,
-                slot: row.slot,
-                version: (!bidder.forgetful).then_some(row.version),
-                value: workload.json(row),
-            });
+            bidder
+                .agenda
+                .entry(window)
+                .or_default()
+                .entry(pick(moments, random))
+                .or_default()
+                .push(Order {
+                    auction: row.auction,
+                    input: row.input as u8,
+                    slot: row.slot,
+                    version: (!bidder.forgetful).then_some(row.version),
+                    value: workload.json(row),
+                });
         }
         bidders.into_values().collect()
     }
@@ -65,15 +92,32 @@ impl Bidder {
     }
 
     /// Ends once the last window has been read and every sheet has a fate.
-    pub async fn run(self: Arc<Self>, host: Host, cluster: Cluster, history: &History) -> Result<(), Error> {
+    pub async fn run(
+        self: Arc<Self>,
+        host: Host,
+        cluster: Cluster,
+        history: &History,
+    ) -> Result<(), Error> {
         let client = self.start(&host, cluster, history).await?;
-        // A client that has marked nothing as read leaves it to its user to say from where results are wanted.
-        let is_unread = |window: &Window| !history.facts().results.contains_key(&(*window, self.party));
-        let unread = client.first_unread().unwrap_or(Window::first(self.exchange.id));
-        let unread = self.exchange.windows().find(is_unread).map_or(unread, |first| first.min(unread));
+        // A client that has marked nothing as read leaves it to its user to say from where results
+        // are wanted.
+        let is_unread =
+            |window: &Window| !history.facts().results.contains_key(&(*window, self.party));
+        let unread = client
+            .first_unread()
+            .unwrap_or(Window::first(self.exchange.id));
+        let unread = self
+            .exchange
+            .windows()
+            .find(is_unread)
+            .map_or(unread, |first| first.min(unread));
         // A crash can fall between a sheet's sync and our hearing of it.
         for round in unread.round..self.exchange.workload.rounds {
-            client.sheets(round).await?.into_iter().for_each(|progress| history.sent(progress.sheet));
+            client
+                .sheets(round)
+                .await?
+                .into_iter()
+                .for_each(|progress| history.sent(progress.sheet));
         }
         let windows = self.exchange.windows().filter(|window| *window >= unread);
         let mut results = stream::iter(windows)
@@ -88,8 +132,18 @@ impl Bidder {
         Ok(())
     }
 
-    async fn start(&self, host: &Host, cluster: Cluster, history: &History) -> Result<Client, Error> {
-        let Exchange { program, engine, keys, .. } = &*self.exchange;
+    async fn start(
+        &self,
+        host: &Host,
+        cluster: Cluster,
+        history: &History,
+    ) -> Result<Client, Error> {
+        let Exchange {
+            program,
+            engine,
+            keys,
+            ..
+        } = &*self.exchange;
         let (history, committee) = (history.clone(), self.exchange.workload.interface.committee);
         let config = Config {
             engine: Some(engine.clone()),
@@ -123,7 +177,8 @@ impl Bidder {
             verdicts
         };
         let sending = try_join_all(self.agenda.get(&window).into_iter().flatten().map(send));
-        let (_, published) = futures::future::try_join(sending, client.results(window, &self.focus)).await?;
+        let (_, published) =
+            futures::future::try_join(sending, client.results(window, &self.focus)).await?;
         Ok(published)
     }
 }

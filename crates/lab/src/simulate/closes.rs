@@ -1,16 +1,17 @@
 //! The promises about the close, held against all that honest nodes send.
 //!
 //! 1. No honest operator seals a window sooner than its least time after it opened.
-//! 2. A close moves only on an honest operator's word, and to no later than a rush from now and some slack.
+//! 2. A close moves only on an honest operator's word, and to no later than a rush from now and
+//!    some slack.
 //! 3. No seal is taken back, unless a move has voided it.
 //! 4. No shard has a seal in the log before the close that an honest gateway has told a bidder.
 //!
 //! The numbers are stated again here, so that a change to the product's cannot go unnoticed.
 
 use super::{faults::Fault, history::History, scenario::Scenario};
-use crate::intercept::{Insider, Line, Meddler, Message};
+use crate::intercept::{Insider, Meddler, Message, TappedLink};
 use anyhow::{Result, ensure};
-use bulkhead_intake::{Message as Intake, Testimony};
+use bulkhead_intake::{Message as Intake, OutageStatus};
 use bulkhead_primitives::{OperatorId, Shard, Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply},
@@ -74,7 +75,10 @@ impl CloseChecker {
 
     /// For an honest process that is just starting.
     pub fn listener(&self) -> Box<dyn Meddler> {
-        Box::new(Listener { checker: self.clone(), seals: BTreeMap::new() })
+        Box::new(Listener {
+            checker: self.clone(),
+            seals: BTreeMap::new(),
+        })
     }
 
     fn note_open_windows(&self, ledger: &Ledger, now: Time) {
@@ -88,8 +92,15 @@ impl CloseChecker {
 
     fn check_move(&self, moved: &MoveClose, now: Time) -> Result<()> {
         let window = moved.shard.window;
-        let honest = moved.reports.iter().filter(|report| !self.cheaters.contains(&report.signer)).count();
-        ensure!(honest > 0, "moved the close of {window} on the word of cheaters alone");
+        let honest = moved
+            .reports
+            .iter()
+            .filter(|report| !self.cheaters.contains(&report.signer))
+            .count();
+        ensure!(
+            honest > 0,
+            "moved the close of {window} on the word of cheaters alone"
+        );
         let time_left = moved.new_close().since(now);
         ensure!(
             time_left <= LEAST_TIME_MAX + MOVE_SLACK || !self.are_clocks_right,
@@ -99,7 +110,9 @@ impl CloseChecker {
     }
 
     fn note_calendar(&self, calendar: &Calendar, ledger: &Ledger) -> Result<()> {
-        let Some(deployment) = ledger.deployment(calendar.open.deployment) else { return Ok(()) };
+        let Some(deployment) = ledger.deployment(calendar.open.deployment) else {
+            return Ok(());
+        };
         let stages = deployment.program.form.stages;
         for window in [calendar.open, calendar.open.next(stages)] {
             for index in 0..deployment.program.shards {
@@ -141,15 +154,19 @@ impl CloseChecker {
     fn check_least_time(&self, shard: Shard, ledger: &Ledger, now: Time) -> Result<()> {
         let window = shard.window;
         let seen = self.seen.lock();
-        let (Some(opened), Some(deployment)) =
-            (seen.opened.get(&window), ledger.deployment(window.deployment))
-        else {
+        let (Some(opened), Some(deployment)) = (
+            seen.opened.get(&window),
+            ledger.deployment(window.deployment),
+        ) else {
             return Ok(());
         };
         if self.are_clocks_right {
             let open_for = now.since(*opened);
             let least_time = LEAST_TIME_MAX.min(deployment.schedule.period / 2);
-            ensure!(open_for >= least_time, "sealed {window} only {open_for:?} after it had opened");
+            ensure!(
+                open_for >= least_time,
+                "sealed {window} only {open_for:?} after it had opened"
+            );
         }
         Ok(())
     }
@@ -157,15 +174,22 @@ impl CloseChecker {
 
 impl Listener {
     fn hear(&mut self, insider: &Insider, message: &Message) -> Result<()> {
-        let Some(ledger) = &insider.ledger else { return Ok(()) };
+        let Some(ledger) = &insider.ledger else {
+            return Ok(());
+        };
         let now = insider.host.wall_clock();
         match message {
-            Message::Feed(_, Feed::Entry(Entry::MoveClose(moved))) => self.checker.check_move(moved, now)?,
+            Message::Feed(_, Feed::Entry(Entry::MoveClose(moved))) => {
+                self.checker.check_move(moved, now)?
+            }
             Message::Feed(_, Feed::Entry(Entry::Seal(held))) => {
                 self.checker.note_open_windows(ledger, now);
-                self.checker.note_logged_seal(held.seal.statement.shard, now)?;
+                self.checker
+                    .note_logged_seal(held.seal.statement.shard, now)?;
             }
-            Message::Reply(Reply::Calendar(calendar)) => self.checker.note_calendar(calendar, ledger)?,
+            Message::Reply(Reply::Calendar(calendar)) => {
+                self.checker.note_calendar(calendar, ledger)?
+            }
             Message::Feed(_, Feed::Start { .. } | Feed::Entry(_)) => {
                 self.checker.note_open_windows(ledger, now)
             }
@@ -173,23 +197,29 @@ impl Listener {
                 let seal = &signed.statement;
                 self.checker.check_least_time(seal.shard, ledger, now)?;
                 match self.seals.get(&seal.shard) {
-                    Some((earlier, _)) if earlier.life == seal.life && earlier.moves == seal.moves => {
+                    Some((earlier, _))
+                        if earlier.incarnation == seal.incarnation
+                            && earlier.moves == seal.moves =>
+                    {
                         ensure!(earlier == seal, "sealed {} twice", seal.shard);
                     }
                     _ => drop(self.seals.insert(seal.shard, (*seal, now))),
                 }
             }
             Message::Note(Note::Intake(_, Intake::Heartbeat(heartbeat))) => {
-                if let Testimony::Outage(report) = &heartbeat.testimony
+                if let OutageStatus::Outage(report) = &heartbeat.outage_status
                     && self.checker.are_clocks_right
                 {
                     let shard = report.statement.shard;
-                    let life = ledger.life(Scope::of(shard), insider.me);
-                    let moves =
-                        ledger.deployment(shard.window.deployment).map_or(0, |it| it.moves().count(shard));
+                    let incarnation = ledger.incarnation(Scope::of(shard), insider.me);
+                    let moves = ledger
+                        .deployment(shard.window.deployment)
+                        .map_or(0, |it| it.moves().count(shard));
                     // A heartbeat from before the seal can leave after it, if it waited for a link.
                     let has_sealed = self.seals.get(&shard).is_some_and(|(seal, at)| {
-                        seal.life == life && seal.moves == moves && *at < heartbeat.clock
+                        seal.incarnation == incarnation
+                            && seal.moves == moves
+                            && *at < heartbeat.clock
                     });
                     ensure!(!has_sealed, "took back its seal of {shard}");
                 }
@@ -201,9 +231,16 @@ impl Listener {
 }
 
 impl Meddler for Listener {
-    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         if let Err(error) = self.hear(insider, &message) {
-            self.checker.history.accuse(format!("{} {error}", insider.me));
+            self.checker
+                .history
+                .accuse(format!("{} {error}", insider.me));
         }
         vec![message]
     }

@@ -1,13 +1,13 @@
 //! The machines of a simulation, and the real code that boots on each.
 
 use super::{
-    bidder::Bidder, closes::CloseChecker, history::History, replaced::Replacements, scenario::Scenario,
-    wiretap::Wiretap,
+    bidder::Bidder, closes::CloseChecker, history::History, replaced::Replacements,
+    scenario::Scenario, wiretap::Wiretap,
 };
 use crate::intercept::{Identity, Interceptor};
 use bulkhead_client::Admin;
 use bulkhead_deployment::CIRCUITS_HASH;
-use bulkhead_harness::local::Node;
+use bulkhead_devnet::local::Node;
 use bulkhead_host::Host;
 use bulkhead_primitives::{Digest, OperatorId, SecretKey};
 use bulkhead_protocol::{
@@ -34,7 +34,8 @@ pub struct Cluster {
     keys: Vec<SecretKey>,
     admin_key: SecretKey,
     pub bidders: Mutex<Vec<Arc<Bidder>>>,
-    /// For each operator that has changed its release, the hash of the circuits with which its workers boot.
+    /// For each operator that has changed its release, the hash of the circuits with which its
+    /// workers boot.
     pub releases: Mutex<BTreeMap<OperatorId, Digest>>,
     /// How many of the scenario's exchanges have been proposed for deployment.
     pub proposed: Mutex<usize>,
@@ -54,8 +55,14 @@ impl Member {
         match self {
             Self::Node(node) => node.to_string(),
             Self::Bidder(bidder) => {
-                let Bidder { exchange, party, .. } = &**bidder;
-                format!("{}/{}", exchange.program.name, exchange.workload.interface.party_name(*party))
+                let Bidder {
+                    exchange, party, ..
+                } = &**bidder;
+                format!(
+                    "{}/{}",
+                    exchange.program.name,
+                    exchange.workload.interface.party_name(*party)
+                )
             }
         }
     }
@@ -69,18 +76,31 @@ impl Cluster {
     /// Boots every operator.
     pub fn found(world: World, scenario: Scenario) -> anyhow::Result<Self> {
         let random = &mut world.rng();
-        let keys: Vec<_> = scenario.committee.operators().map(|_| SecretKey::generate(random)).collect();
+        let keys: Vec<_> = scenario
+            .committee
+            .operators()
+            .map(|_| SecretKey::generate(random))
+            .collect();
         let contact = |(operator, key): (OperatorId, &SecretKey)| Contact {
             key: key.public().clone(),
             control: address(operator, None),
-            gateways: (0..scenario.workers).map(|worker| address(operator, Some(worker))).collect(),
+            gateways: (0..scenario.workers)
+                .map(|worker| address(operator, Some(worker)))
+                .collect(),
         };
-        let contacts =
-            Contacts { operators: scenario.committee.operators().zip(&keys).map(contact).collect() };
+        let contacts = Contacts {
+            operators: scenario
+                .committee
+                .operators()
+                .zip(&keys)
+                .map(contact)
+                .collect(),
+        };
         let (admin_key, history) = (SecretKey::generate(random), History::default());
         let admin = Admin::of_all(&world.host(), &contacts, &admin_key)?;
         world.set_weather(scenario.weather.clone());
-        let (wiretap, (bidders, proposed, finished)) = (Wiretap::new(history.clone()), Default::default());
+        let (wiretap, (bidders, proposed, finished)) =
+            (Wiretap::new(history.clone()), Default::default());
         let closes = CloseChecker::new(history.clone(), &scenario);
         let cluster = Self {
             world,
@@ -98,27 +118,41 @@ impl Cluster {
             proposed,
             finished,
         };
-        cluster.members().iter().for_each(|member| cluster.boot(member));
+        cluster
+            .members()
+            .iter()
+            .for_each(|member| cluster.boot(member));
         Ok(cluster)
     }
 
     pub fn nodes_of(&self, operator: OperatorId) -> impl Iterator<Item = Node> + use<> {
         let workers = (0..self.scenario.workers).map(Some);
-        [None].into_iter().chain(workers).map(move |worker| Node { operator, worker })
+        [None]
+            .into_iter()
+            .chain(workers)
+            .map(move |worker| Node { operator, worker })
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = Node> {
-        self.scenario.committee.operators().flat_map(|operator| self.nodes_of(operator))
+        self.scenario
+            .committee
+            .operators()
+            .flat_map(|operator| self.nodes_of(operator))
     }
 
     pub fn members(&self) -> Vec<Member> {
         let bidders = self.bidders.lock().clone();
-        self.nodes().map(Member::Node).chain(bidders.into_iter().map(Member::Bidder)).collect()
+        self.nodes()
+            .map(Member::Node)
+            .chain(bidders.into_iter().map(Member::Bidder))
+            .collect()
     }
 
     pub fn machine(&self, member: &Member) -> Machine {
         match member {
-            Member::Node(node) => self.world.machine(&self.replacements.lock().machine_of(*node)),
+            Member::Node(node) => self
+                .world
+                .machine(&self.replacements.lock().machine_of(*node)),
             Member::Bidder(_) => self.world.machine(&member.name()),
         }
     }
@@ -148,7 +182,8 @@ impl Cluster {
             Member::Node(node) => self.node(&host, *node, is_replaced),
             Member::Bidder(bidder) => self.bidder(&host, bidder.clone(), member.name()),
         };
-        let may_stop = matches!(member, Member::Node(node) if self.scenario.may_stop == Some(node.operator));
+        let may_stop =
+            matches!(member, Member::Node(node) if self.scenario.may_stop == Some(node.operator));
         let replacements = self.replacements.clone();
         host.spawn(async move {
             if let Err(error) = process.await {
@@ -163,25 +198,43 @@ impl Cluster {
     }
 
     fn node(&self, host: &Host, Node { operator, worker }: Node, is_replaced: bool) -> Process {
-        let (key, policy, cluster) =
-            (self.keys[operator.index()].clone(), self.scenario.policy, self.contacts.clone());
-        let identity = Identity { cluster: cluster.clone(), key: key.clone(), is_worker: worker.is_some() };
-        let (interceptor, host) = Interceptor::wrap(host, identity).expect("the key is an operator's");
+        let (key, policy, cluster) = (
+            self.keys[operator.index()].clone(),
+            self.scenario.policy,
+            self.contacts.clone(),
+        );
+        let identity = Identity {
+            cluster: cluster.clone(),
+            key: key.clone(),
+            is_worker: worker.is_some(),
+        };
+        let (interceptor, host) =
+            Interceptor::wrap(host, identity).expect("the key is an operator's");
         let mut meddlers = match self.scenario.cheats.get(&operator) {
             Some(cheats) => cheats.iter().map(|cheat| cheat.meddler()).collect(),
             None if is_replaced => vec![self.wiretap.on_replaced(Node { operator, worker })],
-            None => vec![self.wiretap.on(Node { operator, worker }), self.closes.listener()],
+            None => vec![
+                self.wiretap.on(Node { operator, worker }),
+                self.closes.listener(),
+            ],
         };
         meddlers.extend(self.scenario.meddlers.iter().map(|make| make()));
         interceptor.set_meddlers(meddlers);
         if !is_replaced {
-            self.replacements.lock().started(Node { operator, worker }, interceptor);
+            self.replacements
+                .lock()
+                .started(Node { operator, worker }, interceptor);
         }
         let (control, listen) = (address(operator, None), address(operator, worker));
         if worker.is_some() {
             let (address, cold, grace) = (listen.clone(), policy.cold, policy.grace());
             let memory_bytes = policy.memory_bytes();
-            let circuits_hash = self.releases.lock().get(&operator).copied().unwrap_or(CIRCUITS_HASH);
+            let circuits_hash = self
+                .releases
+                .lock()
+                .get(&operator)
+                .copied()
+                .unwrap_or(CIRCUITS_HASH);
             let config = bulkhead_worker::Config {
                 control,
                 listen,
@@ -193,9 +246,17 @@ impl Cluster {
             };
             return Box::pin(async { match bulkhead_worker::run(host, config, key).await? {} });
         }
-        let (admin, workers) =
-            (self.admin_key.public().clone(), cluster.operators[operator.index()].gateways.clone());
-        let config = bulkhead_control::Config { cluster, listen, admin, workers, policy };
+        let (admin, workers) = (
+            self.admin_key.public().clone(),
+            cluster.operators[operator.index()].gateways.clone(),
+        );
+        let config = bulkhead_control::Config {
+            cluster,
+            listen,
+            admin,
+            workers,
+            policy,
+        };
         Box::pin(async { match bulkhead_control::run(host, config, key).await? {} })
     }
 
@@ -214,21 +275,33 @@ impl Cluster {
     }
 
     pub fn unfinished_bidders(&self) -> Vec<String> {
-        let bidders = self.members().into_iter().filter(|member| matches!(member, Member::Bidder(_)));
-        bidders.filter(|member| !self.has_finished(member)).map(|member| member.name()).collect()
+        let bidders = self
+            .members()
+            .into_iter()
+            .filter(|member| matches!(member, Member::Bidder(_)));
+        bidders
+            .filter(|member| !self.has_finished(member))
+            .map(|member| member.name())
+            .collect()
     }
 
     /// Gives up after a while, since the control node may be dead.
     pub async fn drain(&self, Node { operator, worker }: Node, drain: bool) {
         let keys = [(operator, self.admin_key.clone())].into();
         if let Ok(admin) = Admin::new(&self.world.host(), &self.contacts, keys) {
-            let request = Request::Drain { worker: address(operator, worker), drain };
+            let request = Request::Drain {
+                worker: address(operator, worker),
+                drain,
+            };
             admin.survey(&request, 1, Duration::from_secs(5)).await;
         }
     }
 
     async fn status(&self, operator: OperatorId) -> Option<Status> {
-        self.admin.statuses(Duration::from_millis(300)).await.remove(&operator)
+        self.admin
+            .statuses(Duration::from_millis(300))
+            .await
+            .remove(&operator)
     }
 
     /// Whether every running process of an honest operator has caught up, by its own account.
@@ -237,19 +310,27 @@ impl Cluster {
         // A status can be older than a deployment whose shards the lost disk was already given.
         let deployed = self.scenario.exchanges.iter().take(*self.proposed.lock());
         let mut shards = deployed.flat_map(|it| (0..it.program.shards).map(|index| (it.id, index)));
-        let running = || self.nodes_of(operator).filter(|node| self.machine(&Member::Node(*node)).is_up());
+        let running = || {
+            self.nodes_of(operator)
+                .filter(|node| self.machine(&Member::Node(*node)).is_up())
+        };
         status.phase == Phase::Ready
             && shards.all(|shard| running().any(|node| self.wiretap.is_serving(node, shard)))
             && self.is_ready_now(operator).await
     }
 
-    /// On an old link, a status may come from a process that has crashed since it sent it. To take that for the
-    /// new one's would let a further operator be struck while this one is still out. A new link has no such past.
+    /// On an old link, a status may come from a process that has crashed since it sent it. To take
+    /// that for the new one's would let a further operator be struck while this one is still out. A
+    /// new link has no such past.
     async fn is_ready_now(&self, operator: OperatorId) -> bool {
         let keys = [(operator, self.admin_key.clone())].into();
-        let Ok(admin) = Admin::new(&self.world.host(), &self.contacts, keys) else { return false };
+        let Ok(admin) = Admin::new(&self.world.host(), &self.contacts, keys) else {
+            return false;
+        };
         let statuses = admin.statuses(Duration::from_secs(1)).await;
-        statuses.get(&operator).is_some_and(|status| status.phase == Phase::Ready)
+        statuses
+            .get(&operator)
+            .is_some_and(|status| status.phase == Phase::Ready)
     }
 }
 

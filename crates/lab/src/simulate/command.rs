@@ -52,36 +52,74 @@ thread_local! {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    // The consensus engine panics on a full disk, which is no failure. Any other panic is told with its seed.
+    // The consensus engine panics on a full disk, which is no failure. Any other panic is told with
+    // its seed.
     panic::set_hook(Box::new(|panic| LAST_PANIC.set(panic.to_string())));
-    let jobs = arguments.jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
-    let (start, next, (report, outcomes)) =
-        (Instant::now(), AtomicU64::new(arguments.seeds.start), mpsc::channel());
+    let jobs = arguments
+        .jobs
+        .or(thread::available_parallelism().ok())
+        .map_or(1, usize::from);
+    let (start, next, (report, outcomes)) = (
+        Instant::now(),
+        AtomicU64::new(arguments.seeds.start),
+        mpsc::channel(),
+    );
     let mut summary = Summary::default();
     thread::scope(|scope| {
         for report in vec![report; jobs] {
             let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
             let mut seeds = seeds.take_while(|seed| *seed < arguments.seeds.end);
             let arguments = &arguments;
-            scope.spawn(move || seeds.try_for_each(|seed| report.send((seed, arguments.try_seed(seed)))));
+            scope.spawn(move || {
+                seeds.try_for_each(|seed| report.send((seed, arguments.try_seed(seed))))
+            });
         }
-        outcomes.into_iter().for_each(|(seed, outcome)| summary.add(seed, outcome));
+        outcomes
+            .into_iter()
+            .for_each(|(seed, outcome)| summary.add(seed, outcome));
     });
-    println!("{:>8} {:>10}  fault or path, among the seeds that passed", "seeds", "times");
-    summary.paths.iter().for_each(|(path, (seeds, times))| println!("{seeds:>8} {times:>10}  {path}"));
-    let Summary { passed, virtual_s, mut failed, .. } = summary;
-    println!("{passed} seeds passed: {virtual_s} s of virtual time in {:.0?}", start.elapsed());
+    println!(
+        "{:>8} {:>10}  fault or path, among the seeds that passed",
+        "seeds", "times"
+    );
+    summary
+        .paths
+        .iter()
+        .for_each(|(path, (seeds, times))| println!("{seeds:>8} {times:>10}  {path}"));
+    let Summary {
+        passed,
+        virtual_s,
+        mut failed,
+        ..
+    } = summary;
+    println!(
+        "{passed} seeds passed: {virtual_s} s of virtual time in {:.0?}",
+        start.elapsed()
+    );
     failed.sort_unstable();
-    ensure!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
+    ensure!(
+        failed.is_empty(),
+        "{} seeds failed: {failed:?}",
+        failed.len()
+    );
     Ok(())
 }
 
 impl Arguments {
     fn try_seed(&self, seed: u64) -> Result<Passed> {
-        let size = if self.all_bidders { Size::AllBidders } else { Size::Small };
-        let once = || panic::catch_unwind(|| simulate(seed, size)).map_err(|_| anyhow!(LAST_PANIC.take()))?;
+        let size = if self.all_bidders {
+            Size::AllBidders
+        } else {
+            Size::Small
+        };
+        let once = || {
+            panic::catch_unwind(|| simulate(seed, size)).map_err(|_| anyhow!(LAST_PANIC.take()))?
+        };
         let passed = once()?;
-        ensure!(!self.twice || once()? == passed, "a second run went another way");
+        ensure!(
+            !self.twice || once()? == passed,
+            "a second run went another way"
+        );
         if self.fingerprints {
             println!("fingerprint of seed {seed}: {:016x}", passed.fingerprint);
         }
@@ -110,7 +148,10 @@ impl Summary {
                 }
             }
             Err(error) => {
-                eprintln!("seed {seed} failed: {}\n", format!("{error:#}").replace('\n', "\n    "));
+                eprintln!(
+                    "seed {seed} failed: {}\n",
+                    format!("{error:#}").replace('\n', "\n    ")
+                );
                 self.failed.push(seed);
             }
         }

@@ -7,12 +7,12 @@ use bulkhead_compiler::{Network, Options};
 use bulkhead_engine::Engine;
 use bulkhead_host::{Host, Rng};
 use bulkhead_language::ir;
+use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Committee, DeploymentId, Party, SecretKey, Shard, Window};
 use bulkhead_protocol::{
     limits::Quota,
     motion::{Bidder, Change, Motion, Program, Schedule},
 };
-use bulkhead_sharing::Shape;
 use bulkhead_workload::{Arbitrary, Tidewater, Workload};
 use rand::RngExt;
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
@@ -24,7 +24,7 @@ macro_rules! examples {
 }
 
 const TIDEWATER_RULES: &[(&str, &str)] = &examples!["lane", "capacity", "market", "tender"];
-/// Between them they have stages, lasting state, random values and parties that are no family.
+/// Between them they have stages, persistent state, random values and parties that are no family.
 const OTHER_EXAMPLES: &[(&str, &str)] = &examples![
     "best_and_final",
     "budget",
@@ -35,14 +35,26 @@ const OTHER_EXAMPLES: &[(&str, &str)] = &examples![
     "viaduct/two_round_bidding"
 ];
 const OTHER_EXAMPLES_FROM_SEED: u64 = 1_000;
-/// Two seeds in three then compile for a slow network, which brings wide gates, folded vectors and longer timers.
-/// The simulated links follow the weather, whatever is declared.
+/// Two seeds in three then compile for a slow network, which brings wide gates, folded vectors and
+/// longer timers. The simulated links follow the weather, whatever is declared.
 const NETWORKS_FROM_SEED: u64 = 1_000_000;
 pub const SLOW_NETWORKS: [Network; 4] = [
-    Network { round_trip_micros: 60_000, megabits_per_second: 1_000 },
-    Network { round_trip_micros: 60_000, megabits_per_second: 10_000 },
-    Network { round_trip_micros: 20_000, megabits_per_second: 100 },
-    Network { round_trip_micros: 300_000, megabits_per_second: 1_000 },
+    Network {
+        round_trip_micros: 60_000,
+        megabits_per_second: 1_000,
+    },
+    Network {
+        round_trip_micros: 60_000,
+        megabits_per_second: 10_000,
+    },
+    Network {
+        round_trip_micros: 20_000,
+        megabits_per_second: 100,
+    },
+    Network {
+        round_trip_micros: 300_000,
+        megabits_per_second: 1_000,
+    },
 ];
 
 pub struct Exchange {
@@ -66,60 +78,120 @@ impl Exchange {
         random: &mut Rng,
     ) -> anyhow::Result<Self> {
         let is_other = size == Size::Small && seed >= OTHER_EXAMPLES_FROM_SEED && random.random();
-        let (path, source) = pick(if is_other { OTHER_EXAMPLES } else { TIDEWATER_RULES }, random);
+        let (path, source) = pick(
+            if is_other {
+                OTHER_EXAMPLES
+            } else {
+                TIDEWATER_RULES
+            },
+            random,
+        );
         let name = path.trim_start_matches("viaduct/");
         let declare = |committee: Committee| {
-            format!("committee {} tolerating {}", committee.size(), committee.faults())
+            format!(
+                "committee {} tolerating {}",
+                committee.size(),
+                committee.faults()
+            )
         };
         let source = [Committee::Four, Committee::Seven]
             .into_iter()
-            .fold(source.to_owned(), |source, other| source.replace(&declare(other), &declare(committee)));
+            .fold(source.to_owned(), |source, other| {
+                source.replace(&declare(other), &declare(committee))
+            });
         let mut options = Options::default();
         if seed >= NETWORKS_FROM_SEED && random.random_ratio(2, 3) {
             options.network = pick(&SLOW_NETWORKS, random);
         }
         let compiled = bulkhead_compiler::compile(&source, options);
-        let engine =
-            Engine::new(Arc::new(compiled.ok().with_context(|| format!("{name} does not compile"))?));
-        let shape =
-            Shape::new(random.random_range(1..=2), random.random_range(0..=3)).context("no such shape")?;
+        let engine = Engine::new(Arc::new(
+            compiled
+                .ok()
+                .with_context(|| format!("{name} does not compile"))?,
+        ));
+        let shape = TripleLayout::new(random.random_range(1..=2), random.random_range(0..=3))
+            .context("no such shape")?;
         let shards = pick(&[1, 1, 2, 3], random);
-        let program = bulkhead_deployment::describe(&format!("{name}-{id}"), &source, &engine, shards, shape);
-        let central = bulkhead_language::lower(&source).ok().context("an example does not compile")?;
+        let program =
+            bulkhead_deployment::describe(&format!("{name}-{id}"), &source, &engine, shards, shape);
+        let central = bulkhead_language::lower(&source)
+            .ok()
+            .context("an example does not compile")?;
         let workload = draw_workload(&central, size, random)?;
-        let keys = workload.parties().map(|party| (party, SecretKey::generate(random))).collect();
+        let keys = workload
+            .parties()
+            .map(|party| (party, SecretKey::generate(random)))
+            .collect();
         let period = Duration::from_millis(random.random_range(2_000..8_000));
-        Ok(Self { id, program, engine, central, workload, keys, period })
+        Ok(Self {
+            id,
+            program,
+            engine,
+            central,
+            workload,
+            keys,
+            period,
+        })
     }
 
     /// Those that the workload covers. The cluster goes on with empty ones after them.
     pub fn windows(&self) -> impl Iterator<Item = Window> + Clone + use<> {
         let (stages, rounds) = (self.program.form.stages, self.workload.rounds);
-        std::iter::successors(Some(Window::first(self.id)), move |window| Some(window.next(stages)))
-            .take_while(move |window| window.round < rounds)
+        std::iter::successors(Some(Window::first(self.id)), move |window| {
+            Some(window.next(stages))
+        })
+        .take_while(move |window| window.round < rounds)
     }
 
     pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
         let shards = self.program.shards;
-        self.windows().flat_map(move |window| (0..shards).map(move |index| window.shard(index)))
+        self.windows()
+            .flat_map(move |window| (0..shards).map(move |index| window.shard(index)))
     }
 
-    /// Deploys the program, admits the bidders and lists every round's auctions. No window closes yet.
+    /// Deploys the program, admits the bidders and lists every round's auctions. No window closes
+    /// yet.
     pub async fn deploy(&self, admin: &Admin) -> anyhow::Result<()> {
         let (deployment, program) = (self.id, Box::new(self.program.clone()));
-        self.enact(admin, 0, Change::Deploy { program, schedule: Schedule::BY_HAND }).await?;
+        self.enact(
+            admin,
+            0,
+            Change::Deploy {
+                program,
+                schedule: Schedule::BY_HAND,
+            },
+        )
+        .await?;
         let bidder = |(party, key): (&Party, &SecretKey)| Bidder {
             party: *party,
             key: key.public().clone(),
-            quota: Quota { bids: 16_000, sheets: 4_000, slots: 256 },
+            quota: Quota {
+                bids: 16_000,
+                sheets: 4_000,
+                slots: 256,
+            },
         };
-        let admission = Change::Admit { deployment, bidders: self.keys.iter().map(bidder).collect() };
+        let admission = Change::Admit {
+            deployment,
+            bidders: self.keys.iter().map(bidder).collect(),
+        };
         let listings = (0..self.workload.rounds).map(|round| {
-            let parameters = self.workload.listings(round).iter().map(|it| it.parameters.clone()).collect();
-            Change::List { deployment, round, first: 0, parameters }
+            let parameters = self
+                .workload
+                .listings(round)
+                .iter()
+                .map(|it| it.parameters.clone())
+                .collect();
+            Change::List {
+                deployment,
+                round,
+                first: 0,
+                parameters,
+            }
         });
-        let motions =
-            (2..).zip(listings.chain([admission])).map(|(serial, change)| self.enact(admin, serial, change));
+        let motions = (2..)
+            .zip(listings.chain([admission]))
+            .map(|(serial, change)| self.enact(admin, serial, change));
         futures::future::try_join_all(motions).await.map(drop)
     }
 
@@ -130,12 +202,25 @@ impl Exchange {
             close: host.wall_clock() + self.period + Duration::from_secs(1),
             period: self.period,
         };
-        self.enact(admin, 1, Change::Reschedule { deployment: self.id, schedule }).await?;
+        self.enact(
+            admin,
+            1,
+            Change::Reschedule {
+                deployment: self.id,
+                schedule,
+            },
+        )
+        .await?;
         Ok(schedule)
     }
 
     async fn enact(&self, admin: &Admin, serial: u64, change: Change) -> anyhow::Result<()> {
-        Ok(admin.enact(Motion { serial: u64::from(self.id) << 32 | serial, change }).await?)
+        Ok(admin
+            .enact(Motion {
+                serial: u64::from(self.id) << 32 | serial,
+                change,
+            })
+            .await?)
     }
 }
 
@@ -165,9 +250,18 @@ fn draw_workload(central: &ir::Program, size: Size, random: &mut Rng) -> anyhow:
 
 impl fmt::Display for Exchange {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { program: Program { name, shards, .. }, workload, keys, period, .. } = self;
+        let Self {
+            program: Program { name, shards, .. },
+            workload,
+            keys,
+            period,
+            ..
+        } = self;
         let (rounds, bids, bidders) = (workload.rounds, workload.rows.len(), keys.len());
-        let Network { round_trip_micros, megabits_per_second } = self.engine.program().options.network;
+        let Network {
+            round_trip_micros,
+            megabits_per_second,
+        } = self.engine.program().options.network;
         write!(
             f,
             "{name}, for {round_trip_micros} µs and {megabits_per_second} Mbit/s: {rounds} rounds of {period:?} a stage, {shards} shards, {bids} bids from {bidders} bidders"

@@ -1,18 +1,18 @@
 //! Faults, drawn at random and kept within the fault model.
 //!
-//! Any number of machines may be down, paused or cut off. But only t operators at a time may be *faulty*:
-//! those that cheat, and those that have lost a disk and not yet rejoined. Two more kinds of trouble use up
-//! the same allowance, since beyond it nobody promises progress: an operator that is gone for good, and one
-//! that restarts in a cluster that has turned the grace period off.
+//! Any number of machines may be down, paused or cut off. But only t operators at a time may be
+//! *faulty*: those that cheat, and those that have lost a disk and not yet rejoined. Two more kinds
+//! of trouble use up the same allowance, since beyond it nobody promises progress: an operator that
+//! is gone for good, and one that restarts in a cluster that has turned the grace period off.
 
 use super::{
     cluster::{Cluster, Member},
     scenario::{draw_weather, pick, some_millis},
 };
-use bulkhead_harness::local::Node;
+use bulkhead_devnet::local::Node;
 use bulkhead_host::Rng;
 use bulkhead_primitives::{OperatorId, Time};
-use bulkhead_simulator::{DiskImage, Machine, Weather};
+use bulkhead_simulator::{DiskImage, LinkConditions, Machine};
 use futures::{StreamExt, future::join, stream::FuturesUnordered};
 use rand::{
     RngExt,
@@ -55,11 +55,13 @@ pub enum Fault {
     Drain,
     /// One operator after another loses its workers' disks, each as soon as the last has rejoined.
     RollingWipe,
-    /// Nodes that are only cut off are replaced in turn. Then the cheaters, and some others, reach the old ones.
+    /// Nodes that are only cut off are replaced in turn. Then the cheaters, and some others, reach
+    /// the old ones.
     Replacement,
     /// A wall clock jumps by hours, forward or back, and is later set right.
     ClockJump,
-    /// The administrators move a deployment to the circuits for another network, so windows are computed twice.
+    /// The administrators move a deployment to the circuits for another network, so windows are
+    /// computed twice.
     Retuning,
 }
 
@@ -99,7 +101,7 @@ impl Fault {
     }
 }
 
-pub struct Saboteur<'a> {
+pub struct FaultInjector<'a> {
     cluster: &'a Cluster,
     state: RefCell<State>,
 }
@@ -122,20 +124,35 @@ struct State {
     latest: Time,
 }
 
-impl<'a> Saboteur<'a> {
+impl<'a> FaultInjector<'a> {
     pub fn new(cluster: &'a Cluster) -> Self {
-        let faulty = cluster.scenario.cheats.keys().map(|&operator| (operator, 1)).collect();
-        Self { cluster, state: RefCell::new(State { faulty, ..State::default() }) }
+        let faulty = cluster
+            .scenario
+            .cheats
+            .keys()
+            .map(|&operator| (operator, 1))
+            .collect();
+        Self {
+            cluster,
+            state: RefCell::new(State {
+                faulty,
+                ..State::default()
+            }),
+        }
     }
 
     /// Faults go on until a little after the last of these.
     pub fn learn_closes(&self, closes: Vec<Time>) {
         let mut state = self.state.borrow_mut();
-        state.end = closes.iter().max().map(|last| *last + Duration::from_secs(1));
+        state.end = closes
+            .iter()
+            .max()
+            .map(|last| *last + Duration::from_secs(1));
         state.closes = closes;
     }
 
-    /// No fault is drawn after this, though disks may still be wiped in turn. `None` until the closes are known.
+    /// No fault is drawn after this, though disks may still be wiped in turn. `None` until the
+    /// closes are known.
     pub fn end(&self) -> Option<Time> {
         self.state.borrow().end
     }
@@ -147,14 +164,18 @@ impl<'a> Saboteur<'a> {
     /// The operators that neither cheat, nor are dead, nor may have lost data without knowing.
     pub fn sound_operators(&self) -> Vec<OperatorId> {
         let (scenario, state) = (&self.cluster.scenario, self.state.borrow());
-        let is_sound =
-            |it: &OperatorId| !scenario.cheats.contains_key(it) && !state.faulty_for_good.contains(it);
+        let is_sound = |it: &OperatorId| {
+            !scenario.cheats.contains_key(it) && !state.faulty_for_good.contains(it)
+        };
         scenario.committee.operators().filter(is_sound).collect()
     }
 
-    /// Strikes until the end, or for `span_max`. Returns once every fault has passed and all have rejoined.
+    /// Strikes until the end, or for `span_max`. Returns once every fault has passed and all have
+    /// rejoined.
     pub async fn run(&self, span_max: Duration) {
-        let Cluster { world, scenario, .. } = self.cluster;
+        let Cluster {
+            world, scenario, ..
+        } = self.cluster;
         let (random, give_up) = (&mut world.rng(), world.now() + span_max);
         let (mut strikes, mut last_backup) = (FuturesUnordered::new(), Time::default());
         while world.now() < { self.state.borrow().end.unwrap_or(give_up) } {
@@ -162,9 +183,17 @@ impl<'a> Saboteur<'a> {
                 last_backup = world.now();
                 self.back_up();
             }
-            let mut pause = world.sleep(random.random_range(Duration::ZERO..2 * scenario.fault_gap));
-            while tokio::select! { biased; () = &mut pause => false, Some(_) = strikes.next() => true } {}
-            strikes.extend(scenario.faults.choose(random).map(|&fault| self.strike(fault)));
+            let mut pause =
+                world.sleep(random.random_range(Duration::ZERO..2 * scenario.fault_gap));
+            while tokio::select! { biased; () = &mut pause => false, Some(_) = strikes.next() => true }
+            {
+            }
+            strikes.extend(
+                scenario
+                    .faults
+                    .choose(random)
+                    .map(|&fault| self.strike(fault)),
+            );
         }
         while strikes.next().await.is_some() {}
     }
@@ -173,24 +202,44 @@ impl<'a> Saboteur<'a> {
         for member in self.cluster.nodes().map(Member::Node) {
             let machine = self.cluster.machine(&member);
             let image = machine.image();
-            self.state.borrow_mut().backups.entry(machine.name().into()).or_default().push(image);
+            self.state
+                .borrow_mut()
+                .backups
+                .entry(machine.name().into())
+                .or_default()
+                .push(image);
         }
     }
 
     /// `None` if the fault cannot be had just now.
     async fn strike(&self, fault: Fault) -> Option<()> {
         let (world, random) = (&self.cluster.world, &mut self.cluster.world.rng());
-        // A window is sealed, cleared and published within a fraction of a second, which chance alone would miss.
-        let next_close =
-            self.state.borrow().closes.iter().copied().filter(|close| *close > world.now()).min();
+        // A window is sealed, cleared and published within a fraction of a second, which chance
+        // alone would miss.
+        let next_close = self
+            .state
+            .borrow()
+            .closes
+            .iter()
+            .copied()
+            .filter(|close| *close > world.now())
+            .min();
         if let Some(close) = next_close.filter(|_| random.random_bool(0.4)) {
             world
                 .host()
-                .sleep_until_wall_clock(close - Duration::from_millis(30) + some_millis(16, 600, random))
+                .sleep_until_wall_clock(
+                    close - Duration::from_millis(30) + some_millis(16, 600, random),
+                )
                 .await;
         }
-        let (victims, span) = (self.draw_victims(fault, random), some_millis(32, 8_000, random));
-        let machines: Vec<_> = victims.iter().map(|member| self.cluster.machine(member)).collect();
+        let (victims, span) = (
+            self.draw_victims(fault, random),
+            some_millis(32, 8_000, random),
+        );
+        let machines: Vec<_> = victims
+            .iter()
+            .map(|member| self.cluster.machine(member))
+            .collect();
         match fault {
             Fault::Crash
             | Fault::PowerCut
@@ -201,7 +250,9 @@ impl<'a> Saboteur<'a> {
                 return self.restart(fault, &victims, span, random).await;
             }
             Fault::LongOutage if random.random_bool(0.3) => {
-                return self.restart(fault, &victims, LONG_OUTAGE + span, random).await;
+                return self
+                    .restart(fault, &victims, LONG_OUTAGE + span, random)
+                    .await;
             }
             Fault::LongOutage => return None,
             Fault::RollingWipe => return self.wipe_in_turn(random).await,
@@ -210,11 +261,13 @@ impl<'a> Saboteur<'a> {
             Fault::Drain => return self.drain(&victims, span).await,
             Fault::Pause => {
                 self.seize(&victims)?;
-                self.hold(fault, &machines, span, Machine::pause, Machine::resume).await;
+                self.hold(fault, &machines, span, Machine::pause, Machine::resume)
+                    .await;
                 self.release(&victims);
             }
             Fault::Skew => {
-                let millis = some_millis(4, 4_000, random).as_millis() as i64 * pick(&[-1, 1], random);
+                let millis =
+                    some_millis(4, 4_000, random).as_millis() as i64 * pick(&[-1, 1], random);
                 self.hold(
                     fault,
                     &machines,
@@ -226,9 +279,15 @@ impl<'a> Saboteur<'a> {
             }
             Fault::ClockJump => return self.jump_clocks(&victims, span, random).await,
             Fault::Slowness | Fault::Storm => {
-                let slow =
-                    Weather { delay: Duration::ZERO..some_millis(100, 4_000, random), ..Weather::CALM };
-                let weather = Some(if fault == Fault::Storm { draw_weather(0.4, random) } else { slow });
+                let slow = LinkConditions {
+                    delay: Duration::ZERO..some_millis(100, 4_000, random),
+                    ..LinkConditions::CALM
+                };
+                let weather = Some(if fault == Fault::Storm {
+                    draw_weather(0.4, random)
+                } else {
+                    slow
+                });
                 self.hold(
                     fault,
                     &machines,
@@ -283,18 +342,37 @@ impl<'a> Saboteur<'a> {
                     .collect();
             }
             (Fault::Death, _) | (_, 0..3) => 1,
-            _ => return self.cluster.nodes().choose(random).map(Member::Node).into_iter().collect(),
+            _ => {
+                return self
+                    .cluster
+                    .nodes()
+                    .choose(random)
+                    .map(Member::Node)
+                    .into_iter()
+                    .collect();
+            }
         };
         let operators = committee.operators().sample(random, operators);
-        operators.into_iter().flat_map(|operator| self.cluster.nodes_of(operator)).map(Member::Node).collect()
+        operators
+            .into_iter()
+            .flat_map(|operator| self.cluster.nodes_of(operator))
+            .map(Member::Node)
+            .collect()
     }
 
-    fn draw_cuts(&self, fault: Fault, inside: &[Machine], random: &mut Rng) -> Vec<(Machine, Machine)> {
+    fn draw_cuts(
+        &self,
+        fault: Fault,
+        inside: &[Machine],
+        random: &mut Rng,
+    ) -> Vec<(Machine, Machine)> {
         let mut outside = self.cluster.members();
         // Bidders reach both sides of a partition.
         outside.retain(|member| fault != Fault::Partition || matches!(member, Member::Node(_)));
         outside.retain(|member| {
-            inside.iter().all(|machine| machine.name() != self.cluster.machine(member).name())
+            inside
+                .iter()
+                .all(|machine| machine.name() != self.cluster.machine(member).name())
         });
         let (outward, inward) = match fault {
             Fault::OneWayCut => pick(&[(true, false), (false, true)], random),
@@ -303,8 +381,18 @@ impl<'a> Saboteur<'a> {
         let mut cuts = Vec::new();
         for far in outside.iter().map(|member| self.cluster.machine(member)) {
             if fault != Fault::OneWayCut || random.random_bool(0.7) {
-                cuts.extend(inside.iter().filter(|_| outward).map(|near| (near.clone(), far.clone())));
-                cuts.extend(inside.iter().filter(|_| inward).map(|near| (far.clone(), near.clone())));
+                cuts.extend(
+                    inside
+                        .iter()
+                        .filter(|_| outward)
+                        .map(|near| (near.clone(), far.clone())),
+                );
+                cuts.extend(
+                    inside
+                        .iter()
+                        .filter(|_| inward)
+                        .map(|near| (far.clone(), near.clone())),
+                );
             }
         }
         cuts
@@ -321,15 +409,24 @@ impl<'a> Saboteur<'a> {
         let mut victims = victims.to_vec();
         victims.retain(|member| self.may_suffer(member, fault));
         let (operators, grace) = (operators_of(&victims), cluster.scenario.policy.grace);
-        let is_faulty =
-            !grace || matches!(fault, Fault::Death | Fault::OldDisk | Fault::EmptyDisk | Fault::RollingWipe);
+        let is_faulty = !grace
+            || matches!(
+                fault,
+                Fault::Death | Fault::OldDisk | Fault::EmptyDisk | Fault::RollingWipe
+            );
         if victims.is_empty() || (is_faulty && !self.make_faulty(&operators)) {
             return None;
         }
         self.seize(&victims)?;
-        let machines: Vec<_> = victims.iter().map(|member| cluster.machine(member)).collect();
-        let lost_disks: Vec<_> =
-            if fault == Fault::OldDisk { machines.iter().map(Machine::image).collect() } else { Vec::new() };
+        let machines: Vec<_> = victims
+            .iter()
+            .map(|member| cluster.machine(member))
+            .collect();
+        let lost_disks: Vec<_> = if fault == Fault::OldDisk {
+            machines.iter().map(Machine::image).collect()
+        } else {
+            Vec::new()
+        };
         let age = random.random_range(0..4);
         let harm = |machine: &Machine| match fault {
             Fault::FullDisk => machine.set_disk_full(true),
@@ -337,7 +434,10 @@ impl<'a> Saboteur<'a> {
             Fault::OldDisk => machine.restore(&self.backup(machine, age)),
             _ => machine.crash(),
         };
-        self.hold(fault, &machines, span, harm, |machine| machine.set_disk_full(false)).await;
+        self.hold(fault, &machines, span, harm, |machine| {
+            machine.set_disk_full(false)
+        })
+        .await;
         if fault == Fault::Death {
             self.state.borrow_mut().faulty_for_good.extend(operators);
             return Some(());
@@ -347,7 +447,10 @@ impl<'a> Saboteur<'a> {
                 self.admit_if_retired(*node, lost_disk).await;
             }
         }
-        let fallen = victims.iter().zip(&machines).filter(|(_, it)| !it.is_up() || it.has_refused_a_write());
+        let fallen = victims
+            .iter()
+            .zip(&machines)
+            .filter(|(_, it)| !it.is_up() || it.has_refused_a_write());
         fallen.for_each(|(member, _)| cluster.boot(member));
         self.release(&victims);
         if fault == Fault::OldDisk && grace {
@@ -358,23 +461,35 @@ impl<'a> Saboteur<'a> {
         Some(())
     }
 
-    /// A backup from before a wipe is of a retired folder, on which no node starts without its operator's word.
+    /// A backup from before a wipe is of a retired folder, on which no node starts without its
+    /// operator's word.
     async fn admit_if_retired(&self, node: Node, lost_disk: &DiskImage) {
         let cluster = self.cluster;
         let backup = cluster.machine(&Member::Node(node)).image();
-        let Some(restored) = cluster.folder_on(node, &backup).await else { return };
+        let Some(restored) = cluster.folder_on(node, &backup).await else {
+            return;
+        };
         let lost = cluster.folder_on(node, lost_disk).await;
         if lost.is_none_or(|lost| lost.identity.id != restored.identity.id) {
             cluster.admit(node, None).await;
         }
     }
 
-    /// One operator's at a time: two honest clocks that are far ahead can help cheaters to put off a close.
-    async fn jump_clocks(&self, victims: &[Member], span: Duration, random: &mut Rng) -> Option<()> {
+    /// One operator's at a time: two honest clocks that are far ahead can help cheaters to put off
+    /// a close.
+    async fn jump_clocks(
+        &self,
+        victims: &[Member],
+        span: Duration,
+        random: &mut Rng,
+    ) -> Option<()> {
         if std::mem::replace(&mut self.state.borrow_mut().is_a_clock_far_off, true) {
             return None;
         }
-        let machines: Vec<_> = victims.iter().map(|member| self.cluster.machine(member)).collect();
+        let machines: Vec<_> = victims
+            .iter()
+            .map(|member| self.cluster.machine(member))
+            .collect();
         let millis = random.random_range(1..=48) * 3_600_000 * pick(&[-1, 1], random);
         self.hold(
             Fault::ClockJump,
@@ -392,8 +507,19 @@ impl<'a> Saboteur<'a> {
         let mut operators = self.sound_operators();
         operators.shuffle(random);
         for operator in operators {
-            let workers: Vec<_> = self.cluster.nodes_of(operator).skip(1).map(Member::Node).collect();
-            self.restart(Fault::RollingWipe, &workers, some_millis(1, 32, random), random).await?;
+            let workers: Vec<_> = self
+                .cluster
+                .nodes_of(operator)
+                .skip(1)
+                .map(Member::Node)
+                .collect();
+            self.restart(
+                Fault::RollingWipe,
+                &workers,
+                some_millis(1, 32, random),
+                random,
+            )
+            .await?;
         }
         Some(())
     }
@@ -402,7 +528,7 @@ impl<'a> Saboteur<'a> {
         let cluster = self.cluster;
         // The first ceremony needs everybody.
         self.end()?;
-        let count = random.random_range(1..=cluster.scenario.committee.witnesses());
+        let count = random.random_range(1..=cluster.scenario.committee.one_honest());
         let worker = pick(&[None, Some(0)], random);
         let mut replaced = Vec::new();
         let mut successors = Vec::new();
@@ -416,15 +542,24 @@ impl<'a> Saboteur<'a> {
                 self.release(&member);
                 break;
             }
-            // A folder that has never held its seat would take it from its successor: see docs/limits.md.
-            let record = cluster.folder_on(node, &cluster.machine(&member[0]).image()).await;
+            // A folder that has never held its seat would take it from its successor: see
+            // docs/limits.md.
+            let record = cluster
+                .folder_on(node, &cluster.machine(&member[0]).image())
+                .await;
             let Some(generation) = record.and_then(|record| record.identity.generation) else {
                 self.release(&member);
                 self.await_rejoining([operator].into()).await;
                 continue;
             };
-            self.hold(Fault::Replacement, &[cluster.machine(&member[0])], Duration::ZERO, |_| (), |_| ())
-                .await;
+            self.hold(
+                Fault::Replacement,
+                &[cluster.machine(&member[0])],
+                Duration::ZERO,
+                |_| (),
+                |_| (),
+            )
+            .await;
             replaced.push(cluster.abandon(node));
             if random.random() {
                 cluster.admit(node, Some(generation + 1)).await;
@@ -437,19 +572,30 @@ impl<'a> Saboteur<'a> {
             return None;
         }
         let mut misled_operators: BTreeSet<_> = cluster.scenario.cheats.keys().copied().collect();
-        misled_operators.extend(cluster.scenario.committee.operators().filter(|_| random.random()));
+        misled_operators.extend(
+            cluster
+                .scenario
+                .committee
+                .operators()
+                .filter(|_| random.random()),
+        );
         let mut misled = cluster.members();
         misled.retain(|member| match member {
             Member::Node(node) => {
-                misled_operators.contains(&node.operator) && replaced.iter().all(|old| old.node != *node)
+                misled_operators.contains(&node.operator)
+                    && replaced.iter().all(|old| old.node != *node)
             }
             Member::Bidder(_) => random.random(),
         });
         self.state.borrow_mut().latest = cluster.world.now();
-        // A supervisor starts an old machine's process again, whether it has ended by itself or lost power.
+        // A supervisor starts an old machine's process again, whether it has ended by itself or
+        // lost power.
         let reboots = async {
             for _ in 0..random.random_range(0..4) {
-                cluster.world.sleep(random.random_range(Duration::ZERO..span / 3)).await;
+                cluster
+                    .world
+                    .sleep(random.random_range(Duration::ZERO..span / 3))
+                    .await;
                 if let Some(old) = replaced.choose(random) {
                     cluster.reboot(old);
                 }
@@ -469,13 +615,25 @@ impl<'a> Saboteur<'a> {
 
     /// A shard that moves arrives on an empty disk.
     async fn drain(&self, victims: &[Member], span: Duration) -> Option<()> {
-        let [member @ Member::Node(node)] = victims else { return None };
+        let [member @ Member::Node(node)] = victims else {
+            return None;
+        };
         let operators = operators_of(victims);
-        if node.worker.is_none() || self.cluster.scenario.workers == 1 || !self.make_faulty(&operators) {
+        if node.worker.is_none()
+            || self.cluster.scenario.workers == 1
+            || !self.make_faulty(&operators)
+        {
             return None;
         }
         self.cluster.drain(*node, true).await;
-        self.hold(Fault::Drain, &[self.cluster.machine(member)], span + MOVE_TIME, |_| (), |_| ()).await;
+        self.hold(
+            Fault::Drain,
+            &[self.cluster.machine(member)],
+            span + MOVE_TIME,
+            |_| (),
+            |_| (),
+        )
+        .await;
         self.cluster.drain(*node, false).await;
         self.cluster.world.sleep(MOVE_TIME).await;
         self.await_rejoining(operators).await;
@@ -488,7 +646,8 @@ impl<'a> Saboteur<'a> {
         is_free
             && match member {
                 Member::Bidder(bidder) => {
-                    !self.cluster.has_finished(member) && (bidder.forgetful || fault != Fault::EmptyDisk)
+                    !self.cluster.has_finished(member)
+                        && (bidder.forgetful || fault != Fault::EmptyDisk)
                 }
                 // The first ceremony needs everybody.
                 Member::Node(_) => fault != Fault::Death || state.end.is_some(),
@@ -497,22 +656,38 @@ impl<'a> Saboteur<'a> {
 
     fn backup(&self, machine: &Machine, age: usize) -> DiskImage {
         let state = self.state.borrow();
-        let backups = state.backups.get(machine.name()).map_or(&[][..], Vec::as_slice);
-        backups.iter().nth_back(age * age).or(backups.first()).cloned().unwrap_or_default()
+        let backups = state
+            .backups
+            .get(machine.name())
+            .map_or(&[][..], Vec::as_slice);
+        backups
+            .iter()
+            .nth_back(age * age)
+            .or(backups.first())
+            .cloned()
+            .unwrap_or_default()
     }
 
     /// False if that would make too many.
     fn make_faulty(&self, operators: &BTreeSet<OperatorId>) -> bool {
         let faulty = &mut self.state.borrow_mut().faulty;
-        let newly = operators.iter().filter(|operator| !faulty.contains_key(operator)).count();
+        let newly = operators
+            .iter()
+            .filter(|operator| !faulty.contains_key(operator))
+            .count();
         let fits = faulty.len() + newly <= self.cluster.scenario.committee.faults();
-        operators.iter().filter(|_| fits).for_each(|operator| *faulty.entry(*operator).or_default() += 1);
+        operators
+            .iter()
+            .filter(|_| fits)
+            .for_each(|operator| *faulty.entry(*operator).or_default() += 1);
         fits
     }
 
     async fn await_rejoining(&self, operators: BTreeSet<OperatorId>) {
         for operator in operators {
-            while self.sound_operators().contains(&operator) && !self.cluster.has_rejoined(operator).await {
+            while self.sound_operators().contains(&operator)
+                && !self.cluster.has_rejoined(operator).await
+            {
                 self.cluster.world.sleep(Duration::from_millis(200)).await;
             }
             let faulty = &mut self.state.borrow_mut().faulty;
@@ -524,12 +699,17 @@ impl<'a> Saboteur<'a> {
     /// `None` if another fault has one of them.
     fn seize(&self, members: &[Member]) -> Option<()> {
         let seized = &mut self.state.borrow_mut().seized;
-        let are_free = members.iter().all(|member| !seized.contains(&member.name()));
+        let are_free = members
+            .iter()
+            .all(|member| !seized.contains(&member.name()));
         are_free.then(|| seized.extend(members.iter().map(Member::name)))
     }
 
     fn release(&self, members: &[Member]) {
-        self.state.borrow_mut().seized.retain(|name| members.iter().all(|member| member.name() != *name));
+        self.state
+            .borrow_mut()
+            .seized
+            .retain(|name| members.iter().all(|member| member.name() != *name));
     }
 }
 

@@ -1,6 +1,6 @@
 //! What the bidders sent and got back, and any promise that was seen to break on the way.
 
-use bulkhead_client::{Event, Fate, Filled, Published};
+use bulkhead_client::{Event, Fate, Published, SheetWithValues};
 use bulkhead_primitives::{Committee, OperatorId, Party, Window};
 use bulkhead_protocol::sheet::SheetId;
 use parking_lot::{Mutex, MutexGuard};
@@ -16,7 +16,7 @@ pub struct History(Arc<(Mutex<Facts>, Notify)>);
 
 #[derive(Default)]
 pub struct Facts {
-    pub sheets: BTreeMap<SheetId, Arc<Filled>>,
+    pub sheets: BTreeMap<SheetId, Arc<SheetWithValues>>,
     /// Whose receipts each sheet's bidder has verified.
     signers: BTreeMap<SheetId, BTreeSet<OperatorId>>,
     pub fates: BTreeMap<SheetId, Fate>,
@@ -48,16 +48,24 @@ impl History {
             Event::Sent(sheet) => self.sent(sheet),
             Event::Settled { sheet, fate } => self.settled(sheet.id, fate, committee),
             Event::CloseMoved { shard, .. } => tracing::info!(path = "told-of-moved-close", %shard),
-            Event::Receipt { receipt, valid: Some(true), .. } => {
+            Event::Receipt {
+                receipt,
+                valid: Some(true),
+                ..
+            } => {
                 for (_, sheet) in &receipt.sheets {
-                    self.facts().signers.entry(*sheet).or_default().insert(receipt.promise.signer);
+                    self.facts()
+                        .signers
+                        .entry(*sheet)
+                        .or_default()
+                        .insert(receipt.promise.signer);
                 }
             }
             _ => {}
         }
     }
 
-    pub fn sent(&self, sheet: Arc<Filled>) {
+    pub fn sent(&self, sheet: Arc<SheetWithValues>) {
         self.facts().sheets.entry(sheet.id).or_insert(sheet);
     }
 
@@ -68,22 +76,30 @@ impl History {
         // One receipt too few loses a bid only in the rarest of runs, so we count.
         let receipts = self.facts().signers.get(&sheet).map_or(0, BTreeSet::len);
         if fate == Fate::Saved && receipts + committee.faults() < committee.size() {
-            self.accuse(format!("sheet {sheet} was taken as saved on {receipts} receipts"));
+            self.accuse(format!(
+                "sheet {sheet} was taken as saved on {receipts} receipts"
+            ));
         }
         let earlier = self.facts().fates.insert(sheet, fate);
         if earlier.is_some_and(|earlier| (earlier == Fate::Saved) != (fate == Fate::Saved)) {
-            self.accuse(format!("sheet {sheet} was first {earlier:?}, then {fate:?}"));
+            self.accuse(format!(
+                "sheet {sheet} was first {earlier:?}, then {fate:?}"
+            ));
         }
     }
 
     pub fn read(&self, party: Party, published: Published) {
         let window = published.head.statement.window;
-        let earlier = self.facts().results.insert((window, party), published.clone());
-        let differs =
-            |it: &Published| it.head.statement != published.head.statement || it.results != published.results;
+        let earlier = self
+            .facts()
+            .results
+            .insert((window, party), published.clone());
+        let differs = |it: &Published| {
+            it.head.statement != published.head.statement || it.results != published.results
+        };
         if let Some(earlier) = earlier.filter(differs) {
-            let auctions =
-                [&earlier, &published].map(|it| it.results.iter().map(|it| it.auction).collect::<Vec<_>>());
+            let auctions = [&earlier, &published]
+                .map(|it| it.results.iter().map(|it| it.auction).collect::<Vec<_>>());
             self.accuse(format!(
                 "{party:?} read {window} twice, and got two results, for auctions {auctions:?}"
             ));

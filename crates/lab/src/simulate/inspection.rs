@@ -3,8 +3,8 @@
 use super::exchange::Exchange;
 use anyhow::{Context, Result};
 use bulkhead_client::Admin;
+use bulkhead_consensus::{Final, Verifier};
 use bulkhead_host::{Dial, Event, Host, Limits, LinkKind};
-use bulkhead_log::{Final, Verifier};
 use bulkhead_primitives::{Shard, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
@@ -15,12 +15,16 @@ use bulkhead_protocol::{
 };
 use std::{collections::BTreeMap, time::Duration};
 
-const LIMITS: Limits =
-    Limits { kind: LinkKind::Bidder, frame_bytes: 4 * PIECE_BYTES, queue_bytes: 4 * PIECE_BYTES };
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Bidder,
+    frame_bytes: 4 * PIECE_BYTES,
+    queue_bytes: 4 * PIECE_BYTES,
+};
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
 pub async fn ledger(admin: &Admin) -> Result<Ledger> {
-    let mut ledger = Ledger::new(admin.genesis().await.statement).context("the genesis is malformed")?;
+    let mut ledger =
+        Ledger::new(admin.genesis().await.statement).context("the genesis is malformed")?;
     let mut verifier = Verifier::new(ledger.roster());
     let take = |encoded: &[u8]| {
         let next: Final = codec::decode(encoded).ok()?;
@@ -42,11 +46,22 @@ pub async fn records(
     ledger: &Ledger,
 ) -> Result<BTreeMap<Shard, (Record, Vec<SheetId>)>> {
     let (sender, mut events) = host.dial(Dial {
-        address: contact.gateways.first().context("an operator has no gateway")?.clone(),
-        key: exchange.keys.values().next().context("there are no bidders")?.clone(),
+        address: contact
+            .gateways
+            .first()
+            .context("an operator has no gateway")?
+            .clone(),
+        key: exchange
+            .keys
+            .values()
+            .next()
+            .context("there are no bidders")?
+            .clone(),
         peer: contact.key.clone(),
         limits: LIMITS,
-        greeting: Some(codec::encode(&Request::Hello { deployment: exchange.program.name.clone() })),
+        greeting: Some(codec::encode(&Request::Hello {
+            deployment: exchange.program.name.clone(),
+        })),
     });
     let mut records = BTreeMap::new();
     for shard in exchange.shards() {
@@ -65,8 +80,9 @@ pub async fn records(
             }
         }
         let record: Record = codec::decode(&bytes)?;
-        let sheets =
-            record.verify(ledger, &mut host.rng()).with_context(|| format!("the record of {shard}"))?;
+        let sheets = record
+            .verify(ledger, &mut host.rng())
+            .with_context(|| format!("the record of {shard}"))?;
         records.insert(shard, (record, sheets));
     }
     Ok(records)

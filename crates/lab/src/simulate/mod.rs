@@ -1,9 +1,10 @@
 //! The real control nodes, workers and clients in the seeded simulator, with every promise checked.
 //!
-//! A seed draws a `scenario`. Its `cluster` is founded, deploys each `exchange`, and clears at least three
-//! rounds for its `bidder`s while `faults` strike. Then the faults stop, though cheaters go on and the dead
-//! stay dead, and all must finish. What can be seen to go wrong at once is caught by the `wiretap`, the
-//! `history` and `closes`, and the [`mask_ledger`] sees every mask. The rest of the `promises` are checked after an `inspection` of the public record.
+//! A seed draws a `scenario`. Its `cluster` is founded, deploys each `exchange`, and clears at
+//! least three rounds for its `bidder`s while `faults` strike. Then the faults stop, though
+//! cheaters go on and the dead stay dead, and all must finish. What can be seen to go wrong at once
+//! is caught by the `wiretap`, the `history` and `closes`, and the [`mask_ledger`] sees every mask.
+//! The rest of the `promises` are checked after an `inspection` of the public record.
 
 mod bidder;
 mod closes;
@@ -31,10 +32,10 @@ pub use staged::{Staged, stage};
 use anyhow::{Context, Result, anyhow, ensure};
 use bidder::Bidder;
 use bulkhead_client::Fate;
+use bulkhead_mpc_core::mask_ledger;
 use bulkhead_primitives::{OperatorId, Time};
-use bulkhead_sharing::mask_ledger;
 use bulkhead_simulator::{Simulation, World};
-use faults::Saboteur;
+use faults::FaultInjector;
 use futures::future::join;
 use promises::Aftermath;
 use rand::seq::IndexedRandom;
@@ -42,9 +43,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// How long faults go on if they keep the programs from ever being deployed.
 const FOUNDING_TROUBLE_MAX: Duration = Duration::from_secs(30);
-/// How long all may take after the last window was to close. Most faults have ended within a quarter of this.
+/// How long all may take after the last window was to close. Most faults have ended within a
+/// quarter of this.
 const OVERTIME_MAX: Duration = Duration::from_secs(180);
-/// How long an operator has to rejoin if its disk is wiped so late that this runs past the overtime.
+/// How long an operator has to rejoin if its disk is wiped so late that this runs past the
+/// overtime.
 const LATE_REJOIN_TIME_MAX: Duration = Duration::from_secs(45);
 const INSPECTION_TIME_MAX: Duration = Duration::from_secs(120);
 
@@ -90,7 +93,10 @@ fn supervise(
 /// A worker contains such a panic and adopts its peers' record, so no promise need be broken by it.
 fn no_window_panicked(world: &World) -> Result<()> {
     for path in ["clearing-panicked", "forecast-panicked"] {
-        ensure!(!world.paths().contains_key(path), "a worker took the path {path}");
+        ensure!(
+            !world.paths().contains_key(path),
+            "a worker took the path {path}"
+        );
     }
     Ok(())
 }
@@ -99,7 +105,10 @@ fn no_window_panicked(world: &World) -> Result<()> {
 fn with_masks(outcome: Result<Passed>, masks: &mask_ledger::Findings) -> Result<Passed> {
     for (purpose, uses) in masks {
         if uses.conflicting > 0 {
-            let leak = format!("{} masks ({purpose:?}) covered two values", uses.conflicting);
+            let leak = format!(
+                "{} masks ({purpose:?}) covered two values",
+                uses.conflicting
+            );
             return Err(match outcome {
                 Ok(_) => anyhow!(leak),
                 Err(error) => error.context(leak),
@@ -108,18 +117,26 @@ fn with_masks(outcome: Result<Passed>, masks: &mask_ledger::Findings) -> Result<
     }
     let mut passed = outcome?;
     for (purpose, uses) in masks {
-        passed.paths.insert(format!("mask: {purpose:?}"), uses.first);
+        passed
+            .paths
+            .insert(format!("mask: {purpose:?}"), uses.first);
         if uses.repeated > 0 {
-            passed.paths.insert(format!("mask: {purpose:?} again"), uses.repeated);
+            passed
+                .paths
+                .insert(format!("mask: {purpose:?} again"), uses.repeated);
         }
     }
     Ok(passed)
 }
 
 async fn play(cluster: &Cluster) -> Result<()> {
-    let (host, saboteur) = (cluster.world.host(), Saboteur::new(cluster));
+    let (host, saboteur) = (cluster.world.host(), FaultInjector::new(cluster));
     let trade = async {
-        let founding = async { open(cluster).await.map(|closes| saboteur.learn_closes(closes)) };
+        let founding = async {
+            open(cluster)
+                .await
+                .map(|closes| saboteur.learn_closes(closes))
+        };
         if cluster.scenario.troubled_founding {
             join(founding, saboteur.run(FOUNDING_TROUBLE_MAX)).await.0?;
         } else {
@@ -151,8 +168,13 @@ async fn play(cluster: &Cluster) -> Result<()> {
         outcome = trade => outcome?,
         () = overdue => return Err(stuck(cluster).await),
     }
-    let witness = *saboteur.sound_operators().choose(&mut host.rng()).context("no operator is sound")?;
-    let inspected = host.timeout(INSPECTION_TIME_MAX, inspect(cluster, witness)).await;
+    let witness = *saboteur
+        .sound_operators()
+        .choose(&mut host.rng())
+        .context("no operator is sound")?;
+    let inspected = host
+        .timeout(INSPECTION_TIME_MAX, inspect(cluster, witness))
+        .await;
     inspected.with_context(|| format!("{witness} does not serve the whole public record"))?
 }
 
@@ -164,13 +186,24 @@ async fn open(cluster: &Cluster) -> Result<Vec<Time>> {
         *cluster.proposed.lock() += 1;
         exchange.deploy(&cluster.admin).await?;
         let schedule = exchange.open(&cluster.admin, &host).await?;
-        closes
-            .extend(exchange.windows().map(|window| schedule.close_of(window, exchange.program.form.stages)));
-        for mut bidder in Bidder::draw_all(exchange, schedule, cluster.scenario.punctual, &mut host.rng()) {
+        closes.extend(
+            exchange
+                .windows()
+                .map(|window| schedule.close_of(window, exchange.program.form.stages)),
+        );
+        for mut bidder in Bidder::draw_all(
+            exchange,
+            schedule,
+            cluster.scenario.punctual,
+            &mut host.rng(),
+        ) {
             if let Some(&trick) = cluster.scenario.rogues.get(&(exchange.id, bidder.party)) {
                 bidder.send_nothing();
-                host.spawn(rogue::Player::new(cluster, exchange, bidder.party, genesis).run(trick, schedule))
-                    .detach();
+                host.spawn(
+                    rogue::Player::new(cluster, exchange, bidder.party, genesis)
+                        .run(trick, schedule),
+                )
+                .detach();
             }
             cluster.join(bidder);
         }
@@ -179,28 +212,47 @@ async fn open(cluster: &Cluster) -> Result<Vec<Time>> {
 }
 
 async fn inspect(cluster: &Cluster, witness: OperatorId) -> Result<()> {
-    let (host, contact) = (cluster.world.host(), &cluster.contacts.operators[witness.index()]);
+    let (host, contact) = (
+        cluster.world.host(),
+        &cluster.contacts.operators[witness.index()],
+    );
     let ledger = inspection::ledger(&cluster.admin).await?;
     for exchange in &cluster.scenario.exchanges {
         let records = inspection::records(&host, contact, exchange, &ledger).await?;
         let (facts, rogues) = (&cluster.history.facts(), &cluster.scenario.rogues);
-        Aftermath { exchange, facts, rogues, ledger: &ledger, records: &records }.check()?;
+        Aftermath {
+            exchange,
+            facts,
+            rogues,
+            ledger: &ledger,
+            records: &records,
+        }
+        .check()?;
     }
-    promises::no_honest_operator_is_named(&ledger, |operator| cluster.scenario.cheats.contains_key(&operator))
+    promises::no_honest_operator_is_named(&ledger, |operator| {
+        cluster.scenario.cheats.contains_key(&operator)
+    })
 }
 
 async fn stuck(cluster: &Cluster) -> anyhow::Error {
     let mut waiting = cluster.unfinished_bidders();
     waiting.truncate(8);
-    let mut report = format!("stuck long after the last fault, with these bidders waiting: {waiting:?}");
+    let mut report =
+        format!("stuck long after the last fault, with these bidders waiting: {waiting:?}");
     for (operator, status) in cluster.admin.statuses(Duration::from_secs(5)).await {
         let show = |window: Option<bulkhead_primitives::Window>| {
             window.map_or("nothing".into(), |it| it.to_string())
         };
-        report +=
-            &format!("\n{operator}: {:?}, log at {} of {}", status.phase, status.log_tip, status.log_view);
+        report += &format!(
+            "\n{operator}: {:?}, log at {} of {}",
+            status.phase, status.log_tip, status.log_view
+        );
         for deployment in &status.deployments {
-            report += &format!(", {} open, {} published", deployment.open, show(deployment.published));
+            report += &format!(
+                ", {} open, {} published",
+                deployment.open,
+                show(deployment.published)
+            );
         }
         for worker in &status.workers {
             report += &format!(", serving {} of {}", worker.serving, worker.shards.len());
@@ -214,10 +266,22 @@ async fn stuck(cluster: &Cluster) -> anyhow::Error {
 
 fn paths(cluster: &Cluster) -> BTreeMap<String, u64> {
     let mut paths = cluster.world.paths();
-    let cheats = cluster.scenario.cheats.values().flatten().map(|cheat| format!("cheat: {}", cheat.name()));
+    let cheats = cluster
+        .scenario
+        .cheats
+        .values()
+        .flatten()
+        .map(|cheat| format!("cheat: {}", cheat.name()));
     let facts = cluster.history.facts();
-    let fates =
-        facts.fates.values().map(|fate| if *fate == Fate::Saved { "sheet-saved" } else { "sheet-refused" });
-    cheats.chain(fates.map(String::from)).for_each(|path| *paths.entry(path).or_default() += 1);
+    let fates = facts.fates.values().map(|fate| {
+        if *fate == Fate::Saved {
+            "sheet-saved"
+        } else {
+            "sheet-refused"
+        }
+    });
+    cheats
+        .chain(fates.map(String::from))
+        .for_each(|path| *paths.entry(path).or_default() += 1);
     paths
 }

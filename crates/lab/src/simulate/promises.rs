@@ -5,11 +5,11 @@
 use super::{exchange::Exchange, history::Facts};
 use crate::cheaters::bidders::Trick;
 use anyhow::{Context, Result, bail, ensure};
-use bulkhead_client::{Ending, Fate, Filled, Opened};
+use bulkhead_client::{Ending, Fate, Opened, SheetWithValues};
 use bulkhead_language::interpreter::Verdict;
 use bulkhead_primitives::{AuctionId, DeploymentId, Digest, OperatorId, Party, Shard, Window};
 use bulkhead_protocol::{ledger::Ledger, record::Record, results::Head, sheet::SheetId};
-use bulkhead_workload::{Line, Row, Standing, Workload, compare, evaluate};
+use bulkhead_workload::{ResultRow, Row, Standing, Workload, compare, evaluate};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Aftermath<'a> {
@@ -26,7 +26,12 @@ impl Aftermath<'_> {
     pub fn check(&self) -> Result<()> {
         self.one_result_in_one_order()?;
         self.inputs_are_those_of_the_log()?;
-        let agreed: BTreeSet<_> = self.records.values().flat_map(|(_, sheets)| sheets).copied().collect();
+        let agreed: BTreeSet<_> = self
+            .records
+            .values()
+            .flat_map(|(_, sheets)| sheets)
+            .copied()
+            .collect();
         self.saved_means_counted(&agreed)?;
         let workload = self.workload_of(&agreed)?;
         self.results_are_the_central_programs(&workload)?;
@@ -36,14 +41,29 @@ impl Aftermath<'_> {
     fn one_result_in_one_order(&self) -> Result<()> {
         let mut previous = Digest::ZERO;
         for window in self.exchange.windows() {
-            let read = self.facts.results.iter().filter(|((of, _), _)| *of == window);
-            let recorded = self.records.values().filter(|(record, _)| record.shard().window == window);
+            let read = self
+                .facts
+                .results
+                .iter()
+                .filter(|((of, _), _)| *of == window);
+            let recorded = self
+                .records
+                .values()
+                .filter(|(record, _)| record.shard().window == window);
             let heads: Vec<&Head> = (read.map(|(_, published)| &published.head.statement))
                 .chain(recorded.map(|(record, _)| &record.publication.head.statement))
                 .collect();
-            let head = heads.first().with_context(|| format!("{window} has no result"))?;
-            ensure!(heads.iter().all(|other| other == head), "{window} has two results");
-            ensure!(head.previous == previous, "{window} does not follow from the window before it");
+            let head = heads
+                .first()
+                .with_context(|| format!("{window} has no result"))?;
+            ensure!(
+                heads.iter().all(|other| other == head),
+                "{window} has two results"
+            );
+            ensure!(
+                head.previous == previous,
+                "{window} does not follow from the window before it"
+            );
             previous = head.link();
         }
         Ok(())
@@ -51,7 +71,10 @@ impl Aftermath<'_> {
 
     fn inputs_are_those_of_the_log(&self) -> Result<()> {
         for (shard, (record, _)) in self.records {
-            ensure!(record.seals == self.ledger.seals(*shard), "{shard} was not computed on the log's seals");
+            ensure!(
+                record.seals == self.ledger.seals(*shard),
+                "{shard} was not computed on the log's seals"
+            );
         }
         Ok(())
     }
@@ -77,17 +100,22 @@ impl Aftermath<'_> {
     fn workload_of(&self, agreed: &BTreeSet<SheetId>) -> Result<Workload> {
         let mut workload = self.exchange.workload.keeping(|_| false);
         for id in agreed {
-            let filled = self.facts.sheets.get(id).with_context(|| format!("nobody sent sheet {id}"))?;
+            let filled = self
+                .facts
+                .sheets
+                .get(id)
+                .with_context(|| format!("nobody sent sheet {id}"))?;
             workload.rows.extend(self.rows_of(filled)?);
         }
         Ok(workload)
     }
 
-    fn rows_of(&self, Filled { sheet, values, .. }: &Filled) -> Result<Vec<Row>> {
+    fn rows_of(&self, SheetWithValues { sheet, values, .. }: &SheetWithValues) -> Result<Vec<Row>> {
         let interface = &self.exchange.workload.interface;
         let rows = sheet.header.bids.iter().zip(values).map(|(bid, value)| {
             let shape = &interface.inputs[usize::from(bid.input)].shape;
-            let words = |json: &String| anyhow::Ok(interface.from_json(shape, &json.parse()?)?.into());
+            let words =
+                |json: &String| anyhow::Ok(interface.from_json(shape, &json.parse()?)?.into());
             Ok(Row {
                 round: sheet.header.shard.window.round,
                 auction: bid.auction,
@@ -104,7 +132,8 @@ impl Aftermath<'_> {
 
     fn results_are_the_central_programs(&self, agreed: &Workload) -> Result<()> {
         let got = self.lines()?;
-        // Nobody can predict what a random program gives. That all its views agree has been checked.
+        // Nobody can predict what a random program gives. That all its views agree has been
+        // checked.
         if self.exchange.central.is_random() {
             return Ok(());
         }
@@ -115,18 +144,29 @@ impl Aftermath<'_> {
     }
 
     /// Each auction's result, pieced together from what every bidder verified and decrypted.
-    fn lines(&self) -> Result<Vec<Line>> {
+    fn lines(&self) -> Result<Vec<ResultRow>> {
         let mut lines = BTreeMap::new();
-        for (window, party, Opened { auction, ending, .. }) in self.views() {
+        for (
+            window,
+            party,
+            Opened {
+                auction, ending, ..
+            },
+        ) in self.views()
+        {
             let verdict = match ending {
                 Ending::Abort { guilty } => Verdict::Abort { guilty: *guilty },
                 Ending::Result { public, private } => Verdict::Result {
                     public: self.exchange.engine.public(public)?,
-                    private: private.iter().map(|outputs| (party, outputs.clone())).collect(),
+                    private: private
+                        .iter()
+                        .map(|outputs| (party, outputs.clone()))
+                        .collect(),
                 },
             };
-            let line =
-                lines.entry((window.round, *auction)).or_insert_with(|| Line::new(window.round, *auction));
+            let line = lines
+                .entry((window.round, *auction))
+                .or_insert_with(|| ResultRow::new(window.round, *auction));
             line.record(&self.exchange.workload.interface, verdict);
         }
         Ok(lines.into_values().collect())
@@ -134,31 +174,57 @@ impl Aftermath<'_> {
 
     fn no_honest_bidder_is_named(&self, agreed: &Workload) -> Result<()> {
         let mut rows: BTreeMap<(u64, AuctionId), Vec<&Row>> = BTreeMap::new();
-        agreed.rows.iter().for_each(|row| rows.entry((row.round, row.auction)).or_default().push(row));
-        let commits_falsely =
-            |party: &Party| self.rogues.get(&(self.exchange.id, *party)) == Some(&Trick::FalseCommitment);
-        for (window, _, Opened { auction, named, .. }) in self.views().filter(|view| !view.2.named.is_empty())
+        agreed
+            .rows
+            .iter()
+            .for_each(|row| rows.entry((row.round, row.auction)).or_default().push(row));
+        let commits_falsely = |party: &Party| {
+            self.rogues.get(&(self.exchange.id, *party)) == Some(&Trick::FalseCommitment)
+        };
+        for (
+            window,
+            _,
+            Opened {
+                auction, blamed, ..
+            },
+        ) in self.views().filter(|view| !view.2.blamed.is_empty())
         {
-            let guilty =
-                Standing::of(rows.get(&(window.round, *auction)).into_iter().flatten().copied()).equivocators;
+            let guilty = Standing::of(
+                rows.get(&(window.round, *auction))
+                    .into_iter()
+                    .flatten()
+                    .copied(),
+            )
+            .equivocators;
             ensure!(
-                named.iter().all(|party| guilty.contains(party) || commits_falsely(party)),
-                "{window} names {named:?}, not all guilty"
+                blamed
+                    .iter()
+                    .all(|party| guilty.contains(party) || commits_falsely(party)),
+                "{window} names {blamed:?}, not all guilty"
             );
         }
         Ok(())
     }
 
     fn views(&self) -> impl Iterator<Item = (Window, Party, &Opened)> {
-        let ours = self.facts.results.iter().filter(|((window, _), _)| window.deployment == self.exchange.id);
+        let ours = self
+            .facts
+            .results
+            .iter()
+            .filter(|((window, _), _)| window.deployment == self.exchange.id);
         ours.flat_map(|(&(window, party), view)| {
-            view.results.iter().map(move |opened| (window, party, opened))
+            view.results
+                .iter()
+                .map(move |opened| (window, party, opened))
         })
     }
 }
 
-pub fn no_honest_operator_is_named(ledger: &Ledger, cheats: impl Fn(OperatorId) -> bool) -> Result<()> {
-    for &operator in ledger.named() {
+pub fn no_honest_operator_is_named(
+    ledger: &Ledger,
+    cheats: impl Fn(OperatorId) -> bool,
+) -> Result<()> {
+    for &operator in ledger.blamed() {
         ensure!(cheats(operator), "{operator} is honest, and was named");
         tracing::info!(path = "cheater-named");
     }

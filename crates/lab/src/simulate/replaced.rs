@@ -1,14 +1,15 @@
 //! Processes that have been replaced, and were only cut off.
 //!
-//! An operator that loses touch with a machine cannot know that it is dead. It starts another, on an empty
-//! disk and at the same address. The old process still has the operator's key, believes that it is current,
-//! and does its honest best for whoever can reach it later. Its machine may also reboot, with the folder that it has.
+//! An operator that loses touch with a machine cannot know that it is dead. It starts another, on
+//! an empty disk and at the same address. The old process still has the operator's key, believes
+//! that it is current, and does its honest best for whoever can reach it later. Its machine may
+//! also reboot, with the folder that it has.
 
 use super::cluster::{Cluster, Member};
-use crate::intercept::{Insider, Interceptor, Line, Meddler, Message};
+use crate::intercept::{Insider, Interceptor, Meddler, Message, TappedLink};
+use bulkhead_consensus::{Block, Message as Log};
+use bulkhead_devnet::local::Node;
 use bulkhead_folder::Record;
-use bulkhead_harness::local::Node;
-use bulkhead_log::{Block, Message as Log};
 use bulkhead_primitives::codec;
 use bulkhead_protocol::{folder::Generation, incarnation::Scope, ledger::Entry};
 use bulkhead_simulator::{DiskImage, Machine, OUTSIDE};
@@ -35,7 +36,10 @@ impl Replacements {
     }
 
     pub fn is_replaced(&self, machine: &Machine) -> bool {
-        self.former.values().flatten().any(|name| name == machine.name())
+        self.former
+            .values()
+            .flatten()
+            .any(|name| name == machine.name())
     }
 }
 
@@ -60,18 +64,34 @@ impl Cluster {
         let member = Member::Node(node);
         let old = self.machine(&member);
         let mut replacements = self.replacements.lock();
-        replacements.former.entry(node).or_default().push(old.name().into());
+        replacements
+            .former
+            .entry(node)
+            .or_default()
+            .push(old.name().into());
         let interceptor = replacements.interceptors.remove(&node);
         drop(replacements);
         if let Some(interceptor) = interceptor {
-            interceptor.set_meddlers(vec![self.wiretap.on_replaced(node), Box::new(NoNewsOfSuccessors)]);
+            interceptor.set_meddlers(vec![
+                self.wiretap.on_replaced(node),
+                Box::new(NoNewsOfSuccessors),
+            ]);
         }
         old.give_up_addresses();
-        let cut_off_from: Vec<_> = self.members().iter().map(|member| self.machine(member)).collect();
+        let cut_off_from: Vec<_> = self
+            .members()
+            .iter()
+            .map(|member| self.machine(member))
+            .collect();
         self.cut_both_ways(&old, &cut_off_from);
-        // For good, or the old process's status could pass for that of a successor which is not listening yet.
+        // For good, or the old process's status could pass for that of a successor which is not
+        // listening yet.
         self.cut_both_ways(&old, &[self.world.machine(OUTSIDE)]);
-        Replaced { node, machine: old, cut_off_from }
+        Replaced {
+            node,
+            machine: old,
+            cut_off_from,
+        }
     }
 
     /// What `bulkhead folder` does, on the machine of a node that is stopped.
@@ -79,7 +99,8 @@ impl Cluster {
         let machine = self.machine(&Member::Node(node));
         let host = machine.boot();
         if let Err(error) = bulkhead_folder::admit(&host, generation).await {
-            self.history.accuse(format!("{node} cannot make its folder: {error}"));
+            self.history
+                .accuse(format!("{node} cannot make its folder: {error}"));
         }
         machine.kill();
     }
@@ -91,9 +112,13 @@ impl Cluster {
         bulkhead_folder::read(&reader.boot()).await.ok()?
     }
 
-    /// The old machine loses power, and its supervisor then starts the node again on the folder that it has.
+    /// The old machine loses power, and its supervisor then starts the node again on the folder
+    /// that it has.
     pub fn reboot(&self, replaced: &Replaced) {
-        tracing::info!(path = "replaced-machine-rebooted", machine = replaced.machine.name());
+        tracing::info!(
+            path = "replaced-machine-rebooted",
+            machine = replaced.machine.name()
+        );
         self.boot_on(replaced.machine.clone(), &Member::Node(replaced.node));
     }
 
@@ -102,15 +127,27 @@ impl Cluster {
         self.mend_both_ways(&replaced.machine, &replaced.cut_off_from);
     }
 
-    /// Splits the network for a while. The `misled` reach the replaced processes, and neither their successors
-    /// nor any other node. Then the replaced processes are switched off.
+    /// Splits the network for a while. The `misled` reach the replaced processes, and neither their
+    /// successors nor any other node. Then the replaced processes are switched off.
     pub async fn mislead(&self, replaced: &[Replaced], misled: &[Member], span: Duration) {
-        tracing::info!(path = "replaced-processes-reached", count = replaced.len(), misled = misled.len());
+        tracing::info!(
+            path = "replaced-processes-reached",
+            count = replaced.len(),
+            misled = misled.len()
+        );
         let mut old_side: Vec<_> = misled.iter().map(|member| self.machine(member)).collect();
         old_side.extend(replaced.iter().map(|it| it.machine.clone()));
-        let mut new_side: Vec<_> = self.nodes().map(|node| self.machine(&Member::Node(node))).collect();
+        let mut new_side: Vec<_> = self
+            .nodes()
+            .map(|node| self.machine(&Member::Node(node)))
+            .collect();
         new_side.retain(|machine| old_side.iter().all(|other| other.name() != machine.name()));
-        for Replaced { machine, cut_off_from, .. } in replaced {
+        for Replaced {
+            machine,
+            cut_off_from,
+            ..
+        } in replaced
+        {
             self.mend_both_ways(machine, cut_off_from);
         }
         for machine in &old_side {
@@ -149,7 +186,7 @@ impl Cluster {
 struct NoNewsOfSuccessors;
 
 impl Meddler for NoNewsOfSuccessors {
-    fn incoming(&mut self, _: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+    fn incoming(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
         match &message {
             Message::Log(Log::Finals(_)) => Vec::new(),
             Message::Log(Log::Block(block)) if announces_a_control_node(block) => Vec::new(),
@@ -159,6 +196,11 @@ impl Meddler for NoNewsOfSuccessors {
 }
 
 fn announces_a_control_node(block: &Block) -> bool {
-    let mut entries = block.entries.iter().filter_map(|entry| codec::decode(entry).ok());
-    entries.any(|entry| matches!(entry, Entry::Incarnation(it) if it.statement.scope == Scope::Control))
+    let mut entries = block
+        .entries
+        .iter()
+        .filter_map(|entry| codec::decode(entry).ok());
+    entries.any(
+        |entry| matches!(entry, Entry::Incarnation(it) if it.statement.scope == Scope::Control),
+    )
 }

@@ -1,11 +1,13 @@
 //! Plays a cheating bidder's part of a workload, over links of its own. It retries nothing.
 //!
-//! The party's real client still runs, with nothing to send, because the checks need to see what it is told.
+//! The party's real client still runs, with nothing to send, because the checks need to see what it
+//! is told.
 
 use super::{cluster::Cluster, exchange::Exchange, history::History};
-use crate::cheaters::bidders::{Line, Rogue, Trick, own_words};
-use bulkhead_engine::Seat;
+use crate::cheaters::bidders::{ForgedBid, Rogue, Trick, own_words};
+use bulkhead_engine::Participant;
 use bulkhead_host::{Dial, Event, Events, Host, Limits, LinkKind, Sender};
+use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Party, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
@@ -13,16 +15,19 @@ use bulkhead_protocol::{
     motion::Schedule,
     sheet::{Bid, Header},
 };
-use bulkhead_sharing::{HeldPadKeys, PadKeys};
 use bulkhead_workload::Row;
 use bytes::Bytes;
 use futures::future::join_all;
 use rand::RngExt;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-const LIMITS: Limits = Limits { kind: LinkKind::Bidder, frame_bytes: 8 << 20, queue_bytes: 8 << 20 };
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Bidder,
+    frame_bytes: 8 << 20,
+    queue_bytes: 8 << 20,
+};
 /// How long it listens for the answers to a question.
-const PATIENCE: Duration = Duration::from_millis(250);
+const TIMEOUT: Duration = Duration::from_millis(250);
 
 pub struct Player {
     host: Host,
@@ -44,7 +49,9 @@ impl Player {
                 key: exchange.keys[&party].clone(),
                 peer: contact.key.clone(),
                 limits: LIMITS,
-                greeting: Some(codec::encode(&Request::Hello { deployment: exchange.program.name.clone() })),
+                greeting: Some(codec::encode(&Request::Hello {
+                    deployment: exchange.program.name.clone(),
+                })),
             })
         };
         Self {
@@ -62,7 +69,9 @@ impl Player {
     pub async fn run(mut self, trick: Trick, schedule: Schedule) {
         for window in self.exchange.windows() {
             let close = schedule.close_of(window, self.exchange.program.form.stages);
-            self.host.sleep_until_wall_clock(close - schedule.period / 2).await;
+            self.host
+                .sleep_until_wall_clock(close - schedule.period / 2)
+                .await;
             self.take_part(trick, window).await;
         }
         // The links end with us, and may still have sheets on them.
@@ -72,7 +81,11 @@ impl Player {
     async fn take_part(&mut self, trick: Trick, window: Window) -> Option<()> {
         let (epoch, pad_keys) = self.pad_keys(window.round).await?;
         for shard in (0..self.exchange.program.shards).map(|index| window.shard(index)) {
-            let (program, party, lines) = (self.exchange.program.hash, self.party, self.lines(shard, trick));
+            let (program, party, lines) = (
+                self.exchange.program.hash,
+                self.party,
+                self.lines(shard, trick),
+            );
             let mut rogue = Rogue {
                 genesis: self.genesis,
                 committee: self.committee,
@@ -90,7 +103,11 @@ impl Player {
                 },
                 random: self.host.rng(),
             };
-            let sheets = if lines.is_empty() { Vec::new() } else { trick.play(&mut rogue, lines) };
+            let sheets = if lines.is_empty() {
+                Vec::new()
+            } else {
+                trick.play(&mut rogue, lines)
+            };
             for (filled, operators) in sheets {
                 let frame = codec::encode(&Request::Submit(vec![filled.sheet.clone()]));
                 self.history.sent(Arc::new(filled));
@@ -103,18 +120,33 @@ impl Player {
     }
 
     async fn pad_keys(&mut self, round: u64) -> Option<(u32, PadKeys)> {
-        let listings = self.ask(Request::Auctions { round, wanted: Vec::new() }).await;
+        let listings = self
+            .ask(Request::Auctions {
+                round,
+                wanted: Vec::new(),
+            })
+            .await;
         let epoch = listings.into_iter().find_map(|(_, reply)| match reply {
-            Reply::Auctions { round: of, epoch, .. } if of == round => Some(epoch),
+            Reply::Auctions {
+                round: of, epoch, ..
+            } if of == round => Some(epoch),
             _ => None,
         })?;
         let held = |(operator, reply)| match reply {
-            Reply::PadKeys { epoch: of, keys } if of == epoch => Some((operator, codec::decode(&keys).ok()?)),
+            Reply::PadKeys { epoch: of, keys } if of == epoch => {
+                Some((operator, codec::decode(&keys).ok()?))
+            }
             _ => None,
         };
         let answers = self.ask(Request::PadKeys { epoch }).await;
         let answers: Vec<(_, HeldPadKeys)> = answers.into_iter().filter_map(held).collect();
-        Some((epoch, PadKeys::agreed(self.committee, answers.iter().map(|(from, keys)| (*from, keys)))?))
+        Some((
+            epoch,
+            PadKeys::agreed(
+                self.committee,
+                answers.iter().map(|(from, keys)| (*from, keys)),
+            )?,
+        ))
     }
 
     /// Gives every reply that comes in the next moment, whatever it is to.
@@ -125,19 +157,26 @@ impl Player {
         }
         let links = self.committee.operators().zip(&mut self.links);
         let listening = links.map(|(operator, (_, events))| listen(host, operator, events));
-        join_all(listening.collect::<Vec<_>>()).await.into_iter().flatten().collect()
+        join_all(listening.collect::<Vec<_>>())
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// The party's rows for a shard, in a sheet's order.
-    fn lines(&self, shard: Shard, trick: Trick) -> Vec<Line> {
-        let Exchange { workload, program, .. } = &*self.exchange;
+    fn lines(&self, shard: Shard, trick: Trick) -> Vec<ForgedBid> {
+        let Exchange {
+            workload, program, ..
+        } = &*self.exchange;
         let rows = workload.rows.iter().filter(|row| {
             (row.party, row.round, workload.stage(row))
                 == (self.party, shard.window.round, shard.window.stage)
                 && program.shard_of(row.auction) == shard.index
         });
-        let rows: BTreeMap<_, _> =
-            rows.map(|row| ((row.auction, row.input, row.slot, row.version), row)).collect();
+        let rows: BTreeMap<_, _> = rows
+            .map(|row| ((row.auction, row.input, row.slot, row.version), row))
+            .collect();
         let mut lines = Vec::new();
         for row in rows.into_values() {
             let mut line = self.line(shard.window, row);
@@ -149,34 +188,88 @@ impl Player {
         lines
     }
 
-    fn forge(&self, line: &mut Line, window: Window, row: &Row, words: &[u64]) {
-        let Exchange { workload, engine, .. } = &*self.exchange;
+    fn forge(&self, line: &mut ForgedBid, window: Window, row: &Row, words: &[u64]) {
+        let Exchange {
+            workload, engine, ..
+        } = &*self.exchange;
         let parameters = &workload.listings(row.round)[row.auction as usize].parameters;
-        let seat = Seat { window, auction: row.auction, parameters, party: row.party };
+        let seat = Participant {
+            window,
+            auction: row.auction,
+            parameters,
+            party: row.party,
+        };
         let Some(bid) = &row.words else { return };
-        let Some(forgery) = own_words::forge(engine, &seat, row.input, row.slot, bid, words) else { return };
-        let counted = Row { words: forgery.honest.map(Vec::into_boxed_slice), ..row.clone() };
+        let Some(forgery) = own_words::forge(engine, &seat, row.input, row.slot, bid, words) else {
+            return;
+        };
+        let counted = Row {
+            words: forgery.honest.map(Vec::into_boxed_slice),
+            ..row.clone()
+        };
         line.value = workload.json(&counted).map(|value| value.to_string());
         line.prepared = Some(forgery.prepared);
     }
 
-    fn line(&self, window: Window, row: &Row) -> Line {
-        let Exchange { workload, engine, .. } = &*self.exchange;
-        let Row { auction, input, slot, version, party, .. } = *row;
+    fn line(&self, window: Window, row: &Row) -> ForgedBid {
+        let Exchange {
+            workload, engine, ..
+        } = &*self.exchange;
+        let Row {
+            auction,
+            input,
+            slot,
+            version,
+            party,
+            ..
+        } = *row;
         let parameters = &workload.listings(row.round)[auction as usize].parameters;
-        let (seat, value) = (Seat { window, auction, parameters, party }, workload.json(row));
-        let prepare = || engine.prepare(&seat, input, slot, value.as_ref()?, &self.host.rng().random()).ok();
+        let (seat, value) = (
+            Participant {
+                window,
+                auction,
+                parameters,
+                party,
+            },
+            workload.json(row),
+        );
+        let prepare = || {
+            engine
+                .prepare(
+                    &seat,
+                    input,
+                    slot,
+                    value.as_ref()?,
+                    &self.host.rng().random(),
+                )
+                .ok()
+        };
         let (prepared, again) = (prepare(), prepare());
-        Line {
-            bid: Bid { auction, input: input as u8, slot, version, withdrawn: prepared.is_none() },
-            is_committed: prepared.as_ref().zip(again).is_some_and(|(one, other)| one.clear != other.clear),
-            value: value.filter(|_| prepared.is_some()).map(|value| value.to_string()),
+        ForgedBid {
+            bid: Bid {
+                auction,
+                input: input as u8,
+                slot,
+                version,
+                withdrawn: prepared.is_none(),
+            },
+            is_committed: prepared
+                .as_ref()
+                .zip(again)
+                .is_some_and(|(one, other)| one.clear != other.clear),
+            value: value
+                .filter(|_| prepared.is_some())
+                .map(|value| value.to_string()),
             prepared,
         }
     }
 }
 
-async fn listen(host: &Host, operator: OperatorId, events: &mut Events) -> Vec<(OperatorId, Reply)> {
+async fn listen(
+    host: &Host,
+    operator: OperatorId,
+    events: &mut Events,
+) -> Vec<(OperatorId, Reply)> {
     let mut replies = Vec::new();
     let gather = async {
         loop {
@@ -185,6 +278,6 @@ async fn listen(host: &Host, operator: OperatorId, events: &mut Events) -> Vec<(
             }
         }
     };
-    host.timeout::<()>(PATIENCE, gather).await;
+    host.timeout::<()>(TIMEOUT, gather).await;
     replies
 }

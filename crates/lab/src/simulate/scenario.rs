@@ -1,10 +1,12 @@
-//! What a seed stands for: a cluster, the programs that it runs, and the kinds of trouble that it meets.
+//! What a seed stands for: a cluster, the programs that it runs, and the kinds of trouble that it
+//! meets.
 //!
-//! Each seed turns on only some kinds of fault. With all of them at once, the common ones would hide the
-//! states that only the rare ones reach.
+//! Each seed turns on only some kinds of fault. With all of them at once, the common ones would
+//! hide the states that only the rare ones reach.
 //!
-//! A seed that has failed is kept as a test, so a seed must go on standing for the same scenario. Whatever is
-//! added to the draw therefore names the first seed that may have it, beyond any that has been kept.
+//! A seed that has failed is kept as a test, so a seed must go on standing for the same scenario.
+//! Whatever is added to the draw therefore names the first seed that may have it, beyond any that
+//! has been kept.
 
 use super::{exchange::Exchange, faults::Fault};
 use crate::{
@@ -14,7 +16,7 @@ use crate::{
 use bulkhead_host::Rng;
 use bulkhead_primitives::{Committee, DeploymentId, OperatorId, Party};
 use bulkhead_protocol::operator::Policy;
-use bulkhead_simulator::Weather;
+use bulkhead_simulator::LinkConditions;
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, IteratorRandom},
@@ -40,15 +42,18 @@ pub struct Scenario {
     pub exchanges: Vec<Arc<Exchange>>,
     pub cheats: BTreeMap<OperatorId, Vec<Cheat>>,
     pub rogues: BTreeMap<(DeploymentId, Party), Trick>,
-    /// Whether bidders send just the workload's versions, halfway through each window, and never race the close.
+    /// Whether bidders send just the workload's versions, halfway through each window, and never
+    /// race the close.
     pub punctual: bool,
-    /// Each makes one more meddler for every process, for a test that wants to listen or to interfere.
+    /// Each makes one more meddler for every process, for a test that wants to listen or to
+    /// interfere.
     pub meddlers: Vec<Box<dyn Fn() -> Box<dyn Meddler>>>,
     /// An operator whose processes may end with an error, since a test damages their disks.
     pub may_stop: Option<OperatorId>,
-    pub weather: Weather,
+    pub weather: LinkConditions,
     pub flush_time_max: Duration,
-    /// Whether honest nodes' work takes virtual time. Cheaters' never does: they may have any number of machines.
+    /// Whether honest nodes' work takes virtual time. Cheaters' never does: they may have any
+    /// number of machines.
     pub charges_for_work: bool,
     pub faults: Vec<Fault>,
     /// The mean time between the starts of two faults.
@@ -61,8 +66,16 @@ impl Scenario {
     pub fn draw(seed: u64, size: Size) -> anyhow::Result<Self> {
         let random = &mut Rng::seed_from_u64(!seed);
         let seven = size == Size::AllBidders || random.random_bool(0.6);
-        let committee = if seven { Committee::Seven } else { Committee::Four };
-        let exchanges = if size == Size::Small && random.random_bool(0.15) { 2 } else { 1 };
+        let committee = if seven {
+            Committee::Seven
+        } else {
+            Committee::Four
+        };
+        let exchanges = if size == Size::Small && random.random_bool(0.15) {
+            2
+        } else {
+            1
+        };
         let exchange = |id| Exchange::draw(id, committee, size, seed, random).map(Arc::new);
         let mut scenario = Self {
             committee,
@@ -77,7 +90,11 @@ impl Scenario {
                 ..Policy::default()
             },
             cheats: draw_cheats(committee, seed, random),
-            weather: if random.random_bool(0.4) { Weather::CALM } else { draw_weather(0.02, random) },
+            weather: if random.random_bool(0.4) {
+                LinkConditions::CALM
+            } else {
+                draw_weather(0.02, random)
+            },
             flush_time_max: Duration::from_millis(pick(&[1, 5, 50], random)),
             faults: Fault::ALL
                 .into_iter()
@@ -107,47 +124,101 @@ pub fn pick<T: Copy>(choices: &[T], random: &mut Rng) -> T {
 pub fn some_millis(least: u32, most: u32, random: &mut Rng) -> Duration {
     let doublings = random.random_range(least.ilog2()..=most.ilog2());
     let micros = random.random_range(1_000 << doublings..2_000 << doublings);
-    Duration::from_micros(u64::clamp(micros, u64::from(least) * 1_000, u64::from(most) * 1_000))
+    Duration::from_micros(u64::clamp(
+        micros,
+        u64::from(least) * 1_000,
+        u64::from(most) * 1_000,
+    ))
 }
 
 /// Weather in which each mishap befalls no frame, or up to this share of them.
-pub fn draw_weather(share_max: f64, random: &mut Rng) -> Weather {
-    let mut share = |most: f64| if random.random() { random.random_range(0.0..most) } else { 0.0 };
-    Weather {
+pub fn draw_weather(share_max: f64, random: &mut Rng) -> LinkConditions {
+    let mut share = |most: f64| {
+        if random.random() {
+            random.random_range(0.0..most)
+        } else {
+            0.0
+        }
+    };
+    LinkConditions {
         loss: share(share_max),
         repeat: share(share_max),
         straggle: share(share_max),
         reset: share(share_max / 10.0),
         straggle_max: some_millis(10, 4_000, random),
-        delay: Weather::CALM.delay.start..some_millis(1, 40, random),
+        delay: LinkConditions::CALM.delay.start..some_millis(1, 40, random),
     }
 }
 
-fn draw_cheats(committee: Committee, seed: u64, random: &mut Rng) -> BTreeMap<OperatorId, Vec<Cheat>> {
-    let count = if random.random() { 0 } else { random.random_range(1..=committee.faults()) };
+fn draw_cheats(
+    committee: Committee,
+    seed: u64,
+    random: &mut Rng,
+) -> BTreeMap<OperatorId, Vec<Cheat>> {
+    let count = if random.random() {
+        0
+    } else {
+        random.random_range(1..=committee.faults())
+    };
     let cheaters = committee.operators().sample(random, count);
-    let known: Vec<_> = Cheat::ALL.iter().copied().filter(|cheat| seed >= cheat.first_seed()).collect();
+    let known: Vec<_> = Cheat::ALL
+        .iter()
+        .copied()
+        .filter(|cheat| seed >= cheat.first_seed())
+        .collect();
     let mut cheats = || {
         let count = random.random_range(1..=2);
         known.sample(random, count).copied().collect()
     };
-    cheaters.into_iter().map(|operator| (operator, cheats())).collect()
+    cheaters
+        .into_iter()
+        .map(|operator| (operator, cheats()))
+        .collect()
 }
 
-fn draw_rogues(exchanges: &[Arc<Exchange>], random: &mut Rng) -> BTreeMap<(DeploymentId, Party), Trick> {
-    let parties =
-        exchanges.iter().flat_map(|exchange| exchange.keys.keys().map(|party| (exchange.id, *party)));
+fn draw_rogues(
+    exchanges: &[Arc<Exchange>],
+    random: &mut Rng,
+) -> BTreeMap<(DeploymentId, Party), Trick> {
+    let parties = exchanges
+        .iter()
+        .flat_map(|exchange| exchange.keys.keys().map(|party| (exchange.id, *party)));
     let count = random.random_range(1..=3);
-    parties.sample(random, count).into_iter().map(|party| (party, pick(&Trick::ALL, random))).collect()
+    parties
+        .sample(random, count)
+        .into_iter()
+        .map(|party| (party, pick(&Trick::ALL, random)))
+        .collect()
 }
 
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { committee, workers, policy, weather, faults, fault_gap, .. } = self;
-        writeln!(f, "{} operators of {workers} workers; {policy:?}", committee.size())?;
-        self.exchanges.iter().try_for_each(|exchange| writeln!(f, "{exchange}"))?;
-        self.cheats.iter().try_for_each(|(operator, cheats)| writeln!(f, "{operator} cheats: {cheats:?}"))?;
-        self.rogues.iter().try_for_each(|((_, party), trick)| writeln!(f, "{party:?} cheats: {trick:?}"))?;
-        write!(f, "{weather:?}\nabout every {fault_gap:?}, one of {faults:?}")
+        let Self {
+            committee,
+            workers,
+            policy,
+            weather,
+            faults,
+            fault_gap,
+            ..
+        } = self;
+        writeln!(
+            f,
+            "{} operators of {workers} workers; {policy:?}",
+            committee.size()
+        )?;
+        self.exchanges
+            .iter()
+            .try_for_each(|exchange| writeln!(f, "{exchange}"))?;
+        self.cheats
+            .iter()
+            .try_for_each(|(operator, cheats)| writeln!(f, "{operator} cheats: {cheats:?}"))?;
+        self.rogues
+            .iter()
+            .try_for_each(|((_, party), trick)| writeln!(f, "{party:?} cheats: {trick:?}"))?;
+        write!(
+            f,
+            "{weather:?}\nabout every {fault_gap:?}, one of {faults:?}"
+        )
     }
 }

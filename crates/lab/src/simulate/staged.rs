@@ -4,14 +4,14 @@ use super::{Cluster, Passed, Scenario, exchange::Exchange, play, supervise};
 use anyhow::{Context, Result};
 use bulkhead_client::{Client, Config};
 use bulkhead_compiler::{Network, Options};
+use bulkhead_devnet::record::{self, Findings, PublicRecord};
 use bulkhead_engine::Engine;
-use bulkhead_harness::record::{self, Findings, PublicRecord};
 use bulkhead_host::Rng;
 use bulkhead_language::interface::Interface;
+use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Committee, DeploymentId, SecretKey};
 use bulkhead_protocol::operator::Policy;
-use bulkhead_sharing::Shape;
-use bulkhead_simulator::Weather;
+use bulkhead_simulator::LinkConditions;
 use bulkhead_workload::Workload;
 use rand::SeedableRng;
 use std::{sync::Arc, time::Duration};
@@ -31,7 +31,7 @@ impl Scenario {
             punctual: true,
             meddlers: Vec::new(),
             may_stop: None,
-            weather: Weather::CALM,
+            weather: LinkConditions::CALM,
             flush_time_max: Duration::from_millis(1),
             charges_for_work: false,
             faults: Vec::new(),
@@ -41,7 +41,11 @@ impl Scenario {
     }
 
     /// Adds a deployment of one shard and one stream.
-    pub fn deploying(self, source: &str, workload: impl FnOnce(&Interface) -> Workload) -> Result<Self> {
+    pub fn deploying(
+        self,
+        source: &str,
+        workload: impl FnOnce(&Interface) -> Workload,
+    ) -> Result<Self> {
         self.deploying_on(Network::default(), source, workload)
     }
 
@@ -53,16 +57,42 @@ impl Scenario {
         workload: impl FnOnce(&Interface) -> Workload,
     ) -> Result<Self> {
         let id = DeploymentId::try_from(self.exchanges.len())?;
-        let compiled = bulkhead_compiler::compile(source, Options { network, ..Options::default() })
+        let compiled = bulkhead_compiler::compile(
+            source,
+            Options {
+                network,
+                ..Options::default()
+            },
+        )
+        .ok()
+        .context("it does not compile")?;
+        let (engine, shape) = (
+            Engine::new(Arc::new(compiled)),
+            TripleLayout::new(1, 3).context("no such shape")?,
+        );
+        let program =
+            bulkhead_deployment::describe(&format!("staged-{id}"), source, &engine, 1, shape);
+        let central = bulkhead_language::lower(source)
             .ok()
             .context("it does not compile")?;
-        let (engine, shape) = (Engine::new(Arc::new(compiled)), Shape::new(1, 3).context("no such shape")?);
-        let program = bulkhead_deployment::describe(&format!("staged-{id}"), source, &engine, 1, shape);
-        let central = bulkhead_language::lower(source).ok().context("it does not compile")?;
-        let (workload, random) = (workload(&central.interface), &mut Rng::seed_from_u64(id.into()));
-        let keys = workload.parties().map(|party| (party, SecretKey::generate(random))).collect();
+        let (workload, random) = (
+            workload(&central.interface),
+            &mut Rng::seed_from_u64(id.into()),
+        );
+        let keys = workload
+            .parties()
+            .map(|party| (party, SecretKey::generate(random)))
+            .collect();
         let period = Duration::from_secs(3);
-        self.exchanges.push(Arc::new(Exchange { id, program, engine, central, workload, keys, period }));
+        self.exchanges.push(Arc::new(Exchange {
+            id,
+            program,
+            engine,
+            central,
+            workload,
+            keys,
+            period,
+        }));
         Ok(self)
     }
 }
@@ -95,7 +125,11 @@ pub fn stage(seed: u64, scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) 
             outcome = play(cluster) => outcome?,
         }
         for exchange in &cluster.scenario.exchanges {
-            let audited = cluster.world.host().timeout(AUDIT_TIME_MAX, audit(cluster, exchange)).await;
+            let audited = cluster
+                .world
+                .host()
+                .timeout(AUDIT_TIME_MAX, audit(cluster, exchange))
+                .await;
             audits.push(audited.context("the public record cannot be had")??);
         }
         Ok(())
@@ -104,10 +138,27 @@ pub fn stage(seed: u64, scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) 
 }
 
 async fn audit(cluster: &Cluster, exchange: &Exchange) -> Result<(PublicRecord, Findings)> {
-    let (host, key) = (cluster.world.host(), exchange.keys.values().next().context("there are no bidders")?);
-    let config = Config::new(cluster.contacts.clone(), exchange.program.name.clone(), key.clone());
-    let client =
-        Client::start(host.clone(), Config { engine: Some(exchange.engine.clone()), ..config }).await?;
+    let (host, key) = (
+        cluster.world.host(),
+        exchange
+            .keys
+            .values()
+            .next()
+            .context("there are no bidders")?,
+    );
+    let config = Config::new(
+        cluster.contacts.clone(),
+        exchange.program.name.clone(),
+        key.clone(),
+    );
+    let client = Client::start(
+        host.clone(),
+        Config {
+            engine: Some(exchange.engine.clone()),
+            ..config
+        },
+    )
+    .await?;
     let record = record::fetch(&host, &cluster.admin, &client).await?;
     let findings = record.audit(&exchange.engine)?;
     Ok((record, findings))

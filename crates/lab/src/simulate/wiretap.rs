@@ -1,14 +1,14 @@
 //! Listens to all that honest nodes send, for what must never be sent.
 //!
-//! Most leaks change no result, so only this can catch them: a share sent before the log has fixed the
-//! inputs, or two values under one mask, as when a node computes differently after a restart.
+//! Most leaks change no result, so only this can catch them: a share sent before the log has fixed
+//! the inputs, or two values under one mask, as when a node computes differently after a restart.
 
 use super::history::History;
-use crate::intercept::{Insider, JointAddress, Line, Meddler, Message, Peer};
+use crate::intercept::{Insider, Meddler, Message, MpcAddress, Peer, TappedLink};
 use anyhow::{Result, ensure};
 use bulkhead_control::message::Message as Control;
-use bulkhead_harness::local::Node;
-use bulkhead_joint::wire::{Message as Joint, Part, Series};
+use bulkhead_devnet::local::Node;
+use bulkhead_mpc_net::wire::{Message as Mpc, Part, Series};
 use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Shard, Window};
 use bulkhead_protocol::{bidder::Reply, circuits::CircuitsSerial, feed::Report, ledger::Ledger};
 use bulkhead_worker::wire::Note;
@@ -34,7 +34,7 @@ struct Heard {
 /// Something about which only one thing may ever be said.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
-    /// They cover the window's place in its stock, which depends on the circuits.
+    /// They cover the window's index in its stock, which depends on the circuits.
     Inputs(Shard, CircuitsSerial),
     Shares {
         of: OperatorId,
@@ -69,45 +69,81 @@ struct Tap {
 
 impl Wiretap {
     pub fn new(history: History) -> Self {
-        Self { history, heard: Arc::default() }
+        Self {
+            history,
+            heard: Arc::default(),
+        }
     }
 
     /// For a process that is just starting.
     pub fn on(&self, node: Node) -> Box<dyn Meddler> {
         self.heard.lock().serving.remove(&node);
-        Box::new(Tap { wiretap: self.clone(), node, is_replaced: false })
+        Box::new(Tap {
+            wiretap: self.clone(),
+            node,
+            is_replaced: false,
+        })
     }
 
     pub fn on_replaced(&self, node: Node) -> Box<dyn Meddler> {
-        Box::new(Tap { wiretap: self.clone(), node, is_replaced: true })
+        Box::new(Tap {
+            wiretap: self.clone(),
+            node,
+            is_replaced: true,
+        })
     }
 
     pub fn is_serving(&self, node: Node, shard: (DeploymentId, u16)) -> bool {
-        self.heard.lock().serving.get(&node).is_some_and(|shards| shards.contains(&shard))
+        self.heard
+            .lock()
+            .serving
+            .get(&node)
+            .is_some_and(|shards| shards.contains(&shard))
     }
 }
 
 impl Meddler for Tap {
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         if self.is_replaced && matches!(message, Message::Report(_)) {
             return vec![message];
         }
-        if let Err(error) = self.wiretap.heard.lock().hear(self.node, insider, line, &message) {
-            self.wiretap.history.accuse(format!("{} {error}", self.node));
+        if let Err(error) = self
+            .wiretap
+            .heard
+            .lock()
+            .hear(self.node, insider, line, &message)
+        {
+            self.wiretap
+                .history
+                .accuse(format!("{} {error}", self.node));
         }
         vec![message]
     }
 }
 
 impl Heard {
-    fn hear(&mut self, node: Node, insider: &Insider, line: &Line, message: &Message) -> Result<()> {
+    fn hear(
+        &mut self,
+        node: Node,
+        insider: &Insider,
+        line: &TappedLink,
+        message: &Message,
+    ) -> Result<()> {
         match message {
             Message::Feed(..) => insider.ledger.iter().for_each(|ledger| self.follow(ledger)),
-            Message::Report(Report::Serving(shards)) => drop(self.serving.insert(node, shards.clone())),
-            Message::Joint(address, joint) => self.hear_joint(node.operator, *address, joint)?,
-            Message::Note(Note::Vote(vote)) => {
-                self.once(Subject::Results(vote.statement.shard), vote.statement.leaf())?
+            Message::Report(Report::Serving(shards)) => {
+                drop(self.serving.insert(node, shards.clone()))
             }
+            Message::Mpc(address, mpc) => self.hear_mpc(node.operator, *address, mpc)?,
+            Message::Note(Note::Vote(vote)) => self.once(
+                Subject::Results(vote.statement.shard),
+                vote.statement.leaf(),
+            )?,
             Message::Control(Control::Head(head)) => {
                 self.once(Subject::Head(head.statement.window), head.statement.link())?
             }
@@ -116,9 +152,9 @@ impl Heard {
                 self.once(Subject::Head(head.window), head.link())?;
             }
             Message::Control(Control::Seeds { seeds, .. }) => {
-                let may_hold = |holders: &bulkhead_sharing::Holders| matches!(line.peer, Peer::Operator(peer) if holders.contains(peer));
+                let may_ack = |holders: &bulkhead_mpc_core::Holders| matches!(line.peer, Peer::Operator(peer) if holders.contains(peer));
                 ensure!(
-                    seeds.iter().all(|(holders, _)| may_hold(holders)),
+                    seeds.iter().all(|(holders, _)| may_ack(holders)),
                     "gave a seed to {:?}, who may not hold it",
                     line.peer
                 );
@@ -130,33 +166,84 @@ impl Heard {
 
     fn follow(&mut self, ledger: &Ledger) {
         for deployment in ledger.deployments() {
-            let first_open = self.first_open.entry(deployment.id).or_insert(deployment.first_open());
+            let first_open = self
+                .first_open
+                .entry(deployment.id)
+                .or_insert(deployment.first_open());
             *first_open = deployment.first_open().max(*first_open);
         }
     }
 
-    fn hear_joint(&mut self, of: OperatorId, address: JointAddress, message: &Joint) -> Result<()> {
-        let JointAddress { shard, serial, founder } = address;
+    fn hear_mpc(&mut self, of: OperatorId, address: MpcAddress, message: &Mpc) -> Result<()> {
+        let MpcAddress {
+            shard,
+            serial,
+            founder,
+        } = address;
         let stock = (founder.shard(shard.index), serial);
         match *message {
-            Joint::Vector { name, ref shares, .. } => {
-                let is_fixed =
-                    self.first_open.get(&shard.window.deployment).is_some_and(|open| shard.window < *open);
-                ensure!(is_fixed, "sent shares of {shard} before the log had fixed its inputs");
+            Mpc::Vector {
+                name, ref shares, ..
+            } => {
+                let is_fixed = self
+                    .first_open
+                    .get(&shard.window.deployment)
+                    .is_some_and(|open| shard.window < *open);
+                ensure!(
+                    is_fixed,
+                    "sent shares of {shard} before the log had fixed its inputs"
+                );
                 self.once(Subject::Inputs(shard, serial), name.inputs)?;
                 self.once(
-                    Subject::Shares { of, shard, serial, stream: name.stream, index: name.index },
+                    Subject::Shares {
+                        of,
+                        shard,
+                        serial,
+                        stream: name.stream,
+                        index: name.index,
+                    },
                     Digest::of_bytes(shares),
                 )
             }
-            Joint::Block { series, index, part: Part::Products { ref products } } => {
-                self.once(Subject::Products { of, stock, series, index }, Digest::of_bytes(products))
-            }
-            Joint::Block { series, index, part: Part::Claim { ref claim, ref products } } => {
-                self.once(Subject::Products { of, stock, series, index }, Digest::of_bytes(products))?;
+            Mpc::Block {
+                series,
+                index,
+                part: Part::Products { ref products },
+            } => self.once(
+                Subject::Products {
+                    of,
+                    stock,
+                    series,
+                    index,
+                },
+                Digest::of_bytes(products),
+            ),
+            Mpc::Block {
+                series,
+                index,
+                part:
+                    Part::TripleProof {
+                        ref triple_proof,
+                        ref products,
+                    },
+            } => {
                 self.once(
-                    Subject::Proof { of, stock, series, index },
-                    Digest::of("wiretap", &claim.statement),
+                    Subject::Products {
+                        of,
+                        stock,
+                        series,
+                        index,
+                    },
+                    Digest::of_bytes(products),
+                )?;
+                self.once(
+                    Subject::Proof {
+                        of,
+                        stock,
+                        series,
+                        index,
+                    },
+                    Digest::of("wiretap", &triple_proof.statement),
                 )
             }
             _ => Ok(()),

@@ -15,13 +15,21 @@ async fn rot(cluster: &Cluster) {
         pause(100).await;
     }
     loop {
-        let member = Member::Node(cluster.nodes_of(VICTIM).choose(random).expect("it has a control node"));
+        let member = Member::Node(
+            cluster
+                .nodes_of(VICTIM)
+                .choose(random)
+                .expect("it has a control node"),
+        );
         let machine = cluster.machine(&member);
         let sound = machine.image();
         for _ in 0..8 {
             match random.random_bool(0.25) {
                 true => machine.damage_a_file(random),
-                false => machine.damage_a_record(random).await.expect("the disk was sound"),
+                false => machine
+                    .damage_a_record(random)
+                    .await
+                    .expect("the disk was sound"),
             }
             tracing::info!(path = "damaged");
             cluster.boot(&member);

@@ -18,7 +18,8 @@ pub fn garbled<T: Serialize + DeserializeOwned>(value: &T, random: &mut Rng) -> 
     })
 }
 
-/// How many kinds of thing can be changed in it. Items of one list count once, or bytes would outweigh all else.
+/// How many kinds of thing can be changed in it. Items of one list count once, or bytes would
+/// outweigh all else.
 fn parts(json: &Json) -> usize {
     match json {
         Json::Object(fields) => fields.values().map(parts).sum::<usize>().max(1),
@@ -28,7 +29,10 @@ fn parts(json: &Json) -> usize {
 }
 
 /// By its parts, so that a deep field is changed as often as a shallow one.
-fn choose<'a>(values: impl Iterator<Item = &'a mut Json>, random: &mut Rng) -> Option<&'a mut Json> {
+fn choose<'a>(
+    values: impl Iterator<Item = &'a mut Json>,
+    random: &mut Rng,
+) -> Option<&'a mut Json> {
     let mut values: Vec<_> = values.collect();
     let weights = WeightedIndex::new(values.iter().map(|value| parts(value))).ok()?;
     Some(values.swap_remove(random.sample(weights)))
@@ -41,7 +45,9 @@ fn garble(json: &mut Json, random: &mut Rng) -> Option<()> {
         Json::Number(number) => *json = awkward_number(number.as_u64()?, random).into(),
         // Most strings are hashes and signatures in hex.
         Json::String(text) if random.random() => *text = text.chars().rev().collect(),
-        Json::String(text) => *text = String::from_utf8_lossy(&damaged(text.as_bytes(), random)).into(),
+        Json::String(text) => {
+            *text = String::from_utf8_lossy(&damaged(text.as_bytes(), random)).into()
+        }
         Json::Object(fields) => garble(choose(fields.values_mut(), random)?, random)?,
         Json::Array(items) => {
             let place = (0..items.len()).choose(random)?;

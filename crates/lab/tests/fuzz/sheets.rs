@@ -2,7 +2,7 @@
 
 use crate::{garble::garbled, scenario, seeds, within_memory};
 use bulkhead_lab::{
-    intercept::{Insider, Line, Meddler, Message},
+    intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Exchange, stage},
 };
 use bulkhead_protocol::{bidder::Request, sheet::Sheet};
@@ -11,12 +11,25 @@ use std::sync::Arc;
 struct Scribbler(Vec<Arc<Exchange>>);
 
 impl Meddler for Scribbler {
-    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        let Message::Request(Request::Submit(sheets)) = &message else { return vec![message] };
-        let copies: Vec<_> =
-            sheets.iter().flat_map(|sheet| [sheet; 3]).filter_map(|it| self.copy(insider, it)).collect();
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        let Message::Request(Request::Submit(sheets)) = &message else {
+            return vec![message];
+        };
+        let copies: Vec<_> = sheets
+            .iter()
+            .flat_map(|sheet| [sheet; 3])
+            .filter_map(|it| self.copy(insider, it))
+            .collect();
         let submit = |copy| Message::Request(Request::Submit(vec![copy]));
-        [message].into_iter().chain(copies.into_iter().map(submit)).collect()
+        [message]
+            .into_iter()
+            .chain(copies.into_iter().map(submit))
+            .collect()
     }
 }
 
@@ -24,19 +37,32 @@ impl Scribbler {
     fn copy(&self, insider: &mut Insider, sheet: &Sheet) -> Option<Sheet> {
         let key = &self.0[sheet.header.shard.window.deployment as usize].keys[&sheet.header.party];
         let Sheet { header, sealed, .. } = garbled(sheet, &mut insider.random)?;
-        Some(Sheet::sign(header, sealed, insider.ledger.as_ref()?.roster().genesis(), key))
+        Some(Sheet::sign(
+            header,
+            sealed,
+            insider.ledger.as_ref()?.roster().genesis(),
+            key,
+        ))
     }
 }
 
-/// Some copies are sound sheets of unknown bids, so the central program cannot say what the results should be.
-/// The simulator finds that out last, when every bidder has read every result and the record has been verified.
+/// Some copies are sound sheets of unknown bids, so the central program cannot say what the results
+/// should be. The simulator finds that out last, when every bidder has read every result and the
+/// record has been verified.
 #[test]
 fn signed_nonsense_stops_no_round() {
     for seed in seeds(0..6) {
         let mut scenario = scenario(seed);
         let exchanges = scenario.exchanges.clone();
-        scenario.meddlers.push(Box::new(move || Box::new(Scribbler(exchanges.clone()))));
-        let error = within_memory(seed, || stage(seed, scenario, async |_| ())).err().expect("a copy counts");
-        assert!(error.to_string().starts_with("nobody sent sheet"), "seed {seed} failed: {error:#}");
+        scenario
+            .meddlers
+            .push(Box::new(move || Box::new(Scribbler(exchanges.clone()))));
+        let error = within_memory(seed, || stage(seed, scenario, async |_| ()))
+            .err()
+            .expect("a copy counts");
+        assert!(
+            error.to_string().starts_with("nobody sent sheet"),
+            "seed {seed} failed: {error:#}"
+        );
     }
 }

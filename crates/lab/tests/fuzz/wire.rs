@@ -1,14 +1,15 @@
-//! As many operators as may cheat send garbled copies of all that they send, to peers and to bidders.
+//! As many operators as may cheat send garbled copies of all that they send, to peers and to
+//! bidders.
 
 use crate::{garble::garbled, scenario, seeds, survive};
+use bulkhead_consensus::Message as Log;
 use bulkhead_control::message::Message as Control;
 use bulkhead_intake::Message as Intake;
-use bulkhead_joint::wire::{Message as Joint, Part};
-use bulkhead_lab::intercept::{Insider, Line, Meddler, Message, Peer};
-use bulkhead_log::Message as Log;
+use bulkhead_lab::intercept::{Insider, Meddler, Message, Peer, TappedLink};
+use bulkhead_mpc_core::opening::Vector;
+use bulkhead_mpc_net::wire::{Message as Mpc, Part};
 use bulkhead_primitives::{OperatorId, Signed, Statement, codec};
 use bulkhead_protocol::{bidder::Reply, ledger::Entry};
-use bulkhead_sharing::opening::Vector;
 use bulkhead_simulator::damage::damaged;
 use bulkhead_worker::wire::Note;
 use rand::RngExt;
@@ -16,19 +17,31 @@ use std::sync::Arc;
 
 struct Garbler {
     cheaters: Vec<OperatorId>,
-    /// Of frames that get a garbled copy, and of copies that are mere damaged bytes. Those often end a link.
+    /// Of frames that get a garbled copy, and of copies that are mere damaged bytes. Those often
+    /// end a link.
     shares: (f64, f64),
     /// Whether what an operator's own processes say to each other is garbled too.
     at_home: bool,
 }
 
 impl Meddler for Garbler {
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         self.meddle(insider, message, self.at_home || line.peer != Peer::Own)
     }
 
-    /// A cheater's node also hears garbled bidders and administrators. It may misbehave for it, but not panic.
-    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    /// A cheater's node also hears garbled bidders and administrators. It may misbehave for it, but
+    /// not panic.
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         self.meddle(insider, message, matches!(line.peer, Peer::Outsider(_)))
     }
 }
@@ -36,13 +49,19 @@ impl Meddler for Garbler {
 impl Garbler {
     fn meddle(&self, insider: &mut Insider, message: Message, is_target: bool) -> Vec<Message> {
         // The first ceremony needs everybody to behave.
-        let is_founded = insider.ledger.as_ref().is_some_and(|ledger| ledger.height() > 0);
+        let is_founded = insider
+            .ledger
+            .as_ref()
+            .is_some_and(|ledger| ledger.height() > 0);
         let is_cheating = is_target && is_founded && self.cheaters.contains(&insider.me);
         if !is_cheating || !insider.random.random_bool(self.shares.0) {
             return vec![message];
         }
         let copy = match insider.random.random_bool(self.shares.1) {
-            true => Some(Message::Other(damaged(&message.encode(), &mut insider.random))),
+            true => Some(Message::Other(damaged(
+                &message.encode(),
+                &mut insider.random,
+            ))),
             false => garble(insider, &message),
         };
         copy.iter().for_each(|_| tracing::info!(path = "garbled"));
@@ -66,12 +85,16 @@ fn garble(insider: &mut Insider, message: &Message) -> Option<Message> {
         Message::Note(note) => Message::Note(garbled(note, random)?),
         Message::Request(request) => Message::Request(garbled(request, random)?),
         Message::Reply(reply) => Message::Reply(garbled(reply, random)?),
-        Message::Joint(address, joint) => {
-            let (address, mut copy) = garbled(&(*address, joint.clone()), random)?;
-            if let (Some(bulk), Some(original)) = (copy.bulk_mut(), joint.clone().bulk_mut()) {
-                *bulk = if random.random() { original.clone() } else { damaged(original, random) };
+        Message::Mpc(address, mpc) => {
+            let (address, mut copy) = garbled(&(*address, mpc.clone()), random)?;
+            if let (Some(bulk), Some(original)) = (copy.bulk_mut(), mpc.clone().bulk_mut()) {
+                *bulk = if random.random() {
+                    original.clone()
+                } else {
+                    damaged(original, random)
+                };
             }
-            Message::Joint(address, copy)
+            Message::Mpc(address, copy)
         }
         Message::Other(frame) => Message::Other(damaged(frame, random)),
         Message::Feed(sequence, feed) => Message::Feed(*sequence, garbled(feed, random)?),
@@ -87,21 +110,42 @@ fn sign_again(insider: &Insider, message: &mut Message) -> Option<()> {
         Message::Control(Control::Head(head)) => sign(insider, head),
         Message::Note(Note::Vote(vote)) => sign(insider, vote),
         Message::Note(Note::Intake(_, Intake::Sealed(seal))) => sign(insider, seal),
-        Message::Note(Note::Intake(_, Intake::Held(hold))) => sign(insider, hold),
+        Message::Note(Note::Intake(_, Intake::Ack(ack))) => sign(insider, ack),
         Message::Reply(Reply::Receipt(receipt)) => sign(insider, &mut receipt.promise),
-        Message::Joint(_, Joint::Vector { name, signature, shares }) => {
+        Message::Mpc(
+            _,
+            Mpc::Vector {
+                name,
+                signature,
+                shares,
+            },
+        ) => {
             *signature = insider.sign(Vector::of(*name, shares))?.signature;
         }
-        Message::Joint(_, Joint::Block { part: Part::Claim { claim, .. }, .. }) => {
-            sign(insider, Arc::make_mut(claim));
+        Message::Mpc(
+            _,
+            Mpc::Block {
+                part: Part::TripleProof { triple_proof, .. },
+                ..
+            },
+        ) => {
+            sign(insider, Arc::make_mut(triple_proof));
         }
-        Message::Joint(_, Joint::Block { part: Part::Answers(answers), .. }) => {
-            answers.iter_mut().for_each(|(_, answer)| sign(insider, answer));
+        Message::Mpc(
+            _,
+            Mpc::Block {
+                part: Part::Answers(answers),
+                ..
+            },
+        ) => {
+            answers
+                .iter_mut()
+                .for_each(|(_, answer)| sign(insider, answer));
         }
         Message::Log(Log::Entry { entry, .. }) => {
             let mut decoded = codec::decode(entry).ok()?;
             match &mut decoded {
-                Entry::Incarnation(incarnation) => sign(insider, incarnation),
+                Entry::Incarnation(announcement) => sign(insider, announcement),
                 Entry::Seal(held) => sign(insider, &mut held.seal),
                 _ => {}
             }
@@ -120,14 +164,28 @@ fn sign<T: Statement + Clone>(insider: &Insider, signed: &mut Signed<T>) {
 
 fn garble_frames(seed: u64, at_home: bool) {
     let mut scenario = scenario(seed);
-    let (size, faults) = (scenario.committee.size() as u64, scenario.committee.faults() as u64);
+    let (size, faults) = (
+        scenario.committee.size() as u64,
+        scenario.committee.faults() as u64,
+    );
     let count = if at_home { 1 } else { faults };
-    let cheaters: Vec<_> = (0..count).map(|nth| OperatorId(((seed + nth) % size) as u8)).collect();
+    let cheaters: Vec<_> = (0..count)
+        .map(|nth| OperatorId(((seed + nth) % size) as u8))
+        .collect();
     let shares = [(1.0, 0.0), (0.3, 0.02), (0.1, 0.5)][seed as usize % 3];
-    scenario.cheats = cheaters.iter().map(|&cheater| (cheater, Vec::new())).collect();
+    scenario.cheats = cheaters
+        .iter()
+        .map(|&cheater| (cheater, Vec::new()))
+        .collect();
     scenario.may_stop = at_home.then_some(cheaters[0]);
-    let garbler = move || Garbler { cheaters: cheaters.clone(), shares, at_home };
-    scenario.meddlers.push(Box::new(move || Box::new(garbler())));
+    let garbler = move || Garbler {
+        cheaters: cheaters.clone(),
+        shares,
+        at_home,
+    };
+    scenario
+        .meddlers
+        .push(Box::new(move || Box::new(garbler())));
     let garbled = survive(seed, scenario, async |_| ()).took("garbled");
     println!("{garbled} frames");
     assert!(garbled > if at_home { 0 } else { 100 });
@@ -135,10 +193,14 @@ fn garble_frames(seed: u64, at_home: bool) {
 
 #[test]
 fn garbled_frames_harm_nobody() {
-    seeds(0..6).into_iter().for_each(|seed| garble_frames(seed, false));
+    seeds(0..6)
+        .into_iter()
+        .for_each(|seed| garble_frames(seed, false));
 }
 
 #[test]
 fn garbled_frames_within_an_operator_may_stop_it_and_harm_nobody_else() {
-    seeds(0..6).into_iter().for_each(|seed| garble_frames(seed, true));
+    seeds(0..6)
+        .into_iter()
+        .for_each(|seed| garble_frames(seed, true));
 }

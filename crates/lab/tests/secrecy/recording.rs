@@ -1,17 +1,19 @@
 //! Listens at every operator, and puts what was opened back together.
 
 use bulkhead_compiler::Network;
-use bulkhead_joint::wire::{Message as Joint, Part, Series};
 use bulkhead_lab::{
-    intercept::{Insider, JointAddress, Line, Meddler, Message, Peer},
+    intercept::{Insider, Meddler, Message, MpcAddress, Peer, TappedLink},
     simulate::{Cluster, Exchange, Scenario, Staged, stage},
 };
-use bulkhead_primitives::{AuctionId, Committee, Digest, Epoch, OperatorId, Party, Time, Window, codec};
-use bulkhead_protocol::feed::Feed;
-use bulkhead_sharing::{
-    BlockName, Carry, Coalition, GROUP_BITS, InTheClear, Layer, Outcome, Seeds, Shares, Template, opening,
-    triples::Corrections,
+use bulkhead_mpc_core::{
+    BlockName, Coalition, GROUP_BITS, Layer, Outcome, PlaintextBackend, Seeds, Shares, Template,
+    WhichCarry, opening, triples::Corrections,
 };
+use bulkhead_mpc_net::wire::{Message as Mpc, Part, Series};
+use bulkhead_primitives::{
+    AuctionId, Committee, Digest, OperatorId, Party, SeedEpoch, Time, Window, codec,
+};
+use bulkhead_protocol::feed::Feed;
 use bytes::Bytes;
 use futures::executor::block_on;
 use parking_lot::Mutex;
@@ -19,9 +21,15 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub const GROUP_BYTES: usize = GROUP_BITS / 8;
 /// It calls for wide gates, and leaves vectors whole, so that they can be read off the wire.
-pub const WIDE: Network = Network { round_trip_micros: 60_000, megabits_per_second: 10_000 };
+pub const WIDE: Network = Network {
+    round_trip_micros: 60_000,
+    megabits_per_second: 10_000,
+};
 /// It calls for wide gates and folded vectors.
-pub const FOLDED: Network = Network { megabits_per_second: 1_000, ..WIDE };
+pub const FOLDED: Network = Network {
+    megabits_per_second: 1_000,
+    ..WIDE
+};
 
 /// A frame that one of an operator's processes sent or got.
 pub struct Frame {
@@ -50,19 +58,41 @@ pub struct Openings {
 struct Listener(Arc<Mutex<Vec<Frame>>>);
 
 impl Listener {
-    fn note(&self, insider: &Insider, line: &Line, is_outgoing: bool, message: Message) -> Vec<Message> {
+    fn note(
+        &self,
+        insider: &Insider,
+        line: &TappedLink,
+        is_outgoing: bool,
+        message: Message,
+    ) -> Vec<Message> {
         let (at, operator, peer) = (insider.host.wall_clock(), insider.me, line.peer.clone());
-        self.0.lock().push(Frame { at, operator, peer, is_outgoing, message: message.clone() });
+        self.0.lock().push(Frame {
+            at,
+            operator,
+            peer,
+            is_outgoing,
+            message: message.clone(),
+        });
         vec![message]
     }
 }
 
 impl Meddler for Listener {
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         self.note(insider, line, true, message)
     }
 
-    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         self.note(insider, line, false, message)
     }
 }
@@ -71,13 +101,19 @@ impl Recording {
     pub fn of(seed: u64, mut scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) -> Self {
         let (frames, exchanges) = (Arc::<Mutex<_>>::default(), scenario.exchanges.clone());
         let shared = frames.clone();
-        scenario.meddlers.push(Box::new(move || Box::new(Listener(shared.clone()))));
+        scenario
+            .meddlers
+            .push(Box::new(move || Box::new(Listener(shared.clone()))));
         let staged = stage(seed, scenario, script).unwrap();
-        Self { staged, exchanges, frames: std::mem::take(&mut frames.lock()) }
+        Self {
+            staged,
+            exchanges,
+            frames: std::mem::take(&mut frames.lock()),
+        }
     }
 
     /// The first so many operators, with the seeds that they gave their workers.
-    pub fn coalition(&self, members: u8, epoch: Epoch) -> Coalition {
+    pub fn coalition(&self, members: u8, epoch: SeedEpoch) -> Coalition {
         let seeds = |member| {
             self.frames.iter().find_map(|frame| match &frame.message {
                 Message::Feed(_, Feed::Seeds { epoch: of, seeds })
@@ -101,11 +137,17 @@ impl Recording {
         for call in self.calls(window) {
             match call {
                 Call::Gates(template, count) => {
-                    let inputs = (0..count * template.inputs()).flat_map(|_| groups.next().unwrap());
+                    let inputs =
+                        (0..count * template.inputs()).flat_map(|_| groups.next().unwrap());
                     openings.gates.entry(template).or_default().extend(inputs);
                 }
                 Call::Open(count) => {
-                    openings.others.push((0..count).flat_map(|_| groups.next().unwrap()).copied().collect());
+                    openings.others.push(
+                        (0..count)
+                            .flat_map(|_| groups.next().unwrap())
+                            .copied()
+                            .collect(),
+                    );
                 }
             }
         }
@@ -115,12 +157,25 @@ impl Recording {
 
     /// What each operator sent for one block.
     pub fn products(&self, block: BlockName) -> BTreeMap<OperatorId, Bytes> {
-        let wanted = (block.shard, Series { stream: block.stream, template: block.template }, block.index);
+        let wanted = (
+            block.shard,
+            Series {
+                stream: block.stream,
+                template: block.template,
+            },
+            block.index,
+        );
         let mut sent = BTreeMap::new();
         for frame in self.frames.iter().filter(|frame| frame.is_outgoing) {
-            if let Message::Joint(JointAddress { shard, .. }, Joint::Block { series, index, part }) =
-                &frame.message
-                && let Part::Products { products } | Part::Claim { products, .. } = part
+            if let Message::Mpc(
+                MpcAddress { shard, .. },
+                Mpc::Block {
+                    series,
+                    index,
+                    part,
+                },
+            ) = &frame.message
+                && let Part::Products { products } | Part::TripleProof { products, .. } = part
                 && (*shard, *series, *index) == wanted
             {
                 sent.insert(frame.operator, products.clone());
@@ -131,7 +186,10 @@ impl Recording {
 
     pub fn corrections(&self, block: BlockName) -> Vec<u8> {
         let products = self.products(block);
-        let points: Vec<_> = products.iter().map(|(sender, products)| (*sender, &products[..])).collect();
+        let points: Vec<_> = products
+            .iter()
+            .map(|(sender, products)| (*sender, &products[..]))
+            .collect();
         Corrections::from_proved(Committee::Seven, &points)
             .unwrap()
             .words()
@@ -143,15 +201,21 @@ impl Recording {
     fn opened(&self, window: Window) -> Vec<u8> {
         let mut vectors = BTreeMap::<u32, BTreeMap<OperatorId, &Bytes>>::new();
         for frame in self.frames.iter().filter(|frame| frame.is_outgoing) {
-            if let Message::Joint(JointAddress { shard, .. }, Joint::Vector { name, shares, .. }) =
+            if let Message::Mpc(MpcAddress { shard, .. }, Mpc::Vector { name, shares, .. }) =
                 &frame.message
                 && shard.window == window
             {
-                vectors.entry(name.index).or_default().insert(frame.operator, shares);
+                vectors
+                    .entry(name.index)
+                    .or_default()
+                    .insert(frame.operator, shares);
             }
         }
         let open = |shares: &BTreeMap<OperatorId, &Bytes>| {
-            let points: Vec<_> = shares.iter().map(|(sender, shares)| (*sender, &shares[..])).collect();
+            let points: Vec<_> = shares
+                .iter()
+                .map(|(sender, shares)| (*sender, &shares[..]))
+                .collect();
             opening::open(Committee::Seven, &points)
                 .unwrap()
                 .words()
@@ -162,9 +226,12 @@ impl Recording {
     }
 
     fn calls(&self, window: Window) -> Vec<Call> {
-        let Exchange { engine, workload, .. } = &*self.exchanges[window.deployment as usize];
+        let Exchange {
+            engine, workload, ..
+        } = &*self.exchanges[window.deployment as usize];
         let mut rehearsal = Rehearsal::default();
-        block_on(engine.clear(&engine.batch_of(workload, window).unwrap(), &mut rehearsal)).unwrap();
+        block_on(engine.clear(&engine.batch_of(workload, window).unwrap(), &mut rehearsal))
+            .unwrap();
         rehearsal.calls
     }
 }
@@ -177,28 +244,33 @@ enum Call {
 
 #[derive(Default)]
 struct Rehearsal {
-    joint: InTheClear,
+    mpc: PlaintextBackend,
     calls: Vec<Call>,
 }
 
-impl bulkhead_sharing::Joint for Rehearsal {
+impl bulkhead_mpc_core::MpcBackend for Rehearsal {
     async fn exchange(&mut self, layer: Layer) -> Outcome {
-        self.calls.extend(layer.gates.iter().map(|gates| Call::Gates(gates.template, gates.groups())));
+        self.calls.extend(
+            layer
+                .gates
+                .iter()
+                .map(|gates| Call::Gates(gates.template, gates.groups())),
+        );
         if layer.reveal.groups() > 0 {
             self.calls.push(Call::Open(layer.reveal.groups()));
         }
-        self.joint.exchange(layer).await
+        self.mpc.exchange(layer).await
     }
 
     fn random(&mut self, name: &Digest, words: usize) -> Shares {
-        self.joint.random(name, words)
+        self.mpc.random(name, words)
     }
 
     fn add_output_pad(&mut self, recipient: Party, auction: AuctionId, to: [&mut [u8]; 3]) {
-        self.joint.add_output_pad(recipient, auction, to);
+        self.mpc.add_output_pad(recipient, auction, to);
     }
 
-    fn add_carry_pad(&mut self, which: Carry, number: u64, to: [&mut [u8]; 3]) {
-        self.joint.add_carry_pad(which, number, to);
+    fn add_carry_pad(&mut self, which: WhichCarry, number: u64, to: [&mut [u8]; 3]) {
+        self.mpc.add_carry_pad(which, number, to);
     }
 }

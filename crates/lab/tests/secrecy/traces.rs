@@ -1,4 +1,4 @@
-//! No bid is ever written down in the clear, anywhere but on its bidder's own disk.
+//! No bid is ever written down in plaintext, anywhere but on its bidder's own disk.
 
 use crate::{
     masks::{SOURCE, restart_workers, workload},
@@ -30,7 +30,14 @@ fn spellings(bid: u64) -> Vec<Vec<u8>> {
     let hex = |bytes: [u8; 8]| bytes.map(|byte| format!("{byte:02x}")).concat();
     let listed = |separator| little.map(|byte| byte.to_string()).join(separator);
     let escaped = little.escape_ascii().to_string();
-    let texts = [bid.to_string(), hex(little), hex(big), listed(", "), listed(","), escaped];
+    let texts = [
+        bid.to_string(),
+        hex(little),
+        hex(big),
+        listed(", "),
+        listed(","),
+        escaped,
+    ];
     [little.to_vec(), big.to_vec(), codec::encode(&bid).to_vec()]
         .into_iter()
         .chain(texts.map(Vec::from))
@@ -39,8 +46,14 @@ fn spellings(bid: u64) -> Vec<Vec<u8>> {
 
 fn has_a_bid<'a>(strings: impl IntoIterator<Item = &'a Vec<u8>>) -> bool {
     let spellings: Vec<_> = BIDS.into_iter().flat_map(spellings).collect();
-    let starts_one = |rest: &[u8]| spellings.iter().any(|it| rest[0] == it[0] && rest.starts_with(it));
-    strings.into_iter().any(|string| (0..string.len()).any(|start| starts_one(&string[start..])))
+    let starts_one = |rest: &[u8]| {
+        spellings
+            .iter()
+            .any(|it| rest[0] == it[0] && rest.starts_with(it))
+    };
+    strings
+        .into_iter()
+        .any(|string| (0..string.len()).any(|start| starts_one(&string[start..])))
 }
 
 /// Every field of every event and span, at every level.
@@ -89,15 +102,23 @@ impl Traces {
     async fn gather(&mut self, cluster: &Cluster) {
         loop {
             for member in cluster.members() {
-                let files =
-                    cluster.machine(&member).image().folders.into_values().flat_map(|it| it.into_values());
+                let files = cluster
+                    .machine(&member)
+                    .image()
+                    .folders
+                    .into_values()
+                    .flat_map(|it| it.into_values());
                 match member {
                     Member::Node(_) => self.operators_files.extend(files),
                     Member::Bidder(_) => self.bidders_files.extend(files),
                 }
             }
             let statuses = cluster.admin.statuses(Duration::from_millis(100)).await;
-            self.statuses.extend(statuses.values().map(|status| serde_json::to_vec(status).unwrap()));
+            self.statuses.extend(
+                statuses
+                    .values()
+                    .map(|status| serde_json::to_vec(status).unwrap()),
+            );
             cluster.world.sleep(Duration::from_millis(900)).await;
         }
     }
@@ -105,7 +126,9 @@ impl Traces {
 
 #[test]
 fn no_bid_is_in_any_frame_log_status_or_error_or_on_an_operators_disk() {
-    let mut scenario = Scenario::calm().deploying(SOURCE, |interface| workload(interface, BIDS)).unwrap();
+    let mut scenario = Scenario::calm()
+        .deploying(SOURCE, |interface| workload(interface, BIDS))
+        .unwrap();
     // A liar and lost disks bring out the warnings.
     scenario.cheats.insert(OperatorId(0), vec![Cheat::TwoFaced]);
     let (log, mut traces) = (Log::default(), Traces::default());
@@ -115,15 +138,35 @@ fn no_bid_is_in_any_frame_log_status_or_error_or_on_an_operators_disk() {
     });
 
     let log = log.0.lock();
-    assert!(["signed a lie", "formed a batch", "submitted"].iter().all(|it| log.contains(it)));
+    assert!(
+        ["signed a lie", "formed a batch", "submitted"]
+            .iter()
+            .all(|it| log.contains(it))
+    );
     assert!(!has_a_bid([&log.as_bytes().to_vec()]), "a log has a bid");
-    let frames: BTreeSet<_> = recording.frames.iter().map(|frame| frame.message.encode().to_vec()).collect();
+    let frames: BTreeSet<_> = recording
+        .frames
+        .iter()
+        .map(|frame| frame.message.encode().to_vec())
+        .collect();
     assert!(!has_a_bid(&frames), "a frame has a bid");
-    assert!(!traces.statuses.is_empty() && !has_a_bid(&traces.statuses), "a status has a bid");
-    assert!(!has_a_bid(&traces.operators_files), "an operator's disk has a bid");
+    assert!(
+        !traces.statuses.is_empty() && !has_a_bid(&traces.statuses),
+        "a status has a bid"
+    );
+    assert!(
+        !has_a_bid(&traces.operators_files),
+        "an operator's disk has a bid"
+    );
 
-    // The controls: the search finds a bid where there is one, and the files searched are where sheets are kept.
+    // The controls: the search finds a bid where there is one, and the files searched are where
+    // sheets are kept.
     assert!(has_a_bid(&traces.bidders_files));
     let sealed = &recording.staged.audits[0].0.shards[0].sheets[0].sealed;
-    assert!(traces.operators_files.iter().any(|file| file.windows(sealed.len()).any(|part| part == sealed)));
+    assert!(
+        traces
+            .operators_files
+            .iter()
+            .any(|file| file.windows(sealed.len()).any(|part| part == sealed))
+    );
 }

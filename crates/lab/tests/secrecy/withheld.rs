@@ -1,4 +1,5 @@
-//! What a program does not release stays shut, also where an optional's flag and value are opened together.
+//! What a program does not release stays shut, also where an optional's flag and value are opened
+//! together.
 
 use crate::recording::{Recording, WIDE};
 use bulkhead_compiler::Network;
@@ -7,8 +8,8 @@ use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Party, Window};
 use bulkhead_workload::{Listing, Row, Workload};
 
-/// The bid's own flag holds in every auction. It is released in auction 0 alone: auction 1 fails a public condition,
-/// 2 a released one and 3 the optional's own, and 4 aborts.
+/// The bid's own flag holds in every auction. It is released in auction 0 alone: auction 1 fails a
+/// public condition, 2 a released one and 3 the optional's own, and 4 aborts.
 const SOURCE: &str = "
 committee 7 tolerating 2;
 family Member;
@@ -49,21 +50,37 @@ fn workload(interface: &Interface, released: u64, withheld: u64) -> Workload {
                 words,
             });
         }
-        auctions.push(Listing { round: 0, auction, parameters: members.map(Party::to_word).to_vec() });
+        auctions.push(Listing {
+            round: 0,
+            auction,
+            parameters: members.map(Party::to_word).to_vec(),
+        });
     }
-    Workload { interface: interface.clone(), members: vec![2], rounds: 1, window_ms: vec![0], auctions, rows }
+    Workload {
+        interface: interface.clone(),
+        members: vec![2],
+        rounds: 1,
+        window_ms: vec![0],
+        auctions,
+        rows,
+    }
 }
 
 #[test]
 fn a_value_is_opened_only_under_the_flag_that_is_released() {
     for network in [Network::default(), WIDE] {
         let opened = |released, withheld| {
-            let scenario =
-                Scenario::calm().deploying_on(network, SOURCE, |it| workload(it, released, withheld));
-            Recording::of(0, scenario.unwrap(), async |_| {}).openings(Window::first(0)).others
+            let scenario = Scenario::calm()
+                .deploying_on(network, SOURCE, |it| workload(it, released, withheld));
+            Recording::of(0, scenario.unwrap(), async |_| {})
+                .openings(Window::first(0))
+                .others
         };
         let usual = opened(7, 0);
-        assert!(usual == opened(7, u32::MAX.into()), "a withheld bid changes what is opened");
+        assert!(
+            usual == opened(7, u32::MAX.into()),
+            "a withheld bid changes what is opened"
+        );
         // The control.
         assert!(usual != opened(8, 0));
     }

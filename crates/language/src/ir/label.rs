@@ -1,10 +1,12 @@
-//! Labels as the author wrote them, with names resolved. What they demand is the checker's business.
+//! Labels as the author wrote them, with names resolved. What they demand is the checker's
+//! business.
 
 use super::Var;
 use crate::Span;
 use serde::{Deserialize, Serialize};
 
-/// `{read: shipper | winner, trust: all}`. A clause that is left out is inferred, or stays as it was.
+/// `{read: shipper | winner, trust: all}`. A clause that is left out is inferred, or stays as it
+/// was.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Label {
     /// Who may read the value.
@@ -17,7 +19,8 @@ pub struct Label {
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Clause {
     pub who: Principal,
-    /// `despite 3 operators`: the clause must hold even if so many collude, more than the program trusts will.
+    /// `despite 3 operators`: the clause must hold even if so many collude, more than the program
+    /// trusts will.
     pub despite: Option<u8>,
     pub span: Span,
 }
@@ -28,13 +31,14 @@ pub enum Principal {
     All,
     /// `nobody`.
     Nobody,
-    /// `3 operators`: any so many of the committee together. `committee` is the fewest that it does not tolerate.
+    /// `3 operators`: any so many of the committee together. `committee` is the fewest that it does
+    /// not tolerate.
     Operators(u8),
     /// `Carrier`: every member of a role, each on its own.
     Role(u8),
-    /// The party in a scalar variable, or nobody unless `when` holds: `shipper`, `winner`, or, inside a `Map`,
-    /// the row's `sender`. In the label of an [`super::Op::Input`], `sender` is that statement's first result,
-    /// row by row.
+    /// The party in a scalar variable, or nobody unless `when` holds: `shipper`, `winner`, or,
+    /// inside a `Map`, the row's `sender`. In the label of an [`super::Op::Input`], `sender` is
+    /// that statement's first result, row by row.
     Party { party: Var, when: Option<Var> },
     /// `a | b`: each of them on its own.
     Either(Vec<Principal>),

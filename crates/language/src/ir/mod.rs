@@ -1,17 +1,18 @@
 //! The core form of a program: what is label-checked, split and run. It describes one auction.
 //!
-//! - **Inlined and in single assignment.** There are no functions. Each variable is defined once, by a
-//!   statement or as a block's parameter, and is visible from there to the end of its block, nested blocks
-//!   included. A variable at the top of a stage is visible in later stages too.
-//! - **Scalarised.** A variable holds a scalar, a list of scalars, a list of such lists, and so on. Records,
-//!   tuples, fixed arrays and optionals are several variables, and a list of records is parallel lists.
-//! - **Lengths are public.** A list here is dense, and everyone knows its length. A source list that was
-//!   filtered by a secret keeps all its rows and gains an ordinary list of flags, of which no operation knows.
-//!   Lengths follow from the lengths of inputs and from the operands that are said below to *decide a length*,
-//!   which must be public.
-//! - **No branches.** Both arms of a source `if` are computed, and [`Op::Select`] picks. An operation with an
-//!   effect takes the conditions that it stands under as `when`, a boolean; `None` is always. So an implicit
-//!   flow is a flow from a `Select`'s condition or from a `when`.
+//! - **Inlined and in single assignment.** There are no functions. Each variable is defined once,
+//!   by a statement or as a block's parameter, and is visible from there to the end of its block,
+//!   nested blocks included. A variable at the top of a stage is visible in later stages too.
+//! - **Scalarised.** A variable holds a scalar, a list of scalars, a list of such lists, and so on.
+//!   Records, tuples, fixed arrays and optionals are several variables, and a list of records is
+//!   parallel lists.
+//! - **Lengths are public.** A list here is dense, and everyone knows its length. A source list
+//!   that was filtered by a secret keeps all its rows and gains an ordinary list of flags, of which
+//!   no operation knows. Lengths follow from the lengths of inputs and from the operands that are
+//!   said below to *decide a length*, which must be public.
+//! - **No branches.** Both arms of a source `if` are computed, and [`Op::Select`] picks. An
+//!   operation with an effect takes the conditions that it stands under as `when`, a boolean;
+//!   `None` is always. So an implicit flow is a flow from a `Select`'s condition or from a `when`.
 //! - **Total.** Nothing fails. *Zero* is the word 0, or the empty list.
 //! - **Canonical when released.** Lowering has already compacted lists and blanked absent values.
 
@@ -53,8 +54,8 @@ pub struct Variable {
     pub site: SiteId,
     /// Every place where the author's source binds it to a name or reads it by one, for editors.
     pub mentions: Vec<Span>,
-    /// A `declassify` in the source becomes one statement for each scalar. The result of the first has the source's
-    /// type of the whole value, for whoever must say what is released.
+    /// A `declassify` in the source becomes one statement for each scalar. The result of the first
+    /// has the source's type of the whole value, for whoever must say what is released.
     pub released_type: Option<String>,
 }
 
@@ -69,15 +70,17 @@ pub struct Type {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SiteId(pub u32);
 
-/// A piece of source, and how inlining reached it. One source operation's statements share one site.
+/// A piece of source, and how inlining reached it. One source operation's statements share one
+/// site.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Site {
     pub span: Span,
-    /// The call of the named function in whose body the span lies. A closure belongs to where it is written.
+    /// The call of the named function in whose body the span lies. A closure belongs to where it is
+    /// written.
     pub caller: Option<SiteId>,
 }
 
-/// One scalar of lasting state.
+/// One scalar of persistent state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     pub name: String,
@@ -103,8 +106,8 @@ pub struct Block {
     pub yields: Vec<Var>,
 }
 
-/// Operands are scalars unless they are called lists. The `keys` and `lists` of one operation all have the
-/// same length, and there is at least one of them.
+/// Operands are scalars unless they are called lists. The `keys` and `lists` of one operation all
+/// have the same length, and there is at least one of them.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Op {
     // Scalars.
@@ -131,26 +134,29 @@ pub enum Op {
     Range(Var),
     /// A list's length, as a [`Scalar::COUNT`]. It is public whatever the list holds.
     Length(Var),
-    /// The row at an unsigned position, or zero if there is none. If rows are lists, `index` decides a length.
+    /// The row at an unsigned position, or zero if there is none. If rows are lists, `index`
+    /// decides a length.
     Index {
         list: Var,
         index: Var,
     },
     /// A list of lists, joined end to end.
     Flatten(Var),
-    /// Runs the body on each row: one parameter for each list, and one resulting list for each yield.
+    /// Runs the body on each row: one parameter for each list, and one resulting list for each
+    /// yield.
     Map {
         lists: Vec<Var>,
         body: Block,
     },
-    /// Combines the rows of lists of scalars into one row, with a result for each list; all zero if there are
-    /// no rows. The body takes an earlier row and then a later one, and yields a row. It is associative and has
-    /// only scalar operations, so any tree that keeps the order will do.
+    /// Combines the rows of lists of scalars into one row, with a result for each list; all zero if
+    /// there are no rows. The body takes an earlier row and then a later one, and yields a row. It
+    /// is associative and has only scalar operations, so any tree that keeps the order will do.
     ///
-    /// A body that only selects, and first by a [`Op::Less`], must be a *merge*, which an engine may run in other
-    /// ways. Its rows are sorted arrays of records, it gives the front of both, and that comparison says whether the
-    /// later head comes strictly first. Where an array has several places, a record of zeros is an empty one:
-    /// empty records come after all others, and what else they hold is noise.
+    /// A body that only selects, and first by a [`Op::Less`], must be a *merge*, which an engine
+    /// may run in other ways. Its rows are sorted arrays of records, it gives the front of both,
+    /// and that comparison says whether the later head comes strictly first. Where an array has
+    /// several places, a record of zeros is an empty one: empty records come after all others, and
+    /// what else they hold is noise.
     Reduce {
         lists: Vec<Var>,
         body: Block,
@@ -160,31 +166,34 @@ pub enum Op {
         lists: Vec<Var>,
         body: Block,
     },
-    /// Runs the body on each row in turn. It takes the carried values and then the row, and yields the next
-    /// carried values; the last are the results. Carried values may be lists, and may change in length.
+    /// Runs the body on each row in turn. It takes the carried values and then the row, and yields
+    /// the next carried values; the last are the results. Carried values may be lists, and may
+    /// change in length.
     Loop {
         lists: Vec<Var>,
         initial: Vec<Var>,
         body: Block,
     },
-    /// A weighted order statistic, of the unsigned type of the list `keys`. It is found by bisection: from the highest
-    /// bit down, a bit is set if the `amounts` of the rows whose keys are below the result so far, with that bit, add up
-    /// to less than `wanted`. Amounts and `wanted` are integers of any types, and that sum is exact.
+    /// A weighted order statistic, of the unsigned type of the list `keys`. It is found by
+    /// bisection: from the highest bit down, a bit is set if the `amounts` of the rows whose keys
+    /// are below the result so far, with that bit, add up to less than `wanted`. Amounts and
+    /// `wanted` are integers of any types, and that sum is exact.
     ///
-    /// If no amount is negative, it is the lowest key up to which they reach `wanted`, or else the highest there can be.
+    /// If no amount is negative, it is the lowest key up to which they reach `wanted`, or else the
+    /// highest there can be.
     Reach {
         keys: Var,
         amounts: Var,
         wanted: Var,
     },
-    /// Each of `lists`, stably reordered so that the keys rise, as [`Op::Less`] compares them. All are lists of
-    /// scalars. A key that is wanted afterwards is in `lists` too.
+    /// Each of `lists`, stably reordered so that the keys rise, as [`Op::Less`] compares them. All
+    /// are lists of scalars. A key that is wanted afterwards is in `lists` too.
     Sort {
         keys: Vec<Var>,
         lists: Vec<Var>,
     },
-    /// Each of `lists`, one level deeper: a list for each distinct key, by rising key, of its rows in their
-    /// order. All are lists of scalars. The keys decide a length.
+    /// Each of `lists`, one level deeper: a list for each distinct key, by rising key, of its rows
+    /// in their order. All are lists of scalars. The keys decide a length.
     Group {
         keys: Vec<Var>,
         lists: Vec<Var>,
@@ -202,14 +211,15 @@ pub enum Op {
         to: Label,
         when: Option<Var>,
     },
-    /// The scalar if `when` holds and zero if not, with more readers. If not, nothing may be revealed.
+    /// The scalar if `when` holds and zero if not, with more readers. If not, nothing may be
+    /// revealed.
     Declassify {
         value: Var,
         to: Label,
         when: Option<Var>,
     },
-    /// The same scalar, which the author takes at the word of the bid's sender: a dishonest one may put any other
-    /// value of the type in its place.
+    /// The same scalar, which the author takes at the word of the bid's sender: a dishonest one may
+    /// put any other value of the type in its place.
     Claim(Var),
     /// A fresh, uniform boolean or integer, which nobody can bias or read.
     Random,
@@ -219,28 +229,30 @@ pub enum Op {
     Parameter(usize),
     /// The auction's number, as a [`Scalar::COUNT`].
     Auction,
-    /// The bids for an input of the interface. The results are lists in bidder order: the senders, the slots,
-    /// and then each column of the input's shape. `label` is that of those columns; the rest is public.
+    /// The bids for an input of the interface. The results are lists in bidder order: the senders,
+    /// the slots, and then each column of the input's shape. `label` is that of those columns; the
+    /// rest is public.
     ///
-    /// For an input that [`Interface::is_single`], they are scalars: the one party that may give it, whether
-    /// it did, and the columns, which are zero if not. What is computed from those zeros never matters, since
-    /// the source can only use it under that flag.
+    /// For an input that [`Interface::is_single`], they are scalars: the one party that may give
+    /// it, whether it did, and the columns, which are zero if not. What is computed from those
+    /// zeros never matters, since the source can only use it under that flag.
     Input {
         input: usize,
         label: Label,
     },
     /// This scalar of [`Program::state`], as the last auction with this key left it.
     Recall(usize),
-    /// Leaves a scalar for the next round, unless the auction aborts. One for each state, last of all. No result.
+    /// Leaves a scalar for the next round, unless the auction aborts. One for each state, last of
+    /// all. No result.
     Keep {
         state: usize,
         value: Var,
     },
     /// Hands over an output of the interface, whose columns are `values`. No result.
     ///
-    /// `to` is a party, or `None` for everyone. If it is a list of distinct parties, then `when` and the values
-    /// are lists as well, and each row goes to its own party. `to` and `when` must be public. `trust` is who
-    /// must be able to trust it, if the author said so.
+    /// `to` is a party, or `None` for everyone. If it is a list of distinct parties, then `when`
+    /// and the values are lists as well, and each row goes to its own party. `to` and `when` must
+    /// be public. `trust` is who must be able to trust it, if the author said so.
     Output {
         output: usize,
         to: Option<Var>,
@@ -248,8 +260,9 @@ pub enum Op {
         values: Vec<Var>,
         trust: Option<Clause>,
     },
-    /// Ends the auction: this stage and the later ones of the round give this abort and no outputs, and state
-    /// stays as it was. The first that holds counts. Later releases have its denial in their `when`. No result.
+    /// Ends the auction: this stage and the later ones of the round give this abort and no outputs,
+    /// and state stays as it was. The first that holds counts. Later releases have its denial in
+    /// their `when`. No result.
     Abort {
         guilty: Var,
         when: Option<Var>,
@@ -266,24 +279,47 @@ macro_rules! operands {
             | Op::Auction
             | Op::Input { .. }
             | Op::Recall(_) => Vec::new(),
-            Op::Not(value) | Op::Cast(value) | Op::Range(value) | Op::Length(value) | Op::Flatten(value) => {
+            Op::Not(value)
+            | Op::Cast(value)
+            | Op::Range(value)
+            | Op::Length(value)
+            | Op::Flatten(value) => {
                 vec![value]
             }
             Op::Annotate { value, .. } | Op::Keep { value, .. } | Op::Claim(value) => vec![value],
             Op::Binary(_, left, right) | Op::Equal(left, right) => vec![left, right],
-            Op::Less(pairs) => pairs.$iter().flat_map(|(left, right)| [left, right]).collect(),
-            Op::Select { condition, then, otherwise } => vec![condition, then, otherwise],
+            Op::Less(pairs) => pairs
+                .$iter()
+                .flat_map(|(left, right)| [left, right])
+                .collect(),
+            Op::Select {
+                condition,
+                then,
+                otherwise,
+            } => vec![condition, then, otherwise],
             Op::Index { list, index } => vec![list, index],
-            Op::Reach { keys, amounts, wanted } => vec![keys, amounts, wanted],
-            Op::List(lists) | Op::Map { lists, .. } | Op::Reduce { lists, .. } | Op::Scan { lists, .. } => {
-                lists.$iter().collect()
-            }
+            Op::Reach {
+                keys,
+                amounts,
+                wanted,
+            } => vec![keys, amounts, wanted],
+            Op::List(lists)
+            | Op::Map { lists, .. }
+            | Op::Reduce { lists, .. }
+            | Op::Scan { lists, .. } => lists.$iter().collect(),
             Op::Loop { lists, initial, .. } => initial.$iter().chain(lists).collect(),
-            Op::Sort { keys, lists } | Op::Group { keys, lists } => keys.$iter().chain(lists).collect(),
+            Op::Sort { keys, lists } | Op::Group { keys, lists } => {
+                keys.$iter().chain(lists).collect()
+            }
             Op::Endorse { value, when, .. }
             | Op::Declassify { value, when, .. }
-            | Op::Abort { guilty: value, when } => [value].into_iter().chain(when).collect(),
-            Op::Output { to, when, values, .. } => to.$iter().chain(when).chain(values).collect(),
+            | Op::Abort {
+                guilty: value,
+                when,
+            } => [value].into_iter().chain(when).collect(),
+            Op::Output {
+                to, when, values, ..
+            } => to.$iter().chain(when).chain(values).collect(),
         }
     };
 }
@@ -302,12 +338,17 @@ impl Op {
     /// The variables that its label names.
     pub fn named_in_labels_mut(&mut self) -> Vec<&mut Var> {
         let clauses: Vec<_> = match self {
-            Self::Annotate { label, .. } | Self::Input { label, .. } => label.clauses_mut().collect(),
+            Self::Annotate { label, .. } | Self::Input { label, .. } => {
+                label.clauses_mut().collect()
+            }
             Self::Endorse { to, .. } | Self::Declassify { to, .. } => to.clauses_mut().collect(),
             Self::Output { trust, .. } => trust.iter_mut().collect(),
             _ => Vec::new(),
         };
-        clauses.into_iter().flat_map(|clause| clause.who.variables_mut()).collect()
+        clauses
+            .into_iter()
+            .flat_map(|clause| clause.who.variables_mut())
+            .collect()
     }
 
     pub fn body(&self) -> Option<&Block> {
@@ -335,14 +376,21 @@ impl Statement {
     /// Visits this statement and then those in its body, in order.
     pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Statement)) {
         visitor(self);
-        self.op.body().into_iter().flat_map(|body| &body.statements).for_each(|inner| inner.visit(visitor));
+        self.op
+            .body()
+            .into_iter()
+            .flat_map(|body| &body.statements)
+            .for_each(|inner| inner.visit(visitor));
     }
 }
 
 impl Program {
     /// Visits every statement, nested ones too, in order.
     pub fn visit<'a>(&'a self, mut visitor: impl FnMut(&'a Statement)) {
-        self.stages.iter().flatten().for_each(|statement| statement.visit(&mut visitor));
+        self.stages
+            .iter()
+            .flatten()
+            .for_each(|statement| statement.visit(&mut visitor));
     }
 
     /// Whether two runs on the same bids may differ.
@@ -357,21 +405,30 @@ impl Program {
         std::iter::successors(Some(site), |&site| self[site].caller).map(|site| self[site].span)
     }
 
-    /// The innermost span of a site that the author wrote: what to point at when the site is in `std`.
+    /// The innermost span of a site that the author wrote: what to point at when the site is in
+    /// `std`.
     pub fn authored(&self, site: SiteId) -> Span {
-        self.call_chain(site).find(|span| span.is_authored()).unwrap_or(self[site].span)
+        self.call_chain(site)
+            .find(|span| span.is_authored())
+            .unwrap_or(self[site].span)
     }
 }
 
 impl Type {
     /// The type of a list of these.
     pub fn list(self) -> Self {
-        Self { depth: self.depth.saturating_add(1), ..self }
+        Self {
+            depth: self.depth.saturating_add(1),
+            ..self
+        }
     }
 
     /// The type of this list's rows.
     pub fn row(self) -> Self {
-        Self { depth: self.depth.saturating_sub(1), ..self }
+        Self {
+            depth: self.depth.saturating_sub(1),
+            ..self
+        }
     }
 }
 

@@ -1,8 +1,8 @@
 //! Emits core statements, and spares those that are not needed.
 //!
-//! It folds constants, reuses a result that it already has, and puts each pure statement in the outermost
-//! block that can hold it. None of this can be observed, since every operation is total. Statements that bear
-//! on labels, randomness or the outside stay exactly where they were written.
+//! It folds constants, reuses a result that it already has, and puts each pure statement in the
+//! outermost block that can hold it. None of this can be observed, since every operation is total.
+//! Statements that bear on labels, randomness or the outside stay exactly where they were written.
 
 use super::ceilings::Ceilings;
 use crate::{
@@ -21,7 +21,7 @@ pub enum Fact {
     /// A list of flags with all the set ones first.
     Compact,
     /// Who sent a bid, in which slot, or whether: public and trusted, so never worth a label.
-    Envelope,
+    Header,
 }
 
 #[derive(Default)]
@@ -48,7 +48,10 @@ impl Builder {
     pub fn new() -> Self {
         Self {
             variables: Vec::new(),
-            sites: vec![Site { span: Span::default(), caller: None }],
+            sites: vec![Site {
+                span: Span::default(),
+                caller: None,
+            }],
             site: SiteId(0),
             ceilings: Ceilings::default(),
             site_ids: HashMap::new(),
@@ -98,16 +101,20 @@ impl Builder {
     }
 
     pub fn close(&mut self) -> Vec<Statement> {
-        self.blocks.pop().map(|block| block.statements).unwrap_or_default()
+        self.blocks
+            .pop()
+            .map(|block| block.statements)
+            .unwrap_or_default()
     }
 
-    /// Takes the stage's statements. The next stage reuses none of its results unasked, as they would have to
-    /// be carried over.
+    /// Takes the stage's statements. The next stage reuses none of its results unasked, as they
+    /// would have to be carried over.
     pub fn end_stage(&mut self) -> Vec<Statement> {
         std::mem::take(&mut self.blocks[0]).statements
     }
 
-    /// A variable of the innermost open block that is not defined yet: a parameter, or a result to [`Self::place`].
+    /// A variable of the innermost open block that is not defined yet: a parameter, or a result to
+    /// [`Self::place`].
     pub fn parameter(&mut self, ty: Type) -> Var {
         self.variable(ty, self.level())
     }
@@ -129,16 +136,28 @@ impl Builder {
     /// Emits a statement with results of these types.
     pub fn emit(&mut self, op: Op, types: impl IntoIterator<Item = Type>) -> Vec<Var> {
         let level = self.home(&op, self.level());
-        let results: Vec<_> = types.into_iter().map(|ty| self.variable(ty, level)).collect();
-        self.ceilings.note(&op, &results, |var| self.variables[var.index()].ty.scalar);
-        self.blocks[level].statements.push(Statement { results: results.clone(), op, site: self.site });
+        let results: Vec<_> = types
+            .into_iter()
+            .map(|ty| self.variable(ty, level))
+            .collect();
+        self.ceilings
+            .note(&op, &results, |var| self.variables[var.index()].ty.scalar);
+        self.blocks[level].statements.push(Statement {
+            results: results.clone(),
+            op,
+            site: self.site,
+        });
         results
     }
 
     /// Emits a statement whose results were made beforehand, because its own label names them.
     pub fn place(&mut self, op: Op, results: Vec<Var>) {
         let level = self.level();
-        self.blocks[level].statements.push(Statement { results, op, site: self.site });
+        self.blocks[level].statements.push(Statement {
+            results,
+            op,
+            site: self.site,
+        });
     }
 
     /// Emits a statement with one result, unless an equal one is in sight.
@@ -161,13 +180,23 @@ impl Builder {
             return level;
         }
         let (statements, yields) = match op.body() {
-            Some(Block { statements, yields, .. }) => (&statements[..], &yields[..]),
+            Some(Block {
+                statements, yields, ..
+            }) => (&statements[..], &yields[..]),
             None => (&[][..], &[][..]),
         };
-        let used =
-            op.operands().into_iter().chain(yields.iter().copied()).map(|var| self.levels[var.index()]);
-        let inner = statements.iter().map(|statement| self.home(&statement.op, level));
-        used.filter(|&defined| defined <= level).chain(inner).max().unwrap_or(0)
+        let used = op
+            .operands()
+            .into_iter()
+            .chain(yields.iter().copied())
+            .map(|var| self.levels[var.index()]);
+        let inner = statements
+            .iter()
+            .map(|statement| self.home(&statement.op, level));
+        used.filter(|&defined| defined <= level)
+            .chain(inner)
+            .max()
+            .unwrap_or(0)
     }
 
     pub fn of_scalar(&mut self, op: Op, scalar: Scalar) -> Var {
@@ -186,7 +215,11 @@ impl Builder {
 
     /// Zero, or the empty list.
     pub fn zero(&mut self, ty: Type) -> Var {
-        if ty.depth == 0 { self.constant(ty.scalar, 0) } else { self.single(Op::List(Vec::new()), ty) }
+        if ty.depth == 0 {
+            self.constant(ty.scalar, 0)
+        } else {
+            self.single(Op::List(Vec::new()), ty)
+        }
     }
 
     pub fn not(&mut self, value: Var) -> Var {
@@ -245,8 +278,9 @@ impl Builder {
         };
         pairs.retain(|pair| order(pair).is_none_or(|order| order.is_ne()));
         if let Some(deciding) = pairs.iter().position(|pair| order(pair).is_some()) {
-            pairs
-                .truncate(deciding + usize::from(order(&pairs[deciding]).is_some_and(|order| order.is_lt())));
+            pairs.truncate(
+                deciding + usize::from(order(&pairs[deciding]).is_some_and(|order| order.is_lt())),
+            );
         }
         match pairs.first().map(order) {
             None => self.flag(false),
@@ -257,11 +291,22 @@ impl Builder {
 
     pub fn select(&mut self, condition: Var, then: Var, otherwise: Var) -> Var {
         let scalar = self.scalar(then);
-        match (self.known(condition), self.known(then), self.known(otherwise)) {
+        match (
+            self.known(condition),
+            self.known(then),
+            self.known(otherwise),
+        ) {
             (Some(0), ..) => otherwise,
             (Some(_), ..) => then,
             _ if then == otherwise => then,
-            _ => self.of_scalar(Op::Select { condition, then, otherwise }, scalar),
+            _ => self.of_scalar(
+                Op::Select {
+                    condition,
+                    then,
+                    otherwise,
+                },
+                scalar,
+            ),
         }
     }
 
@@ -270,7 +315,13 @@ impl Builder {
     }
 
     pub fn range(&mut self, count: Var) -> Var {
-        self.single(Op::Range(count), Type { scalar: Scalar::COUNT, depth: 1 })
+        self.single(
+            Op::Range(count),
+            Type {
+                scalar: Scalar::COUNT,
+                depth: 1,
+            },
+        )
     }
 
     pub fn index(&mut self, list: Var, index: Var) -> Var {
@@ -284,7 +335,12 @@ impl Builder {
 
     /// `items` are not empty, and have one type.
     pub fn list(&mut self, items: Vec<Var>) -> Var {
-        let (first, alike) = (items[0], items.iter().all(|&item| self.known(item) == self.known(items[0])));
+        let (first, alike) = (
+            items[0],
+            items
+                .iter()
+                .all(|&item| self.known(item) == self.known(items[0])),
+        );
         let list = self.single(Op::List(items), self.ty(first).list());
         if alike {
             self.inherit(list, first);

@@ -25,9 +25,12 @@ impl<'a> Lowerer<'a> {
         if !method && self.is_claim(&name.node) {
             return self.claim(arguments);
         }
-        // A method call is placed at its name and arguments, without the long chain that may lead up to it.
+        // A method call is placed at its name and arguments, without the long chain that may lead
+        // up to it.
         self.step(name.span.to(self.span()), |this| match local {
-            Some(local) => this.read(local).and_then(|function| this.call(&function, arguments)),
+            Some(local) => this
+                .read(local)
+                .and_then(|function| this.call(&function, arguments)),
             None if !this.globals.functions(&name.node, authored).is_empty() => {
                 this.call_named(&name.node, authored, arguments)
             }
@@ -47,35 +50,66 @@ impl<'a> Lowerer<'a> {
                     count(arguments.len()),
                     function.parameters.len()
                 );
-                self.in_frame(frame, |this| this.step(function.body.span, |this| this.fail(message)))
+                self.in_frame(frame, |this| {
+                    this.step(function.body.span, |this| this.fail(message))
+                })
             }
-            Term::Function(Callable::Closure(function, frame)) => self.inline(function, frame, arguments),
-            _ => self.fail(format!("expected a function, found `{}`", self.type_of(function))),
+            Term::Function(Callable::Closure(function, frame)) => {
+                self.inline(function, frame, arguments)
+            }
+            _ => self.fail(format!(
+                "expected a function, found `{}`",
+                self.type_of(function)
+            )),
         }
     }
 
-    fn call_named(&mut self, name: &'a str, authored: bool, arguments: Vec<Term<'a>>) -> Lowered<Term<'a>> {
+    fn call_named(
+        &mut self,
+        name: &'a str,
+        authored: bool,
+        arguments: Vec<Term<'a>>,
+    ) -> Lowered<Term<'a>> {
         let mut candidates = self.globals.functions(name, authored);
-        let arity = candidates.first().map_or(0, |function| function.parameters.len());
+        let arity = candidates
+            .first()
+            .map_or(0, |function| function.parameters.len());
         candidates.retain(|function| function.parameters.len() == arguments.len());
         if candidates.is_empty() {
-            return self.fail(format!("`{name}` takes {}, but is given {}", count(arity), arguments.len()));
+            return self.fail(format!(
+                "`{name}` takes {}, but is given {}",
+                count(arity),
+                arguments.len()
+            ));
         }
-        let frame = Frame { caller: Some(self.builder.site), ..Frame::default() };
+        let frame = Frame {
+            caller: Some(self.builder.site),
+            ..Frame::default()
+        };
         for &function in &candidates {
             if function.body.span.is_authored() || self.accepts(function, &arguments)? {
                 return self.inline(function, frame, arguments);
             }
         }
-        self.fail(format!("`{name}` does not apply to `{}`", self.type_of(&arguments[0])))
+        self.fail(format!(
+            "`{name}` does not apply to `{}`",
+            self.type_of(&arguments[0])
+        ))
     }
 
     fn accepts(&mut self, function: &'a Function, arguments: &[Term<'a>]) -> Lowered<bool> {
-        let Some(wanted) = function.parameters.first().and_then(|first| first.ty.as_ref()) else {
+        let Some(wanted) = function
+            .parameters
+            .first()
+            .and_then(|first| first.ty.as_ref())
+        else {
             return Ok(true);
         };
         let wanted = self.resolve(wanted)?;
-        Ok(self.type_of(&arguments[0]).meet(&wanted, Meeting::Declared).is_some())
+        Ok(self
+            .type_of(&arguments[0])
+            .meet(&wanted, Meeting::Declared)
+            .is_some())
     }
 
     fn inline(
@@ -84,15 +118,25 @@ impl<'a> Lowerer<'a> {
         frame: Frame,
         arguments: Vec<Term<'a>>,
     ) -> Lowered<Term<'a>> {
-        self.in_frame(Frame { first_own: self.locals.len(), ..frame }, |this| {
-            for (parameter, argument) in function.parameters.iter().zip(arguments) {
-                this.declare(parameter, Ok(argument), parameter.pattern.span)?;
-            }
-            let result = this.expression(&function.body)?;
-            let Some(written) = &function.result else { return Ok(result) };
-            let wanted = this.resolve(written)?;
-            this.step(written.span, |this| this.conform(result, &wanted, Meeting::Declared))
-        })
+        self.in_frame(
+            Frame {
+                first_own: self.locals.len(),
+                ..frame
+            },
+            |this| {
+                for (parameter, argument) in function.parameters.iter().zip(arguments) {
+                    this.declare(parameter, Ok(argument), parameter.pattern.span)?;
+                }
+                let result = this.expression(&function.body)?;
+                let Some(written) = &function.result else {
+                    return Ok(result);
+                };
+                let wanted = this.resolve(written)?;
+                this.step(written.span, |this| {
+                    this.conform(result, &wanted, Meeting::Declared)
+                })
+            },
+        )
     }
 
     /// Each of these is described at the top of `std.bh`.
@@ -102,7 +146,9 @@ impl<'a> Lowerer<'a> {
             ("_indices", [length]) => {
                 let places = 0..self.as_length(length)? as u64;
                 Ok(Term::Array(
-                    places.map(|place| Term::Scalar(self.builder.constant(Scalar::COUNT, place))).collect(),
+                    places
+                        .map(|place| Term::Scalar(self.builder.constant(Scalar::COUNT, place)))
+                        .collect(),
                 ))
             }
             ("_map", [Term::Array(items), function]) => {
@@ -113,15 +159,20 @@ impl<'a> Lowerer<'a> {
                 self.array(items)
             }
             ("_zero", [like]) => self.common_type(&[like]).map(|ty| self.zero(&ty)),
-            ("_when", [condition, value]) => {
-                Ok(Term::optional(self.as_scalar(condition.clone(), Scalar::Bool)?, value.clone()))
-            }
+            ("_when", [condition, value]) => Ok(Term::optional(
+                self.as_scalar(condition.clone(), Scalar::Bool)?,
+                value.clone(),
+            )),
             ("_flag", [Term::Optional(present, _)]) => Ok(Term::Scalar(*present)),
             ("_value", [Term::Optional(_, value)]) if !matches!(**value, Term::Unknown) => {
                 Ok((**value).clone())
             }
-            (_, [Term::List(list), rest @ ..]) if !list.is_untyped() => self.list_intrinsic(name, list, rest),
-            ("_map" | "_keep" | "_flatten" | "_compact", [empty @ Term::List(_), ..]) => Ok(empty.clone()),
+            (_, [Term::List(list), rest @ ..]) if !list.is_untyped() => {
+                self.list_intrinsic(name, list, rest)
+            }
+            ("_map" | "_keep" | "_flatten" | "_compact", [empty @ Term::List(_), ..]) => {
+                Ok(empty.clone())
+            }
             _ => self.fail_with(
                 "the type of this `None` or `[]` is not known",
                 "declare it, as in `let mut rows: [u32] = [];`",
@@ -129,15 +180,26 @@ impl<'a> Lowerer<'a> {
         }
     }
 
-    fn list_intrinsic(&mut self, name: &str, list: &List<'a>, rest: &[Term<'a>]) -> Lowered<Term<'a>> {
+    fn list_intrinsic(
+        &mut self,
+        name: &str,
+        list: &List<'a>,
+        rest: &[Term<'a>],
+    ) -> Lowered<Term<'a>> {
         Ok(Term::List(match (name, rest) {
-            ("_map", [function]) => self.map_rows(list, |this, row| this.call(function, vec![row]))?,
+            ("_map", [function]) => {
+                self.map_rows(list, |this, row| this.call(function, vec![row]))?
+            }
             ("_slots", []) => self.dense(list.present, slots(list))?,
             ("_places", []) => List::new(list.present, Term::Scalar(self.places(list))),
-            ("_beside", [Term::List(other)]) => {
-                List::new(list.present, Term::Tuple(vec![*list.row.clone(), *other.row.clone()]))
-            }
-            ("_table", []) => List { table: true, ..list.clone() },
+            ("_beside", [Term::List(other)]) => List::new(
+                list.present,
+                Term::Tuple(vec![*list.row.clone(), *other.row.clone()]),
+            ),
+            ("_table", []) => List {
+                table: true,
+                ..list.clone()
+            },
             ("_compact", []) => self.compact(list.clone())?,
             ("_flatten", []) => self.flatten(list)?,
             ("_keep", []) => self.map_slots(list, |this, slot| match slot {
@@ -146,11 +208,20 @@ impl<'a> Lowerer<'a> {
             })?,
             ("_sort" | "_group", [Term::List(keys)]) => {
                 let keys = self.map_rows(keys, Self::key)?.row.columns();
-                let moved = List { table: false, ..self.rearrange(list, keys, name == "_group")? };
-                if name == "_sort" { moved } else { self.dense(moved.present, Term::List(moved))? }
+                let moved = List {
+                    table: false,
+                    ..self.rearrange(list, keys, name == "_group")?
+                };
+                if name == "_sort" {
+                    moved
+                } else {
+                    self.dense(moved.present, Term::List(moved))?
+                }
             }
             ("_reduce", [function]) => return self.combine(list, function, false),
-            ("_reach", [Term::List(amounts), wanted]) => return self.reach(list, amounts, wanted.clone()),
+            ("_reach", [Term::List(amounts), wanted]) => {
+                return self.reach(list, amounts, wanted.clone());
+            }
             ("_scan", [function]) => List::new(list.present, self.combine(list, function, true)?),
             _ => return self.undefined("function", name),
         }))
@@ -158,5 +229,8 @@ impl<'a> Lowerer<'a> {
 }
 
 fn count(arguments: usize) -> String {
-    format!("{arguments} argument{}", if arguments == 1 { "" } else { "s" })
+    format!(
+        "{arguments} argument{}",
+        if arguments == 1 { "" } else { "s" }
+    )
 }

@@ -1,7 +1,7 @@
 //! The most that each variable can hold, as far as a glance at its definition shows.
 //!
-//! A range must be short in every run, and this is how that is known before any run. For a list, the ceiling
-//! is that of its scalars.
+//! A range must be short in every run, and this is how that is known before any run. For a list,
+//! the ceiling is that of its scalars.
 
 use crate::{
     ir::{Op, Var},
@@ -43,12 +43,21 @@ impl Ceilings {
     pub fn note(&mut self, op: &Op, results: &[Var], scalar: impl Fn(Var) -> Scalar) {
         match (op, results) {
             (Op::Map { body, .. }, _) => {
-                results.iter().zip(&body.yields).for_each(|(&list, &row)| self.lower(list, self.of(row)));
+                results
+                    .iter()
+                    .zip(&body.yields)
+                    .for_each(|(&list, &row)| self.lower(list, self.of(row)));
             }
             (Op::Less(pairs), &[result]) if let [(left, right)] = pairs[..] => {
                 self.comparisons.insert(result, [left, right]);
             }
-            (_, &[result]) if op.operands().iter().chain(results).all(|&var| !scalar(var).is_signed()) => {
+            (_, &[result])
+                if op
+                    .operands()
+                    .iter()
+                    .chain(results)
+                    .all(|&var| !scalar(var).is_signed()) =>
+            {
                 if let Op::Binary(Binary::Add | Binary::SaturatingAdd, left, right) = *op {
                     self.sums.insert(result, [left, right]);
                 }
@@ -62,16 +71,24 @@ impl Ceilings {
     fn of_unsigned(&self, op: &Op) -> u64 {
         match *op {
             Op::Constant(word) => word,
-            Op::Cast(value) | Op::Annotate { value, .. } | Op::Declassify { value, .. } => self.of(value),
+            Op::Cast(value) | Op::Annotate { value, .. } | Op::Declassify { value, .. } => {
+                self.of(value)
+            }
             Op::Endorse { value, .. } => self.of(value),
             Op::Range(count) => self.of(count).saturating_sub(1),
-            Op::Select { condition, then, otherwise } => match self.comparisons.get(&condition) {
+            Op::Select {
+                condition,
+                then,
+                otherwise,
+            } => match self.comparisons.get(&condition) {
                 Some(&sides) if sides == [then, otherwise] => self.of(then).min(self.of(otherwise)),
                 _ => self.of(then).max(self.of(otherwise)),
             },
             Op::Binary(binary, left, right) => match (binary, self.of(left), self.of(right)) {
                 (Binary::Add | Binary::SaturatingAdd, left, right) => left.saturating_add(right),
-                (Binary::Multiply | Binary::SaturatingMultiply, left, right) => left.saturating_mul(right),
+                (Binary::Multiply | Binary::SaturatingMultiply, left, right) => {
+                    left.saturating_mul(right)
+                }
                 (Binary::And, left, right) => left.min(right),
                 (Binary::SaturatingSubtract | Binary::Divide | Binary::Remainder, left, _) => left,
                 (Binary::ShiftRight, left, _) => left,

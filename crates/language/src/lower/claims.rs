@@ -4,7 +4,8 @@ use super::{Lowered, Lowerer, builder::Fact, term::Term};
 use crate::ir::{Op, Var};
 
 impl<'a> Lowerer<'a> {
-    /// Whether a call of this name is the keyword. It is not reserved, so a function of the author's hides it.
+    /// Whether a call of this name is the keyword. It is not reserved, so a function of the
+    /// author's hides it.
     pub fn is_claim(&mut self, name: &'a str) -> bool {
         if name != "claimed" || !self.globals.functions(name, true).is_empty() {
             return false;
@@ -17,7 +18,10 @@ impl<'a> Lowerer<'a> {
 
     pub fn claim(&mut self, arguments: Vec<Term<'a>>) -> Lowered<Term<'a>> {
         let Ok([value]) = <[Term; 1]>::try_from(arguments) else {
-            return self.fail_with("`claimed` takes one value", "put several in a tuple or a record");
+            return self.fail_with(
+                "`claimed` takes one value",
+                "put several in a tuple or a record",
+            );
         };
         let value = self.settle(value)?;
         self.claim_parts(value)
@@ -40,9 +44,12 @@ impl<'a> Lowerer<'a> {
 
     fn claim_scalar(&mut self, value: Var) -> Var {
         match self.builder.fact(value) {
-            // The committee knows constants, and who sent a bid in which slot, without asking the sender.
-            Fact::Constant(_) | Fact::Envelope => value,
-            Fact::Nothing | Fact::Compact => self.builder.single(Op::Claim(value), self.builder.ty(value)),
+            // The committee knows constants, and who sent a bid in which slot, without asking the
+            // sender.
+            Fact::Constant(_) | Fact::Header => value,
+            Fact::Nothing | Fact::Compact => self
+                .builder
+                .single(Op::Claim(value), self.builder.ty(value)),
         }
     }
 }

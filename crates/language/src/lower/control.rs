@@ -34,10 +34,16 @@ struct Carried<'a> {
 const FINE_TRIALS: usize = 3;
 
 impl<'a> Lowerer<'a> {
-    pub fn block(&mut self, statements: &'a [Statement], last: Option<&'a Expression>) -> Lowered<Term<'a>> {
+    pub fn block(
+        &mut self,
+        statements: &'a [Statement],
+        last: Option<&'a Expression>,
+    ) -> Lowered<Term<'a>> {
         self.scoped(|this| {
-            let lowered =
-                statements.iter().map(|statement| this.statement(statement)).fold(Ok(()), Result::and);
+            let lowered = statements
+                .iter()
+                .map(|statement| this.statement(statement))
+                .fold(Ok(()), Result::and);
             let value = last.map_or(Ok(Term::UNIT), |last| this.expression(last));
             lowered.and(value)
         })
@@ -49,16 +55,25 @@ impl<'a> Lowerer<'a> {
                 let term = this.expression(value);
                 this.declare(declaration, term, value.span)
             }
-            StatementKind::Assign { place, operator, value } => {
-                this.expression(value).and_then(|value| this.assign_to(place, *operator, value))
-            }
-            StatementKind::For { pattern, list, body } => this.for_each(pattern, list, body),
+            StatementKind::Assign {
+                place,
+                operator,
+                value,
+            } => this
+                .expression(value)
+                .and_then(|value| this.assign_to(place, *operator, value)),
+            StatementKind::For {
+                pattern,
+                list,
+                body,
+            } => this.for_each(pattern, list, body),
             StatementKind::Expression(expression) => this.expression(expression).map(drop),
             StatementKind::Output(output) => this.output(output),
             StatementKind::Abort(guilty) => this.abort(guilty),
             StatementKind::Input(input) => {
                 let misplaced = this.fail("an input must stand directly in the program's body");
-                this.define(&input.name.node, input.name.span, misplaced).map(drop)
+                this.define(&input.name.node, input.name.span, misplaced)
+                    .map(drop)
             }
             StatementKind::Stage(_)
             | StatementKind::StateKey(_)
@@ -69,8 +84,14 @@ impl<'a> Lowerer<'a> {
         })
     }
 
-    fn assign_to(&mut self, place: &'a Expression, operator: Option<Binary>, value: Term<'a>) -> Lowered<()> {
-        if let (ExpressionKind::Tuple(places), None, Term::Tuple(parts)) = (&place.node, operator, &value)
+    fn assign_to(
+        &mut self,
+        place: &'a Expression,
+        operator: Option<Binary>,
+        value: Term<'a>,
+    ) -> Lowered<()> {
+        if let (ExpressionKind::Tuple(places), None, Term::Tuple(parts)) =
+            (&place.node, operator, &value)
             && places.len() == parts.len()
         {
             return places
@@ -80,16 +101,18 @@ impl<'a> Lowerer<'a> {
         }
         let mut path = Vec::new();
         let local = self.place(place, &mut path)?;
-        let changed = self.read(local).and_then(|whole| self.replace(whole, &path, operator, value))?;
+        let changed = self
+            .read(local)
+            .and_then(|whole| self.replace(whole, &path, operator, value))?;
         self.locals[local].assigned_at = self.span();
         self.assign(local, changed)
     }
 
     fn place(&mut self, place: &'a Expression, path: &mut Vec<Access<'a>>) -> Lowered<LocalId> {
         self.step(place.span, |this| match &place.node {
-            ExpressionKind::Field(whole, name) => {
-                this.place(whole, path).inspect(|_| path.push(Access::Field(name)))
-            }
+            ExpressionKind::Field(whole, name) => this
+                .place(whole, path)
+                .inspect(|_| path.push(Access::Field(name))),
             ExpressionKind::Index { list, index } => {
                 let local = this.place(list, path)?;
                 path.push(Access::Index(this.expression(index)?));
@@ -104,11 +127,15 @@ impl<'a> Lowerer<'a> {
                 ),
                 Some(local) if !this.locals[local].mutable => {
                     let error = this.error("type", format!("`{name}` is not mutable"));
-                    Err(this.report(error.related(this.locals[local].declared_at, "declare it with `mut`")))
+                    Err(this.report(
+                        error.related(this.locals[local].declared_at, "declare it with `mut`"),
+                    ))
                 }
                 Some(local) => Ok(local),
             },
-            _ => this.fail("only a variable, a part of one, or a matching tuple of those can be assigned"),
+            _ => this.fail(
+                "only a variable, a part of one, or a matching tuple of those can be assigned",
+            ),
         })
     }
 
@@ -123,14 +150,19 @@ impl<'a> Lowerer<'a> {
         match path {
             [] => {
                 let ty = self.type_of(&whole);
-                let value =
-                    operator.map_or(Ok(value.clone()), |operator| self.arithmetic(operator, whole, value))?;
+                let value = operator.map_or(Ok(value.clone()), |operator| {
+                    self.arithmetic(operator, whole, value)
+                })?;
                 self.conform(value, &ty, Meeting::Assigned)
             }
             [Access::Field(name), rest @ ..] => {
-                let part =
-                    self.field(&whole, name).and_then(|part| self.replace(part, rest, operator, value))?;
-                whole.field_mut(&name.node).into_iter().for_each(|field| *field = part.clone());
+                let part = self
+                    .field(&whole, name)
+                    .and_then(|part| self.replace(part, rest, operator, value))?;
+                whole
+                    .field_mut(&name.node)
+                    .into_iter()
+                    .for_each(|field| *field = part.clone());
                 Ok(whole)
             }
             [Access::Index(index), rest @ ..] => {
@@ -145,7 +177,9 @@ impl<'a> Lowerer<'a> {
     fn assign(&mut self, local: LocalId, mut term: Term<'a>) -> Lowered<()> {
         let (name, span) = (self.locals[local].name, self.locals[local].assigned_at);
         if let Some((label, frame)) = self.locals[local].label {
-            term = self.in_frame(frame, |this| this.step(span, |this| this.annotate(term, label)))?;
+            term = self.in_frame(frame, |this| {
+                this.step(span, |this| this.annotate(term, label))
+            })?;
         }
         let (size, depth) = term.measure();
         self.admit(size, depth)?;
@@ -155,7 +189,12 @@ impl<'a> Lowerer<'a> {
     }
 
     fn store(&mut self, local: LocalId, term: Term<'a>) {
-        self.assignments.extend(self.locals[local].term.replace(term).map(|old| (local, old)));
+        self.assignments.extend(
+            self.locals[local]
+                .term
+                .replace(term)
+                .map(|old| (local, old)),
+        );
     }
 
     /// Runs `body`, and takes back what it assigns to the variables that exist already.
@@ -163,7 +202,12 @@ impl<'a> Lowerer<'a> {
         let (earlier, existing) = (self.assignments.len(), self.locals.len());
         let result = self.scoped(body);
         let mut changes = Changes::new();
-        for (local, old) in self.assignments.drain(earlier..).rev().filter(|(local, _)| *local < existing) {
+        for (local, old) in self
+            .assignments
+            .drain(earlier..)
+            .rev()
+            .filter(|(local, _)| *local < existing)
+        {
             if let Some(new) = self.locals[local].term.replace(old) {
                 changes.entry(local).or_insert(new);
             }
@@ -181,7 +225,10 @@ impl<'a> Lowerer<'a> {
     /// Whether the code being lowered is reached at all; `None` if it always is.
     pub fn guard(&mut self) -> Option<Var> {
         let always = self.builder.flag(true);
-        let guard = self.guards.iter().fold(always, |outer, &inner| self.builder.and(outer, inner));
+        let guard = self
+            .guards
+            .iter()
+            .fold(always, |outer, &inner| self.builder.and(outer, inner));
         Some(guard).filter(|&guard| self.builder.known(guard) != Some(1))
     }
 
@@ -200,21 +247,34 @@ impl<'a> Lowerer<'a> {
         assigned.sort_unstable();
         assigned.dedup();
         for local in assigned {
-            let [then, otherwise] =
-                [&mut if_so, &mut if_not].map(|arm| arm.remove(&local).map_or_else(|| self.read(local), Ok));
+            let [then, otherwise] = [&mut if_so, &mut if_not]
+                .map(|arm| arm.remove(&local).map_or_else(|| self.read(local), Ok));
             let merged = self.choose(condition, then?, otherwise?)?;
             self.assign(local, merged)?;
         }
         Ok(results)
     }
 
-    pub fn conditional(&mut self, If { pattern, condition, then, otherwise }: &'a If) -> Lowered<Term<'a>> {
-        let lower_otherwise =
-            |this: &mut Self| otherwise.as_ref().map_or(Ok(Term::UNIT), |arm| this.expression(arm));
+    pub fn conditional(
+        &mut self,
+        If {
+            pattern,
+            condition,
+            then,
+            otherwise,
+        }: &'a If,
+    ) -> Lowered<Term<'a>> {
+        let lower_otherwise = |this: &mut Self| {
+            otherwise
+                .as_ref()
+                .map_or(Ok(Term::UNIT), |arm| this.expression(arm))
+        };
         let (holds, value) = match pattern {
             None => (self.scalar(condition, Scalar::Bool)?, Term::UNIT),
             Some(_) => match self.expression(condition)? {
-                Term::Optional(_, value) if matches!(*value, Term::Unknown) => return lower_otherwise(self),
+                Term::Optional(_, value) if matches!(*value, Term::Unknown) => {
+                    return lower_otherwise(self);
+                }
                 Term::Optional(present, value) => (present, *value),
                 other => {
                     let message = format!("expected an optional, found `{}`", self.type_of(&other));
@@ -223,7 +283,9 @@ impl<'a> Lowerer<'a> {
             },
         };
         let lower_then = |this: &mut Self| {
-            let bound = pattern.as_ref().map_or(Ok(()), |pattern| this.bind(pattern, Ok(value)));
+            let bound = pattern
+                .as_ref()
+                .map_or(Ok(()), |pattern| this.bind(pattern, Ok(value)));
             bound.and(this.expression(then))
         };
         let (first, second) = self.fork(holds, lower_then, lower_otherwise)?;
@@ -237,9 +299,17 @@ impl<'a> Lowerer<'a> {
     }
 
     /// A loop over an array is unrolled. Any other stays a loop.
-    fn for_each(&mut self, pattern: &'a Pattern, list: &'a Expression, body: &'a Expression) -> Lowered<()> {
+    fn for_each(
+        &mut self,
+        pattern: &'a Pattern,
+        list: &'a Expression,
+        body: &'a Expression,
+    ) -> Lowered<()> {
         let once = |this: &mut Self, row| {
-            this.scoped(|this| this.bind(pattern, Ok(row)).and(this.expression(body).map(drop)))
+            this.scoped(|this| {
+                this.bind(pattern, Ok(row))
+                    .and(this.expression(body).map(drop))
+            })
         };
         match self.expression(list)? {
             Term::Array(items) => items.into_iter().try_for_each(|item| once(self, item)),
@@ -250,8 +320,9 @@ impl<'a> Lowerer<'a> {
         }
     }
 
-    /// What a loop carries is found by trial. At first nothing is assumed to change; each trial adds the columns
-    /// that did, and the types that they grew to; the first trial that adds nothing is the loop.
+    /// What a loop carries is found by trial. At first nothing is assumed to change; each trial
+    /// adds the columns that did, and the types that they grew to; the first trial that adds
+    /// nothing is the loop.
     fn repeat_over(
         &mut self,
         list: &List<'a>,
@@ -267,30 +338,55 @@ impl<'a> Lowerer<'a> {
                 .collect();
             let slot = self.row_of(&slots(list), &mut rows);
             let (lowered, after) = self.tentatively(|this| {
-                before.iter().for_each(|(&local, term)| this.store(local, term.clone()));
-                let Term::Optional(present, row) = slot else { return Ok(()) };
-                this.fork(present, |this| body(this, *row), |_| Ok(())).map(drop)
+                before
+                    .iter()
+                    .for_each(|(&local, term)| this.store(local, term.clone()));
+                let Term::Optional(present, row) = slot else {
+                    return Ok(());
+                };
+                this.fork(present, |this| body(this, *row), |_| Ok(()))
+                    .map(drop)
             });
             let after: Lowered<Changes> = lowered.and_then(|()| {
                 after
                     .into_iter()
-                    .map(|(local, term)| self.leave(term, before.get(&local)).map(|term| (local, term)))
+                    .map(|(local, term)| {
+                        self.leave(term, before.get(&local))
+                            .map(|term| (local, term))
+                    })
                     .collect()
             });
             let statements = self.builder.close();
             let after = after?;
             if !self.widen(&mut carried, &before, &after, trial >= FINE_TRIALS)? {
-                let initial =
-                    carried.values().flat_map(|carried| carried.varying(&carried.initial)).collect();
-                let yields =
-                    carried.iter().flat_map(|(local, carried)| carried.varying(&after[local])).collect();
-                let types: Vec<_> = parameters.iter().map(|&parameter| self.builder.ty(parameter)).collect();
+                let initial = carried
+                    .values()
+                    .flat_map(|carried| carried.varying(&carried.initial))
+                    .collect();
+                let yields = carried
+                    .iter()
+                    .flat_map(|(local, carried)| carried.varying(&after[local]))
+                    .collect();
+                let types: Vec<_> = parameters
+                    .iter()
+                    .map(|&parameter| self.builder.ty(parameter))
+                    .collect();
                 parameters.extend(rows.parameters);
-                let op =
-                    Op::Loop { lists: rows.lists, initial, body: Block { parameters, statements, yields } };
+                let op = Op::Loop {
+                    lists: rows.lists,
+                    initial,
+                    body: Block {
+                        parameters,
+                        statements,
+                        yields,
+                    },
+                };
                 let mut results = self.builder.emit(op, types).into_iter();
                 return carried.iter().try_for_each(|(&local, carried)| {
-                    self.assign(local, carried.with_varying(|old| results.next().unwrap_or(old)))
+                    self.assign(
+                        local,
+                        carried.with_varying(|old| results.next().unwrap_or(old)),
+                    )
                 });
             }
         }
@@ -311,7 +407,8 @@ impl<'a> Lowerer<'a> {
         self.coerce(term, &ty.settled())
     }
 
-    /// Adds what a trial changed to what the loop carries. Returns whether there was anything to add.
+    /// Adds what a trial changed to what the loop carries. Returns whether there was anything to
+    /// add.
     fn widen(
         &mut self,
         carried: &mut BTreeMap<LocalId, Carried<'a>>,
@@ -322,13 +419,28 @@ impl<'a> Lowerer<'a> {
         let mut widened = false;
         for (&local, term) in after {
             let ty = self.type_of(term);
-            if before.get(&local).is_none_or(|before| self.type_of(before) != ty) {
-                let initial = self.read(local).and_then(|initial| self.coerce(initial, &ty))?;
-                carried.insert(local, Carried { varies: vec![false; initial.columns().len()], initial });
+            if before
+                .get(&local)
+                .is_none_or(|before| self.type_of(before) != ty)
+            {
+                let initial = self
+                    .read(local)
+                    .and_then(|initial| self.coerce(initial, &ty))?;
+                carried.insert(
+                    local,
+                    Carried {
+                        varies: vec![false; initial.columns().len()],
+                        initial,
+                    },
+                );
                 widened = true;
             }
-            let Some(Carried { initial, varies }) = carried.get_mut(&local) else { continue };
-            for ((varies, initial), last) in varies.iter_mut().zip(initial.columns()).zip(term.columns()) {
+            let Some(Carried { initial, varies }) = carried.get_mut(&local) else {
+                continue;
+            };
+            for ((varies, initial), last) in
+                varies.iter_mut().zip(initial.columns()).zip(term.columns())
+            {
                 widened |= (coarse || initial != last) && !std::mem::replace(varies, true);
             }
         }
@@ -348,7 +460,12 @@ impl<'a> Carried<'a> {
 
     fn with_varying(&self, mut replace: impl FnMut(Var) -> Var) -> Term<'a> {
         let mut varies = self.varies.iter();
-        self.initial
-            .substitute(&mut |column| if varies.next() == Some(&true) { replace(column) } else { column })
+        self.initial.substitute(&mut |column| {
+            if varies.next() == Some(&true) {
+                replace(column)
+            } else {
+                column
+            }
+        })
     }
 }

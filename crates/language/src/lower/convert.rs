@@ -1,7 +1,7 @@
 //! Between terms and types: the type of a term, a term of a type, and choosing between two terms.
 
 use super::{
-    Lowered, Lowerer, MAX_ARRAY_LENGTH,
+    ARRAY_LENGTH_MAX, Lowered, Lowerer,
     term::{List, Term},
     types::{Meeting, Type, scalar_named},
 };
@@ -15,21 +15,37 @@ impl<'a> Lowerer<'a> {
     pub fn type_of(&self, term: &Term<'a>) -> Type<'a> {
         match term {
             Term::Literal(number) => Type::Literal(*number, *number),
-            Term::Choice { lowest, highest, .. } => Type::Literal(*lowest, *highest),
+            Term::Choice {
+                lowest, highest, ..
+            } => Type::Literal(*lowest, *highest),
             Term::Scalar(var) => Type::Scalar(self.builder.scalar(*var)),
-            Term::Tuple(parts) => Type::Tuple(parts.iter().map(|part| self.type_of(part)).collect()),
-            Term::Record(fields) => {
-                Type::Record(fields.iter().map(|(name, value)| (*name, self.type_of(value))).collect())
+            Term::Tuple(parts) => {
+                Type::Tuple(parts.iter().map(|part| self.type_of(part)).collect())
             }
+            Term::Record(fields) => Type::Record(
+                fields
+                    .iter()
+                    .map(|(name, value)| (*name, self.type_of(value)))
+                    .collect(),
+            ),
             Term::Array(items) => {
                 let meet = |so_far: Type<'a>, item| {
-                    so_far.meet(&self.type_of(item), Meeting::Equals).unwrap_or(so_far)
+                    so_far
+                        .meet(&self.type_of(item), Meeting::Equals)
+                        .unwrap_or(so_far)
                 };
-                Type::Array(Box::new(items.iter().fold(Type::Any, meet)), Some(items.len()))
+                Type::Array(
+                    Box::new(items.iter().fold(Type::Any, meet)),
+                    Some(items.len()),
+                )
             }
             Term::Optional(_, value) => Type::Optional(Box::new(self.type_of(value))),
-            Term::List(List { row, table: false, .. }) => Type::List(Box::new(self.type_of(row))),
-            Term::List(List { row, table: true, .. }) => Type::Table(Box::new(self.type_of(row))),
+            Term::List(List {
+                row, table: false, ..
+            }) => Type::List(Box::new(self.type_of(row))),
+            Term::List(List {
+                row, table: true, ..
+            }) => Type::Table(Box::new(self.type_of(row))),
             Term::Function(_) => Type::Function,
             Term::Unknown => Type::Any,
         }
@@ -42,18 +58,25 @@ impl<'a> Lowerer<'a> {
                 TypeKind::Any => Type::Any,
                 TypeKind::Named(name) => this.resolve_name(name)?,
                 TypeKind::Optional(value) => Type::Optional(Box::new(this.resolve(value)?)),
-                TypeKind::Tuple(parts) => {
-                    Type::Tuple(parts.iter().map(|part| this.resolve(part)).collect::<Lowered<_>>()?)
-                }
+                TypeKind::Tuple(parts) => Type::Tuple(
+                    parts
+                        .iter()
+                        .map(|part| this.resolve(part))
+                        .collect::<Lowered<_>>()?,
+                ),
                 TypeKind::Record(fields) => Type::Record(this.fields(fields, Self::resolve)?),
                 TypeKind::Array(item, length) => {
-                    let length = length.as_deref().map(|length| this.array_length(length)).transpose()?;
+                    let length = length
+                        .as_deref()
+                        .map(|length| this.array_length(length))
+                        .transpose()?;
                     Type::Array(Box::new(this.resolve(item)?), length)
                 }
                 TypeKind::List(row) => Type::List(Box::new(this.resolve(row)?)),
-                TypeKind::Table(value) => {
-                    Type::Table(Box::new(Type::Tuple(vec![Type::PARTY, this.resolve(value)?])))
-                }
+                TypeKind::Table(value) => Type::Table(Box::new(Type::Tuple(vec![
+                    Type::PARTY,
+                    this.resolve(value)?,
+                ]))),
             };
             this.admit(ty.size(), 0).map(|()| ty)
         })
@@ -62,7 +85,9 @@ impl<'a> Lowerer<'a> {
     fn resolve_name(&mut self, name: &str) -> Lowered<Type<'a>> {
         match (scalar_named(name), self.globals.item(name)) {
             (Some(scalar), _) => Ok(Type::Scalar(scalar)),
-            (_, Some(Item::Type { definition, .. })) => self.at_top_level(|this| this.resolve(definition)),
+            (_, Some(Item::Type { definition, .. })) => {
+                self.at_top_level(|this| this.resolve(definition))
+            }
             (_, Some(Item::Role { .. })) => self.fail_with(
                 format!("the role `{name}` is a type only for a parameter of the program"),
                 format!("write `party`, and test it with `is {name}`"),
@@ -77,9 +102,14 @@ impl<'a> Lowerer<'a> {
     }
 
     pub fn as_length(&mut self, term: &Term<'a>) -> Lowered<usize> {
-        match self.known_number(term).and_then(|number| usize::try_from(number).ok()) {
-            Some(length @ 1..=MAX_ARRAY_LENGTH) => Ok(length),
-            _ => self.fail(format!("an array's length must be a constant from 1 to {MAX_ARRAY_LENGTH}")),
+        match self
+            .known_number(term)
+            .and_then(|number| usize::try_from(number).ok())
+        {
+            Some(length @ 1..=ARRAY_LENGTH_MAX) => Ok(length),
+            _ => self.fail(format!(
+                "an array's length must be a constant from 1 to {ARRAY_LENGTH_MAX}"
+            )),
         }
     }
 
@@ -94,37 +124,53 @@ impl<'a> Lowerer<'a> {
     }
 
     /// Converts a term that is assigned to, or declared as, the type `wanted`.
-    pub fn conform(&mut self, term: Term<'a>, wanted: &Type<'a>, meeting: Meeting) -> Lowered<Term<'a>> {
+    pub fn conform(
+        &mut self,
+        term: Term<'a>,
+        wanted: &Type<'a>,
+        meeting: Meeting,
+    ) -> Lowered<Term<'a>> {
         match self.type_of(&term) {
             _ if *wanted == Type::Any => Ok(term),
             found => match found.meet(wanted, meeting) {
                 Some(ty) => self.coerce(term, &ty),
-                None => {
-                    self.mismatch(format!("expected `{}`, found `{found}`", wanted.settled()), &found, wanted)
-                }
+                None => self.mismatch(
+                    format!("expected `{}`, found `{found}`", wanted.settled()),
+                    &found,
+                    wanted,
+                ),
             },
         }
     }
 
     /// The type to which all these terms can be converted.
     pub fn common_type(&mut self, terms: &[&Term<'a>]) -> Lowered<Type<'a>> {
-        terms.iter().try_fold(Type::Any, |so_far, term| match self.type_of(term) {
-            ty if ty.contains(|ty| *ty == Type::Function) => self.not_data(),
-            ty => match ty.meet(&so_far, Meeting::Equals) {
-                Some(common) => Ok(common),
-                None => self.mismatch(format!("`{so_far}` and `{ty}` have no common type"), &so_far, &ty),
-            },
-        })
+        terms
+            .iter()
+            .try_fold(Type::Any, |so_far, term| match self.type_of(term) {
+                ty if ty.contains(|ty| *ty == Type::Function) => self.not_data(),
+                ty => match ty.meet(&so_far, Meeting::Equals) {
+                    Some(common) => Ok(common),
+                    None => self.mismatch(
+                        format!("`{so_far}` and `{ty}` have no common type"),
+                        &so_far,
+                        &ty,
+                    ),
+                },
+            })
     }
 
     fn mismatch<T>(&mut self, message: String, found: &Type, wanted: &Type) -> Lowered<T> {
         match (found, wanted) {
-            (Type::Scalar(from), Type::Scalar(to)) if from.is_integer() && to.is_integer() => {
-                self.fail_with(message, format!("convert it with `as {to}`, which wraps around"))
-            }
-            (Type::Optional(_), Type::Scalar(_) | Type::Literal(..)) => {
-                self.fail_with(message, "it may be `None`: use `.or(fallback)`, or `if let Some(value) = ..`")
-            }
+            (Type::Scalar(from), Type::Scalar(to)) if from.is_integer() && to.is_integer() => self
+                .fail_with(
+                    message,
+                    format!("convert it with `as {to}`, which wraps around"),
+                ),
+            (Type::Optional(_), Type::Scalar(_) | Type::Literal(..)) => self.fail_with(
+                message,
+                "it may be `None`: use `.or(fallback)`, or `if let Some(value) = ..`",
+            ),
             _ => self.fail(message),
         }
     }
@@ -134,7 +180,9 @@ impl<'a> Lowerer<'a> {
     }
 
     pub fn as_scalar(&mut self, term: Term<'a>, scalar: Scalar) -> Lowered<Var> {
-        Ok(self.conform(term, &Type::Scalar(scalar), Meeting::Assigned)?.columns()[0])
+        Ok(self
+            .conform(term, &Type::Scalar(scalar), Meeting::Assigned)?
+            .columns()[0])
     }
 
     pub fn as_integer(&mut self, term: Term<'a>) -> Lowered<Var> {
@@ -157,7 +205,9 @@ impl<'a> Lowerer<'a> {
         match term {
             Term::List(list) => Ok(list),
             Term::Array(items) => {
-                let ty = self.common_type(&items.iter().collect::<Vec<_>>())?.settled();
+                let ty = self
+                    .common_type(&items.iter().collect::<Vec<_>>())?
+                    .settled();
                 let items = self.coerce_all(items, &ty)?;
                 Ok(self.list_of(&items))
             }
@@ -172,7 +222,10 @@ impl<'a> Lowerer<'a> {
     }
 
     pub fn coerce_all(&mut self, terms: Vec<Term<'a>>, ty: &Type<'a>) -> Lowered<Vec<Term<'a>>> {
-        terms.into_iter().map(|term| self.coerce(term, ty)).collect()
+        terms
+            .into_iter()
+            .map(|term| self.coerce(term, ty))
+            .collect()
     }
 
     /// Converts a term to a type that [`Type::meet`] made from its own.
@@ -197,7 +250,10 @@ impl<'a> Lowerer<'a> {
             ),
             (record @ Term::Record(_), Type::Record(types)) => {
                 let field = |(name, ty): &(&'a str, Type<'a>)| {
-                    Ok((*name, self.coerce(record.field(name).cloned().unwrap_or(Term::Unknown), ty)?))
+                    Ok((
+                        *name,
+                        self.coerce(record.field(name).cloned().unwrap_or(Term::Unknown), ty)?,
+                    ))
                 };
                 Term::Record(types.iter().map(field).collect::<Lowered<_>>()?)
             }
@@ -210,9 +266,15 @@ impl<'a> Lowerer<'a> {
                 _ if list.is_untyped() => self.zero(ty),
                 row => {
                     let same = self.type_of(&list.row) == row;
-                    let list =
-                        if same { list } else { self.map_rows(&list, |this, old| this.coerce(old, &row))? };
-                    Term::List(List { table: matches!(ty, Type::Table(_)), ..list })
+                    let list = if same {
+                        list
+                    } else {
+                        self.map_rows(&list, |this, old| this.coerce(old, &row))?
+                    };
+                    Term::List(List {
+                        table: matches!(ty, Type::Table(_)),
+                        ..list
+                    })
                 }
             },
             (term, _) => term,
@@ -231,29 +293,56 @@ impl<'a> Lowerer<'a> {
         depth: u8,
         leaf: &mut dyn FnMut(&mut Self, ir::Type) -> Var,
     ) -> Term<'a> {
-        let flag = ir::Type { scalar: Scalar::Bool, depth };
+        let flag = ir::Type {
+            scalar: Scalar::Bool,
+            depth,
+        };
         match ty {
             Type::Any | Type::Literal(..) | Type::Function => Term::Unknown,
-            Type::Scalar(scalar) => Term::Scalar(leaf(self, ir::Type { scalar: *scalar, depth })),
-            Type::Optional(value) => Term::optional(leaf(self, flag), self.build(value, depth, leaf)),
-            Type::Tuple(parts) => {
-                Term::Tuple(parts.iter().map(|part| self.build(part, depth, leaf)).collect())
+            Type::Scalar(scalar) => Term::Scalar(leaf(
+                self,
+                ir::Type {
+                    scalar: *scalar,
+                    depth,
+                },
+            )),
+            Type::Optional(value) => {
+                Term::optional(leaf(self, flag), self.build(value, depth, leaf))
             }
-            Type::Record(fields) => {
-                Term::Record(fields.iter().map(|(name, ty)| (*name, self.build(ty, depth, leaf))).collect())
-            }
-            Type::Array(item, length) => {
-                Term::Array((0..length.unwrap_or(1)).map(|_| self.build(item, depth, leaf)).collect())
-            }
+            Type::Tuple(parts) => Term::Tuple(
+                parts
+                    .iter()
+                    .map(|part| self.build(part, depth, leaf))
+                    .collect(),
+            ),
+            Type::Record(fields) => Term::Record(
+                fields
+                    .iter()
+                    .map(|(name, ty)| (*name, self.build(ty, depth, leaf)))
+                    .collect(),
+            ),
+            Type::Array(item, length) => Term::Array(
+                (0..length.unwrap_or(1))
+                    .map(|_| self.build(item, depth, leaf))
+                    .collect(),
+            ),
             Type::List(row) | Type::Table(row) => {
                 let list = List::new(leaf(self, flag.list()), self.build(row, depth + 1, leaf));
-                Term::List(List { table: matches!(ty, Type::Table(_)), ..list })
+                Term::List(List {
+                    table: matches!(ty, Type::Table(_)),
+                    ..list
+                })
             }
         }
     }
 
     /// `then` if the condition holds, and `otherwise` if not.
-    pub fn choose(&mut self, condition: Var, then: Term<'a>, otherwise: Term<'a>) -> Lowered<Term<'a>> {
+    pub fn choose(
+        &mut self,
+        condition: Var,
+        then: Term<'a>,
+        otherwise: Term<'a>,
+    ) -> Lowered<Term<'a>> {
         let ty = self.common_type(&[&then, &otherwise])?;
         self.choose_as(&ty, condition, then, otherwise)
     }
@@ -266,7 +355,8 @@ impl<'a> Lowerer<'a> {
         otherwise: Term<'a>,
     ) -> Lowered<Term<'a>> {
         Ok(match (ty, then, otherwise) {
-            // What a `None` holds is never looked at, so the other value will do, and costs nothing.
+            // What a `None` holds is never looked at, so the other value will do, and costs
+            // nothing.
             (_, Term::Unknown, only) | (_, only, Term::Unknown) => self.coerce(only, ty)?,
             (Type::Literal(..), Term::Literal(a), Term::Literal(b)) if a == b => Term::Literal(a),
             (Type::Optional(ty), Term::Optional(a, then), Term::Optional(b, otherwise)) => {
@@ -279,26 +369,37 @@ impl<'a> Lowerer<'a> {
             (Type::Tuple(types), Term::Tuple(then), Term::Tuple(otherwise)) => {
                 Term::Tuple(self.choose_each(types.iter(), condition, then, otherwise)?)
             }
-            (Type::Array(ty, _), Term::Array(then), Term::Array(otherwise)) => {
-                Term::Array(self.choose_each(std::iter::repeat(&**ty), condition, then, otherwise)?)
-            }
+            (Type::Array(ty, _), Term::Array(then), Term::Array(otherwise)) => Term::Array(
+                self.choose_each(std::iter::repeat(&**ty), condition, then, otherwise)?,
+            ),
             (Type::Record(types), then, otherwise) => {
                 let field = |(name, ty): &(&'a str, Type<'a>)| {
-                    let [then, otherwise] =
-                        [&then, &otherwise].map(|arm| arm.field(name).cloned().unwrap_or(Term::Unknown));
+                    let [then, otherwise] = [&then, &otherwise]
+                        .map(|arm| arm.field(name).cloned().unwrap_or(Term::Unknown));
                     Ok((*name, self.choose_as(ty, condition, then, otherwise)?))
                 };
                 Term::Record(types.iter().map(field).collect::<Lowered<_>>()?)
             }
             (_, then, otherwise) => {
-                match (self.coerce(then, &ty.settled())?, self.coerce(otherwise, &ty.settled())?) {
+                match (
+                    self.coerce(then, &ty.settled())?,
+                    self.coerce(otherwise, &ty.settled())?,
+                ) {
                     (Term::List(then), Term::List(otherwise)) => {
                         Term::List(self.choose_list(condition, then, otherwise)?)
                     }
                     (then, otherwise) => {
-                        let var = self.builder.select(condition, then.columns()[0], otherwise.columns()[0]);
+                        let var = self.builder.select(
+                            condition,
+                            then.columns()[0],
+                            otherwise.columns()[0],
+                        );
                         if let &Type::Literal(lowest, highest) = ty {
-                            Term::Choice { var, lowest, highest }
+                            Term::Choice {
+                                var,
+                                lowest,
+                                highest,
+                            }
                         } else {
                             Term::Scalar(var)
                         }
@@ -325,8 +426,8 @@ impl<'a> Lowerer<'a> {
             .collect()
     }
 
-    /// The one form of a settled value that says nothing beyond it: lists compacted, and zeros in whatever is
-    /// absent. All of it is absent unless `when` holds.
+    /// The one form of a settled value that says nothing beyond it: lists compacted, and zeros in
+    /// whatever is absent. All of it is absent unless `when` holds.
     pub fn canonical(&mut self, term: Term<'a>, when: Var) -> Lowered<Term<'a>> {
         match term {
             Term::Scalar(var) => {
@@ -339,7 +440,8 @@ impl<'a> Lowerer<'a> {
             }
             Term::List(list) => {
                 let list = self.compact(list)?;
-                self.map_slots(&list, |this, slot| this.canonical(slot, when)).map(Term::List)
+                self.map_slots(&list, |this, slot| this.canonical(slot, when))
+                    .map(Term::List)
             }
             other => other.try_map_parts(|part| self.canonical(part, when)),
         }

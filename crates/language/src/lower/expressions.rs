@@ -14,7 +14,7 @@ use crate::{
 use bulkhead_primitives::Party;
 use std::collections::HashSet;
 
-const MAX_FIELDS: usize = 64;
+const FIELDS_MAX: usize = 64;
 
 impl<'a> Lowerer<'a> {
     pub fn expression(&mut self, expression: &'a Expression) -> Lowered<Term<'a>> {
@@ -27,11 +27,18 @@ impl<'a> Lowerer<'a> {
 
     /// Lowers all of them, so that each reports its own errors.
     pub fn expressions(&mut self, expressions: &'a [Expression]) -> Lowered<Vec<Term<'a>>> {
-        let terms: Vec<_> = expressions.iter().map(|expression| self.expression(expression)).collect();
+        let terms: Vec<_> = expressions
+            .iter()
+            .map(|expression| self.expression(expression))
+            .collect();
         terms.into_iter().collect()
     }
 
-    pub fn scalar(&mut self, expression: &'a Expression, scalar: Scalar) -> Lowered<crate::ir::Var> {
+    pub fn scalar(
+        &mut self,
+        expression: &'a Expression,
+        scalar: Scalar,
+    ) -> Lowered<crate::ir::Var> {
         let term = self.expression(expression)?;
         self.step(expression.span, |this| this.as_scalar(term, scalar))
     }
@@ -42,36 +49,45 @@ impl<'a> Lowerer<'a> {
             ExpressionKind::Bool(set) => Ok(Term::Scalar(self.builder.flag(*set))),
             ExpressionKind::Name(name) => self.name(name),
             ExpressionKind::None => Ok(Term::optional(self.builder.flag(false), Term::Unknown)),
-            ExpressionKind::Some(value) => {
-                Ok(Term::optional(self.builder.flag(true), self.expression(value)?))
-            }
+            ExpressionKind::Some(value) => Ok(Term::optional(
+                self.builder.flag(true),
+                self.expression(value)?,
+            )),
             ExpressionKind::Tuple(parts) => self.expressions(parts).map(Term::Tuple),
             ExpressionKind::Record(fields, rest) => self.record(fields, rest.as_deref()),
-            ExpressionKind::Array(items) => self.expressions(items).and_then(|items| self.array(items)),
+            ExpressionKind::Array(items) => {
+                self.expressions(items).and_then(|items| self.array(items))
+            }
             ExpressionKind::Repeat { item, length } => self.repeat(item, length),
             ExpressionKind::Field(record, name) => self.member(record, name),
             ExpressionKind::Index { list, index } => {
                 let (list, index) = (self.expression(list), self.expression(index));
                 self.index(list?, index?)
             }
-            ExpressionKind::Call { function, arguments, method } => {
-                self.call_by_name(function, arguments, *method)
-            }
+            ExpressionKind::Call {
+                function,
+                arguments,
+                method,
+            } => self.call_by_name(function, arguments, *method),
             ExpressionKind::Not(value) => self.expression(value).and_then(|value| self.not(value)),
-            ExpressionKind::Negate(value) => self.expression(value).and_then(|value| self.negate(value)),
+            ExpressionKind::Negate(value) => {
+                self.expression(value).and_then(|value| self.negate(value))
+            }
             ExpressionKind::Infix(operator, left, right) => self.infix(*operator, left, right),
             ExpressionKind::Cast(value, ty) => self.cast(value, ty),
             ExpressionKind::Is(party, role) => self.is_of_role(party, role),
             ExpressionKind::If(conditional) => self.conditional(conditional),
             ExpressionKind::Block(statements, last) => self.block(statements, last.as_deref()),
-            ExpressionKind::Closure(function) => Ok(Term::Function(Callable::Closure(function, self.frame))),
+            ExpressionKind::Closure(function) => {
+                Ok(Term::Function(Callable::Closure(function, self.frame)))
+            }
             ExpressionKind::Random(ty) => self.random(ty),
-            ExpressionKind::Endorse(value, to) => {
-                self.expression(value).and_then(|value| self.endorse(value, to))
-            }
-            ExpressionKind::Declassify(value, to) => {
-                self.expression(value).and_then(|value| self.declassify(value, to))
-            }
+            ExpressionKind::Endorse(value, to) => self
+                .expression(value)
+                .and_then(|value| self.endorse(value, to)),
+            ExpressionKind::Declassify(value, to) => self
+                .expression(value)
+                .and_then(|value| self.declassify(value, to)),
         }
     }
 
@@ -84,13 +100,25 @@ impl<'a> Lowerer<'a> {
             Some(Item::Constant { ty, value, .. }) => self.at_top_level(|this| {
                 let wanted = ty.as_ref().map_or(Ok(Type::Any), |ty| this.resolve(ty))?;
                 let term = this.expression(value)?;
-                this.step(value.span, |this| this.conform(term, &wanted, Meeting::Declared))
+                this.step(value.span, |this| {
+                    this.conform(term, &wanted, Meeting::Declared)
+                })
             }),
-            Some(Item::Role { name, family: false }) => {
-                let party = Party { role: self.role(name)?, number: 0 };
-                Ok(Term::Scalar(self.builder.constant(Scalar::Party, party.to_word())))
+            Some(Item::Role {
+                name,
+                family: false,
+            }) => {
+                let party = Party {
+                    role: self.role(name)?,
+                    number: 0,
+                };
+                Ok(Term::Scalar(
+                    self.builder.constant(Scalar::Party, party.to_word()),
+                ))
             }
-            Some(Item::Role { .. }) => self.fail(format!("`{name}` is a family of parties, not one party")),
+            Some(Item::Role { .. }) => {
+                self.fail(format!("`{name}` is a family of parties, not one party"))
+            }
             _ if !self.globals.functions(name, span.is_authored()).is_empty() => {
                 Ok(Term::Function(Callable::Named(name)))
             }
@@ -106,14 +134,17 @@ impl<'a> Lowerer<'a> {
     ) -> Lowered<Vec<(&'a str, T)>> {
         let mut seen = HashSet::new();
         if let Some((name, _)) = fields.iter().find(|(name, _)| !seen.insert(&name.node)) {
-            return self
-                .step(name.span, |this| this.fail(format!("the field `{}` is given twice", name.node)));
+            return self.step(name.span, |this| {
+                this.fail(format!("the field `{}` is given twice", name.node))
+            });
         }
-        if fields.len() > MAX_FIELDS {
-            return self.fail(format!("a record has at most {MAX_FIELDS} fields"));
+        if fields.len() > FIELDS_MAX {
+            return self.fail(format!("a record has at most {FIELDS_MAX} fields"));
         }
-        let lowered: Vec<_> =
-            fields.iter().map(|(name, value)| Ok((name.node.as_str(), lower(self, value)?))).collect();
+        let lowered: Vec<_> = fields
+            .iter()
+            .map(|(name, value)| Ok((name.node.as_str(), lower(self, value)?)))
+            .collect();
         lowered.into_iter().collect()
     }
 
@@ -127,7 +158,10 @@ impl<'a> Lowerer<'a> {
             None => Vec::new(),
             Some(Term::Record(fields)) => fields,
             Some(other) => {
-                return self.fail(format!("expected a record after `..`, found `{}`", self.type_of(&other)));
+                return self.fail(format!(
+                    "expected a record after `..`, found `{}`",
+                    self.type_of(&other)
+                ));
             }
         };
         for (name, value) in given {
@@ -136,8 +170,8 @@ impl<'a> Lowerer<'a> {
                 None => fields.push((name, value)),
             }
         }
-        if fields.len() > MAX_FIELDS {
-            return self.fail(format!("a record has at most {MAX_FIELDS} fields"));
+        if fields.len() > FIELDS_MAX {
+            return self.fail(format!("a record has at most {FIELDS_MAX} fields"));
         }
         Ok(Term::Record(fields))
     }
@@ -164,14 +198,28 @@ impl<'a> Lowerer<'a> {
             && let Some(scalar) = scalar_named(ty).filter(|scalar| scalar.is_integer())
             && let "MIN" | "MAX" = name.node.as_str()
         {
-            let bound = if name.node == "MIN" { scalar.lowest() } else { scalar.highest() };
-            return Ok(Term::Scalar(self.builder.constant(scalar, scalar.wrap(bound))));
+            let bound = if name.node == "MIN" {
+                scalar.lowest()
+            } else {
+                scalar.highest()
+            };
+            return Ok(Term::Scalar(
+                self.builder.constant(scalar, scalar.wrap(bound)),
+            ));
         }
         match self.expression(whole)? {
-            Term::Scalar(party) if name.node == "number" && self.builder.scalar(party) == Scalar::Party => {
-                let (word, role_bits) =
-                    (self.builder.cast(party, Scalar::COUNT), self.builder.constant(Scalar::SLOT, 8));
-                Ok(Term::Scalar(self.builder.binary(Binary::ShiftRight, word, role_bits)))
+            Term::Scalar(party)
+                if name.node == "number" && self.builder.scalar(party) == Scalar::Party =>
+            {
+                let (word, role_bits) = (
+                    self.builder.cast(party, Scalar::COUNT),
+                    self.builder.constant(Scalar::SLOT, 8),
+                );
+                Ok(Term::Scalar(self.builder.binary(
+                    Binary::ShiftRight,
+                    word,
+                    role_bits,
+                )))
             }
             whole => self.field(&whole, name),
         }
@@ -184,19 +232,25 @@ impl<'a> Lowerer<'a> {
         }
         let message = format!("`{}` has no field `{}`", self.type_of(whole), name.node);
         self.step(name.span, |this| match whole {
-            Term::Optional(..) => {
-                this.fail_with(message, "it may be `None`: use `if let Some(value) = ..`, or `.map(..)`")
-            }
-            Term::List(_) => {
-                this.fail_with(message, format!("take it from each row with `.map(|row| row.{})`", name.node))
-            }
+            Term::Optional(..) => this.fail_with(
+                message,
+                "it may be `None`: use `if let Some(value) = ..`, or `.map(..)`",
+            ),
+            Term::List(_) => this.fail_with(
+                message,
+                format!("take it from each row with `.map(|row| row.{})`", name.node),
+            ),
             _ => this.fail(message),
         })
     }
 
     /// The place of an array's item, if it is known now. A literal must be within the array.
     fn fixed_place(&mut self, index: &Term<'a>, length: usize) -> Lowered<Option<usize>> {
-        match (index, self.known_number(index).and_then(|number| usize::try_from(number).ok())) {
+        match (
+            index,
+            self.known_number(index)
+                .and_then(|number| usize::try_from(number).ok()),
+        ) {
             (Term::Literal(number), place) if place.is_none_or(|place| place >= length) => {
                 self.fail(format!("there is no item {number} in an array of {length}"))
             }
@@ -209,7 +263,10 @@ impl<'a> Lowerer<'a> {
         if let Term::Array(items) = &list
             && let Some(place) = self.fixed_place(&index, items.len())?
         {
-            return Ok(items.get(place).cloned().unwrap_or_else(|| self.zero(&self.type_of(&items[0]))));
+            return Ok(items
+                .get(place)
+                .cloned()
+                .unwrap_or_else(|| self.zero(&self.type_of(&items[0]))));
         }
         let (list, place) = (self.as_list(list)?, self.as_unsigned(index)?);
         if list.is_untyped() {
@@ -219,8 +276,14 @@ impl<'a> Lowerer<'a> {
             );
         }
         let list = self.compact(list)?;
-        let Term::Optional(present, row) = self.slot_at(&list, place) else { return Ok(Term::UNIT) };
-        if self.builder.known(list.present) == Some(1) { Ok(*row) } else { self.canonical(*row, present) }
+        let Term::Optional(present, row) = self.slot_at(&list, place) else {
+            return Ok(Term::UNIT);
+        };
+        if self.builder.known(list.present) == Some(1) {
+            Ok(*row)
+        } else {
+            self.canonical(*row, present)
+        }
     }
 
     /// The list with the item at a place replaced, if there is one.
@@ -228,7 +291,10 @@ impl<'a> Lowerer<'a> {
         let here = |this: &mut Self, place| this.equal(index.clone(), place);
         if let Term::Array(mut items) = list {
             match self.fixed_place(&index, items.len())? {
-                Some(place) => items.get_mut(place).into_iter().for_each(|old| *old = item.clone()),
+                Some(place) => items
+                    .get_mut(place)
+                    .into_iter()
+                    .for_each(|old| *old = item.clone()),
                 None => {
                     for (place, old) in (0..).zip(&mut items) {
                         let place = Term::Scalar(self.builder.constant(Scalar::COUNT, place));
@@ -256,14 +322,18 @@ impl<'a> Lowerer<'a> {
             Type::Scalar(scalar) if scalar != Scalar::Party => {
                 Ok(Term::Scalar(self.builder.of_scalar(Op::Random, scalar)))
             }
-            other => self.fail(format!("a random value is a boolean or an integer, not `{other}`")),
+            other => self.fail(format!(
+                "a random value is a boolean or an integer, not `{other}`"
+            )),
         }
     }
 
     fn is_of_role(&mut self, party: &'a Expression, role: &'a Name) -> Lowered<Term<'a>> {
         let (party, role) = (self.scalar(party, Scalar::Party)?, self.role(role)?);
-        let (found, wanted) =
-            (self.builder.cast(party, Scalar::SLOT), self.builder.constant(Scalar::SLOT, role.into()));
+        let (found, wanted) = (
+            self.builder.cast(party, Scalar::SLOT),
+            self.builder.constant(Scalar::SLOT, role.into()),
+        );
         Ok(Term::Scalar(self.builder.equal(found, wanted)))
     }
 }

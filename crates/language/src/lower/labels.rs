@@ -1,4 +1,5 @@
-//! Labels on values: annotations, endorsements and declassifications, brought down to single scalars.
+//! Labels on values: annotations, endorsements and declassifications, brought down to single
+//! scalars.
 
 use super::{
     Lowered, Lowerer,
@@ -61,31 +62,50 @@ impl<'a> Lowerer<'a> {
         when: Option<Var>,
     ) -> Lowered<Term<'a>> {
         let value = self.settle(value)?;
-        self.released_type = (change == Change::Declassify).then(|| self.type_of(&value).to_string());
-        self.relabel(value, Labelling { change, label, owners: Owners::default(), when })
+        self.released_type =
+            (change == Change::Declassify).then(|| self.type_of(&value).to_string());
+        self.relabel(
+            value,
+            Labelling {
+                change,
+                label,
+                owners: Owners::default(),
+                when,
+            },
+        )
     }
 
-    /// A declassification releases no more than the value: a list is compacted first, and what a flag guards is
-    /// released only under that flag.
+    /// A declassification releases no more than the value: a list is compacted first, and what a
+    /// flag guards is released only under that flag.
     fn relabel(&mut self, value: Term<'a>, mut how: Labelling<'a>) -> Lowered<Term<'a>> {
         how.owners.sender = self.sender_of(&value).or(how.owners.sender);
         let releases = how.change == Change::Declassify;
         match value {
             Term::Scalar(var) => self.relabel_scalar(var, how).map(Term::Scalar),
             Term::Optional(flag, value) => {
-                let present =
-                    if self.builder.known(flag).is_some() { flag } else { self.relabel_scalar(flag, how)? };
+                let present = if self.builder.known(flag).is_some() {
+                    flag
+                } else {
+                    self.relabel_scalar(flag, how)?
+                };
                 if releases && self.builder.known(present) != Some(1) {
                     // A flag that was released already has `when` in it.
                     let outer = how.when.filter(|_| present == flag);
-                    how.when = Some(outer.map_or(present, |outer| self.builder.and(outer, present)));
+                    how.when =
+                        Some(outer.map_or(present, |outer| self.builder.and(outer, present)));
                 }
                 Ok(Term::optional(present, self.relabel(*value, how)?))
             }
             Term::List(list) => {
-                let list @ List { present, table, .. } = if releases { self.compact(list)? } else { list };
+                let list @ List { present, table, .. } =
+                    if releases { self.compact(list)? } else { list };
                 let relabelled = self.map_slots(&list, |this, slot| {
-                    how.owners.each = slot.columns().get(1).copied().filter(|_| table).or(how.owners.each);
+                    how.owners.each = slot
+                        .columns()
+                        .get(1)
+                        .copied()
+                        .filter(|_| table)
+                        .or(how.owners.each);
                     this.relabel(slot, how)
                 })?;
                 if self.builder.fact(present) == Fact::Compact {
@@ -108,11 +128,16 @@ impl<'a> Lowerer<'a> {
     fn relabel_scalar(
         &mut self,
         value: Var,
-        Labelling { change, label, owners, when }: Labelling<'a>,
+        Labelling {
+            change,
+            label,
+            owners,
+            when,
+        }: Labelling<'a>,
     ) -> Lowered<Var> {
         let to = self.label(label, owners)?;
         let op = match change {
-            _ if self.builder.fact(value) == Fact::Envelope => return Ok(value),
+            _ if self.builder.fact(value) == Fact::Header => return Ok(value),
             Change::Annotate => Op::Annotate { value, label: to },
             Change::Endorse => Op::Endorse { value, to, when },
             Change::Declassify => Op::Declassify { value, to, when },
@@ -123,15 +148,31 @@ impl<'a> Lowerer<'a> {
     }
 
     pub fn label(&mut self, label: &'a syntax::Label, owners: Owners) -> Lowered<Label> {
-        let [read, trust] = [&label.read, &label.trust]
-            .map(|clause| clause.as_ref().map(|clause| self.clause(clause, owners)).transpose());
-        Ok(Label { read: read?, trust: trust?, span: label.span })
+        let [read, trust] = [&label.read, &label.trust].map(|clause| {
+            clause
+                .as_ref()
+                .map(|clause| self.clause(clause, owners))
+                .transpose()
+        });
+        Ok(Label {
+            read: read?,
+            trust: trust?,
+            span: label.span,
+        })
     }
 
     fn clause(&mut self, clause: &'a syntax::Clause, owners: Owners) -> Lowered<Clause> {
-        let despite =
-            self.step(clause.span, |this| clause.despite.map(|count| this.operators(count)).transpose())?;
-        Ok(Clause { who: self.principal(&clause.who, owners)?, despite, span: clause.span })
+        let despite = self.step(clause.span, |this| {
+            clause
+                .despite
+                .map(|count| this.operators(count))
+                .transpose()
+        })?;
+        Ok(Clause {
+            who: self.principal(&clause.who, owners)?,
+            despite,
+            span: clause.span,
+        })
     }
 
     fn operators(&mut self, count: u64) -> Lowered<u8> {
@@ -141,9 +182,16 @@ impl<'a> Lowerer<'a> {
         }
     }
 
-    pub fn principal(&mut self, principal: &'a syntax::Principal, owners: Owners) -> Lowered<Principal> {
+    pub fn principal(
+        &mut self,
+        principal: &'a syntax::Principal,
+        owners: Owners,
+    ) -> Lowered<Principal> {
         let each = |this: &mut Self, parts: &'a [syntax::Principal]| {
-            parts.iter().map(|part| this.principal(part, owners)).collect::<Lowered<_>>()
+            parts
+                .iter()
+                .map(|part| this.principal(part, owners))
+                .collect::<Lowered<_>>()
         };
         self.step(principal.span, |this| match &principal.node {
             PrincipalKind::Path(name, fields) => this.named_principal(name, fields, owners),
@@ -153,12 +201,21 @@ impl<'a> Lowerer<'a> {
         })
     }
 
-    fn named_principal(&mut self, name: &'a Name, fields: &'a [Name], owners: Owners) -> Lowered<Principal> {
-        let word = if fields.is_empty() { name.node.as_str() } else { "" };
+    fn named_principal(
+        &mut self,
+        name: &'a Name,
+        fields: &'a [Name],
+        owners: Owners,
+    ) -> Lowered<Principal> {
+        let word = if fields.is_empty() {
+            name.node.as_str()
+        } else {
+            ""
+        };
         match (word, owners.sender, owners.each) {
             ("all", ..) => Ok(Principal::All),
             ("nobody", ..) => Ok(Principal::Nobody),
-            ("committee", ..) => Ok(Principal::Operators(self.interface.committee.witnesses() as u8)),
+            ("committee", ..) => Ok(Principal::Operators(self.interface.committee.one_honest() as u8)),
             ("sender", Some(party), _) | ("each", _, Some(party)) => {
                 Ok(Principal::Party { party, when: None })
             }

@@ -1,7 +1,7 @@
 //! Source lists as core lists.
 //!
-//! A *slot* is a row with its flag, as an optional. The number of slots is public, and the source sees only
-//! the rows that are present.
+//! A *slot* is a row with its flag, as an optional. The number of slots is public, and the source
+//! sees only the rows that are present.
 
 use super::{
     Lowered, Lowerer,
@@ -23,7 +23,8 @@ pub struct Rows {
 }
 
 impl<'a> Lowerer<'a> {
-    /// In a body that has just been opened: one row of `columns`, whose leaves are lists of one length.
+    /// In a body that has just been opened: one row of `columns`, whose leaves are lists of one
+    /// length.
     pub fn row_of(&mut self, columns: &Term<'a>, rows: &mut Rows) -> Term<'a> {
         columns.substitute(&mut |list| {
             let ty = self.builder.ty(list).row();
@@ -32,9 +33,13 @@ impl<'a> Lowerer<'a> {
                 rows.parameters.push(self.builder.parameter(ty));
                 rows.parameters[rows.parameters.len() - 1]
             });
-            self.builder.ceilings.lower(parameter, self.builder.ceilings.of(list));
+            self.builder
+                .ceilings
+                .lower(parameter, self.builder.ceilings.of(list));
             match self.builder.fact(list) {
-                Fact::Constant(word) if ty.depth == 0 => return self.builder.constant(ty.scalar, word),
+                Fact::Constant(word) if ty.depth == 0 => {
+                    return self.builder.constant(ty.scalar, word);
+                }
                 Fact::Compact if ty.depth == 0 => {}
                 fact => self.builder.learn(parameter, fact),
             }
@@ -42,8 +47,8 @@ impl<'a> Lowerer<'a> {
         })
     }
 
-    /// Runs `body` on each row of `columns`. A column that passes through unchanged stays the same variable,
-    /// and so keeps its own label.
+    /// Runs `body` on each row of `columns`. A column that passes through unchanged stays the same
+    /// variable, and so keeps its own label.
     pub fn map_columns(
         &mut self,
         columns: &Term<'a>,
@@ -52,16 +57,38 @@ impl<'a> Lowerer<'a> {
         let mut rows = Rows::default();
         self.builder.open();
         let row = self.row_of(columns, &mut rows);
-        let mut lists: HashMap<Var, Var> = row.columns().into_iter().zip(columns.columns()).collect();
+        let mut lists: HashMap<Var, Var> =
+            row.columns().into_iter().zip(columns.columns()).collect();
         let result = body(self, row).and_then(|result| self.settle(result));
         let statements = self.builder.close();
         let result = result?;
 
-        let yields = distinct(result.columns().into_iter().filter(|var| !lists.contains_key(var)));
-        let types: Vec<_> = yields.iter().map(|&var| self.builder.ty(var).list()).collect();
-        let body = Block { parameters: rows.parameters, statements, yields: yields.clone() };
-        for (list, row) in
-            self.builder.emit(Op::Map { lists: rows.lists, body }, types).into_iter().zip(yields)
+        let yields = distinct(
+            result
+                .columns()
+                .into_iter()
+                .filter(|var| !lists.contains_key(var)),
+        );
+        let types: Vec<_> = yields
+            .iter()
+            .map(|&var| self.builder.ty(var).list())
+            .collect();
+        let body = Block {
+            parameters: rows.parameters,
+            statements,
+            yields: yields.clone(),
+        };
+        for (list, row) in self
+            .builder
+            .emit(
+                Op::Map {
+                    lists: rows.lists,
+                    body,
+                },
+                types,
+            )
+            .into_iter()
+            .zip(yields)
         {
             self.builder.inherit(list, row);
             lists.insert(row, list);
@@ -79,13 +106,19 @@ impl<'a> Lowerer<'a> {
             return Ok(list.clone());
         }
         let mapped = self.map_columns(&slots(list), body)?;
-        Ok(List { table: list.table, ..self.of_slots(mapped)? })
+        Ok(List {
+            table: list.table,
+            ..self.of_slots(mapped)?
+        })
     }
 
     fn of_slots(&mut self, columns: Term<'a>) -> Lowered<List<'a>> {
         match columns {
             Term::Optional(present, row) => Ok(List::new(present, *row)),
-            other => self.fail(format!("expected an optional, found `{}`", self.type_of(&other))),
+            other => self.fail(format!(
+                "expected an optional, found `{}`",
+                self.type_of(&other)
+            )),
         }
     }
 
@@ -96,10 +129,18 @@ impl<'a> Lowerer<'a> {
         body: impl FnOnce(&mut Self, Term<'a>) -> Lowered<Term<'a>>,
     ) -> Lowered<List<'a>> {
         let mapped = self.map_slots(list, |this, slot| {
-            let Term::Optional(present, row) = slot else { return Ok(slot) };
-            Ok(Term::optional(present, this.guarded(present, |this| body(this, *row))?))
+            let Term::Optional(present, row) = slot else {
+                return Ok(slot);
+            };
+            Ok(Term::optional(
+                present,
+                this.guarded(present, |this| body(this, *row))?,
+            ))
         })?;
-        Ok(List { table: false, ..mapped })
+        Ok(List {
+            table: false,
+            ..mapped
+        })
     }
 
     /// A list with all of these rows, whose leaves are lists as long as `spine`.
@@ -107,7 +148,9 @@ impl<'a> Lowerer<'a> {
         let present = match self.builder.known(spine) {
             Some(1) if self.builder.scalar(spine) == Scalar::Bool => spine,
             _ => self
-                .map_columns(&Term::Scalar(spine), |this, _| Ok(Term::Scalar(this.builder.flag(true))))?
+                .map_columns(&Term::Scalar(spine), |this, _| {
+                    Ok(Term::Scalar(this.builder.flag(true)))
+                })?
                 .columns()[0],
         };
         Ok(List::new(present, row))
@@ -118,8 +161,14 @@ impl<'a> Lowerer<'a> {
         let set = self.builder.flag(true);
         let present = self.builder.list(vec![set; items.len()]);
         let cells: Vec<_> = items.iter().map(Term::columns).collect();
-        let column = |column: usize| self.builder.list(cells.iter().map(|row| row[column]).collect());
-        List::new(present, items[0].with_columns((0..cells[0].len()).map(column)))
+        let column = |column: usize| {
+            self.builder
+                .list(cells.iter().map(|row| row[column]).collect())
+        };
+        List::new(
+            present,
+            items[0].with_columns((0..cells[0].len()).map(column)),
+        )
     }
 
     /// The place of each slot: 0, 1, 2, ...
@@ -130,7 +179,12 @@ impl<'a> Lowerer<'a> {
 
     /// The same rows, in the first slots. It takes a sort, which is secret if the flags are.
     pub fn compact(&mut self, list: List<'a>) -> Lowered<List<'a>> {
-        if list.is_untyped() || matches!(self.builder.fact(list.present), Fact::Constant(_) | Fact::Compact) {
+        if list.is_untyped()
+            || matches!(
+                self.builder.fact(list.present),
+                Fact::Constant(_) | Fact::Compact
+            )
+        {
             return Ok(list);
         }
         let absent = self.map_columns(&Term::Scalar(list.present), |this, flag| this.not(flag))?;
@@ -139,16 +193,25 @@ impl<'a> Lowerer<'a> {
         Ok(sorted)
     }
 
-    /// Sorts the slots by `keys`, which are lists beside them. If `grouped`, every leaf gets a level deeper.
-    pub fn rearrange(&mut self, list: &List<'a>, mut keys: Vec<Var>, grouped: bool) -> Lowered<List<'a>> {
+    /// Sorts the slots by `keys`, which are lists beside them. If `grouped`, every leaf gets a
+    /// level deeper.
+    pub fn rearrange(
+        &mut self,
+        list: &List<'a>,
+        mut keys: Vec<Var>,
+        grouped: bool,
+    ) -> Lowered<List<'a>> {
         if keys.is_empty() {
             keys.push(self.dense(list.present, Term::UNIT)?.present);
         }
-        // Only scalars can be moved under secret keys. A row's own lists are fetched by its place afterwards.
-        let (mut flat, nested): (Vec<_>, Vec<_>) =
-            distinct(list.columns()).into_iter().partition(|&column| self.builder.ty(column).depth == 1);
-        // A column of one constant is the same in any order, so it stays. Through the sort it would become as secret
-        // as the keys, and no `declassify` would release it, since its rows are folded to the constant.
+        // Only scalars can be moved under secret keys. A row's own lists are fetched by its place
+        // afterwards.
+        let (mut flat, nested): (Vec<_>, Vec<_>) = distinct(list.columns())
+            .into_iter()
+            .partition(|&column| self.builder.ty(column).depth == 1);
+        // A column of one constant is the same in any order, so it stays. Through the sort it would
+        // become as secret as the keys, and no `declassify` would release it, since its rows are
+        // folded to the constant.
         if !grouped {
             flat.retain(|&column| self.builder.known(column).is_none());
         }
@@ -159,9 +222,21 @@ impl<'a> Lowerer<'a> {
         let lists = distinct(flat.into_iter().chain(places));
         let types: Vec<_> = lists.iter().map(|&list| self.builder.ty(list)).collect();
         let results = if grouped {
-            self.builder.emit(Op::Group { keys, lists: lists.clone() }, types.into_iter().map(|ty| ty.list()))
+            self.builder.emit(
+                Op::Group {
+                    keys,
+                    lists: lists.clone(),
+                },
+                types.into_iter().map(|ty| ty.list()),
+            )
         } else {
-            self.builder.emit(Op::Sort { keys, lists: lists.clone() }, types)
+            self.builder.emit(
+                Op::Sort {
+                    keys,
+                    lists: lists.clone(),
+                },
+                types,
+            )
         };
         let mut moved: HashMap<Var, Var> = lists.into_iter().zip(results).collect();
         if let Some(places) = places.map(|places| moved[&places]) {
@@ -170,7 +245,9 @@ impl<'a> Lowerer<'a> {
             }
         }
         Ok(list.substitute(&mut |column| {
-            let Some(&result) = moved.get(&column) else { return column };
+            let Some(&result) = moved.get(&column) else {
+                return column;
+            };
             self.builder.inherit(result, column);
             result
         }))
@@ -194,28 +271,44 @@ impl<'a> Lowerer<'a> {
     /// The rows of the rows, which must be lists.
     pub fn flatten(&mut self, list: &List<'a>) -> Lowered<List<'a>> {
         let inner = self.map_columns(&slots(list), |this, slot| {
-            let Term::Optional(outer, row) = slot else { return Ok(slot) };
+            let Term::Optional(outer, row) = slot else {
+                return Ok(slot);
+            };
             let inner = this.as_list(*row)?;
-            this.map_slots(&inner, |this, slot| Ok(this.only_if(outer, slot))).map(Term::List)
+            this.map_slots(&inner, |this, slot| Ok(this.only_if(outer, slot)))
+                .map(Term::List)
         })?;
         let flat = self.as_list(inner)?.substitute(&mut |column| {
-            let flat = self.builder.single(Op::Flatten(column), self.builder.ty(column).row());
+            let flat = self
+                .builder
+                .single(Op::Flatten(column), self.builder.ty(column).row());
             self.builder.inherit(flat, column);
             flat
         });
-        Ok(List { table: false, ..flat })
+        Ok(List {
+            table: false,
+            ..flat
+        })
     }
 
     /// An optional that is absent unless `condition` holds too.
     pub fn only_if(&mut self, condition: Var, optional: Term<'a>) -> Term<'a> {
         match optional {
-            Term::Optional(present, value) => Term::Optional(self.builder.and(condition, present), value),
+            Term::Optional(present, value) => {
+                Term::Optional(self.builder.and(condition, present), value)
+            }
             other => other,
         }
     }
 
-    /// Chooses between lists of one type slot by slot, so the result has as many slots as the longer.
-    pub fn choose_list(&mut self, condition: Var, then: List<'a>, otherwise: List<'a>) -> Lowered<List<'a>> {
+    /// Chooses between lists of one type slot by slot, so the result has as many slots as the
+    /// longer.
+    pub fn choose_list(
+        &mut self,
+        condition: Var,
+        then: List<'a>,
+        otherwise: List<'a>,
+    ) -> Lowered<List<'a>> {
         match self.builder.known(condition) {
             _ if then.is_untyped() || then.columns() == otherwise.columns() => return Ok(then),
             Some(word) => return Ok(if word == 0 { otherwise } else { then }),
@@ -230,23 +323,38 @@ impl<'a> Lowerer<'a> {
             let longest = self.builder.select(shorter, second, first);
             let places = self.builder.range(longest);
             self.map_columns(&Term::Scalar(places), |this, place| {
-                Ok(Term::Tuple([&then, &otherwise].map(|list| this.slot_at(list, place.columns()[0])).into()))
+                Ok(Term::Tuple(
+                    [&then, &otherwise]
+                        .map(|list| this.slot_at(list, place.columns()[0]))
+                        .into(),
+                ))
             })?
         };
         let chosen = self.map_columns(&both, |this, both| {
-            let [then, otherwise] = ["0", "1"].map(|arm| both.field(arm).cloned().unwrap_or(Term::Unknown));
+            let [then, otherwise] =
+                ["0", "1"].map(|arm| both.field(arm).cloned().unwrap_or(Term::Unknown));
             this.choose(condition, then, otherwise)
         })?;
-        Ok(List { table: then.table, ..self.of_slots(chosen)? })
+        Ok(List {
+            table: then.table,
+            ..self.of_slots(chosen)?
+        })
     }
 
     /// [`Op::Reach`], on all the slots of two lists that lie side by side.
-    pub fn reach(&mut self, keys: &List<'a>, amounts: &List<'a>, wanted: Term<'a>) -> Lowered<Term<'a>> {
+    pub fn reach(
+        &mut self,
+        keys: &List<'a>,
+        amounts: &List<'a>,
+        wanted: Term<'a>,
+    ) -> Lowered<Term<'a>> {
         let keys = match *keys.row {
             Term::Scalar(keys) if matches!(self.builder.scalar(keys), Scalar::Unsigned(_)) => keys,
             _ => {
-                return self
-                    .fail_with("this key is not an unsigned integer", "use `sort_by` and `running_totals`");
+                return self.fail_with(
+                    "this key is not an unsigned integer",
+                    "use `sort_by` and `running_totals`",
+                );
             }
         };
         let amounts = match *amounts.row {
@@ -254,15 +362,28 @@ impl<'a> Lowerer<'a> {
             _ => return self.fail("this amount is not an integer"),
         };
         let wanted = self.as_integer(wanted)?;
-        let reach = Op::Reach { keys, amounts, wanted };
-        Ok(Term::Scalar(self.builder.of_scalar(reach, self.builder.scalar(keys))))
+        let reach = Op::Reach {
+            keys,
+            amounts,
+            wanted,
+        };
+        Ok(Term::Scalar(
+            self.builder.of_scalar(reach, self.builder.scalar(keys)),
+        ))
     }
 
-    /// Combines a dense list's rows by an associative function: into one row, or if `running`, into a list's.
+    /// Combines a dense list's rows by an associative function: into one row, or if `running`, into
+    /// a list's.
     ///
-    /// A key is often a field of its row too, and should not be carried twice. So columns that start out as one
-    /// variable are assumed to stay equal, and are parted only when the body is seen to part them.
-    pub fn combine(&mut self, list: &List<'a>, function: &Term<'a>, running: bool) -> Lowered<Term<'a>> {
+    /// A key is often a field of its row too, and should not be carried twice. So columns that
+    /// start out as one variable are assumed to stay equal, and are parted only when the body is
+    /// seen to part them.
+    pub fn combine(
+        &mut self,
+        list: &List<'a>,
+        function: &Term<'a>,
+        running: bool,
+    ) -> Lowered<Term<'a>> {
         if list.is_untyped() || self.type_of(&list.row).has_list() {
             return self.fail(format!(
                 "rows of `{}` cannot be combined: they must be of a fixed size",
@@ -279,29 +400,60 @@ impl<'a> Lowerer<'a> {
                 continue;
             }
             let pick = |vars: &[Var]| carried.iter().map(|&place| vars[place]).collect::<Vec<_>>();
-            let (lists, body) = (pick(&columns), Block { yields: pick(&body.yields), ..body });
+            let (lists, body) = (
+                pick(&columns),
+                Block {
+                    yields: pick(&body.yields),
+                    ..body
+                },
+            );
             let types: Vec<_> = lists.iter().map(|&list| self.builder.ty(list)).collect();
             let results = if running {
                 self.builder.emit(Op::Scan { lists, body }, types)
             } else {
-                self.builder.emit(Op::Reduce { lists, body }, types.into_iter().map(|ty| ty.row()))
+                self.builder.emit(
+                    Op::Reduce { lists, body },
+                    types.into_iter().map(|ty| ty.row()),
+                )
             };
             return Ok(list.row.with_columns(spread(&leaders, &results)));
         }
     }
 
-    /// The body of a combination, with parameters for the leading columns only, but a yield for every column.
-    fn combiner(&mut self, list: &List<'a>, function: &Term<'a>, leaders: &[usize]) -> Lowered<Block> {
+    /// The body of a combination, with parameters for the leading columns only, but a yield for
+    /// every column.
+    fn combiner(
+        &mut self,
+        list: &List<'a>,
+        function: &Term<'a>,
+        leaders: &[usize],
+    ) -> Lowered<Block> {
         let (columns, carried) = (list.row.columns(), distinct(leaders.iter().copied()));
         self.builder.open();
-        let types: Vec<_> = carried.iter().map(|&place| self.builder.ty(columns[place]).row()).collect();
-        let sides = [(); 2].map(|()| types.iter().map(|&ty| self.builder.parameter(ty)).collect::<Vec<_>>());
-        let rows = sides.iter().map(|side| list.row.with_columns(spread(leaders, side))).collect();
+        let types: Vec<_> = carried
+            .iter()
+            .map(|&place| self.builder.ty(columns[place]).row())
+            .collect();
+        let sides = [(); 2].map(|()| {
+            types
+                .iter()
+                .map(|&ty| self.builder.parameter(ty))
+                .collect::<Vec<_>>()
+        });
+        let rows = sides
+            .iter()
+            .map(|side| list.row.with_columns(spread(leaders, side)))
+            .collect();
         let ty = self.type_of(&list.row);
-        let result =
-            self.call(function, rows).and_then(|row| self.conform(row, &ty, super::types::Meeting::Assigned));
+        let result = self
+            .call(function, rows)
+            .and_then(|row| self.conform(row, &ty, super::types::Meeting::Assigned));
         let statements = self.builder.close();
-        Ok(Block { parameters: sides.concat(), statements, yields: result?.columns() })
+        Ok(Block {
+            parameters: sides.concat(),
+            statements,
+            yields: result?.columns(),
+        })
     }
 }
 
@@ -312,12 +464,19 @@ pub fn slots<'a>(list: &List<'a>) -> Term<'a> {
 /// For each item, the place of the first that equals it.
 fn first_places<T: std::hash::Hash + Eq>(items: &[T]) -> Vec<usize> {
     let mut firsts = HashMap::new();
-    items.iter().enumerate().map(|(place, item)| *firsts.entry(item).or_insert(place)).collect()
+    items
+        .iter()
+        .enumerate()
+        .map(|(place, item)| *firsts.entry(item).or_insert(place))
+        .collect()
 }
 
 fn distinct<T: std::hash::Hash + Eq + Copy>(items: impl IntoIterator<Item = T>) -> Vec<T> {
     let mut seen = std::collections::HashSet::new();
-    items.into_iter().filter(|&item| seen.insert(item)).collect()
+    items
+        .into_iter()
+        .filter(|&item| seen.insert(item))
+        .collect()
 }
 
 /// Gives each column the variable of its leader, where `vars` has one for each distinct leader.

@@ -1,8 +1,9 @@
 //! Type-checks a program and lowers it to its core form, in one pass.
 //!
-//! The pass runs the program symbolically. A value is a [`term::Term`], with core variables for leaves; a call
-//! runs the callee's body on its arguments; an `if` runs both arms; a loop's body is run until it is clear what
-//! it carries. So a function is checked at each call, and is generic over types and labels for free.
+//! The pass runs the program symbolically. A value is a [`term::Term`], with core variables for
+//! leaves; a call runs the callee's body on its arguments; an `if` runs both arms; a loop's body is
+//! run until it is clear what it carries. So a function is checked at each call, and is generic
+//! over types and labels for free.
 //!
 //! Inlining can blow up, so everything is counted, and the first limit to be reached ends the pass.
 
@@ -24,7 +25,7 @@ mod term;
 mod types;
 
 use crate::{
-    Diagnostic, File, MAX_ERRORS, STD, Span,
+    Diagnostic, ERRORS_MAX, File, STD, Span,
     interface::Interface,
     ir::{self, Program, Site, Var},
     syntax::{self, Item},
@@ -35,15 +36,15 @@ use std::sync::LazyLock;
 use term::Term;
 
 /// In terms made or looked at.
-const MAX_WORK: usize = 4_000_000;
-const MAX_VARIABLES: usize = 200_000;
+const WORK_MAX: usize = 4_000_000;
+const VARIABLES_MAX: usize = 200_000;
 /// Of expressions within expressions, through calls too.
-const MAX_DEPTH: usize = 256;
+const DEPTH_MAX: usize = 256;
 /// Of maps and loops within each other.
-const MAX_BODIES: usize = 16;
-const MAX_TERM_SIZE: usize = 8_192;
-const MAX_TERM_DEPTH: usize = 24;
-const MAX_ARRAY_LENGTH: usize = 1_024;
+const BODIES_MAX: usize = 16;
+const TERM_SIZE_MAX: usize = 8_192;
+const TERM_DEPTH_MAX: usize = 24;
+const ARRAY_LENGTH_MAX: usize = 1_024;
 
 static STD_ITEMS: LazyLock<Vec<Item>> =
     LazyLock::new(|| syntax::parse(STD, File::Std).expect("the standard library is well formed"));
@@ -53,12 +54,24 @@ pub fn lower(source: &str) -> Result<Program, Vec<Diagnostic>> {
     let items = syntax::parse(source, File::Program)?;
     let mut lowerer = Lowerer::new(&items);
     let lowered = lowerer.program(&items);
-    let Lowerer { interface, state, stages, builder, errors, .. } = lowerer;
+    let Lowerer {
+        interface,
+        state,
+        stages,
+        builder,
+        errors,
+        ..
+    } = lowerer;
     if lowered.is_err() || !errors.is_empty() {
         return Err(errors);
     }
-    let mut program =
-        Program { interface, state, stages, variables: builder.variables, sites: builder.sites };
+    let mut program = Program {
+        interface,
+        state,
+        stages,
+        variables: builder.variables,
+        sites: builder.sites,
+    };
     prune::prune(&mut program);
     Ok(program)
 }
@@ -87,7 +100,7 @@ struct Lowerer<'a> {
     interface: Interface,
     state: Vec<ir::State>,
     /// The variables that hold the state.
-    lasting: Vec<LocalId>,
+    persistent: Vec<LocalId>,
     /// The program's parameters, each with the place of its first word.
     parameters: Vec<(LocalId, usize)>,
     /// Those that have ended.
@@ -102,7 +115,7 @@ impl<'a> Lowerer<'a> {
     fn new(items: &'a [Item]) -> Self {
         let mut errors = Vec::new();
         let globals = Globals::new(items, &STD_ITEMS, &mut errors);
-        errors.truncate(MAX_ERRORS);
+        errors.truncate(ERRORS_MAX);
         Self {
             globals,
             builder: Builder::new(),
@@ -115,7 +128,7 @@ impl<'a> Lowerer<'a> {
             released_type: None,
             interface: outside::blank_interface(),
             state: Vec::new(),
-            lasting: Vec::new(),
+            persistent: Vec::new(),
             parameters: Vec::new(),
             stages: Vec::new(),
             work: 0,
@@ -126,7 +139,10 @@ impl<'a> Lowerer<'a> {
 
     /// Lowers one piece of source, within the limits. Statements and errors are placed at its span.
     fn step<T>(&mut self, span: Span, body: impl FnOnce(&mut Self) -> Lowered<T>) -> Lowered<T> {
-        let site = self.builder.site_id(Site { span, caller: self.frame.caller });
+        let site = self.builder.site_id(Site {
+            span,
+            caller: self.frame.caller,
+        });
         let outer = std::mem::replace(&mut self.builder.site, site);
         self.depth += 1;
         let result = self.admit(1, 0).and_then(|()| body(self));
@@ -140,14 +156,17 @@ impl<'a> Lowerer<'a> {
         self.work = self.work.saturating_add(size);
         let (message, help) = if self.exhausted {
             return Err(Failed);
-        } else if size > MAX_TERM_SIZE || depth > MAX_TERM_DEPTH {
-            ("this value has too many parts", "keep many things in a list, not in fixed arrays or tuples")
-        } else if self.depth > MAX_DEPTH || self.builder.level() > MAX_BODIES {
+        } else if size > TERM_SIZE_MAX || depth > TERM_DEPTH_MAX {
+            (
+                "this value has too many parts",
+                "keep many things in a list, not in fixed arrays or tuples",
+            )
+        } else if self.depth > DEPTH_MAX || self.builder.level() > BODIES_MAX {
             (
                 "this is nested too deeply",
                 "a function, a constant or a type cannot be defined in terms of itself",
             )
-        } else if self.work > MAX_WORK || self.builder.variables.len() > MAX_VARIABLES {
+        } else if self.work > WORK_MAX || self.builder.variables.len() > VARIABLES_MAX {
             (
                 "the program is too large once its calls are inlined",
                 "loop over a range, which unlike an array is not unrolled",
@@ -164,11 +183,16 @@ impl<'a> Lowerer<'a> {
         self.builder.sites[self.builder.site.0 as usize].span
     }
 
-    /// An error at the piece of source being lowered, or at the author's call of it if that lies in `std`.
+    /// An error at the piece of source being lowered, or at the author's call of it if that lies in
+    /// `std`.
     fn error(&self, code: &str, message: impl Into<String>) -> Diagnostic {
         let site = |site: ir::SiteId| &self.builder.sites[site.0 as usize];
-        let chain = std::iter::successors(Some(site(self.builder.site)), |inner| inner.caller.map(site));
-        let mut authored = chain.map(|site| site.span).filter(|span| span.is_authored());
+        let chain = std::iter::successors(Some(site(self.builder.site)), |inner| {
+            inner.caller.map(site)
+        });
+        let mut authored = chain
+            .map(|site| site.span)
+            .filter(|span| span.is_authored());
         let error = Diagnostic::new(code, authored.next().unwrap_or_default(), message);
         match authored.next() {
             Some(call) if call != error.primary.span => error.related(call, "in this call"),
@@ -177,10 +201,15 @@ impl<'a> Lowerer<'a> {
     }
 
     fn report(&mut self, error: Diagnostic) -> Failed {
-        if !self.exhausted && self.errors.iter().all(|earlier| earlier.primary != error.primary) {
+        if !self.exhausted
+            && self
+                .errors
+                .iter()
+                .all(|earlier| earlier.primary != error.primary)
+        {
             self.errors.push(error);
         }
-        self.exhausted |= self.errors.len() >= MAX_ERRORS;
+        self.exhausted |= self.errors.len() >= ERRORS_MAX;
         Failed
     }
 

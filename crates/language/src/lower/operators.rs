@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// A bound may come from a bidder, who must not be able to make the committee loop for ever.
-const MAX_RANGE: u64 = 4_096;
+const RANGE_MAX: u64 = 4_096;
 
 impl<'a> Lowerer<'a> {
     pub fn infix(
@@ -28,7 +28,9 @@ impl<'a> Lowerer<'a> {
             } else {
                 (self.builder.not(left), Binary::Or)
             };
-            let right = self.fork(matters, |this| this.scalar(right, Scalar::Bool), |_| Ok(()))?.0;
+            let right = self
+                .fork(matters, |this| this.scalar(right, Scalar::Bool), |_| Ok(()))?
+                .0;
             return Ok(Term::Scalar(self.builder.binary(binary, left, right)));
         }
         let (left, right) = (self.expression(left), self.expression(right));
@@ -41,10 +43,19 @@ impl<'a> Lowerer<'a> {
             _ => self.less(right, left)?,
         };
         let denied = matches!(operator, Infix::Unequal | Infix::AtLeast | Infix::AtMost);
-        Ok(Term::Scalar(if denied { self.builder.not(holds) } else { holds }))
+        Ok(Term::Scalar(if denied {
+            self.builder.not(holds)
+        } else {
+            holds
+        }))
     }
 
-    pub fn arithmetic(&mut self, binary: Binary, left: Term<'a>, right: Term<'a>) -> Lowered<Term<'a>> {
+    pub fn arithmetic(
+        &mut self,
+        binary: Binary,
+        left: Term<'a>,
+        right: Term<'a>,
+    ) -> Lowered<Term<'a>> {
         if let (Term::Literal(left), Term::Literal(right)) = (&left, &right) {
             return self.literal(exactly(binary, *left, *right));
         }
@@ -53,10 +64,17 @@ impl<'a> Lowerer<'a> {
         } else {
             let logical = matches!(binary, Binary::And | Binary::Or | Binary::Xor);
             match self.common_type(&[&left, &right])?.settled() {
-                Type::Scalar(scalar) if scalar.is_integer() || logical && scalar == Scalar::Bool => {
-                    (self.as_scalar(left, scalar)?, self.as_scalar(right, scalar)?)
+                Type::Scalar(scalar)
+                    if scalar.is_integer() || logical && scalar == Scalar::Bool =>
+                {
+                    (
+                        self.as_scalar(left, scalar)?,
+                        self.as_scalar(right, scalar)?,
+                    )
                 }
-                other => return self.fail(format!("`{}` does not apply to `{other}`", binary.symbol())),
+                other => {
+                    return self.fail(format!("`{}` does not apply to `{other}`", binary.symbol()));
+                }
             }
         };
         Ok(Term::Scalar(self.builder.binary(binary, left, right)))
@@ -87,14 +105,19 @@ impl<'a> Lowerer<'a> {
             Term::Scalar(var) if self.builder.scalar(var).is_signed() => {
                 self.arithmetic(Binary::Subtract, Term::Literal(0), value)
             }
-            other => self.fail(format!("`-` takes a signed integer, not `{}`", self.type_of(&other))),
+            other => self.fail(format!(
+                "`-` takes a signed integer, not `{}`",
+                self.type_of(&other)
+            )),
         }
     }
 
     pub fn cast(&mut self, value: &'a Expression, to: &'a syntax::Type) -> Lowered<Term<'a>> {
         let (value, to) = (self.expression(value)?, self.resolve(to)?);
         match (self.type_of(&value).settled(), &to) {
-            (Type::Scalar(from), Type::Scalar(scalar)) if from != Scalar::Party && scalar.is_integer() => {
+            (Type::Scalar(from), Type::Scalar(scalar))
+                if from != Scalar::Party && scalar.is_integer() =>
+            {
                 self.coerce(value, &to)
             }
             (from, _) => self.fail(format!(
@@ -113,47 +136,68 @@ impl<'a> Lowerer<'a> {
     }
 
     fn less(&mut self, left: Term<'a>, right: Term<'a>) -> Lowered<Var> {
-        self.key_pairs(left, right).map(|pairs| self.builder.less(pairs))
+        self.key_pairs(left, right)
+            .map(|pairs| self.builder.less(pairs))
     }
 
     fn key_pairs(&mut self, left: Term<'a>, right: Term<'a>) -> Lowered<Vec<(Var, Var)>> {
         let ty = self.common_type(&[&left, &right])?.settled();
         let (left, right) = (self.coerce(left, &ty)?, self.coerce(right, &ty)?);
-        Ok(self.key(left)?.columns().into_iter().zip(self.key(right)?.columns()).collect())
+        Ok(self
+            .key(left)?
+            .columns()
+            .into_iter()
+            .zip(self.key(right)?.columns())
+            .collect())
     }
 
-    /// A term whose columns, the first deciding, order values as the language does: `None` after all others.
+    /// A term whose columns, the first deciding, order values as the language does: `None` after
+    /// all others.
     pub fn key(&mut self, value: Term<'a>) -> Lowered<Term<'a>> {
         match value {
             Term::Optional(present, value) => {
                 let key = self.key(*value)?;
-                Ok(Term::Tuple(vec![Term::Scalar(self.builder.not(present)), self.canonical(key, present)?]))
+                Ok(Term::Tuple(vec![
+                    Term::Scalar(self.builder.not(present)),
+                    self.canonical(key, present)?,
+                ]))
             }
-            Term::List(_) => {
-                self.fail_with("lists cannot be compared", "compare their rows, with `zip` and `all`")
-            }
+            Term::List(_) => self.fail_with(
+                "lists cannot be compared",
+                "compare their rows, with `zip` and `all`",
+            ),
             other => other.try_map_parts(|part| self.key(part)),
         }
     }
 
     fn range(&mut self, start: Term<'a>, end: Term<'a>) -> Lowered<Term<'a>> {
         let ty = self.common_type(&[&start, &end])?.settled();
-        let [start, end] =
-            [start, end].map(|bound| self.coerce(bound, &ty).and_then(|bound| self.as_unsigned(bound)));
+        let [start, end] = [start, end].map(|bound| {
+            self.coerce(bound, &ty)
+                .and_then(|bound| self.as_unsigned(bound))
+        });
         let (start, end) = (start?, end?);
         let count = self.builder.binary(Binary::SaturatingSubtract, end, start);
-        if self.builder.ceilings.of(count).min(self.builder.ceilings.gap(start, end)) > MAX_RANGE {
+        if self
+            .builder
+            .ceilings
+            .of(count)
+            .min(self.builder.ceilings.gap(start, end))
+            > RANGE_MAX
+        {
             return self.fail_with(
-                format!("a range holds at most {MAX_RANGE} numbers, and this one may hold more"),
+                format!("a range holds at most {RANGE_MAX} numbers, and this one may hold more"),
                 format!(
-                    "say where it stops, as in `0..min(n, {MAX_RANGE})`; or number a list with `enumerate`"
+                    "say where it stops, as in `0..min(n, {RANGE_MAX})`; or number a list with `enumerate`"
                 ),
             );
         }
         let count = self.builder.cast(count, Scalar::COUNT);
         let steps = self.builder.range(count);
         let numbers = self.map_columns(&Term::Scalar(steps), |this, step| {
-            let step = this.builder.cast(step.columns()[0], this.builder.scalar(start));
+            let step = this
+                .builder
+                .cast(step.columns()[0], this.builder.scalar(start));
             Ok(Term::Scalar(this.builder.binary(Binary::Add, start, step)))
         })?;
         self.dense(steps, numbers).map(Term::List)

@@ -1,4 +1,5 @@
-//! Where a program meets the outside: its committee, roles, parameters, stages, state, inputs and outputs.
+//! Where a program meets the outside: its committee, roles, parameters, stages, state, inputs and
+//! outputs.
 
 use super::{
     Failed, Lowered, Lowerer,
@@ -10,15 +11,18 @@ use super::{
 };
 use crate::{
     Span,
-    interface::{self, Field, Giver, Interface, Role, Shape},
+    interface::{self, Field, Interface, Role, SenderRole, Shape},
     ir::{self, Label, Op, Principal, Var},
     scalar::Scalar,
-    syntax::{self, Declaration, Expression, Item, Name, PrincipalKind, Statement, StatementKind, TypeKind},
+    syntax::{
+        self, Declaration, Expression, Item, Name, PrincipalKind, Statement, StatementKind,
+        TypeKind,
+    },
 };
 use bulkhead_primitives::{Committee, Party};
 
 /// Of roles, of stages, of inputs and of outputs.
-const MAX_OF_A_KIND: usize = 64;
+const ITEMS_OF_A_KIND_MAX: usize = 64;
 
 /// The fields that every bid in a list gains.
 const RESERVED_FIELDS: [&str; 2] = ["sender", "slot"];
@@ -42,8 +46,16 @@ impl<'a> Lowerer<'a> {
         let (mut programs, mut committees) = (Vec::new(), Vec::new());
         for item in items {
             match item {
-                Item::Program { name, parameters, body } => programs.push((name, parameters, body)),
-                Item::Committee { size, tolerated, span } => committees.push((*size, *tolerated, *span)),
+                Item::Program {
+                    name,
+                    parameters,
+                    body,
+                } => programs.push((name, parameters, body)),
+                Item::Committee {
+                    size,
+                    tolerated,
+                    span,
+                } => committees.push((*size, *tolerated, *span)),
                 Item::Role { name, family } => {
                     self.step(name.span, |this| this.declare_role(name, *family))?
                 }
@@ -51,15 +63,22 @@ impl<'a> Lowerer<'a> {
             }
         }
         let [(name, parameters, body)] = programs[..] else {
-            let span = programs.get(1).map_or(Span::default(), |second| second.0.span);
-            return self
-                .step(span, |this| this.fail("a file must have exactly one `program name(..) { .. }`"));
+            let span = programs
+                .get(1)
+                .map_or(Span::default(), |second| second.0.span);
+            return self.step(span, |this| {
+                this.fail("a file must have exactly one `program name(..) { .. }`")
+            });
         };
         self.interface.name = name.node.clone();
-        let declared =
-            self.step(committees.last().map_or(name.span, |last| last.2), |this| this.committee(&committees));
+        let declared = self.step(committees.last().map_or(name.span, |last| last.2), |this| {
+            this.committee(&committees)
+        });
         let bound = self.step(name.span, |this| this.bind_parameters(parameters));
-        let lowered = body.iter().map(|statement| self.top_statement(statement)).fold(Ok(()), Result::and);
+        let lowered = body
+            .iter()
+            .map(|statement| self.top_statement(statement))
+            .fold(Ok(()), Result::and);
         declared.and(bound).and(lowered)?;
         self.keep_state()?;
         self.current_stage();
@@ -82,30 +101,53 @@ impl<'a> Lowerer<'a> {
     }
 
     fn declare_role(&mut self, name: &Name, family: bool) -> Lowered<()> {
-        if !name.node.starts_with(|first: char| first.is_ascii_uppercase())
+        if !name
+            .node
+            .starts_with(|first: char| first.is_ascii_uppercase())
             || name.node.eq_ignore_ascii_case("operator")
         {
             return self.fail("a role's name begins with a capital letter, and is not `Operator`");
         }
-        self.fresh("role", name, self.interface.roles.iter().map(|role| role.name.clone()).collect())?;
-        self.interface.roles.push(Role { name: name.node.clone(), family });
+        self.fresh(
+            "role",
+            name,
+            self.interface
+                .roles
+                .iter()
+                .map(|role| role.name.clone())
+                .collect(),
+        )?;
+        self.interface.roles.push(Role {
+            name: name.node.clone(),
+            family,
+        });
         Ok(())
     }
 
-    /// Checks that there is room for one more of a kind, under this name. Names become file names, so case does
-    /// not tell them apart.
+    /// Checks that there is room for one more of a kind, under this name. Names become file names,
+    /// so case does not tell them apart.
     fn fresh(&mut self, kind: &str, name: &Name, taken: Vec<String>) -> Lowered<()> {
-        self.step(name.span, |this| match taken.iter().find(|taken| taken.eq_ignore_ascii_case(&name.node)) {
-            Some(taken) => this.fail(format!("the {kind} name `{taken}` is taken")),
-            None if taken.len() >= MAX_OF_A_KIND => {
-                this.fail(format!("a program has at most {MAX_OF_A_KIND} {kind}s"))
+        self.step(name.span, |this| {
+            match taken
+                .iter()
+                .find(|taken| taken.eq_ignore_ascii_case(&name.node))
+            {
+                Some(taken) => this.fail(format!("the {kind} name `{taken}` is taken")),
+                None if taken.len() >= ITEMS_OF_A_KIND_MAX => this.fail(format!(
+                    "a program has at most {ITEMS_OF_A_KIND_MAX} {kind}s"
+                )),
+                None => Ok(()),
             }
-            None => Ok(()),
         })
     }
 
     pub fn role(&mut self, name: &Name) -> Lowered<u8> {
-        match self.interface.roles.iter().position(|role| role.name == name.node) {
+        match self
+            .interface
+            .roles
+            .iter()
+            .position(|role| role.name == name.node)
+        {
             Some(role) => Ok(role as u8),
             None => self.step(name.span, |this| this.undefined("role", &name.node)),
         }
@@ -126,15 +168,28 @@ impl<'a> Lowerer<'a> {
         bound
     }
 
-    fn parameter(&mut self, name: &Name, written: &'a syntax::Type, first_word: usize) -> Lowered<Term<'a>> {
+    fn parameter(
+        &mut self,
+        name: &Name,
+        written: &'a syntax::Type,
+        first_word: usize,
+    ) -> Lowered<Term<'a>> {
         self.fresh(
             "parameter",
             name,
-            self.interface.parameters.iter().map(|field| field.name.clone()).collect(),
+            self.interface
+                .parameters
+                .iter()
+                .map(|field| field.name.clone())
+                .collect(),
         )?;
         let (ty, shape) = match &written.node {
             TypeKind::Named(role)
-                if let Some(role) = self.interface.roles.iter().position(|known| known.name == *role) =>
+                if let Some(role) = self
+                    .interface
+                    .roles
+                    .iter()
+                    .position(|known| known.name == *role) =>
             {
                 (Type::PARTY, Shape::Member(role as u8))
             }
@@ -142,18 +197,26 @@ impl<'a> Lowerer<'a> {
                 .resolve(written)
                 .and_then(|ty| Ok((ty.clone(), self.fixed_shape("a parameter", &ty)?)))?,
         };
-        self.interface.parameters.push(Field { name: name.node.clone(), shape });
+        self.interface.parameters.push(Field {
+            name: name.node.clone(),
+            shape,
+        });
         let mut words = first_word..;
-        Ok(self
-            .build(&ty, 0, &mut |this, ty| this.builder.single(Op::Parameter(words.next().unwrap_or(0)), ty)))
+        Ok(self.build(&ty, 0, &mut |this, ty| {
+            this.builder
+                .single(Op::Parameter(words.next().unwrap_or(0)), ty)
+        }))
     }
 
     fn fixed_shape(&mut self, what: &str, ty: &Type<'a>) -> Lowered<Shape> {
-        match ty.shape().filter(|shape| !ty.has_list() && !shape.columns().is_empty()) {
+        match ty
+            .shape()
+            .filter(|shape| !ty.has_list() && !shape.columns().is_empty())
+        {
             Some(shape) => Ok(shape),
-            None => {
-                self.fail(format!("{what} must hold something, and be of a known, fixed size, unlike `{ty}`"))
-            }
+            None => self.fail(format!(
+                "{what} must hold something, and be of a known, fixed size, unlike `{ty}`"
+            )),
         }
     }
 
@@ -165,11 +228,12 @@ impl<'a> Lowerer<'a> {
             StatementKind::State(declaration, initial) => this.recall(declaration, initial),
             StatementKind::Input(input) => {
                 let bids = this.input(input);
-                this.define(&input.name.node, input.name.span, bids).map(drop)
+                this.define(&input.name.node, input.name.span, bids)
+                    .map(drop)
             }
-            StatementKind::AbortIfEquivocates(names) => {
-                this.givers(names).map(|givers| this.interface.equivocation_aborts.extend(givers))
-            }
+            StatementKind::AbortIfEquivocates(names) => this
+                .senders(names)
+                .map(|senders| this.interface.equivocation_aborts.extend(senders)),
             _ => this.statement(statement),
         })
     }
@@ -196,12 +260,17 @@ impl<'a> Lowerer<'a> {
         let keyed = self.require_state_key();
         let value = self.recalled(declaration, initial);
         self.declare(declaration, value, declaration.pattern.span)?;
-        self.lasting.extend(self.frame.innermost);
+        self.persistent.extend(self.frame.innermost);
         keyed
     }
 
-    fn recalled(&mut self, declaration: &'a Declaration, initial: &'a Expression) -> Lowered<Term<'a>> {
-        let (syntax::PatternKind::Name(name), Some(written)) = (&declaration.pattern.node, &declaration.ty)
+    fn recalled(
+        &mut self,
+        declaration: &'a Declaration,
+        initial: &'a Expression,
+    ) -> Lowered<Term<'a>> {
+        let (syntax::PatternKind::Name(name), Some(written)) =
+            (&declaration.pattern.node, &declaration.ty)
         else {
             return self.fail("state has one name and a type, as in `state total: u32 = 0;`");
         };
@@ -210,79 +279,125 @@ impl<'a> Lowerer<'a> {
         let initial = self.conform(initial, &ty, Meeting::Assigned)?;
         let (first, mut constant) = (self.state.len(), true);
         initial.paths(name, &mut |var, name| match self.builder.known(var) {
-            Some(initial) => self.state.push(ir::State { name, scalar: self.builder.scalar(var), initial }),
+            Some(initial) => self.state.push(ir::State {
+                name,
+                scalar: self.builder.scalar(var),
+                initial,
+            }),
             None => constant = false,
         });
         if !constant {
             return self.fail("state must start from a constant");
         }
         let mut places = first..;
-        Ok(self
-            .build(&ty, 0, &mut |this, ty| this.builder.single(Op::Recall(places.next().unwrap_or(0)), ty)))
+        Ok(self.build(&ty, 0, &mut |this, ty| {
+            this.builder
+                .single(Op::Recall(places.next().unwrap_or(0)), ty)
+        }))
     }
 
     fn keep_state(&mut self) -> Lowered<()> {
         let mut places = 0..;
-        for local in self.lasting.clone() {
+        for local in self.persistent.clone() {
             let columns = self.read(local)?.columns();
             self.step(self.locals[local].assigned_at, |this| {
                 columns
                     .into_iter()
                     .zip(&mut places)
-                    .for_each(|(value, state)| drop(this.builder.emit(Op::Keep { state, value }, [])));
+                    .for_each(|(value, state)| {
+                        drop(this.builder.emit(Op::Keep { state, value }, []))
+                    });
                 Ok(())
             })?;
         }
         Ok(())
     }
 
-    fn givers(&mut self, names: &[Name]) -> Lowered<Vec<Giver>> {
-        let giver = |name: &Name| match self.local(&name.node) {
-            None => self.role(name).map(Giver::Role),
-            Some(local) => match self.parameters.iter().find(|parameter| parameter.0 == local) {
+    fn senders(&mut self, names: &[Name]) -> Lowered<Vec<SenderRole>> {
+        let sender = |name: &Name| match self.local(&name.node) {
+            None => self.role(name).map(SenderRole::Role),
+            Some(local) => match self
+                .parameters
+                .iter()
+                .find(|parameter| parameter.0 == local)
+            {
                 Some(&(_, word)) if self.type_of(&self.read(local)?) == Type::PARTY => {
-                    Ok(Giver::Parameter(word))
+                    Ok(SenderRole::Parameter(word))
                 }
                 _ => self.step(name.span, |this| {
                     this.fail("expected a role, or a party that is a parameter of the program")
                 }),
             },
         };
-        names.iter().map(giver).collect()
+        names.iter().map(sender).collect()
     }
 
     /// How many bids one party may hold for a list.
     fn slots(&mut self, written: Option<&syntax::Spanned<u64>>) -> Lowered<u16> {
-        let Some(written) = written else { return Ok(interface::MAX_SLOTS) };
+        let Some(written) = written else {
+            return Ok(interface::SLOTS_MAX);
+        };
         match u16::try_from(written.node) {
-            Ok(slots @ 1..=interface::MAX_SLOTS) => Ok(slots),
-            _ => self.step(written.span, |this| this.fail("an input has 1 to 256 slots")),
+            Ok(slots @ 1..=interface::SLOTS_MAX) => Ok(slots),
+            _ => self.step(written.span, |this| {
+                this.fail("an input has 1 to 256 slots")
+            }),
         }
     }
 
     fn input(
         &mut self,
-        syntax::Input { name, ty, once, slots, givers, label }: &'a syntax::Input,
+        syntax::Input {
+            name,
+            ty,
+            once,
+            slots,
+            senders,
+            label,
+        }: &'a syntax::Input,
     ) -> Lowered<Term<'a>> {
         let taken = self.interface.inputs.iter().map(|input| input.name.clone());
         self.fresh("input", name, taken.chain(["auctions".into()]).collect())?;
-        let (givers, stage, written) = (self.givers(givers)?, self.current_stage(), self.resolve(ty)?);
+        let (senders, stage, written) = (
+            self.senders(senders)?,
+            self.current_stage(),
+            self.resolve(ty)?,
+        );
         let (bid, slots) = match &written {
-            Type::List(bid) => (bid, if *once { 1 } else { self.slots(slots.as_ref())? }),
+            Type::List(bid) => (
+                bid,
+                if *once {
+                    1
+                } else {
+                    self.slots(slots.as_ref())?
+                },
+            ),
             Type::Optional(_) if let Some(slots) = slots => {
-                return self.step(slots.span, |this| this.fail("an optional has only one slot"));
+                return self.step(slots.span, |this| {
+                    this.fail("an optional has only one slot")
+                });
             }
             Type::Optional(bid) => (bid, 1),
             _ => {
-                let help =
-                    format!("write `{written}?` for one bid from one party, or `[{written}]` for many");
+                let help = format!(
+                    "write `{written}?` for one bid from one party, or `[{written}]` for many"
+                );
                 return self.step(ty.span, |this| {
-                    this.fail_with("a party may stay silent, so an input is an optional or a list", help)
+                    this.fail_with(
+                        "a party may stay silent, so an input is an optional or a list",
+                        help,
+                    )
                 });
             }
         };
         let shape = self.step(ty.span, |this| this.bid_shape(bid))?;
-        let input = interface::Input { name: name.node.clone(), stage, givers, slots, shape };
+        let input = interface::Input {
+            name: name.node.clone(),
+            stage,
+            senders,
+            slots,
+            shape,
+        };
         let single = self.interface.is_single(&input);
         if single != matches!(written, Type::Optional(_)) {
             let help = if single {
@@ -291,33 +406,77 @@ impl<'a> Lowerer<'a> {
                 format!("write `[{bid}] once` for one bid from each")
             };
             return self.step(ty.span, |this| {
-                this.fail_with("an input is an optional exactly if it has at most one bid", help)
+                this.fail_with(
+                    "an input is an optional exactly if it has at most one bid",
+                    help,
+                )
             });
         }
 
-        let envelope = [Scalar::Party, if single { Scalar::Bool } else { Scalar::SLOT }];
-        let scalars =
-            envelope.into_iter().chain(input.shape.columns().into_iter().map(|column| column.scalar));
-        let types: Vec<_> = scalars.map(|scalar| ir::Type { scalar, depth: u8::from(!single) }).collect();
-        let results: Vec<_> = types.into_iter().map(|ty| self.builder.parameter(ty)).collect();
+        let envelope = [
+            Scalar::Party,
+            if single { Scalar::Bool } else { Scalar::SLOT },
+        ];
+        let scalars = envelope.into_iter().chain(
+            input
+                .shape
+                .columns()
+                .into_iter()
+                .map(|column| column.scalar),
+        );
+        let types: Vec<_> = scalars
+            .map(|scalar| ir::Type {
+                scalar,
+                depth: u8::from(!single),
+            })
+            .collect();
+        let results: Vec<_> = types
+            .into_iter()
+            .map(|ty| self.builder.parameter(ty))
+            .collect();
         let label = self.input_label(label, results[0])?;
-        self.builder.place(Op::Input { input: self.interface.inputs.len(), label }, results.clone());
+        self.builder.place(
+            Op::Input {
+                input: self.interface.inputs.len(),
+                label,
+            },
+            results.clone(),
+        );
         self.interface.inputs.push(input);
-        results[..2].iter().for_each(|&var| self.builder.learn(var, Fact::Envelope));
+        results[..2]
+            .iter()
+            .for_each(|&var| self.builder.learn(var, Fact::Header));
         let mut columns = results[2..].iter();
-        let fields = self.build(bid, 0, &mut |_, _| columns.next().copied().unwrap_or(results[0]));
+        let fields = self.build(bid, 0, &mut |_, _| {
+            columns.next().copied().unwrap_or(results[0])
+        });
         if single {
-            self.christen(&Term::Scalar(results[0]), &format!("{}.sender", name.node), name.span);
+            self.christen(
+                &Term::Scalar(results[0]),
+                &format!("{}.sender", name.node),
+                name.span,
+            );
             return Ok(Term::optional(results[1], fields));
         }
-        let envelope = RESERVED_FIELDS.into_iter().zip(results.iter().copied().map(Term::Scalar));
-        let fields = if let Term::Record(fields) = fields { fields } else { vec![("value", fields)] };
-        self.dense(results[0], Term::Record(envelope.chain(fields).collect())).map(Term::List)
+        let envelope = RESERVED_FIELDS
+            .into_iter()
+            .zip(results.iter().copied().map(Term::Scalar));
+        let fields = if let Term::Record(fields) = fields {
+            fields
+        } else {
+            vec![("value", fields)]
+        };
+        self.dense(results[0], Term::Record(envelope.chain(fields).collect()))
+            .map(Term::List)
     }
 
     fn bid_shape(&mut self, bid: &Type<'a>) -> Lowered<Shape> {
         match bid {
-            Type::Record(fields) if fields.iter().any(|field| RESERVED_FIELDS.contains(&field.0)) => {
+            Type::Record(fields)
+                if fields
+                    .iter()
+                    .any(|field| RESERVED_FIELDS.contains(&field.0)) =>
+            {
                 self.fail("every bid has the fields `sender` and `slot` already")
             }
             _ => self.fixed_shape("a bid", bid),
@@ -333,7 +492,13 @@ impl<'a> Lowerer<'a> {
                 )
             });
         }
-        self.label(label, Owners { sender: Some(sender), each: None })
+        self.label(
+            label,
+            Owners {
+                sender: Some(sender),
+                each: None,
+            },
+        )
     }
 
     /// Outputs and aborts happen once for an auction, so they cannot stand in a body.
@@ -357,20 +522,38 @@ impl<'a> Lowerer<'a> {
         Ok(())
     }
 
-    pub fn output(&mut self, syntax::Output { name, to, label, value }: &'a syntax::Output) -> Lowered<()> {
-        let stage =
-            self.outside_bodies("an output", "build a table with `by_sender`, and `output` it `to each`")?;
-        let value = self.expression(value).and_then(|value| self.settle(value))?;
+    pub fn output(
+        &mut self,
+        syntax::Output {
+            name,
+            to,
+            label,
+            value,
+        }: &'a syntax::Output,
+    ) -> Lowered<()> {
+        let stage = self.outside_bodies(
+            "an output",
+            "build a table with `by_sender`, and `output` it `to each`",
+        )?;
+        let value = self
+            .expression(value)
+            .and_then(|value| self.settle(value))?;
         self.christen(&value, &name.node, name.span);
         self.fresh(
             "output",
             name,
-            self.interface.outputs.iter().map(|output| output.name.clone()).collect(),
+            self.interface
+                .outputs
+                .iter()
+                .map(|output| output.name.clone())
+                .collect(),
         )?;
-        let to_each =
-            matches!(&to.node, PrincipalKind::Path(name, fields) if name.node == "each" && fields.is_empty());
-        let (deliveries, value) =
-            if to_each { self.deliver_rows(value)? } else { self.deliver_whole(to, value)? };
+        let to_each = matches!(&to.node, PrincipalKind::Path(name, fields) if name.node == "each" && fields.is_empty());
+        let (deliveries, value) = if to_each {
+            self.deliver_rows(value)?
+        } else {
+            self.deliver_whole(to, value)?
+        };
         let Some(shape) = self.type_of(&value).shape() else {
             return self.fail_with(
                 "the type of this output is not fully known",
@@ -378,19 +561,39 @@ impl<'a> Lowerer<'a> {
             );
         };
         let trust = match label {
-            Some(syntax::Label { read: Some(read), .. }) => {
+            Some(syntax::Label {
+                read: Some(read), ..
+            }) => {
                 return self.step(read.span, |this| {
-                    this.fail("an output's readers are those after `to`, so its label has only `trust`")
+                    this.fail(
+                        "an output's readers are those after `to`, so its label has only `trust`",
+                    )
                 });
             }
             Some(label) => self.label(label, Owners::default())?.trust,
             None => None,
         };
-        let (output, public) = (self.interface.outputs.len(), deliveries.iter().all(|(to, _)| to.is_none()));
-        self.interface.outputs.push(interface::Output { name: name.node.clone(), stage, public, shape });
+        let (output, public) = (
+            self.interface.outputs.len(),
+            deliveries.iter().all(|(to, _)| to.is_none()),
+        );
+        self.interface.outputs.push(interface::Output {
+            name: name.node.clone(),
+            stage,
+            public,
+            shape,
+        });
         for (to, when) in deliveries {
-            self.builder
-                .emit(Op::Output { output, to, when, values: value.columns(), trust: trust.clone() }, []);
+            self.builder.emit(
+                Op::Output {
+                    output,
+                    to,
+                    when,
+                    values: value.columns(),
+                    trust: trust.clone(),
+                },
+                [],
+            );
         }
         Ok(())
     }
@@ -398,19 +601,29 @@ impl<'a> Lowerer<'a> {
     /// Who gets a table's rows and when, and the values as columns.
     fn deliver_rows(&mut self, value: Term<'a>) -> Lowered<(Vec<Delivery>, Term<'a>)> {
         let Term::List(table @ List { table: true, .. }) = value else {
-            let message = format!("an output `to each` is a table, not `{}`", self.type_of(&value));
+            let message = format!(
+                "an output `to each` is a table, not `{}`",
+                self.type_of(&value)
+            );
             return self.fail_with(message, "make one with `by_sender`");
         };
         let always = self.builder.flag(true);
         let guard = self.guard().unwrap_or(always);
         let rows = self.map_columns(&slots(&table), |this, slot| {
-            let Term::Optional(present, row) = slot else { return Err(Failed) };
+            let Term::Optional(present, row) = slot else {
+                return Err(Failed);
+            };
             let row = this.canonical(*row, always)?;
             Ok(this.only_if(guard, Term::optional(present, row)))
         })?;
-        let Term::Optional(present, row) = &rows else { return Err(Failed) };
+        let Term::Optional(present, row) = &rows else {
+            return Err(Failed);
+        };
         let when = Some(*present).filter(|&present| self.builder.known(present) != Some(1));
-        Ok((vec![(Some(row.columns()[0]), when)], row.field("1").cloned().ok_or(Failed)?))
+        Ok((
+            vec![(Some(row.columns()[0]), when)],
+            row.field("1").cloned().ok_or(Failed)?,
+        ))
     }
 
     fn deliver_whole(
@@ -439,7 +652,13 @@ impl<'a> Lowerer<'a> {
             }),
         }
         };
-        Ok((recipients.into_iter().map(delivery).collect::<Lowered<_>>()?, self.canonical(value, always)?))
+        Ok((
+            recipients
+                .into_iter()
+                .map(delivery)
+                .collect::<Lowered<_>>()?,
+            self.canonical(value, always)?,
+        ))
     }
 }
 

@@ -1,7 +1,8 @@
-//! Removes what nothing needs, down to single columns of a map, a sort or a loop, and renumbers the rest.
+//! Removes what nothing needs, down to single columns of a map, a sort or a loop, and renumbers the
+//! rest.
 //!
-//! This is what keeps a secret sort narrow: an author may carry a whole record through it, and pays only for
-//! the fields that are used afterwards.
+//! This is what keeps a secret sort narrow: an author may carry a whole record through it, and pays
+//! only for the fields that are used afterwards.
 
 use super::builder::is_pinned;
 use crate::ir::{Block, Op, Program, SiteId, Statement, Var};
@@ -10,11 +11,15 @@ pub fn prune(program: &mut Program) {
     let mut needs = Needs::of(program);
     needs.spread();
     needs.keep_lengths(program);
-    program.stages.iter_mut().for_each(|stage| needs.sweep(stage));
+    program
+        .stages
+        .iter_mut()
+        .for_each(|stage| needs.sweep(stage));
     renumber(program);
 }
 
-/// A graph of what needs what. Its first nodes are the variables; each of the others is a statement.
+/// A graph of what needs what. Its first nodes are the variables; each of the others is a
+/// statement.
 struct Needs {
     edges: Vec<Vec<usize>>,
     needed: Vec<bool>,
@@ -27,15 +32,26 @@ impl Needs {
     fn of(program: &Program) -> Self {
         let variables = program.variables.len();
         let edges = vec![Vec::new(); variables];
-        let mut needs = Self { edges, needed: Vec::new(), pending: Vec::new(), next_statement: variables };
-        program.stages.iter().flatten().for_each(|statement| needs.add(statement, None));
+        let mut needs = Self {
+            edges,
+            needed: Vec::new(),
+            pending: Vec::new(),
+            next_statement: variables,
+        };
+        program
+            .stages
+            .iter()
+            .flatten()
+            .for_each(|statement| needs.add(statement, None));
         needs
     }
 
     fn add(&mut self, Statement { results, op, .. }: &Statement, parent: Option<usize>) {
         let node = self.edges.len();
         self.edges.push(parent.into_iter().collect());
-        results.iter().for_each(|result| self.edges[result.index()].push(node));
+        results
+            .iter()
+            .for_each(|result| self.edges[result.index()].push(node));
         if is_pinned(op) && *op != Op::Random {
             self.pending.push(node);
         }
@@ -51,15 +67,25 @@ impl Needs {
             }
             Op::Reduce { lists, body } | Op::Scan { lists, body } => {
                 let (earlier, later) = body.parameters.split_at(lists.len());
-                [earlier, later].iter().for_each(|parameters| self.pair(parameters, results));
-                [lists, &body.yields].iter().for_each(|sources| self.pair(results, sources));
+                [earlier, later]
+                    .iter()
+                    .for_each(|parameters| self.pair(parameters, results));
+                [lists, &body.yields]
+                    .iter()
+                    .for_each(|sources| self.pair(results, sources));
                 Vec::new()
             }
-            Op::Loop { lists, initial, body } => {
+            Op::Loop {
+                lists,
+                initial,
+                body,
+            } => {
                 let (carried, row) = body.parameters.split_at(initial.len());
                 self.pair(carried, results);
                 self.pair(row, lists);
-                [initial, &body.yields].iter().for_each(|sources| self.pair(results, sources));
+                [initial, &body.yields]
+                    .iter()
+                    .for_each(|sources| self.pair(results, sources));
                 Vec::new()
             }
             Op::Sort { keys, lists } | Op::Group { keys, lists } => {
@@ -73,11 +99,17 @@ impl Needs {
                 .collect(),
         };
         self.edges[node].extend(always.iter().map(|var| var.index()));
-        op.body().into_iter().flat_map(|body| &body.statements).for_each(|inner| self.add(inner, Some(node)));
+        op.body()
+            .into_iter()
+            .flat_map(|body| &body.statements)
+            .for_each(|inner| self.add(inner, Some(node)));
     }
 
     fn pair(&mut self, users: &[Var], used: &[Var]) {
-        users.iter().zip(used).for_each(|(user, used)| self.edges[user.index()].push(used.index()));
+        users
+            .iter()
+            .zip(used)
+            .for_each(|(user, used)| self.edges[user.index()].push(used.index()));
     }
 
     fn spread(&mut self) {
@@ -89,8 +121,8 @@ impl Needs {
         }
     }
 
-    /// A map or a loop that uses no part of its rows still needs one list, for its length. Later statements
-    /// come first, since the list that is kept may itself come from such a map.
+    /// A map or a loop that uses no part of its rows still needs one list, for its length. Later
+    /// statements come first, since the list that is kept may itself come from such a map.
     fn keep_lengths(&mut self, program: &Program) {
         let mut statements = Vec::new();
         program.visit(|statement| statements.push(statement));
@@ -101,7 +133,8 @@ impl Needs {
                     continue;
                 };
                 let row = &body.parameters[body.parameters.len() - lists.len()..];
-                if self.needed[program.variables.len() + place] && !self.flags(row).contains(&true) {
+                if self.needed[program.variables.len() + place] && !self.flags(row).contains(&true)
+                {
                     self.pending.push(row[0].index());
                     self.spread();
                     settled = false;
@@ -119,7 +152,9 @@ impl Needs {
             let needed = self.needed[self.next_statement];
             self.next_statement += 1;
             let kept = self.flags(results);
-            let parameters = op.body().map_or(Vec::new(), |body| self.flags(&body.parameters));
+            let parameters = op
+                .body()
+                .map_or(Vec::new(), |body| self.flags(&body.parameters));
             match op {
                 Op::Map { lists, .. } => retain(lists, &parameters),
                 Op::Loop { lists, initial, .. } => {
@@ -135,7 +170,12 @@ impl Needs {
                 Op::Loop { .. } => [&kept, &parameters[kept.len()..]].concat(),
                 _ => parameters,
             };
-            if let Some(Block { parameters, statements, yields }) = op.body_mut() {
+            if let Some(Block {
+                parameters,
+                statements,
+                yields,
+            }) = op.body_mut()
+            {
                 retain(parameters, &carried);
                 retain(yields, &kept);
                 self.sweep(statements);
@@ -151,19 +191,28 @@ fn retain(vars: &mut Vec<Var>, kept: &[bool]) {
     vars.retain(|_| kept.next() == Some(&true));
 }
 
-/// Numbers variables in the order of their definitions, and drops the variables and sites that are not used.
+/// Numbers variables in the order of their definitions, and drops the variables and sites that are
+/// not used.
 fn renumber(program: &mut Program) {
     let (mut defined, mut used) = (Vec::new(), vec![false; program.sites.len()]);
     program.visit(|statement| {
         defined.extend(
-            statement.results.iter().chain(statement.op.body().iter().flat_map(|body| &body.parameters)),
+            statement
+                .results
+                .iter()
+                .chain(statement.op.body().iter().flat_map(|body| &body.parameters)),
         );
         used[statement.site.0 as usize] = true;
     });
     let mut vars = vec![Var(0); program.variables.len()];
-    (0..).zip(&defined).for_each(|(new, old): (u32, &Var)| vars[old.index()] = Var(new));
+    (0..)
+        .zip(&defined)
+        .for_each(|(new, old): (u32, &Var)| vars[old.index()] = Var(new));
     program.variables = defined.iter().map(|&old| program[old].clone()).collect();
-    program.variables.iter().for_each(|variable| used[variable.site.0 as usize] = true);
+    program
+        .variables
+        .iter()
+        .for_each(|variable| used[variable.site.0 as usize] = true);
 
     // A caller always has a lower number than the sites within its call.
     for site in (0..used.len()).rev() {
@@ -182,7 +231,11 @@ fn renumber(program: &mut Program) {
         variable.mentions.sort_unstable();
         variable.mentions.dedup();
     }
-    program.stages.iter_mut().flatten().for_each(|statement| rename(statement, &vars, &sites));
+    program
+        .stages
+        .iter_mut()
+        .flatten()
+        .for_each(|statement| rename(statement, &vars, &sites));
 }
 
 fn rename(Statement { results, op, site }: &mut Statement, vars: &[Var], sites: &[SiteId]) {
@@ -190,8 +243,15 @@ fn rename(Statement { results, op, site }: &mut Statement, vars: &[Var], sites: 
     *site = sites[site.0 as usize];
     results.iter_mut().chain(op.operands_mut()).for_each(update);
     op.named_in_labels_mut().into_iter().for_each(update);
-    if let Some(Block { parameters, statements, yields }) = op.body_mut() {
+    if let Some(Block {
+        parameters,
+        statements,
+        yields,
+    }) = op.body_mut()
+    {
         parameters.iter_mut().chain(yields).for_each(update);
-        statements.iter_mut().for_each(|inner| rename(inner, vars, sites));
+        statements
+            .iter_mut()
+            .for_each(|inner| rename(inner, vars, sites));
     }
 }

@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub struct Globals<'a> {
     items: BTreeMap<&'a str, &'a Item>,
-    /// A name in `std` may have several functions. A call takes the first whose first parameter fits.
+    /// A name in `std` may have several functions. A call takes the first whose first parameter
+    /// fits.
     std: BTreeMap<&'a str, Vec<&'a Function>>,
 }
 
@@ -27,9 +28,16 @@ impl<'a> Globals<'a> {
                 globals.std.entry(&name.node).or_default().push(function);
             }
         }
-        for (item, name) in program.iter().filter_map(|item| Some((item, name_of(item)?))) {
+        for (item, name) in program
+            .iter()
+            .filter_map(|item| Some((item, name_of(item)?)))
+        {
             if let Some(earlier) = globals.items.insert(&name.node, item).and_then(name_of) {
-                let error = Diagnostic::new("name", name.span, format!("`{}` is defined twice", name.node));
+                let error = Diagnostic::new(
+                    "name",
+                    name.span,
+                    format!("`{}` is defined twice", name.node),
+                );
                 errors.push(error.related(earlier.span, "first here"));
             } else if matches!(item, Item::Function { .. }) {
                 errors.extend(globals.clash_with_std(&name.node, name.span));
@@ -38,7 +46,8 @@ impl<'a> Globals<'a> {
         globals
     }
 
-    /// `explain` prints expressions as they are written, so a name that a reader knows from the library must mean that.
+    /// `explain` prints expressions as they are written, so a name that a reader knows from the
+    /// library must mean that.
     fn clash_with_std(&self, name: &str, span: Span) -> Option<Diagnostic> {
         if name.starts_with('_') || !self.std.contains_key(name) {
             return None;
@@ -61,7 +70,11 @@ impl<'a> Globals<'a> {
     }
 
     fn names(&self) -> impl Iterator<Item = &'a str> {
-        self.items.keys().chain(self.std.keys()).copied().filter(|name| !name.starts_with('_'))
+        self.items
+            .keys()
+            .chain(self.std.keys())
+            .copied()
+            .filter(|name| !name.starts_with('_'))
     }
 }
 
@@ -107,8 +120,11 @@ impl<'a> Lowerer<'a> {
     }
 
     pub fn local(&mut self, name: &str) -> Option<LocalId> {
-        let (distance, found) =
-            self.in_scope().enumerate().find(|&(_, local)| self.locals[local].name == name).unzip();
+        let (distance, found) = self
+            .in_scope()
+            .enumerate()
+            .find(|&(_, local)| self.locals[local].name == name)
+            .unzip();
         self.work += distance.unwrap_or_else(|| self.in_scope().count()) / 8;
         found
     }
@@ -118,13 +134,21 @@ impl<'a> Lowerer<'a> {
     }
 
     pub fn undefined<T>(&mut self, what: &str, name: &str) -> Lowered<T> {
-        let known = self.in_scope().map(|local| self.locals[local].name).chain(self.globals.names());
+        let known = self
+            .in_scope()
+            .map(|local| self.locals[local].name)
+            .chain(self.globals.names());
         let likeness = known.map(|known| (strsim::osa_distance(name, known), known));
         let error = self.error("name", format!("there is no {what} `{name}`"));
-        Err(match likeness.filter(|(distance, _)| (1..=name.len().div_ceil(3)).contains(distance)).min() {
-            Some((_, known)) => self.report(error.help(format!("did you mean `{known}`?"))),
-            None => self.report(error),
-        })
+        Err(
+            match likeness
+                .filter(|(distance, _)| (1..=name.len().div_ceil(3)).contains(distance))
+                .min()
+            {
+                Some((_, known)) => self.report(error.help(format!("did you mean `{known}`?"))),
+                None => self.report(error),
+            },
+        )
     }
 
     pub fn in_frame<T>(&mut self, frame: Frame, body: impl FnOnce(&mut Self) -> T) -> T {
@@ -141,7 +165,13 @@ impl<'a> Lowerer<'a> {
 
     /// With no local in sight, as for a constant or a named type.
     pub fn at_top_level<T>(&mut self, body: impl FnOnce(&mut Self) -> T) -> T {
-        self.in_frame(Frame { first_own: self.locals.len(), ..Frame::default() }, body)
+        self.in_frame(
+            Frame {
+                first_own: self.locals.len(),
+                ..Frame::default()
+            },
+            body,
+        )
     }
 
     /// Binds a `let` or a parameter. Its names are bound even if its value had an error.
@@ -152,15 +182,25 @@ impl<'a> Lowerer<'a> {
         from: Span,
     ) -> Lowered<()> {
         let (first, frame) = (self.locals.len(), self.frame);
-        let wanted = declaration.ty.as_ref().map_or(Ok(Type::Any), |ty| self.resolve(ty));
+        let wanted = declaration
+            .ty
+            .as_ref()
+            .map_or(Ok(Type::Any), |ty| self.resolve(ty));
         let value = self.step(from, |this| {
             let value = this.conform(value?, &wanted?, Meeting::Declared)?;
-            declaration.label.as_ref().map_or(Ok(value.clone()), |label| this.annotate(value, label))
+            declaration
+                .label
+                .as_ref()
+                .map_or(Ok(value.clone()), |label| this.annotate(value, label))
         });
         let bound = self.bind(&declaration.pattern, value);
         for local in &mut self.locals[first..] {
             if local.declared_at.file == declaration.pattern.span.file
-                && declaration.pattern.span.range().contains(&local.declared_at.range().start)
+                && declaration
+                    .pattern
+                    .span
+                    .range()
+                    .contains(&local.declared_at.range().start)
             {
                 local.mutable = declaration.mutable;
                 local.label = declaration.label.as_ref().map(|label| (label, frame));
@@ -194,14 +234,23 @@ impl<'a> Lowerer<'a> {
             {
                 Ok(parts)
             }
-            (PatternKind::Record(fields), record @ Term::Record(_)) => {
-                fields.iter().map(|(name, _)| self.field(&record, name)).collect()
-            }
-            (_, other) => self.fail(format!("this pattern does not fit `{}`", self.type_of(&other))),
+            (PatternKind::Record(fields), record @ Term::Record(_)) => fields
+                .iter()
+                .map(|(name, _)| self.field(&record, name))
+                .collect(),
+            (_, other) => self.fail(format!(
+                "this pattern does not fit `{}`",
+                self.type_of(&other)
+            )),
         }
     }
 
-    pub fn define(&mut self, name: &'a str, span: Span, value: Lowered<Term<'a>>) -> Lowered<LocalId> {
+    pub fn define(
+        &mut self,
+        name: &'a str,
+        span: Span,
+        value: Lowered<Term<'a>>,
+    ) -> Lowered<LocalId> {
         let mut term = value.ok();
         if span.is_authored()
             && matches!(term, Some(Term::Function(_)))
@@ -211,7 +260,10 @@ impl<'a> Lowerer<'a> {
             term = None;
         }
         let local = self.locals.len();
-        let defined = term.as_ref().map(|term| self.christen(term, name, span)).ok_or(Failed);
+        let defined = term
+            .as_ref()
+            .map(|term| self.christen(term, name, span))
+            .ok_or(Failed);
         let outer = self.frame.innermost.replace(local);
         self.locals.push(Local {
             name,
@@ -238,7 +290,11 @@ impl<'a> Lowerer<'a> {
     }
 
     pub fn mention(&mut self, term: &Term<'a>, span: Span) {
-        for var in if span.is_authored() { term.columns() } else { Vec::new() } {
+        for var in if span.is_authored() {
+            term.columns()
+        } else {
+            Vec::new()
+        } {
             if self.builder.known(var).is_none() {
                 self.builder.variables[var.index()].mentions.push(span);
             }

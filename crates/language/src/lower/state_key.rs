@@ -1,7 +1,7 @@
-//! The key that lasting state belongs to: `state per shipper, lane;`.
+//! The key that persistent state belongs to: `state per shipper, lane;`.
 //!
-//! An auction's number means nothing from one round to the next, so a program that keeps state must say which
-//! of its parameters make two auctions the same.
+//! An auction's number means nothing from one round to the next, so a program that keeps state must
+//! say which of its parameters make two auctions the same.
 
 use super::{Lowered, Lowerer};
 use crate::{
@@ -14,7 +14,7 @@ impl Lowerer<'_> {
     pub fn declare_state_key(&mut self, names: &[Name]) -> Lowered<()> {
         if self.interface.state_key.is_some() {
             return self.fail_with(
-                "the key of lasting state is declared once, before any `state` variable",
+                "the key of persistent state is declared once, before any `state` variable",
                 "all of a program's state has one key, which may name several parameters",
             );
         }
@@ -33,8 +33,14 @@ impl Lowerer<'_> {
     /// The places of one parameter's words.
     fn words_of_key_part(&mut self, name: &Name) -> Lowered<std::ops::Range<usize>> {
         let local = self.local(&name.node);
-        let is_parameter = self.parameters.iter().any(|(parameter, _)| Some(*parameter) == local);
-        let found = self.interface.parameter_words().find(|(field, _)| field.name == name.node);
+        let is_parameter = self
+            .parameters
+            .iter()
+            .any(|(parameter, _)| Some(*parameter) == local);
+        let found = self
+            .interface
+            .parameter_words()
+            .find(|(field, _)| field.name == name.node);
         let found = found.map(|(field, words)| (has_optional(&field.shape), words));
         match found {
             Some((false, words)) if is_parameter => Ok(words),
@@ -61,19 +67,27 @@ impl Lowerer<'_> {
             .note("state passes to the next auction that has the same key, and a round has one auction for each key")
             .help(format!("write `{line}` on the line before"));
         if names.is_empty() {
-            let advice =
-                "that is one state for the whole program; for more, add a parameter and name it there";
+            let advice = "that is one state for the whole program; for more, add a parameter and name it there";
             return Err(self.report(error.note(advice)));
         }
         Err(self.report(error))
     }
 }
 
-/// The parties, so that following the hint never hands one party's state to another. Without any, all that can
-/// be in a key.
+/// The parties, so that following the hint never hands one party's state to another. Without any,
+/// all that can be in a key.
 fn suggested_key(parameters: &[Field]) -> Vec<&str> {
-    let has_party = |field: &&Field| field.shape.columns().iter().any(|ty| ty.scalar == Scalar::Party);
-    let mut fields: Vec<&Field> = parameters.iter().filter(|field| !has_optional(&field.shape)).collect();
+    let has_party = |field: &&Field| {
+        field
+            .shape
+            .columns()
+            .iter()
+            .any(|ty| ty.scalar == Scalar::Party)
+    };
+    let mut fields: Vec<&Field> = parameters
+        .iter()
+        .filter(|field| !has_optional(&field.shape))
+        .collect();
     if fields.iter().any(has_party) {
         fields.retain(has_party);
     }

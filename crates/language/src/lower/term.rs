@@ -7,7 +7,8 @@ use crate::{ir::Var, syntax};
 pub enum Term<'a> {
     /// A number that is known now, and will take the type of whatever it meets.
     Literal(i128),
-    /// One of several literals, as in `if late { 5 } else { 0 }`. It may still take any type that holds them.
+    /// One of several literals, as in `if late { 5 } else { 0 }`. It may still take any type that
+    /// holds them.
     Choice {
         var: Var,
         lowest: i128,
@@ -25,7 +26,8 @@ pub enum Term<'a> {
     Unknown,
 }
 
-/// Parallel core lists. A row whose flag is not set is meaningless, and the source cannot tell that it is there.
+/// Parallel core lists. A row whose flag is not set is meaningless, and the source cannot tell that
+/// it is there.
 #[derive(Debug, Clone)]
 pub struct List<'a> {
     pub present: Var,
@@ -50,7 +52,10 @@ impl<'a> Term<'a> {
 
     pub fn field(&self, name: &str) -> Option<&Self> {
         match self {
-            Self::Record(fields) => fields.iter().find(|field| field.0 == name).map(|field| &field.1),
+            Self::Record(fields) => fields
+                .iter()
+                .find(|field| field.0 == name)
+                .map(|field| &field.1),
             Self::Tuple(parts) => parts.get(name.parse::<usize>().ok()?),
             _ => None,
         }
@@ -58,7 +63,10 @@ impl<'a> Term<'a> {
 
     pub fn field_mut(&mut self, name: &str) -> Option<&mut Self> {
         match self {
-            Self::Record(fields) => fields.iter_mut().find(|field| field.0 == name).map(|field| &mut field.1),
+            Self::Record(fields) => fields
+                .iter_mut()
+                .find(|field| field.0 == name)
+                .map(|field| &mut field.1),
             Self::Tuple(parts) => parts.get_mut(name.parse::<usize>().ok()?),
             _ => None,
         }
@@ -71,35 +79,52 @@ impl<'a> Term<'a> {
             Self::Choice { var, .. } | Self::Scalar(var) => (Some(*var), Vec::new()),
             Self::Tuple(parts) | Self::Array(parts) => (None, parts.iter().collect()),
             Self::Record(fields) => (None, fields.iter().map(|field| &field.1).collect()),
-            Self::Optional(present, inner) | Self::List(List { present, row: inner, .. }) => {
-                (Some(*present), vec![inner])
-            }
+            Self::Optional(present, inner)
+            | Self::List(List {
+                present,
+                row: inner,
+                ..
+            }) => (Some(*present), vec![inner]),
         }
     }
 
     /// Its variables, in the order of [`crate::interface::Shape::columns`].
     pub fn columns(&self) -> Vec<Var> {
         let (own, inner) = self.parts();
-        own.into_iter().chain(inner.into_iter().flat_map(Self::columns)).collect()
+        own.into_iter()
+            .chain(inner.into_iter().flat_map(Self::columns))
+            .collect()
     }
 
     /// How many terms it is made of, and how deeply they nest.
     pub fn measure(&self) -> (usize, usize) {
         let inner = self.parts().1.into_iter().map(Self::measure);
-        inner.fold((1, 1), |(size, depth), inner| (size + inner.0, depth.max(inner.1 + 1)))
+        inner.fold((1, 1), |(size, depth), inner| {
+            (size + inner.0, depth.max(inner.1 + 1))
+        })
     }
 
-    /// The same structure over other variables, which are asked for in the order of [`Self::columns`].
+    /// The same structure over other variables, which are asked for in the order of
+    /// [`Self::columns`].
     pub fn substitute(&self, replace: &mut impl FnMut(Var) -> Var) -> Self {
         match self {
             Self::Literal(_) | Self::Function(_) | Self::Unknown => self.clone(),
             Self::Choice { var, .. } | Self::Scalar(var) => Self::Scalar(replace(*var)),
-            Self::Tuple(parts) => Self::Tuple(parts.iter().map(|part| part.substitute(replace)).collect()),
-            Self::Array(items) => Self::Array(items.iter().map(|item| item.substitute(replace)).collect()),
-            Self::Record(fields) => {
-                Self::Record(fields.iter().map(|(name, value)| (*name, value.substitute(replace))).collect())
+            Self::Tuple(parts) => {
+                Self::Tuple(parts.iter().map(|part| part.substitute(replace)).collect())
             }
-            Self::Optional(present, value) => Self::optional(replace(*present), value.substitute(replace)),
+            Self::Array(items) => {
+                Self::Array(items.iter().map(|item| item.substitute(replace)).collect())
+            }
+            Self::Record(fields) => Self::Record(
+                fields
+                    .iter()
+                    .map(|(name, value)| (*name, value.substitute(replace)))
+                    .collect(),
+            ),
+            Self::Optional(present, value) => {
+                Self::optional(replace(*present), value.substitute(replace))
+            }
             Self::List(list) => Self::List(list.substitute(replace)),
         }
     }
@@ -111,10 +136,17 @@ impl<'a> Term<'a> {
     }
 
     /// Transforms each part of a tuple, a record or an array. Any other term stays as it is.
-    pub fn try_map_parts<E>(self, mut change: impl FnMut(Self) -> Result<Self, E>) -> Result<Self, E> {
+    pub fn try_map_parts<E>(
+        self,
+        mut change: impl FnMut(Self) -> Result<Self, E>,
+    ) -> Result<Self, E> {
         Ok(match self {
-            Self::Tuple(parts) => Self::Tuple(parts.into_iter().map(change).collect::<Result<_, _>>()?),
-            Self::Array(items) => Self::Array(items.into_iter().map(change).collect::<Result<_, _>>()?),
+            Self::Tuple(parts) => {
+                Self::Tuple(parts.into_iter().map(change).collect::<Result<_, _>>()?)
+            }
+            Self::Array(items) => {
+                Self::Array(items.into_iter().map(change).collect::<Result<_, _>>()?)
+            }
             Self::Record(fields) => Self::Record(
                 fields
                     .into_iter()
@@ -142,15 +174,26 @@ impl<'a> Term<'a> {
                     .enumerate()
                     .for_each(|(place, item)| item.paths(&format!("{path}[{place}]"), visit));
             }
-            Self::Record(fields) => {
-                fields.iter().for_each(|(name, value)| value.paths(&format!("{path}.{name}"), visit))
-            }
+            Self::Record(fields) => fields
+                .iter()
+                .for_each(|(name, value)| value.paths(&format!("{path}.{name}"), visit)),
             // A table's parties stay unnamed, so that messages can speak of the row's own party.
-            Self::List(List { present, row, table: true }) => {
+            Self::List(List {
+                present,
+                row,
+                table: true,
+            }) => {
                 visit(*present, format!("{path}?"));
-                row.field("1").into_iter().for_each(|value| value.paths(path, visit));
+                row.field("1")
+                    .into_iter()
+                    .for_each(|value| value.paths(path, visit));
             }
-            Self::Optional(present, inner) | Self::List(List { present, row: inner, .. }) => {
+            Self::Optional(present, inner)
+            | Self::List(List {
+                present,
+                row: inner,
+                ..
+            }) => {
                 visit(*present, format!("{path}?"));
                 inner.paths(path, visit);
             }
@@ -160,11 +203,18 @@ impl<'a> Term<'a> {
 
 impl<'a> List<'a> {
     pub fn new(present: Var, row: Term<'a>) -> Self {
-        Self { present, row: Box::new(row), table: false }
+        Self {
+            present,
+            row: Box::new(row),
+            table: false,
+        }
     }
 
     pub fn columns(&self) -> Vec<Var> {
-        [self.present].into_iter().chain(self.row.columns()).collect()
+        [self.present]
+            .into_iter()
+            .chain(self.row.columns())
+            .collect()
     }
 
     pub fn substitute(&self, replace: &mut impl FnMut(Var) -> Var) -> Self {

@@ -1,7 +1,7 @@
 //! Source types, and the conversions that happen without being asked for.
 //!
-//! Types are structural. Three conversions are silent, as none loses anything: a literal to a type that holds
-//! it, an integer to a wider one, and a fixed array to a list.
+//! Types are structural. Three conversions are silent, as none loses anything: a literal to a type
+//! that holds it, an integer to a wider one, and a fixed array to a list.
 
 use crate::{
     interface::{Field, Shape},
@@ -34,7 +34,8 @@ pub enum Meeting {
     Equals,
     /// Only the first: it is assigned to a variable of the second.
     Assigned,
-    /// As `Assigned`, but the second was written down, and a record may have more fields than it names.
+    /// As `Assigned`, but the second was written down, and a record may have more fields than it
+    /// names.
     Declared,
 }
 
@@ -54,21 +55,34 @@ impl<'a> Type<'a> {
                 other.clone()
             }
             (Self::Scalar(scalar), Self::Literal(..)) if other.fits(*scalar) => self.clone(),
-            (Self::Scalar(scalar), Self::Scalar(_)) if either && other.fits(*scalar) => self.clone(),
-            (Self::Optional(first), Self::Optional(second)) => Self::Optional(inner(first, second)?),
-            (Self::Tuple(first), Self::Tuple(second)) if first.len() == second.len() => {
-                Self::Tuple(first.iter().zip(second).map(|(a, b)| a.meet(b, meeting)).collect::<Option<_>>()?)
+            (Self::Scalar(scalar), Self::Scalar(_)) if either && other.fits(*scalar) => {
+                self.clone()
             }
-            (Self::Record(first), Self::Record(second)) => Self::Record(meet_fields(first, second, meeting)?),
+            (Self::Optional(first), Self::Optional(second)) => {
+                Self::Optional(inner(first, second)?)
+            }
+            (Self::Tuple(first), Self::Tuple(second)) if first.len() == second.len() => {
+                Self::Tuple(
+                    first
+                        .iter()
+                        .zip(second)
+                        .map(|(a, b)| a.meet(b, meeting))
+                        .collect::<Option<_>>()?,
+                )
+            }
+            (Self::Record(first), Self::Record(second)) => {
+                Self::Record(meet_fields(first, second, meeting)?)
+            }
             (Self::Array(first, length), Self::Array(second, wanted))
                 if wanted.is_none() || wanted == length =>
             {
                 Self::Array(inner(first, second)?, *length)
             }
             (Self::Table(first), Self::Table(second)) => Self::Table(inner(first, second)?),
-            (Self::Array(first, _) | Self::List(first) | Self::Table(first), Self::List(second)) => {
-                Self::List(inner(first, second)?)
-            }
+            (
+                Self::Array(first, _) | Self::List(first) | Self::Table(first),
+                Self::List(second),
+            ) => Self::List(inner(first, second)?),
             (Self::List(first), Self::Array(second, _) | Self::Table(second)) if either => {
                 Self::List(inner(first, second)?)
             }
@@ -78,10 +92,13 @@ impl<'a> Type<'a> {
 
     /// Whether every value of this type is one of `scalar`.
     fn fits(&self, scalar: Scalar) -> bool {
-        let holds = |lowest, highest| scalar.is_integer() && scalar.holds(lowest) && scalar.holds(highest);
+        let holds =
+            |lowest, highest| scalar.is_integer() && scalar.holds(lowest) && scalar.holds(highest);
         match *self {
             Self::Literal(lowest, highest) => holds(lowest, highest),
-            Self::Scalar(own) => own == scalar || own.is_integer() && holds(own.lowest(), own.highest()),
+            Self::Scalar(own) => {
+                own == scalar || own.is_integer() && holds(own.lowest(), own.highest())
+            }
             _ => false,
         }
     }
@@ -96,9 +113,12 @@ impl<'a> Type<'a> {
             Self::Any | Self::Scalar(_) | Self::Function => self.clone(),
             Self::Optional(value) => Self::Optional(inner(value)),
             Self::Tuple(parts) => Self::Tuple(parts.iter().map(Self::settled).collect()),
-            Self::Record(fields) => {
-                Self::Record(fields.iter().map(|(name, ty)| (*name, ty.settled())).collect())
-            }
+            Self::Record(fields) => Self::Record(
+                fields
+                    .iter()
+                    .map(|(name, ty)| (*name, ty.settled()))
+                    .collect(),
+            ),
             Self::Array(item, length) => Self::Array(inner(item), *length),
             Self::List(row) => Self::List(inner(row)),
             Self::Table(row) => Self::Table(inner(row)),
@@ -108,7 +128,10 @@ impl<'a> Type<'a> {
     fn parts(&self) -> Vec<&Self> {
         match self {
             Self::Any | Self::Literal(..) | Self::Scalar(_) | Self::Function => Vec::new(),
-            Self::Optional(inner) | Self::Array(inner, _) | Self::List(inner) | Self::Table(inner) => {
+            Self::Optional(inner)
+            | Self::Array(inner, _)
+            | Self::List(inner)
+            | Self::Table(inner) => {
                 vec![inner]
             }
             Self::Tuple(parts) => parts.iter().collect(),
@@ -127,8 +150,16 @@ impl<'a> Type<'a> {
 
     /// How many terms a value of it is made of.
     pub fn size(&self) -> usize {
-        let inner = self.parts().into_iter().map(Self::size).fold(0, usize::saturating_add);
-        let copies = if let Self::Array(_, Some(length)) = self { *length } else { 1 };
+        let inner = self
+            .parts()
+            .into_iter()
+            .map(Self::size)
+            .fold(0, usize::saturating_add);
+        let copies = if let Self::Array(_, Some(length)) = self {
+            *length
+        } else {
+            1
+        };
         inner.saturating_mul(copies).saturating_add(1)
     }
 
@@ -139,10 +170,16 @@ impl<'a> Type<'a> {
             Self::Any | Self::Literal(..) | Self::Function => return None,
             Self::Scalar(scalar) => Shape::Scalar(*scalar),
             Self::Optional(value) => Shape::Optional(inner(value)?),
-            Self::Tuple(parts) => Shape::Tuple(parts.iter().map(Self::shape).collect::<Option<_>>()?),
+            Self::Tuple(parts) => {
+                Shape::Tuple(parts.iter().map(Self::shape).collect::<Option<_>>()?)
+            }
             Self::Record(fields) => {
-                let field =
-                    |(name, ty): &(&str, Self)| Some(Field { name: name.to_string(), shape: ty.shape()? });
+                let field = |(name, ty): &(&str, Self)| {
+                    Some(Field {
+                        name: name.to_string(),
+                        shape: ty.shape()?,
+                    })
+                };
                 Shape::Record(fields.iter().map(field).collect::<Option<_>>()?)
             }
             Self::Array(item, length) => Shape::Array(inner(item)?, (*length)?),
@@ -159,16 +196,34 @@ fn meet_fields<'a>(
     meeting: Meeting,
 ) -> Option<Vec<(&'a str, Type<'a>)>> {
     let common = second.iter().map(|(name, wanted)| {
-        Some((*name, first.iter().find(|field| field.0 == *name)?.1.meet(wanted, meeting)?))
+        Some((
+            *name,
+            first
+                .iter()
+                .find(|field| field.0 == *name)?
+                .1
+                .meet(wanted, meeting)?,
+        ))
     });
-    let extra = first.iter().filter(|field| second.iter().all(|other| other.0 != field.0));
-    common.chain(extra.map(|field| (meeting == Meeting::Declared).then(|| field.clone()))).collect()
+    let extra = first
+        .iter()
+        .filter(|field| second.iter().all(|other| other.0 != field.0));
+    common
+        .chain(extra.map(|field| (meeting == Meeting::Declared).then(|| field.clone())))
+        .collect()
 }
 
 /// The type that literals have if nothing gives them another.
 pub fn default_scalar(lowest: i128, highest: i128) -> Option<Scalar> {
-    let candidates = [Scalar::Unsigned(32), Scalar::Signed(32), Scalar::Unsigned(64), Scalar::Signed(64)];
-    candidates.into_iter().find(|scalar| scalar.holds(lowest) && scalar.holds(highest))
+    let candidates = [
+        Scalar::Unsigned(32),
+        Scalar::Signed(32),
+        Scalar::Unsigned(64),
+        Scalar::Signed(64),
+    ];
+    candidates
+        .into_iter()
+        .find(|scalar| scalar.holds(lowest) && scalar.holds(highest))
 }
 
 /// `bool`, `party`, `u1` to `u64`, `i2` to `i64`.
@@ -176,8 +231,14 @@ pub fn scalar_named(name: &str) -> Option<Scalar> {
     let bits = name.get(1..).and_then(|digits| digits.parse().ok());
     let candidates = [Scalar::Bool, Scalar::Party].into_iter();
     candidates
-        .chain(bits.filter(|bits| (1..=64).contains(bits)).map(Scalar::Unsigned))
-        .chain(bits.filter(|bits| (2..=64).contains(bits)).map(Scalar::Signed))
+        .chain(
+            bits.filter(|bits| (1..=64).contains(bits))
+                .map(Scalar::Unsigned),
+        )
+        .chain(
+            bits.filter(|bits| (2..=64).contains(bits))
+                .map(Scalar::Signed),
+        )
         .find(|scalar| scalar.to_string() == name)
 }
 
@@ -190,9 +251,20 @@ impl fmt::Display for Type<'_> {
             Self::Literal(lowest, highest) => write!(f, "{lowest} to {highest}"),
             Self::Scalar(scalar) => write!(f, "{scalar}"),
             Self::Optional(value) => write!(f, "{value}?"),
-            Self::Tuple(parts) => write!(f, "({})", join(parts.iter().map(Self::to_string).collect())),
+            Self::Tuple(parts) => {
+                write!(f, "({})", join(parts.iter().map(Self::to_string).collect()))
+            }
             Self::Record(fields) => {
-                write!(f, "{{ {} }}", join(fields.iter().map(|(name, ty)| format!("{name}: {ty}")).collect()))
+                write!(
+                    f,
+                    "{{ {} }}",
+                    join(
+                        fields
+                            .iter()
+                            .map(|(name, ty)| format!("{name}: {ty}"))
+                            .collect()
+                    )
+                )
             }
             Self::Array(item, Some(length)) => write!(f, "[{}; {length}]", item.settled()),
             Self::Array(item, None) => write!(f, "[{item}; _]"),

@@ -11,7 +11,9 @@ const COMPARISON: u8 = 4;
 const CAST: u8 = 11;
 
 pub fn binary(symbol: &str) -> Option<Binary> {
-    Binary::ALL.into_iter().find(|binary| binary.symbol() == symbol)
+    Binary::ALL
+        .into_iter()
+        .find(|binary| binary.symbol() == symbol)
 }
 
 /// An operator, and how tightly it binds.
@@ -57,7 +59,8 @@ impl Parser<'_> {
                 ExpressionKind::Is(Box::new(left), self.name()?)
             } else if let Some((operator, tightness)) = operator {
                 let span = self.advance().span;
-                if std::mem::replace(&mut last, tightness) == COMPARISON && tightness == COMPARISON {
+                if std::mem::replace(&mut last, tightness) == COMPARISON && tightness == COMPARISON
+                {
                     let error = Diagnostic::new("syntax", span, "comparisons cannot be chained");
                     return Err(self.report(error.help("join them with `&&`")));
                 }
@@ -81,7 +84,10 @@ impl Parser<'_> {
             let node = if self.eat("[") {
                 let index = Box::new(self.nested(Self::expression)?);
                 self.expect("]")?;
-                ExpressionKind::Index { list: Box::new(operand), index }
+                ExpressionKind::Index {
+                    list: Box::new(operand),
+                    index,
+                }
             } else if self.eat(".") {
                 self.nested(|parser| parser.member(operand))?
             } else {
@@ -102,8 +108,15 @@ impl Parser<'_> {
         if !self.eat("(") {
             return Ok(ExpressionKind::Field(Box::new(receiver), name));
         }
-        let arguments = [receiver].into_iter().chain(self.list(")", Self::expression)?).collect();
-        Ok(ExpressionKind::Call { function: name, arguments, method: true })
+        let arguments = [receiver]
+            .into_iter()
+            .chain(self.list(")", Self::expression)?)
+            .collect();
+        Ok(ExpressionKind::Call {
+            function: name,
+            arguments,
+            method: true,
+        })
     }
 
     fn primary(&mut self) -> Parsed<ExpressionKind> {
@@ -115,9 +128,9 @@ impl Parser<'_> {
             "declassify" => self.downgrade(ExpressionKind::Declassify),
             "true" | "false" => Ok(ExpressionKind::Bool(self.advance().text == "true")),
             _ if self.eat("None") => Ok(ExpressionKind::None),
-            _ if self.eat("Some") => {
-                Ok(ExpressionKind::Some(Box::new(self.in_parentheses(Self::expression)?)))
-            }
+            _ if self.eat("Some") => Ok(ExpressionKind::Some(Box::new(
+                self.in_parentheses(Self::expression)?,
+            ))),
             _ if self.eat("random") => Ok(ExpressionKind::Random(self.in_parentheses(Self::ty)?)),
             _ if self.eat("!") => Ok(ExpressionKind::Not(Box::new(self.tighter_than(CAST)?))),
             _ if self.eat("-") => Ok(ExpressionKind::Negate(Box::new(self.tighter_than(CAST)?))),
@@ -153,20 +166,33 @@ impl Parser<'_> {
         }
         let first = self.expression()?;
         if let Some(length) = self.after(";", Self::expression)? {
-            return self
-                .expect("]")
-                .map(|()| ExpressionKind::Repeat { item: Box::new(first), length: Box::new(length) });
+            return self.expect("]").map(|()| ExpressionKind::Repeat {
+                item: Box::new(first),
+                length: Box::new(length),
+            });
         }
         if !self.eat(",") && !self.at("]") {
             return Err(self.expected("`,` or `]`"));
         }
-        Ok(ExpressionKind::Array([first].into_iter().chain(self.list("]", Self::expression)?).collect()))
+        Ok(ExpressionKind::Array(
+            [first]
+                .into_iter()
+                .chain(self.list("]", Self::expression)?)
+                .collect(),
+        ))
     }
 
     fn closure(&mut self) -> Parsed<ExpressionKind> {
-        let parameters =
-            if self.advance().text == "|" { self.list("|", Self::declaration)? } else { Vec::new() };
-        Ok(ExpressionKind::Closure(Box::new(Function { parameters, result: None, body: self.expression()? })))
+        let parameters = if self.advance().text == "|" {
+            self.list("|", Self::declaration)?
+        } else {
+            Vec::new()
+        };
+        Ok(ExpressionKind::Closure(Box::new(Function {
+            parameters,
+            result: None,
+            body: self.expression()?,
+        })))
     }
 
     fn downgrade(
@@ -188,9 +214,18 @@ impl Parser<'_> {
         })?;
         let (condition, then) = (self.expression()?, self.braces()?);
         let otherwise = self.after("else", |parser| {
-            if parser.at("if") { parser.node(Self::conditional) } else { parser.braces() }
+            if parser.at("if") {
+                parser.node(Self::conditional)
+            } else {
+                parser.braces()
+            }
         })?;
-        Ok(ExpressionKind::If(Box::new(If { pattern, condition, then, otherwise })))
+        Ok(ExpressionKind::If(Box::new(If {
+            pattern,
+            condition,
+            then,
+            otherwise,
+        })))
     }
 
     pub fn braces(&mut self) -> Parsed<Expression> {
@@ -200,8 +235,8 @@ impl Parser<'_> {
     /// Braces hold a record if they begin with `name:`, `name,` or `..`.
     fn block_or_record(&mut self) -> Parsed<ExpressionKind> {
         self.expect("{")?;
-        let is_record =
-            self.at("..") || self.peek().kind == Kind::Word && [":", ","].contains(&self.ahead(1).text);
+        let is_record = self.at("..")
+            || self.peek().kind == Kind::Word && [":", ","].contains(&self.ahead(1).text);
         if !is_record {
             let (statements, last) = self.statements()?;
             return Ok(ExpressionKind::Block(statements, last.map(Box::new)));
@@ -212,7 +247,10 @@ impl Parser<'_> {
                 rest = Some(Box::new(parser.expression()?));
             } else {
                 let name = parser.name()?;
-                let itself = Spanned { node: ExpressionKind::Name(name.node.clone()), span: name.span };
+                let itself = Spanned {
+                    node: ExpressionKind::Name(name.node.clone()),
+                    span: name.span,
+                };
                 fields.push((name, parser.after(":", Self::expression)?.unwrap_or(itself)));
             }
             Ok(())

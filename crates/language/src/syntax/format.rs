@@ -1,7 +1,8 @@
 //! The one layout of a source file.
 //!
-//! The author chooses where lines break. Indentation, the spaces between tokens and the number of blank lines
-//! follow from that. Only white space changes, so a formatted program means what it meant.
+//! The author chooses where lines break. Indentation, the spaces between tokens and the number of
+//! blank lines follow from that. Only white space changes, so a formatted program means what it
+//! meant.
 
 use super::lexer::{self, KEYWORDS, Kind, Token};
 use crate::{Diagnostic, File};
@@ -9,11 +10,12 @@ use crate::{Diagnostic, File};
 const INDENT: &str = "    ";
 /// Keywords that are values, or are applied like functions.
 const VALUE_KEYWORDS: &[&str] = &["true", "false", "None", "Some", "random"];
-/// Words that are keywords in some places and names in others. Tokens alone cannot tell which, so a bracket
-/// after one of them is spaced as the author spaced it.
+/// Words that are keywords in some places and names in others. Tokens alone cannot tell which, so a
+/// bracket after one of them is spaced as the author spaced it.
 const CONTEXTUAL_KEYWORDS: &[&str] = &["per", "from", "to"];
 
-/// The source in the standard layout. A file that does not parse is refused, since its layout would be a guess.
+/// The source in the standard layout. A file that does not parse is refused, since its layout would
+/// be a guess.
 pub fn format(text: &str) -> Result<String, Vec<Diagnostic>> {
     super::parse(text, File::Program)?;
     let tokens = lexer::tokens(text, File::Program);
@@ -32,15 +34,19 @@ pub fn format(text: &str) -> Result<String, Vec<Diagnostic>> {
 enum Role {
     /// A name, a number, or whatever else can end an operand.
     Operand,
-    /// Holds on to what follows: `(`, `[`, a unary operator, or what opens a label or a closure's parameters.
+    /// Holds on to what follows: `(`, `[`, a unary operator, or what opens a label or a closure's
+    /// parameters.
     Prefix,
-    /// Holds on to what came before, and ends an operand: `)`, `]`, `?`, or the brace that closes a label.
+    /// Holds on to what came before, and ends an operand: `)`, `]`, `?`, or the brace that closes a
+    /// label.
     Suffix,
-    /// Holds on to what came before, and is followed by a space: `,`, `;`, `:`, or a closure's second bar.
+    /// Holds on to what came before, and is followed by a space: `,`, `;`, `:`, or a closure's
+    /// second bar.
     Separator,
     /// Holds on to both sides: `.` and `..`.
     Connector,
-    /// Has a space on both sides: keywords, binary operators, and the brace that opens a block or a record.
+    /// Has a space on both sides: keywords, binary operators, and the brace that opens a block or a
+    /// record.
     #[default]
     Spaced,
 }
@@ -77,7 +83,10 @@ impl<'a> Writer<'a> {
 
         if is_opening(token.text) {
             let is_label = token.text == "{" && role == Role::Prefix;
-            self.brackets.push(Bracket { level: self.block_level, is_label });
+            self.brackets.push(Bracket {
+                level: self.block_level,
+                is_label,
+            });
         } else if is_closing(token.text) {
             self.brackets.pop();
         } else if token.text == "|" {
@@ -168,13 +177,15 @@ impl<'a> Writer<'a> {
             self.begin_line(false, self.block_level);
             return;
         }
-        // The block after a condition that spans lines belongs to the `if`, and not to the last of those lines.
+        // The block after a condition that spans lines belongs to the `if`, and not to the last of
+        // those lines.
         let ends_a_condition = token.text == "&&" || token.text == "||";
         self.block_level = if ends_a_condition { inner_level } else { level };
         self.begin_line(blank_is_due, level);
     }
 
-    /// Whether a line that starts with `token` carries on the statement or the field of the line before.
+    /// Whether a line that starts with `token` carries on the statement or the field of the line
+    /// before.
     fn is_continued_by(&self, token: Token) -> bool {
         if token.kind == Kind::End || is_closing(token.text) || token.text == "{" {
             return false;
@@ -204,6 +215,8 @@ fn is_closing(token: &str) -> bool {
 
 /// Whether these tokens begin with `{read:` or `{trust:`.
 fn opens_label(tokens: &[Token]) -> bool {
-    let [_, half, colon, ..] = tokens else { return false };
+    let [_, half, colon, ..] = tokens else {
+        return false;
+    };
     matches!(half.text, "read" | "trust") && colon.text == ":"
 }

@@ -29,27 +29,50 @@ impl Parser<'_> {
         let item = if self.eat("committee") {
             let size = self.number()?;
             self.expect("tolerating")?;
-            Item::Committee { size, tolerated: self.number()?, span: self.since(start, ()).span }
+            Item::Committee {
+                size,
+                tolerated: self.number()?,
+                span: self.since(start, ()).span,
+            }
         } else if self.at("family") || self.at("party") {
-            Item::Role { family: self.advance().text == "family", name: self.name()? }
+            Item::Role {
+                family: self.advance().text == "family",
+                name: self.name()?,
+            }
         } else if self.eat("type") {
             let name = self.name()?;
             self.expect("=")?;
-            Item::Type { name, definition: self.ty()? }
+            Item::Type {
+                name,
+                definition: self.ty()?,
+            }
         } else if self.eat("const") {
-            Item::Constant { name: self.name()?, ty: self.after(":", Self::ty)?, value: self.initialiser()? }
+            Item::Constant {
+                name: self.name()?,
+                ty: self.after(":", Self::ty)?,
+                value: self.initialiser()?,
+            }
         } else if self.eat("fn") {
             let name = self.name()?;
             self.expect("(")?;
-            let (parameters, result) = (self.list(")", Self::declaration)?, self.after("->", Self::ty)?);
+            let (parameters, result) = (
+                self.list(")", Self::declaration)?,
+                self.after("->", Self::ty)?,
+            );
             return Ok(Item::Function {
                 name,
-                function: Function { parameters, result, body: self.braces()? },
+                function: Function {
+                    parameters,
+                    result,
+                    body: self.braces()?,
+                },
             });
         } else if self.eat("program") {
             return self.program();
         } else {
-            return Err(self.expected("`committee`, `family`, `party`, `type`, `const`, `fn` or `program`"));
+            return Err(
+                self.expected("`committee`, `family`, `party`, `type`, `const`, `fn` or `program`")
+            );
         };
         self.semicolon().map(|()| item)
     }
@@ -60,26 +83,43 @@ impl Parser<'_> {
         let parameters = self.list(")", Self::typed_name)?;
         self.expect("{")?;
         let (mut body, last) = self.statements()?;
-        body.extend(last.map(|last| Spanned { span: last.span, node: StatementKind::Expression(last) }));
-        Ok(Item::Program { name, parameters, body })
+        body.extend(last.map(|last| Spanned {
+            span: last.span,
+            node: StatementKind::Expression(last),
+        }));
+        Ok(Item::Program {
+            name,
+            parameters,
+            body,
+        })
     }
 
-    /// After `{`, up to and including `}`: the statements, and the expression that gives the block its value.
+    /// After `{`, up to and including `}`: the statements, and the expression that gives the block
+    /// its value.
     pub fn statements(&mut self) -> Parsed<(Vec<Statement>, Option<Expression>)> {
         let mut statements = Vec::new();
         while !self.at("}") && self.peek().kind != Kind::End {
             let start = self.position;
-            let statement = self.node(Self::statement).and_then(|statement| match statement.node {
-                StatementKind::Expression(_) if self.at("}") => Ok((statement, true)),
-                StatementKind::For { .. } => Ok((statement, false)),
-                StatementKind::Expression(Spanned { node: ExpressionKind::If(_), .. }) if !self.at(";") => {
-                    Ok((statement, false))
-                }
-                StatementKind::Assign { .. } if self.at("}") => Ok((statement, false)),
-                _ => self.semicolon().map(|()| (statement, false)),
-            });
+            let statement = self
+                .node(Self::statement)
+                .and_then(|statement| match statement.node {
+                    StatementKind::Expression(_) if self.at("}") => Ok((statement, true)),
+                    StatementKind::For { .. } => Ok((statement, false)),
+                    StatementKind::Expression(Spanned {
+                        node: ExpressionKind::If(_),
+                        ..
+                    }) if !self.at(";") => Ok((statement, false)),
+                    StatementKind::Assign { .. } if self.at("}") => Ok((statement, false)),
+                    _ => self.semicolon().map(|()| (statement, false)),
+                });
             match statement {
-                Ok((Spanned { node: StatementKind::Expression(last), .. }, true)) => {
+                Ok((
+                    Spanned {
+                        node: StatementKind::Expression(last),
+                        ..
+                    },
+                    true,
+                )) => {
                     return self.expect("}").map(|()| (statements, Some(last)));
                 }
                 Ok((statement, _)) => statements.push(statement),
@@ -92,8 +132,11 @@ impl Parser<'_> {
     fn statement(&mut self) -> Parsed<StatementKind> {
         if let Some(help) = absent_construct(self.peek().text) {
             let token = self.advance();
-            let error =
-                Diagnostic::new("syntax", token.span, format!("the language has no `{}`", token.text));
+            let error = Diagnostic::new(
+                "syntax",
+                token.span,
+                format!("the language has no `{}`", token.text),
+            );
             return Err(self.report(error.help(help)));
         }
         Ok(if self.eat("let") {
@@ -103,7 +146,11 @@ impl Parser<'_> {
         } else if self.eat("for") {
             let pattern = self.pattern()?;
             self.expect("in")?;
-            StatementKind::For { pattern, list: self.expression()?, body: self.braces()? }
+            StatementKind::For {
+                pattern,
+                list: self.expression()?,
+                body: self.braces()?,
+            }
         } else if self.eat("stage") {
             StatementKind::Stage(self.name()?)
         } else if self.eat("input") {
@@ -119,17 +166,24 @@ impl Parser<'_> {
         })
     }
 
-    /// After `state`: the key, or a variable. `per` is not reserved, so a variable may be called that.
+    /// After `state`: the key, or a variable. `per` is not reserved, so a variable may be called
+    /// that.
     fn state(&mut self) -> Parsed<StatementKind> {
         let second = self.ahead(1);
         let is_key = self.at("per") && (second.kind == Kind::Word || second.text == "(");
         if !is_key {
-            let declaration = Declaration { mutable: true, ..self.declaration()? };
+            let declaration = Declaration {
+                mutable: true,
+                ..self.declaration()?
+            };
             return Ok(StatementKind::State(declaration, self.initialiser()?));
         }
         self.advance();
-        let names =
-            if self.eat("(") { self.list(")", Self::name)? } else { self.separated(",", Self::name)? };
+        let names = if self.eat("(") {
+            self.list(")", Self::name)?
+        } else {
+            self.separated(",", Self::name)?
+        };
         Ok(StatementKind::StateKey(names))
     }
 
@@ -140,25 +194,45 @@ impl Parser<'_> {
 
     fn input(&mut self) -> Parsed<Input> {
         let ((name, ty), once) = (self.typed_name()?, self.eat("once"));
-        let slots = if !once && self.eat("slots") { Some(self.node(Self::number)?) } else { None };
+        let slots = if !once && self.eat("slots") {
+            Some(self.node(Self::number)?)
+        } else {
+            None
+        };
         self.expect("from")?;
-        Ok(Input { name, ty, once, slots, givers: self.separated("|", Self::name)?, label: self.label()? })
+        Ok(Input {
+            name,
+            ty,
+            once,
+            slots,
+            senders: self.separated("|", Self::name)?,
+            label: self.label()?,
+        })
     }
 
     fn output(&mut self) -> Parsed<Output> {
         let name = self.name()?;
         self.expect("to")?;
         let (to, label) = (self.principal()?, self.optional_label()?);
-        let itself = Spanned { node: ExpressionKind::Name(name.node.clone()), span: name.span };
-        Ok(Output { name, to, label, value: self.after("=", Self::expression)?.unwrap_or(itself) })
+        let itself = Spanned {
+            node: ExpressionKind::Name(name.node.clone()),
+            span: name.span,
+        };
+        Ok(Output {
+            name,
+            to,
+            label,
+            value: self.after("=", Self::expression)?.unwrap_or(itself),
+        })
     }
 
     fn abort(&mut self) -> Parsed<StatementKind> {
         if !self.eat("if") {
             return Ok(StatementKind::Abort(self.expression()?));
         }
-        let givers = self.separated("|", Self::name)?;
-        self.expect("equivocates").map(|()| StatementKind::AbortIfEquivocates(givers))
+        let senders = self.separated("|", Self::name)?;
+        self.expect("equivocates")
+            .map(|()| StatementKind::AbortIfEquivocates(senders))
     }
 
     fn expression_or_assignment(&mut self) -> Parsed<StatementKind> {
@@ -168,16 +242,20 @@ impl Parser<'_> {
             return Ok(StatementKind::Expression(place));
         }
         self.advance();
-        Ok(StatementKind::Assign { place, operator, value: self.expression()? })
+        Ok(StatementKind::Assign {
+            place,
+            operator,
+            value: self.expression()?,
+        })
     }
 }
 
 /// What to write in place of a construct that other languages have.
 fn absent_construct(word: &str) -> Option<&'static str> {
     match word {
-        "while" | "loop" => {
-            Some("a loop's length is public, so give it a bound: `for _ in 0..LIMIT { if busy { .. } }`")
-        }
+        "while" | "loop" => Some(
+            "a loop's length is public, so give it a bound: `for _ in 0..LIMIT { if busy { .. } }`",
+        ),
         "break" | "continue" => Some("put the rest of the loop's body under an `if`"),
         "return" => Some("a function's value is its last expression"),
         "match" => Some("use `if let Some(value) = optional { .. } else { .. }`"),

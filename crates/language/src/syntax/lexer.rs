@@ -1,4 +1,5 @@
-//! Text to tokens. It never fails: what it does not know is a token that no rule of the grammar takes.
+//! Text to tokens. It never fails: what it does not know is a token that no rule of the grammar
+//! takes.
 
 use crate::{File, Span};
 
@@ -32,8 +33,8 @@ pub const KEYWORDS: &[&str] = &[
 
 /// Those of several characters, longer ones first.
 const SYMBOLS: &[&str] = &[
-    "+|=", "-|=", "*|=", "<<=", ">>=", "+|", "-|", "*|", "<<", ">>", "+=", "-=", "*=", "/=", "%=", "&=",
-    "|=", "^=", "==", "!=", "<=", ">=", "&&", "||", "..", "->",
+    "+|=", "-|=", "*|=", "<<=", ">>=", "+|", "-|", "*|", "<<", ">>", "+=", "-=", "*=", "/=", "%=",
+    "&=", "|=", "^=", "==", "!=", "<=", ">=", "&&", "||", "..", "->",
 ];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -62,8 +63,16 @@ pub fn tokens(text: &str, file: File) -> Vec<Token<'_>> {
         }
         let (kind, length) = first_token(rest);
         let start = text.len() - rest.len();
-        let span = Span { file, start: start as u32, end: (start + length) as u32 };
-        tokens.push(Token { kind, text: &rest[..length], span });
+        let span = Span {
+            file,
+            start: start as u32,
+            end: (start + length) as u32,
+        };
+        tokens.push(Token {
+            kind,
+            text: &rest[..length],
+            span,
+        });
         rest = &rest[length..];
         if kind == Kind::End {
             return tokens;
@@ -80,7 +89,10 @@ fn first_token(text: &str) -> (Kind, usize) {
         Some(_) if word > 0 => (Kind::Word, word),
         Some(first) => {
             let symbol = SYMBOLS.iter().find(|symbol| text.starts_with(**symbol));
-            (Kind::Symbol, symbol.map_or(first.len_utf8(), |symbol| symbol.len()))
+            (
+                Kind::Symbol,
+                symbol.map_or(first.len_utf8(), |symbol| symbol.len()),
+            )
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Source text to a tree. The grammar is in `docs/language.md`.
 //!
-//! After an error the parser skips to the next statement or item, so one run reports several. The size of a
-//! file and the depth of its tree are limited, so nothing that walks the tree can overflow the stack.
+//! After an error the parser skips to the next statement or item, so one run reports several. The
+//! size of a file and the depth of its tree are limited, so nothing that walks the tree can
+//! overflow the stack.
 
 pub(crate) mod characters;
 mod expressions;
@@ -17,11 +18,14 @@ pub use tree::*;
 
 use crate::{Diagnostic, File, Span};
 
-const MAX_SOURCE_BYTES: usize = 256 * 1024;
+const SOURCE_BYTES_MAX: usize = 256 * 1024;
 
 pub fn parse(text: &str, file: File) -> Result<Vec<Item>, Vec<Diagnostic>> {
-    if text.len() > MAX_SOURCE_BYTES {
-        let message = format!("the file has {} bytes, and the limit is {MAX_SOURCE_BYTES}", text.len());
+    if text.len() > SOURCE_BYTES_MAX {
+        let message = format!(
+            "the file has {} bytes, and the limit is {SOURCE_BYTES_MAX}",
+            text.len()
+        );
         return Err(vec![Diagnostic::new("limit", Span::default(), message)]);
     }
     if let Some(error) = characters::check(text, file) {
@@ -29,5 +33,9 @@ pub fn parse(text: &str, file: File) -> Result<Vec<Item>, Vec<Diagnostic>> {
     }
     let mut parser = parser::Parser::new(lexer::tokens(text, file));
     let items = parser.items();
-    if parser.errors.is_empty() { Ok(items) } else { Err(parser.errors) }
+    if parser.errors.is_empty() {
+        Ok(items)
+    } else {
+        Err(parser.errors)
+    }
 }

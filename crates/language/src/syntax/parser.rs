@@ -1,4 +1,5 @@
-//! The parser's cursor, its recovery from errors, and the small grammars: types, patterns and labels.
+//! The parser's cursor, its recovery from errors, and the small grammars: types, patterns and
+//! labels.
 
 use super::{
     lexer::{KEYWORDS, Kind, Token},
@@ -7,7 +8,7 @@ use super::{
 use crate::{Diagnostic, Span};
 
 /// Of the tree. A chain of operators or of method calls counts a level for each link.
-const MAX_DEPTH: u32 = 128;
+const DEPTH_MAX: u32 = 128;
 
 /// An error has been reported.
 pub struct Failed;
@@ -24,7 +25,13 @@ pub struct Parser<'a> {
 
 impl<'a> Parser<'a> {
     pub fn new(tokens: Vec<Token<'a>>) -> Self {
-        Self { tokens, position: 0, depth: 0, deepest: 0, errors: Vec::new() }
+        Self {
+            tokens,
+            position: 0,
+            depth: 0,
+            deepest: 0,
+            errors: Vec::new(),
+        }
     }
 
     pub fn ahead(&self, distance: usize) -> Token<'a> {
@@ -50,14 +57,26 @@ impl<'a> Parser<'a> {
     }
 
     pub fn expect(&mut self, text: &str) -> Parsed<()> {
-        if self.eat(text) { Ok(()) } else { Err(self.expected(&format!("`{text}`"))) }
+        if self.eat(text) {
+            Ok(())
+        } else {
+            Err(self.expected(&format!("`{text}`")))
+        }
     }
 
     /// A missing `;` at the end of a line is reported there, and the next line is still parsed.
     pub fn semicolon(&mut self) -> Parsed<()> {
         let next = self.peek();
-        if ["let", "input", "output", "state", "stage", "for", "fn", "type", "program"].contains(&next.text) {
-            self.report(Diagnostic::new("syntax", self.last_span(), "expected `;` after this"));
+        if [
+            "let", "input", "output", "state", "stage", "for", "fn", "type", "program",
+        ]
+        .contains(&next.text)
+        {
+            self.report(Diagnostic::new(
+                "syntax",
+                self.last_span(),
+                "expected `;` after this",
+            ));
             return Ok(());
         }
         self.expect(";")
@@ -66,20 +85,28 @@ impl<'a> Parser<'a> {
     pub fn expected(&mut self, what: &str) -> Failed {
         let Token { kind, text, span } = self.peek();
         self.report(match kind {
-            Kind::End => {
-                Diagnostic::new("syntax", self.last_span(), format!("expected {what}, but the file ends"))
-            }
+            Kind::End => Diagnostic::new(
+                "syntax",
+                self.last_span(),
+                format!("expected {what}, but the file ends"),
+            ),
             _ => Diagnostic::new(
                 "syntax",
                 span,
-                format!("expected {what}, found `{:.40}`", text.escape_debug().to_string()),
+                format!(
+                    "expected {what}, found `{:.40}`",
+                    text.escape_debug().to_string()
+                ),
             ),
         })
     }
 
     pub fn report(&mut self, error: Diagnostic) -> Failed {
-        let repeated = self.errors.last().is_some_and(|last| last.primary.span == error.primary.span);
-        if !repeated && self.errors.len() < crate::MAX_ERRORS {
+        let repeated = self
+            .errors
+            .last()
+            .is_some_and(|last| last.primary.span == error.primary.span);
+        if !repeated && self.errors.len() < crate::ERRORS_MAX {
             self.errors.push(error);
         }
         Failed
@@ -91,7 +118,10 @@ impl<'a> Parser<'a> {
 
     /// From `start` to the last token taken.
     pub fn since<T>(&self, start: Span, node: T) -> Spanned<T> {
-        Spanned { node, span: start.to(self.last_span()) }
+        Spanned {
+            node,
+            span: start.to(self.last_span()),
+        }
     }
 
     /// Parses one level of the tree.
@@ -108,14 +138,14 @@ impl<'a> Parser<'a> {
         parsed
     }
 
-    /// A chain is parsed by a loop, yet each link pushes all before it a level down, so its depth is measured
-    /// apart. Returns the measure that this interrupts.
+    /// A chain is parsed by a loop, yet each link pushes all before it a level down, so its depth
+    /// is measured apart. Returns the measure that this interrupts.
     pub fn begin_chain(&mut self) -> u32 {
         std::mem::replace(&mut self.deepest, self.depth)
     }
 
     pub fn reach(&mut self, level: u32) -> Parsed<()> {
-        if level <= MAX_DEPTH {
+        if level <= DEPTH_MAX {
             self.deepest = self.deepest.max(level);
             return Ok(());
         }
@@ -123,14 +153,16 @@ impl<'a> Parser<'a> {
         Err(self.report(error.help("give a part of it a name with `let`")))
     }
 
-    /// Skips the rest of what began at token `start`: past its `;` or its block, or up to the `}` around it.
+    /// Skips the rest of what began at token `start`: past its `;` or its block, or up to the `}`
+    /// around it.
     pub fn recover(&mut self, start: usize) {
         let change = |token: &Token| i32::from(token.text == "{") - i32::from(token.text == "}");
         let mut open: i32 = self.tokens[start..self.position].iter().map(change).sum();
         while self.peek().kind != Kind::End && !(open <= 0 && self.at("}")) {
             let token = self.advance();
             open += change(&token);
-            let continues = token.text == "}" && self.peek().kind == Kind::Symbol || self.at("else");
+            let continues =
+                token.text == "}" && self.peek().kind == Kind::Symbol || self.at("else");
             if open <= 0 && [";", "}"].contains(&token.text) && !continues {
                 return;
             }
@@ -138,7 +170,11 @@ impl<'a> Parser<'a> {
     }
 
     /// Items with commas between them, and perhaps after them, up to and including `close`.
-    pub fn list<T>(&mut self, close: &str, mut item: impl FnMut(&mut Self) -> Parsed<T>) -> Parsed<Vec<T>> {
+    pub fn list<T>(
+        &mut self,
+        close: &str,
+        mut item: impl FnMut(&mut Self) -> Parsed<T>,
+    ) -> Parsed<Vec<T>> {
         let mut items = Vec::new();
         while !self.eat(close) {
             items.push(item(self)?);
@@ -157,11 +193,19 @@ impl<'a> Parser<'a> {
     ) -> Parsed<T> {
         let mut items = self.list(")", item)?;
         let has_comma = self.tokens[self.position - 2].text == ",";
-        Ok(if items.len() == 1 && !has_comma { items.remove(0).node } else { tuple(items) })
+        Ok(if items.len() == 1 && !has_comma {
+            items.remove(0).node
+        } else {
+            tuple(items)
+        })
     }
 
     /// One or more items with `separator` between them.
-    pub fn separated<T>(&mut self, separator: &str, item: fn(&mut Self) -> Parsed<T>) -> Parsed<Vec<T>> {
+    pub fn separated<T>(
+        &mut self,
+        separator: &str,
+        item: fn(&mut Self) -> Parsed<T>,
+    ) -> Parsed<Vec<T>> {
         let mut items = vec![item(self)?];
         while self.eat(separator) {
             items.push(item(self)?);
@@ -179,7 +223,10 @@ impl<'a> Parser<'a> {
             return Err(self.expected("a name"));
         }
         self.advance();
-        Ok(Spanned { node: text.into(), span })
+        Ok(Spanned {
+            node: text.into(),
+            span,
+        })
     }
 
     pub fn number(&mut self) -> Parsed<u64> {
@@ -188,16 +235,25 @@ impl<'a> Parser<'a> {
         }
         let Token { text, span, .. } = self.advance();
         let digits = text.replace('_', "");
-        let number =
-            digits.strip_prefix("0x").map_or_else(|| digits.parse(), |hex| u64::from_str_radix(hex, 16));
+        let number = digits
+            .strip_prefix("0x")
+            .map_or_else(|| digits.parse(), |hex| u64::from_str_radix(hex, 16));
         number.map_err(|_| {
-            self.report(Diagnostic::new("syntax", span, "this is not a number of at most 64 bits"))
+            self.report(Diagnostic::new(
+                "syntax",
+                span,
+                "this is not a number of at most 64 bits",
+            ))
         })
     }
 
     pub fn ty(&mut self) -> Parsed<Type> {
         let ty = self.node(Self::plain_type)?;
-        Ok(if self.eat("?") { self.since(ty.span, TypeKind::Optional(Box::new(ty))) } else { ty })
+        Ok(if self.eat("?") {
+            self.since(ty.span, TypeKind::Optional(Box::new(ty)))
+        } else {
+            ty
+        })
     }
 
     fn plain_type(&mut self) -> Parsed<TypeKind> {
@@ -207,8 +263,9 @@ impl<'a> Parser<'a> {
             Ok(TypeKind::Record(self.list("}", Self::typed_name)?))
         } else if self.eat("[") {
             let item = Box::new(self.ty()?);
-            let length =
-                self.after(";", |parser| (!parser.eat("_")).then(|| parser.expression()).transpose())?;
+            let length = self.after(";", |parser| {
+                (!parser.eat("_")).then(|| parser.expression()).transpose()
+            })?;
             self.expect("]")?;
             Ok(match length {
                 None => TypeKind::List(item),
@@ -251,13 +308,21 @@ impl<'a> Parser<'a> {
 
     fn field_pattern(&mut self) -> Parsed<(Name, Pattern)> {
         let name = self.name()?;
-        let itself = Spanned { node: PatternKind::Name(name.node.clone()), span: name.span };
+        let itself = Spanned {
+            node: PatternKind::Name(name.node.clone()),
+            span: name.span,
+        };
         Ok((name, self.after(":", Self::pattern)?.unwrap_or(itself)))
     }
 
     pub fn declaration(&mut self) -> Parsed<Declaration> {
         let (mutable, pattern) = (self.eat("mut"), self.pattern()?);
-        Ok(Declaration { mutable, pattern, ty: self.after(":", Self::ty)?, label: self.optional_label()? })
+        Ok(Declaration {
+            mutable,
+            pattern,
+            ty: self.after(":", Self::ty)?,
+            label: self.optional_label()?,
+        })
     }
 
     pub fn optional_label(&mut self) -> Parsed<Option<Label>> {
@@ -265,7 +330,11 @@ impl<'a> Parser<'a> {
     }
 
     pub fn label(&mut self) -> Parsed<Label> {
-        let mut label = Label { read: None, trust: None, span: self.peek().span };
+        let mut label = Label {
+            read: None,
+            trust: None,
+            span: self.peek().span,
+        };
         if !self.eat("{") {
             return Err(self.expected("a label, such as `{read: sender, trust: sender}`"));
         }
@@ -278,23 +347,35 @@ impl<'a> Parser<'a> {
             *clause = Some(parser.clause()?);
             Ok(())
         })?;
-        Ok(Label { span: label.span.to(self.last_span()), ..label })
+        Ok(Label {
+            span: label.span.to(self.last_span()),
+            ..label
+        })
     }
 
     fn clause(&mut self) -> Parsed<Clause> {
         let start = self.advance().span;
         self.expect(":")?;
         let (who, despite) = (self.principal()?, self.after("despite", Self::operators)?);
-        Ok(Clause { who, despite, span: start.to(self.last_span()) })
+        Ok(Clause {
+            who,
+            despite,
+            span: start.to(self.last_span()),
+        })
     }
 
     fn operators(&mut self) -> Parsed<u64> {
         let count = self.number()?;
-        if self.eat("operator") { Ok(count) } else { self.expect("operators").map(|()| count) }
+        if self.eat("operator") {
+            Ok(count)
+        } else {
+            self.expect("operators").map(|()| count)
+        }
     }
 
     pub fn principal(&mut self) -> Parsed<Principal> {
-        let together = |parser: &mut Self| parser.joined("&", Self::one_principal, PrincipalKind::Together);
+        let together =
+            |parser: &mut Self| parser.joined("&", Self::one_principal, PrincipalKind::Together);
         self.joined("|", together, PrincipalKind::Either)
     }
 
@@ -306,7 +387,11 @@ impl<'a> Parser<'a> {
     ) -> Parsed<Principal> {
         self.node(|parser| {
             let mut parts = parser.separated(separator, part)?;
-            Ok(if parts.len() == 1 { parts.remove(0).node } else { join(parts) })
+            Ok(if parts.len() == 1 {
+                parts.remove(0).node
+            } else {
+                join(parts)
+            })
         })
     }
 

@@ -17,12 +17,33 @@ pub type Principal = Spanned<PrincipalKind>;
 
 #[derive(Debug)]
 pub enum Item {
-    Committee { size: u64, tolerated: u64, span: Span },
-    Role { name: Name, family: bool },
-    Type { name: Name, definition: Type },
-    Constant { name: Name, ty: Option<Type>, value: Expression },
-    Function { name: Name, function: Function },
-    Program { name: Name, parameters: Vec<(Name, Type)>, body: Vec<Statement> },
+    Committee {
+        size: u64,
+        tolerated: u64,
+        span: Span,
+    },
+    Role {
+        name: Name,
+        family: bool,
+    },
+    Type {
+        name: Name,
+        definition: Type,
+    },
+    Constant {
+        name: Name,
+        ty: Option<Type>,
+        value: Expression,
+    },
+    Function {
+        name: Name,
+        function: Function,
+    },
+    Program {
+        name: Name,
+        parameters: Vec<(Name, Type)>,
+        body: Vec<Statement>,
+    },
 }
 
 /// A named function or a closure.
@@ -96,7 +117,7 @@ pub struct Input {
     pub once: bool,
     /// As in `slots 8`.
     pub slots: Option<Spanned<u64>>,
-    pub givers: Vec<Name>,
+    pub senders: Vec<Name>,
     pub label: Label,
 }
 

@@ -1,4 +1,5 @@
-//! What a person sees of a source file is what the compiler reads, and an error cannot redraw a terminal.
+//! What a person sees of a source file is what the compiler reads, and an error cannot redraw a
+//! terminal.
 
 use crate::play::rendered;
 use bulkhead_language::{format, lower};
@@ -13,12 +14,19 @@ const DECEIVING: &str = "\0\u{7}\u{8}\u{b}\u{c}\r\u{1b}\u{7f}\u{85}\u{9b}\u{a0}\
 #[test]
 fn a_character_that_could_deceive_is_refused_wherever_it_stands_and_is_never_echoed() {
     for character in DECEIVING.chars() {
-        for place in ["// No dumping.@ let floor = 1;", "let@floor = 1;", "let flo@or = 1;", "let = 1; // @ "]
-        {
+        for place in [
+            "// No dumping.@ let floor = 1;",
+            "let@floor = 1;",
+            "let flo@or = 1;",
+            "let = 1; // @ ",
+        ] {
             let text = PROGRAM.replace('@', &place.replace('@', &character.to_string()));
             let errors = lower(&text).expect_err(&format!("{text:?}"));
             let shown = rendered(&text, &errors);
-            assert!(shown.contains(&format!("U+{:04X}", u32::from(character))), "{shown:?}");
+            assert!(
+                shown.contains(&format!("U+{:04X}", u32::from(character))),
+                "{shown:?}"
+            );
             assert!(!shown.contains(character), "{shown:?}");
             assert!(format(&text).is_err());
         }
@@ -34,6 +42,8 @@ fn a_file_that_is_too_long_to_be_read_is_not_echoed_either() {
 
 #[test]
 fn tabs_windows_line_ends_and_other_scripts_are_accepted() {
-    let text = PROGRAM.replace('@', "\t// Größe, 価格, цена, 'a' \"b\" \\ 🚚").replace('\n', "\r\n");
+    let text = PROGRAM
+        .replace('@', "\t// Größe, 価格, цена, 'a' \"b\" \\ 🚚")
+        .replace('\n', "\r\n");
     assert!(lower(&text).is_ok());
 }

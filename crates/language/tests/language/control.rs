@@ -1,4 +1,5 @@
-//! Random imperative programs, lowered and interpreted, against the obvious evaluation with real branches.
+//! Random imperative programs, lowered and interpreted, against the obvious evaluation with real
+//! branches.
 
 use crate::play::{Game, with_body};
 use proptest::{collection::vec, prelude::*};
@@ -55,35 +56,64 @@ impl Step {
         match self {
             Self::Set(which, number) => format!("v.{which} = {};", number.source()),
             Self::Swap(a, b) => format!("(v.{a}, v.{b}) = (v.{b}, v.{a});"),
-            Self::SetItem(place, number) => format!("items[{} % 4] = {};", place.source(), number.source()),
-            Self::SetRow(place, number) => format!("rows[{} % 4] = {};", place.source(), number.source()),
+            Self::SetItem(place, number) => {
+                format!("items[{} % 4] = {};", place.source(), number.source())
+            }
+            Self::SetRow(place, number) => {
+                format!("rows[{} % 4] = {};", place.source(), number.source())
+            }
             Self::Push(number) => format!("rows = rows.push({});", number.source()),
-            Self::Filter(number) => format!("rows = rows.filter(|row| row != {});", number.source()),
+            Self::Filter(number) => {
+                format!("rows = rows.filter(|row| row != {});", number.source())
+            }
             Self::Hold(None) => "held = None;".into(),
             Self::Hold(Some(number)) => format!("held = Some({});", number.source()),
             Self::If(a, b, yes, no) => {
-                format!("if {} < {} {{ {} }} else {{ {} }}", a.source(), b.source(), source(yes), source(no))
+                format!(
+                    "if {} < {} {{ {} }} else {{ {} }}",
+                    a.source(),
+                    b.source(),
+                    source(yes),
+                    source(no)
+                )
             }
             Self::IfHeld(which, body) => {
-                format!("if let Some(x) = held {{ v.{which} = x; {} }}", source(body))
+                format!(
+                    "if let Some(x) = held {{ v.{which} = x; {} }}",
+                    source(body)
+                )
             }
             Self::Repeat(which, count, body) => {
-                format!("for x in 0..{} % 4 {{ v.{which} ^= x; {} }}", count.source(), source(body))
+                format!(
+                    "for x in 0..{} % 4 {{ v.{which} ^= x; {} }}",
+                    count.source(),
+                    source(body)
+                )
             }
             Self::EachGiven(which, body) => {
-                format!("for x in given.filter(|x| x > 1) {{ v.{which} ^= x; {} }}", source(body))
+                format!(
+                    "for x in given.filter(|x| x > 1) {{ v.{which} ^= x; {} }}",
+                    source(body)
+                )
             }
         }
     }
 }
 
 fn source(steps: &[Step]) -> String {
-    steps.iter().map(Step::source).collect::<Vec<_>>().join("\n")
+    steps
+        .iter()
+        .map(Step::source)
+        .collect::<Vec<_>>()
+        .join("\n")
 }
 
 impl Machine {
     fn variable(&mut self, which: usize) -> &mut u8 {
-        [&mut self.v.0, &mut self.v.1, &mut self.v.2].into_iter().nth(which).expect("one of three")
+        [&mut self.v.0, &mut self.v.1, &mut self.v.2]
+            .into_iter()
+            .nth(which)
+            .expect("one of three")
     }
 
     fn number(&self, number: &Number) -> u8 {
@@ -101,7 +131,13 @@ impl Machine {
         usize::from(self.number(number) % 4)
     }
 
-    fn each(&mut self, numbers: impl Iterator<Item = u8>, which: usize, body: &[Step], given: &[u8]) {
+    fn each(
+        &mut self,
+        numbers: impl Iterator<Item = u8>,
+        which: usize,
+        body: &[Step],
+        given: &[u8],
+    ) {
         for number in numbers {
             *self.variable(which) ^= number;
             self.run(body, given);
@@ -119,26 +155,37 @@ impl Machine {
                     all.swap(*a, *b);
                     self.v = all.into();
                 }
-                Step::SetItem(at, to) => {
-                    self.items.get_mut(before.place(at)).into_iter().for_each(|item| *item = value(to))
-                }
-                Step::SetRow(at, to) => {
-                    self.rows.get_mut(before.place(at)).into_iter().for_each(|row| *row = value(to))
-                }
+                Step::SetItem(at, to) => self
+                    .items
+                    .get_mut(before.place(at))
+                    .into_iter()
+                    .for_each(|item| *item = value(to)),
+                Step::SetRow(at, to) => self
+                    .rows
+                    .get_mut(before.place(at))
+                    .into_iter()
+                    .for_each(|row| *row = value(to)),
                 Step::Push(number) => self.rows.push(value(number)),
                 Step::Filter(number) => self.rows.retain(|&row| row != value(number)),
                 Step::Hold(number) => self.held = number.as_ref().map(value),
-                Step::If(a, b, yes, no) => self.run(if value(a) < value(b) { yes } else { no }, given),
+                Step::If(a, b, yes, no) => {
+                    self.run(if value(a) < value(b) { yes } else { no }, given)
+                }
                 Step::IfHeld(which, body) => {
                     if let Some(held) = self.held {
                         *self.variable(*which) = held;
                         self.run(body, given);
                     }
                 }
-                Step::Repeat(which, count, body) => self.each(0..value(count) % 4, *which, body, given),
-                Step::EachGiven(which, body) => {
-                    self.each(given.iter().copied().filter(|&x| x > 1), *which, body, given)
+                Step::Repeat(which, count, body) => {
+                    self.each(0..value(count) % 4, *which, body, given)
                 }
+                Step::EachGiven(which, body) => self.each(
+                    given.iter().copied().filter(|&x| x > 1),
+                    *which,
+                    body,
+                    given,
+                ),
             }
         }
     }
@@ -175,9 +222,11 @@ fn step() -> impl Strategy<Value = Step> {
     simple.prop_recursive(3, 12, 3, move |inner| {
         let body = || vec(inner.clone(), 0..3);
         prop_oneof![
-            (number(), number(), body(), body()).prop_map(|(a, b, yes, no)| Step::If(a, b, yes, no)),
+            (number(), number(), body(), body())
+                .prop_map(|(a, b, yes, no)| Step::If(a, b, yes, no)),
             (which(), body()).prop_map(|(which, body)| Step::IfHeld(which, body)),
-            (which(), number(), body()).prop_map(|(which, count, body)| Step::Repeat(which, count, body)),
+            (which(), number(), body())
+                .prop_map(|(which, count, body)| Step::Repeat(which, count, body)),
             (which(), body()).prop_map(|(which, body)| Step::EachGiven(which, body)),
         ]
     })

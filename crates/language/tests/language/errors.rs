@@ -15,7 +15,10 @@ macro_rules! refused {
 
 fn lines(lines: &[&str]) -> String {
     let offers = "input offers: [{ price: u32 }] from Carrier {read: sender, trust: sender};";
-    with_body("n: u8, who: Carrier", &[&[offers], lines].concat().join("\n"))
+    with_body(
+        "n: u8, who: Carrier",
+        &[&[offers], lines].concat().join("\n"),
+    )
 }
 
 refused! {

@@ -23,14 +23,21 @@ fn a_secret_winner_is_told_apart_only_by_what_it_decrypts() {
         "shipper-2": { "deal": { "carrier": "carrier-1", "price": 70 } },
     });
     assert_eq!(game.round(bids), expected);
-    assert_eq!(game.round(json!([offer("offers", 0, 0)]))["shipper-2"], json!({ "deal": null }));
+    assert_eq!(
+        game.round(json!([offer("offers", 0, 0)]))["shipper-2"],
+        json!({ "deal": null })
+    );
 }
 
 #[test]
 fn a_final_offer_may_improve_but_not_raise() {
     let mut game = Game::example("best_and_final.bh");
     let with_final = |carrier, price| {
-        json!([offer("openings", 0, 50), offer("openings", 1, 60), offer("finals", carrier, price)])
+        json!([
+            offer("openings", 0, 50),
+            offer("openings", 1, 60),
+            offer("finals", carrier, price)
+        ])
     };
     assert_eq!(
         game.round(with_final(1, 45)),
@@ -40,7 +47,10 @@ fn a_final_offer_may_improve_but_not_raise() {
         game.round(with_final(2, 45)),
         json!({ "all": { "to_beat": 50, "winner": "carrier-0", "price": 50 } })
     );
-    assert_eq!(game.round(with_final(1, 61)), json!({ "abort": "carrier-1" }));
+    assert_eq!(
+        game.round(with_final(1, 61)),
+        json!({ "abort": "carrier-1" })
+    );
 }
 
 #[test]
@@ -49,22 +59,39 @@ fn a_budget_lasts_from_round_to_round() {
     game.parameters = json!({ "order": 1 });
     let bought = json!({ "all": { "winner": "carrier-3" }, "buyer-0": { "price": 70, "left": 30 }, "carrier-3": { "price": 70 } });
     assert_eq!(
-        game.round(json!([["deposit", "buyer-0", 100], offer("offers", 3, 70), offer("offers", 1, 80)])),
+        game.round(json!([
+            ["deposit", "buyer-0", 100],
+            offer("offers", 3, 70),
+            offer("offers", 1, 80)
+        ])),
         bought
     );
     assert_eq!(
         game.round(json!([offer("offers", 1, 31)])),
         json!({ "all": { "winner": null }, "buyer-0": { "left": 30 } })
     );
-    assert_eq!(game.round(json!([offer("offers", 1, 30)]))["buyer-0"], json!({ "price": 30, "left": 0 }));
+    assert_eq!(
+        game.round(json!([offer("offers", 1, 30)]))["buyer-0"],
+        json!({ "price": 30, "left": 0 })
+    );
 }
 
 #[test]
 fn lots_choose_among_the_cheapest_only() {
     let mut game = Game::example("lottery.bh");
-    let bids =
-        json!([offer("offers", 0, 6), offer("offers", 1, 5), offer("offers", 2, 5), offer("offers", 3, 5)]);
-    let winners: BTreeSet<_> =
-        (0..50).map(|_| game.round(bids.clone())["all"]["winner"].to_string()).collect();
-    assert_eq!(winners, (1..4).map(|carrier| format!("\"carrier-{carrier}\"")).collect());
+    let bids = json!([
+        offer("offers", 0, 6),
+        offer("offers", 1, 5),
+        offer("offers", 2, 5),
+        offer("offers", 3, 5)
+    ]);
+    let winners: BTreeSet<_> = (0..50)
+        .map(|_| game.round(bids.clone())["all"]["winner"].to_string())
+        .collect();
+    assert_eq!(
+        winners,
+        (1..4)
+            .map(|carrier| format!("\"carrier-{carrier}\""))
+            .collect()
+    );
 }

@@ -42,14 +42,23 @@ proptest! {
 
 #[test]
 fn arithmetic_is_total() {
-    gives("(n + 100, n +| 100, 100 - n, 100 -| n, n * 2, n *| 2)", json!([44, 255, 156, 0, 144, 255]));
-    gives("(m - 100, m -| 100, -m, m / 7, m % 7, m >> 200, n << 8)", json!([56, -128, 100, -14, -2, -1, 0]));
+    gives(
+        "(n + 100, n +| 100, 100 - n, 100 -| n, n * 2, n *| 2)",
+        json!([44, 255, 156, 0, 144, 255]),
+    );
+    gives(
+        "(m - 100, m -| 100, -m, m / 7, m % 7, m >> 200, n << 8)",
+        json!([56, -128, 100, -14, -2, -1, 0]),
+    );
     gives("(n / 0, n % 0, i8.MIN / (m + 99))", json!([0, 200, -128]));
 }
 
 #[test]
 fn operators_bind_as_in_rust() {
-    gives("(1 + 2 * 3, 1 << 2 + 1, 6 & 3 ^ 1 | 8, 10 - 3 - 2, -m as u8 + 1)", json!([7, 8, 11, 5, 101]));
+    gives(
+        "(1 + 2 * 3, 1 << 2 + 1, 6 & 3 ^ 1 | 8, 10 - 3 - 2, -m as u8 + 1)",
+        json!([7, 8, 11, 5, 101]),
+    );
     gives("yes || n == 1 && !yes", json!(true));
 }
 
@@ -59,16 +68,25 @@ fn integers_widen_silently_and_narrow_only_when_told() {
         "(n + 100 as u16, m + n as i16, n as u4, m as u16, yes as u1, 300 as u8)",
         json!([300, 100, 8, 65436, 1, 44]),
     );
-    gives("let small: u2 = if yes { 3 } else { 1 }; small + 1", json!(0));
+    gives(
+        "let small: u2 = if yes { 3 } else { 1 }; small + 1",
+        json!(0),
+    );
     gives("(if yes { 1 } else { 0 }) + 5", json!(6));
     gives("u64.MAX", json!(u64::MAX));
 }
 
 #[test]
 fn compound_values_compare_part_by_part() {
-    gives("((n, 1) < (n, 2), (n, 1) < (199, 2), [m, 0] <= [m, 0], m < 0)", json!([true, false, true, true]));
+    gives(
+        "((n, 1) < (n, 2), (n, 1) < (199, 2), [m, 0] <= [m, 0], m < 0)",
+        json!([true, false, true, true]),
+    );
     gives("{ a: n, b: who } == { b: who, a: 200 }", json!(true));
-    gives("(Some(n) < None, Some(n) == None, Some(1) < Some(n))", json!([true, false, true]));
+    gives(
+        "(Some(n) < None, Some(n) == None, Some(1) < Some(n))",
+        json!([true, false, true]),
+    );
 }
 
 #[test]
@@ -106,8 +124,14 @@ fn records_are_built_and_taken_apart() {
 
 #[test]
 fn an_index_out_of_range_reads_zero_and_writes_nothing() {
-    gives("let mut a = [n, n]; a[n] = 1; (a, a[n])", json!([[200, 200], 0]));
-    gives("let mut a = [n, n].list(); a[n] = 1; a[1] = 2; (a, a[n])", json!([[200, 2], 0]));
+    gives(
+        "let mut a = [n, n]; a[n] = 1; (a, a[n])",
+        json!([[200, 200], 0]),
+    );
+    gives(
+        "let mut a = [n, n].list(); a[n] = 1; a[1] = 2; (a, a[n])",
+        json!([[200, 2], 0]),
+    );
 }
 
 #[test]
@@ -118,7 +142,9 @@ fn lists_may_hold_lists() {
         json!([[0, 1, 2], [0, 1], []]),
     );
     gives(
-        &format!("{rows} (rows[n - 198].below, rows.filter(|r| r.i != 2).map(|r| r.below).flatten())"),
+        &format!(
+            "{rows} (rows[n - 198].below, rows.filter(|r| r.i != 2).map(|r| r.below).flatten())"
+        ),
         json!([[0, 1], [0, 0, 1, 2]]),
     );
     gives(
@@ -129,9 +155,15 @@ fn lists_may_hold_lists() {
 
 #[test]
 fn a_range_from_a_variable_is_whole() {
-    gives("((n..100).count(), (198..n).list(), (0..n as u32 * 16).count())", json!([0, [198, 199], 3200]));
+    gives(
+        "((n..100).count(), (198..n).list(), (0..n as u32 * 16).count())",
+        json!([0, [198, 199], 3200]),
+    );
     let far = "let far = n as u64 << 40;";
-    gives(&format!("{far} [0..min(far, 4096), far..far + 3, 0..far % 3].map(count)"), json!([4096, 3, 2]));
+    gives(
+        &format!("{far} [0..min(far, 4096), far..far + 3, 0..far % 3].map(count)"),
+        json!([4096, 3, 2]),
+    );
 }
 
 #[test]
@@ -147,18 +179,34 @@ fn a_range_that_may_be_too_long_is_refused() {
         "claimed(min(n as u32, 5))",
     ];
     for bound in bounds {
-        let text = crate::play::with_body("n: u8", &format!("let end = {bound}; output it to all = 0..end;"));
+        let text = crate::play::with_body(
+            "n: u8",
+            &format!("let end = {bound}; output it to all = 0..end;"),
+        );
         let errors = bulkhead_language::lower(&text).expect_err(bound);
-        assert!(errors[0].message.starts_with("a range holds at most"), "{bound}: {errors:?}");
+        assert!(
+            errors[0].message.starts_with("a range holds at most"),
+            "{bound}: {errors:?}"
+        );
     }
 }
 
 #[test]
 fn a_variable_takes_its_type_from_what_a_loop_puts_in_it() {
-    gives("let mut total = 0; for _ in 0..2 { total += n; } total", json!(144));
-    gives("let mut seen = []; for i in 0..4 { if i != 2 { seen = seen.push(i); } } seen", json!([0, 1, 3]));
-    let best = "if let Some(b) = best { best = Some({ n: b.n + i }); } else { best = Some({ n: 10 }); }";
-    gives(&format!("let mut best = None; for i in 0..4 {{ {best} }} best"), json!({ "n": 16 }));
+    gives(
+        "let mut total = 0; for _ in 0..2 { total += n; } total",
+        json!(144),
+    );
+    gives(
+        "let mut seen = []; for i in 0..4 { if i != 2 { seen = seen.push(i); } } seen",
+        json!([0, 1, 3]),
+    );
+    let best =
+        "if let Some(b) = best { best = Some({ n: b.n + i }); } else { best = Some({ n: 10 }); }";
+    gives(
+        &format!("let mut best = None; for i in 0..4 {{ {best} }} best"),
+        json!({ "n": 16 }),
+    );
 }
 
 #[test]

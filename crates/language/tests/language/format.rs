@@ -36,7 +36,11 @@ fn spoilt_white_space_is_restored() {
         for line in source.lines() {
             let code_bytes = line.find("//").unwrap_or(line.len());
             let (code, comment) = line.split_at(code_bytes);
-            let code = code.trim().replace(' ', " \t ").replace(',', " ,").replace('(', "( ");
+            let code = code
+                .trim()
+                .replace(' ', " \t ")
+                .replace(',', " ,")
+                .replace('(', "( ");
             let ending = if line.is_empty() { "\n\n" } else { "  \r\n" };
             spoilt.push_str(&format!("  {code}{comment}{ending}"));
         }
@@ -46,7 +50,8 @@ fn spoilt_white_space_is_restored() {
 
 #[test]
 fn operators_closures_and_labels_get_their_spaces() {
-    let cramped = "fn f(a,b){let g=|x,y|x|y;let c=declassify{n:-a[0]-1,..b}to{ read:a|b };g(!c,0..2)} // end";
+    let cramped =
+        "fn f(a,b){let g=|x,y|x|y;let c=declassify{n:-a[0]-1,..b}to{ read:a|b };g(!c,0..2)} // end";
     let expected = "fn f(a, b) { let g = |x, y| x | y; let c = declassify { n: -a[0] - 1, ..b } to {read: a | b}; \
                     g(!c, 0..2) } // end\n";
     assert_eq!(format(cramped).unwrap(), expected);

@@ -1,4 +1,5 @@
-//! No source makes the front end panic, hang or overflow its stack, or yields an ill-formed program.
+//! No source makes the front end panic, hang or overflow its stack, or yields an ill-formed
+//! program.
 
 use crate::{
     play::{examples_folder, rendered, with_body},
@@ -14,11 +15,17 @@ fn survive(text: &str) -> Option<String> {
         Ok(program) => {
             well_formed::check(&program);
             let mut auction = Auction::new(&program, 0, &[], None);
-            program.stages.iter().for_each(|_| drop(auction.stage(&[], &[], &mut || 1)));
+            program
+                .stages
+                .iter()
+                .for_each(|_| drop(auction.stage(&[], &[], &mut || 1)));
             None
         }
         Err(errors) => {
-            assert!(!rendered(text, &errors).is_empty(), "no error was reported for\n{text}");
+            assert!(
+                !rendered(text, &errors).is_empty(),
+                "no error was reported for\n{text}"
+            );
             Some(errors[0].code.clone())
         }
     }
@@ -27,16 +34,30 @@ fn survive(text: &str) -> Option<String> {
 /// Each example, cut between words and symbols.
 static EXAMPLES: LazyLock<Vec<Vec<String>>> = LazyLock::new(|| {
     let folders = [examples_folder(), examples_folder().join("viaduct")];
-    let mut paths: Vec<_> =
-        folders.iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path()).collect();
+    let mut paths: Vec<_> = folders
+        .iter()
+        .flat_map(fs::read_dir)
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path())
+        .collect();
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "bh"));
     paths.sort();
     let pieces = |text: String| {
-        let code: Vec<_> =
-            text.lines().filter(|line| !line.trim().starts_with("//")).flat_map(str::chars).collect();
-        code.chunk_by(|a, b| is_word(*a) && is_word(*b)).map(String::from_iter).collect()
+        let code: Vec<_> = text
+            .lines()
+            .filter(|line| !line.trim().starts_with("//"))
+            .flat_map(str::chars)
+            .collect();
+        code.chunk_by(|a, b| is_word(*a) && is_word(*b))
+            .map(String::from_iter)
+            .collect()
     };
-    paths.iter().flat_map(fs::read_to_string).map(pieces).collect()
+    paths
+        .iter()
+        .flat_map(fs::read_to_string)
+        .map(pieces)
+        .collect()
 });
 
 fn is_word(character: char) -> bool {
@@ -115,14 +136,16 @@ fn expression() -> impl Strategy<Value = String> {
         "(declassify A to {read: all})",
         "(endorse A to {trust: each})",
     ];
-    proptest::sample::select(LEAVES).prop_map(String::from).prop_recursive(4, 16, 2, |inner| {
-        (proptest::sample::select(FORMS), inner.clone(), inner).prop_map(|(form, a, b)| {
-            form.split('A')
-                .map(|part| part.replace('B', &format!("({b})")))
-                .collect::<Vec<_>>()
-                .join(&format!("({a})"))
+    proptest::sample::select(LEAVES)
+        .prop_map(String::from)
+        .prop_recursive(4, 16, 2, |inner| {
+            (proptest::sample::select(FORMS), inner.clone(), inner).prop_map(|(form, a, b)| {
+                form.split('A')
+                    .map(|part| part.replace('B', &format!("({b})")))
+                    .collect::<Vec<_>>()
+                    .join(&format!("({a})"))
+            })
         })
-    })
 }
 
 proptest! {
@@ -160,13 +183,18 @@ proptest! {
 
 #[test]
 fn every_way_of_blowing_up_meets_a_limit() {
-    let lines = |count: usize, line: &dyn Fn(usize) -> String| (0..count).map(line).collect::<String>();
+    let lines =
+        |count: usize, line: &dyn Fn(usize) -> String| (0..count).map(line).collect::<String>();
     let bodies = [
         format!("{}1{};", "(".repeat(50_000), ")".repeat(50_000)),
         format!("{}n;", "!".repeat(50_000)),
         format!("n{};", " + n".repeat(50_000)),
         format!("n{};", ".f()".repeat(50_000)),
-        format!("{}n{};", "(".repeat(40), format!("{})", " + n".repeat(60)).repeat(40)),
+        format!(
+            "{}n{};",
+            "(".repeat(40),
+            format!("{})", " + n".repeat(60)).repeat(40)
+        ),
         format!("let x: {}u8 = 1;", "[".repeat(50_000)),
         format!("if true {{}}{}", " else if true {}".repeat(10_000)),
         "{".repeat(100_000),
@@ -176,8 +204,15 @@ fn every_way_of_blowing_up_meets_a_limit() {
         format!("let mut a = None; {}", "a = Some(a);".repeat(100)),
         "let a = [[[n; 1024]; 1024]; 1024];".into(),
         "let f = |f| f(f); f(f);".into(),
-        format!("let f = |x| x + n; {} f(n);", "let f = |x| f(f(x));".repeat(40)),
-        format!("let mut m = n; {} m += 1; {}", "for _ in 0..n {".repeat(15), "}".repeat(15)),
+        format!(
+            "let f = |x| x + n; {} f(n);",
+            "let f = |x| f(f(x));".repeat(40)
+        ),
+        format!(
+            "let mut m = n; {} m += 1; {}",
+            "for _ in 0..n {".repeat(15),
+            "}".repeat(15)
+        ),
         format!("{} n {};", "(0..n).map(|n| ".repeat(20), ")".repeat(20)),
         "let mut a = [n; 1024]; for i in a { for j in a { a[i] = j; } }".into(),
         "indices(3).smallest(1024, |x| x + n);".into(),
@@ -186,8 +221,10 @@ fn every_way_of_blowing_up_meets_a_limit() {
         "fn f(x) { f(x) } const START = f(1);".into(),
         "const START = START;".into(),
         "type T = [T]; const START: T = [];".into(),
-        lines(60, &|n| format!("type T{} = (T{n}, T{n});", n + 1)) + "type T0 = u8; const START: T60 = 1;",
-        lines(60, &|n| format!("fn f{}() {{ f{n}(); f{n}(); }}", n + 1)) + "fn f0() {} const START = f60();",
+        lines(60, &|n| format!("type T{} = (T{n}, T{n});", n + 1))
+            + "type T0 = u8; const START: T60 = 1;",
+        lines(60, &|n| format!("fn f{}() {{ f{n}(); f{n}(); }}", n + 1))
+            + "fn f0() {} const START = f60();",
     ];
     let texts = bodies
         .iter()
@@ -195,8 +232,14 @@ fn every_way_of_blowing_up_meets_a_limit() {
         .chain(items.map(|items| items + &with_body("", "START;")));
     // Half the stack that Rust gives a thread unless told otherwise.
     std::thread::scope(|scope| {
-        let all =
-            || texts.for_each(|text| assert_eq!(survive(&text).as_deref(), Some("limit"), "{text:.200}"));
-        std::thread::Builder::new().stack_size(1 << 20).spawn_scoped(scope, all).unwrap();
+        let all = || {
+            texts.for_each(|text| {
+                assert_eq!(survive(&text).as_deref(), Some("limit"), "{text:.200}")
+            })
+        };
+        std::thread::Builder::new()
+            .stack_size(1 << 20)
+            .spawn_scoped(scope, all)
+            .unwrap();
     });
 }

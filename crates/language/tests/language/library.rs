@@ -18,17 +18,25 @@ fn agrees(expression: &str, expected: impl Fn(&[Row], &[u32]) -> Json) {
          output it to all = {expression};"
     );
     let game = std::cell::RefCell::new(Game::new(&with_body("", &body)));
-    let outcome = TestRunner::default().run(&vec((0..4u32, 0..5u8, any::<bool>()), 0..12), |mut drawn| {
-        drawn.sort_by_key(|bid| bid.0);
-        let tagged = || drawn.iter().zip(0u8..);
-        let bids = tagged().map(|((sender, key, kept), tag)| {
+    let outcome = TestRunner::default().run(
+        &vec((0..4u32, 0..5u8, any::<bool>()), 0..12),
+        |mut drawn| {
+            drawn.sort_by_key(|bid| bid.0);
+            let tagged = || drawn.iter().zip(0u8..);
+            let bids = tagged().map(|((sender, key, kept), tag)| {
             json!(["bids", format!("carrier-{sender}"), { "key": key, "tag": tag, "kept": kept }])
         });
-        let (rows, senders): (Vec<_>, Vec<_>) =
-            tagged().filter(|(bid, _)| bid.2).map(|(bid, tag)| ((bid.1, tag), bid.0)).unzip();
-        prop_assert_eq!(&game.borrow_mut().round(bids.collect())["all"]["it"], &expected(&rows, &senders));
-        Ok(())
-    });
+            let (rows, senders): (Vec<_>, Vec<_>) = tagged()
+                .filter(|(bid, _)| bid.2)
+                .map(|(bid, tag)| ((bid.1, tag), bid.0))
+                .unzip();
+            prop_assert_eq!(
+                &game.borrow_mut().round(bids.collect())["all"]["it"],
+                &expected(&rows, &senders)
+            );
+            Ok(())
+        },
+    );
     assert!(outcome.is_ok(), "{expression}: {outcome:?}");
 }
 
@@ -40,41 +48,72 @@ fn sorted(rows: &[Row]) -> Vec<Row> {
 
 fn grouped<K: Ord>(rows: &[Row], keys: impl IntoIterator<Item = K>) -> BTreeMap<K, Vec<Row>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
-    keys.into_iter().zip(rows).for_each(|(key, &row)| groups.entry(key).or_default().push(row));
+    keys.into_iter()
+        .zip(rows)
+        .for_each(|(key, &row)| groups.entry(key).or_default().push(row));
     groups
 }
 
 #[test]
 fn totals() {
-    agrees("(rows.count(), rows.is_empty())", |rows, _| json!([rows.len(), rows.is_empty()]));
-    agrees("rows.sum_by(|(key, _)| key)", |rows, _| json!(rows.iter().map(|row| row.0).sum::<u8>()));
+    agrees("(rows.count(), rows.is_empty())", |rows, _| {
+        json!([rows.len(), rows.is_empty()])
+    });
+    agrees("rows.sum_by(|(key, _)| key)", |rows, _| {
+        json!(rows.iter().map(|row| row.0).sum::<u8>())
+    });
     agrees("rows.running_totals(|(key, _)| key)", |rows, _| {
         (0..rows.len())
-            .map(|last| json!([rows[last], rows[..=last].iter().map(|row| row.0).sum::<u8>()]))
+            .map(|last| {
+                json!([
+                    rows[last],
+                    rows[..=last].iter().map(|row| row.0).sum::<u8>()
+                ])
+            })
             .collect()
     });
-    agrees("rows.fold(1 as u8, |so_far, (key, _)| so_far * 3 + key)", |rows, _| {
-        json!(rows.iter().fold(1u8, |so_far, row| so_far.wrapping_mul(3).wrapping_add(row.0)))
-    });
+    agrees(
+        "rows.fold(1 as u8, |so_far, (key, _)| so_far * 3 + key)",
+        |rows, _| {
+            json!(rows.iter().fold(1u8, |so_far, row| {
+                so_far.wrapping_mul(3).wrapping_add(row.0)
+            }))
+        },
+    );
 }
 
 #[test]
 fn the_key_at_which_a_total_is_reached() {
     for wanted in [0, 1, 9, 30] {
-        agrees(&format!("rows.key_reaching({wanted} as u8, |(key, _)| key, |(_, tag)| tag)"), |rows, _| {
-            let up_to = |key: u8| rows.iter().filter(|row| row.0 <= key).map(|row| row.1).sum::<u8>();
-            json!((0..=u8::MAX).find(|&key| up_to(key) >= wanted).unwrap_or(u8::MAX))
-        });
+        agrees(
+            &format!("rows.key_reaching({wanted} as u8, |(key, _)| key, |(_, tag)| tag)"),
+            |rows, _| {
+                let up_to = |key: u8| {
+                    rows.iter()
+                        .filter(|row| row.0 <= key)
+                        .map(|row| row.1)
+                        .sum::<u8>()
+                };
+                json!(
+                    (0..=u8::MAX)
+                        .find(|&key| up_to(key) >= wanted)
+                        .unwrap_or(u8::MAX)
+                )
+            },
+        );
     }
 }
 
 #[test]
 fn the_amounts_that_reach_a_total_do_not_wrap() {
-    agrees("rows.key_reaching(255 as u8, |(key, _)| key, |_| 128 as u8)", |rows, _| {
-        let mut keys: Vec<_> = rows.iter().map(|row| row.0).collect();
-        keys.sort_unstable();
-        json!(keys.get(1).unwrap_or(&u8::MAX))
-    });
+    agrees(
+        "rows.key_reaching(255 as u8, |(key, _)| key, |_| 128 as u8)",
+        |rows, _| {
+            let mut keys: Vec<_> = rows.iter().map(|row| row.0).collect();
+            keys.sort_unstable();
+            json!(keys.get(1).unwrap_or(&u8::MAX))
+        },
+    );
 }
 
 #[test]
@@ -82,35 +121,70 @@ fn searches() {
     agrees("(rows.first(), rows.last(), rows.get(2))", |rows, _| {
         json!([rows.first(), rows.last(), rows.get(2)])
     });
-    agrees("rows.find(|(key, _)| key > 2)", |rows, _| json!(rows.iter().find(|row| row.0 > 2)));
-    agrees("(rows.any(|r| r.0 == 1), rows.all(|r| r.0 > 0), rows.contains((2, 2)))", |rows, _| {
-        json!([rows.iter().any(|row| row.0 == 1), rows.iter().all(|row| row.0 > 0), rows.contains(&(2, 2))])
+    agrees("rows.find(|(key, _)| key > 2)", |rows, _| {
+        json!(rows.iter().find(|row| row.0 > 2))
     });
+    agrees(
+        "(rows.any(|r| r.0 == 1), rows.all(|r| r.0 > 0), rows.contains((2, 2)))",
+        |rows, _| {
+            json!([
+                rows.iter().any(|row| row.0 == 1),
+                rows.iter().all(|row| row.0 > 0),
+                rows.contains(&(2, 2))
+            ])
+        },
+    );
 }
 
 #[test]
 fn places() {
-    agrees("rows.enumerate()", |rows, _| json!(rows.iter().enumerate().collect::<Vec<_>>()));
-    agrees("rows.skip(1).take(2)", |rows, _| json!(rows.iter().skip(1).take(2).collect::<Vec<_>>()));
-    agrees("rows.zip(rows.skip(1))", |rows, _| json!(rows.windows(2).collect::<Vec<_>>()));
+    agrees("rows.enumerate()", |rows, _| {
+        json!(rows.iter().enumerate().collect::<Vec<_>>())
+    });
+    agrees("rows.skip(1).take(2)", |rows, _| {
+        json!(rows.iter().skip(1).take(2).collect::<Vec<_>>())
+    });
+    agrees("rows.zip(rows.skip(1))", |rows, _| {
+        json!(rows.windows(2).collect::<Vec<_>>())
+    });
     agrees("rows.reverse().concat(rows).push((9, 9))", |rows, _| {
-        json!(rows.iter().rev().chain(rows).chain([&(9, 9)]).collect::<Vec<_>>())
+        json!(
+            rows.iter()
+                .rev()
+                .chain(rows)
+                .chain([&(9, 9)])
+                .collect::<Vec<_>>()
+        )
     });
 }
 
 #[test]
 fn ties_go_to_the_earlier_row() {
-    agrees("rows.sort_by(|(key, _)| key)", |rows, _| json!(sorted(rows)));
-    agrees("rows.min_by(|(key, _)| key)", |rows, _| json!(sorted(rows).first()));
-    agrees("rows.max_by(|(key, _)| key)", |rows, _| json!(rows.iter().rev().max_by_key(|row| row.0)));
-    agrees("rows.sort_by(|(key, _)| descending(key)).first()", |rows, _| {
+    agrees("rows.sort_by(|(key, _)| key)", |rows, _| {
+        json!(sorted(rows))
+    });
+    agrees("rows.min_by(|(key, _)| key)", |rows, _| {
+        json!(sorted(rows).first())
+    });
+    agrees("rows.max_by(|(key, _)| key)", |rows, _| {
         json!(rows.iter().rev().max_by_key(|row| row.0))
     });
-    agrees("(rows.min(), rows.max())", |rows, _| json!([rows.iter().min(), rows.iter().max()]));
+    agrees(
+        "rows.sort_by(|(key, _)| descending(key)).first()",
+        |rows, _| json!(rows.iter().rev().max_by_key(|row| row.0)),
+    );
+    agrees("(rows.min(), rows.max())", |rows, _| {
+        json!([rows.iter().min(), rows.iter().max()])
+    });
     for wanted in [1, 2, 5] {
-        agrees(&format!("rows.smallest({wanted}, |(key, _)| key)"), |rows, _| {
-            (0..wanted).map(|place| json!(sorted(rows).get(place))).collect()
-        });
+        agrees(
+            &format!("rows.smallest({wanted}, |(key, _)| key)"),
+            |rows, _| {
+                (0..wanted)
+                    .map(|place| json!(sorted(rows).get(place)))
+                    .collect()
+            },
+        );
     }
 }
 
@@ -119,12 +193,15 @@ fn groups() {
     agrees("rows.group_by(|(key, _)| key)", |rows, _| {
         json!(Vec::from_iter(grouped(rows, rows.iter().map(|row| row.0))))
     });
-    agrees("bids.by_sender(|_, own| own.count()).map_values(|count| count + 1)", |rows, senders| {
-        grouped(rows, senders)
-            .into_iter()
-            .map(|(sender, own)| (format!("carrier-{sender}"), own.len() + 1))
-            .collect()
-    });
+    agrees(
+        "bids.by_sender(|_, own| own.count()).map_values(|count| count + 1)",
+        |rows, senders| {
+            grouped(rows, senders)
+                .into_iter()
+                .map(|(sender, own)| (format!("carrier-{sender}"), own.len() + 1))
+                .collect()
+        },
+    );
     agrees(
         "bids.min_of_each_sender(|bid| bid.key).map(|bid| (bid.sender.number, bid.tag))",
         |rows, senders| {

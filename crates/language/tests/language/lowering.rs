@@ -8,7 +8,8 @@ use bulkhead_language::{
 };
 use serde_json::json;
 
-/// Everything that declassifications at the top of the program give, flags and absent values included.
+/// Everything that declassifications at the top of the program give, flags and absent values
+/// included.
 fn released(program: &Program, parameters: &[u64]) -> Vec<Value> {
     let mut auction = Auction::new(program, 0, parameters, None);
     auction.stage(&[], &[], &mut || 0);
@@ -17,21 +18,39 @@ fn released(program: &Program, parameters: &[u64]) -> Vec<Value> {
         statement.visit(&mut |inner| releases |= matches!(inner.op, Op::Declassify { .. }));
         releases
     };
-    let results = program.stages[0].iter().filter(releases).flat_map(|statement| &statement.results);
+    let results = program.stages[0]
+        .iter()
+        .filter(releases)
+        .flat_map(|statement| &statement.results);
     results.map(|&var| auction.value(var).clone()).collect()
 }
 
-/// The first two secrets give the same value, so they must release the same bits. The third must not.
+/// The first two secrets give the same value, so they must release the same bits. The third must
+/// not.
 #[track_caller]
 fn releases_only(body: &str, [first, alike, unlike]: [[u64; 3]; 3]) {
-    let program = lowered(&with_body("secret: [u8; 3]", &format!("output it to all = {body};")));
-    assert_eq!(released(&program, &first), released(&program, &alike), "{body}");
-    assert_ne!(released(&program, &first), released(&program, &unlike), "{body}");
+    let program = lowered(&with_body(
+        "secret: [u8; 3]",
+        &format!("output it to all = {body};"),
+    ));
+    assert_eq!(
+        released(&program, &first),
+        released(&program, &alike),
+        "{body}"
+    );
+    assert_ne!(
+        released(&program, &first),
+        released(&program, &unlike),
+        "{body}"
+    );
 }
 
 #[test]
 fn a_release_says_no_more_than_its_value() {
-    releases_only("declassify secret.filter(|x| x < 5) to {read: all}", [[1, 9, 2], [7, 1, 2], [2, 9, 1]]);
+    releases_only(
+        "declassify secret.filter(|x| x < 5) to {read: all}",
+        [[1, 9, 2], [7, 1, 2], [2, 9, 1]],
+    );
     releases_only(
         "declassify secret.min().filter(|x| x < 5) to {read: all}",
         [[9, 8, 7], [6, 6, 6], [1, 9, 9]],
@@ -56,8 +75,10 @@ fn a_release_says_no_more_than_its_value() {
 
 #[test]
 fn a_release_after_an_abort_is_conditional_on_there_being_none() {
-    let program =
-        lowered(&with_body("stop: bool", "if stop { abort Alice; } declassify stop to {read: all};"));
+    let program = lowered(&with_body(
+        "stop: bool",
+        "if stop { abort Alice; } declassify stop to {read: all};",
+    ));
     assert!(
         program.stages[0]
             .iter()
@@ -67,8 +88,7 @@ fn a_release_after_an_abort_is_conditional_on_there_being_none() {
 
 #[test]
 fn an_abort_leaves_state_as_it_was() {
-    let body =
-        "state per (); state rounds: u8 = 0; rounds += 1; output rounds to all; if stop { abort Alice; }";
+    let body = "state per (); state rounds: u8 = 0; rounds += 1; output rounds to all; if stop { abort Alice; }";
     let mut game = Game::new(&with_body("stop: bool", body));
     let outcomes = [false, true, false].map(|stop| {
         game.parameters = json!({ "stop": stop });
@@ -82,13 +102,20 @@ fn an_abort_leaves_state_as_it_was() {
 
 #[test]
 fn each_row_draws_its_own_random_value() {
-    let drawn = Game::new(&with_body("", "output it to all = (0..2).map(|_| random(u64));")).round(json!([]));
+    let drawn = Game::new(&with_body(
+        "",
+        "output it to all = (0..2).map(|_| random(u64));",
+    ))
+    .round(json!([]));
     assert_ne!(drawn["all"]["it"][0], drawn["all"]["it"][1]);
 }
 
 #[test]
 fn rules_that_sort_do_so_once_and_carry_only_price_and_loads() {
-    for name in ["../experiments/sorting/capacity.bh", "../experiments/sorting/market.bh"] {
+    for name in [
+        "../experiments/sorting/capacity.bh",
+        "../experiments/sorting/market.bh",
+    ] {
         let (program, mut carried) = (Game::example(name).program, Vec::new());
         program.visit(|statement| match &statement.op {
             Op::Sort { keys, lists } if program[keys[0]].ty.scalar.is_integer() => {

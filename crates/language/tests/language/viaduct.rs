@@ -11,7 +11,10 @@ fn game(name: &str) -> Game {
 /// An output that Alice and Bob, and only they, both get.
 #[track_caller]
 fn for_both(outputs: Json, name: &str) -> Json {
-    assert_eq!((&outputs["alice-0"], &outputs["all"][name]), (&outputs["bob-0"], &Json::Null));
+    assert_eq!(
+        (&outputs["alice-0"], &outputs["all"][name]),
+        (&outputs["bob-0"], &Json::Null)
+    );
     outputs["alice-0"][name].clone()
 }
 
@@ -19,44 +22,70 @@ fn for_both(outputs: Json, name: &str) -> Json {
 fn battleship() {
     let mut game = game("battleship");
     game.parameters = json!({ "game": 1 });
-    assert_eq!(game.round(json!([["bob_fleet", "bob-0", [1, 2, 3, 4, 1]]])), json!({ "abort": "bob-0" }));
-    let fleets =
-        json!([["alice_fleet", "alice-0", [1, 2, 3, 4, 5]], ["bob_fleet", "bob-0", [6, 7, 8, 9, 10]]]);
+    assert_eq!(
+        game.round(json!([["bob_fleet", "bob-0", [1, 2, 3, 4, 1]]])),
+        json!({ "abort": "bob-0" })
+    );
+    let fleets = json!([
+        ["alice_fleet", "alice-0", [1, 2, 3, 4, 5]],
+        ["bob_fleet", "bob-0", [6, 7, 8, 9, 10]]
+    ]);
     assert_eq!(game.round(fleets)["all"]["winner"], Json::Null);
     // Alice wastes a shot on a wreck, and Bob tries in vain to move his fleet.
-    for (shot, hits, bobs_shot) in
-        [(6, true, 1), (6, false, 2), (7, true, 3), (8, true, 4), (9, true, 0), (10, true, 5)]
-    {
+    for (shot, hits, bobs_shot) in [
+        (6, true, 1),
+        (6, false, 2),
+        (7, true, 3),
+        (8, true, 4),
+        (9, true, 0),
+        (10, true, 5),
+    ] {
         let moved = json!(["bob_fleet", "bob-0", [21, 22, 23, 24, 25]]);
-        let outputs =
-            game.round(json!([["alice_shot", "alice-0", shot], ["bob_shot", "bob-0", bobs_shot], moved]));
+        let outputs = game.round(json!([
+            ["alice_shot", "alice-0", shot],
+            ["bob_shot", "bob-0", bobs_shot],
+            moved
+        ]));
         let winner = (shot == 10).then_some("alice-0");
         assert_eq!(
             outputs,
             json!({ "all": { "hits": { "alice": hits, "bob": bobs_shot > 0 }, "winner": winner } })
         );
     }
-    assert_eq!(game.round(json!([])), json!({ "all": { "winner": "alice-0" } }));
+    assert_eq!(
+        game.round(json!([])),
+        json!({ "all": { "winner": "alice-0" } })
+    );
 }
 
 #[test]
 fn guessing_game() {
     let mut game = game("guessing_game");
     let guesses = (1..=5).map(|turn| json!([format!("guess_{turn}"), "alice-0", 10 * turn]));
-    let mut play =
-        |number: u8| game.round(guesses.clone().chain([json!(["number", "bob-0", number])]).collect());
+    let mut play = |number: u8| {
+        game.round(
+            guesses
+                .clone()
+                .chain([json!(["number", "bob-0", number])])
+                .collect(),
+        )
+    };
     assert_eq!(
         play(30)["all"],
         json!({ "won_1": false, "won_2": false, "won_3": true, "won_4": true, "won": true })
     );
-    assert_eq!([50, 51].map(|number| play(number)["all"]["won"].clone()), [true, false]);
+    assert_eq!(
+        [50, 51].map(|number| play(number)["all"]["won"].clone()),
+        [true, false]
+    );
 }
 
 #[test]
 fn rochambeau() {
     let mut game = game("rochambeau");
     let mut winner = |alice: [u8; 3], bob: [u8; 3]| {
-        game.round(json!([["alice", "alice-0", alice], ["bob", "bob-0", bob]]))["all"]["winner"].clone()
+        game.round(json!([["alice", "alice-0", alice], ["bob", "bob-0", bob]]))["all"]["winner"]
+            .clone()
     };
     assert_eq!(winner([1, 2, 3], [3, 1, 1]), "alice-0");
     assert_eq!(winner([2, 1, 0], [3, 1, 0]), "bob-0");
@@ -69,7 +98,8 @@ fn kmeans(points: &[(u8, u8)]) -> Json {
     for _ in 0..3 {
         let mut sums = [(0, 0, 0); 2];
         for (x, y) in points.iter().map(|&(x, y)| (i32::from(x), i32::from(y))) {
-            let [first, second] = centres.map(|centre| (centre.0 - x).pow(2) + (centre.1 - y).pow(2));
+            let [first, second] =
+                centres.map(|centre| (centre.0 - x).pow(2) + (centre.1 - y).pow(2));
             let sum = &mut sums[usize::from(second < first)];
             *sum = (sum.0 + x, sum.1 + y, sum.2 + 1);
         }
@@ -77,11 +107,17 @@ fn kmeans(points: &[(u8, u8)]) -> Json {
             *centre = (x / size, y / size);
         }
     }
-    centres.iter().map(|(x, y)| json!({ "x": x, "y": y })).collect()
+    centres
+        .iter()
+        .map(|(x, y)| json!({ "x": x, "y": y }))
+        .collect()
 }
 
 fn points<T: serde::Serialize>(points: &[(T, T)]) -> Vec<Json> {
-    points.iter().map(|(x, y)| json!({ "x": x, "y": y })).collect()
+    points
+        .iter()
+        .map(|(x, y)| json!({ "x": x, "y": y }))
+        .collect()
 }
 
 proptest! {

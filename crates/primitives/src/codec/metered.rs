@@ -1,9 +1,9 @@
 //! A deserializer that stops before the lists that it builds take more memory than a budget.
 //!
-//! An empty list takes one byte on the wire and 24 in memory, so a limit on a frame's length is a poor limit on what
-//! it costs to decode. Serde has no hook for that. So [`Metered`] wraps each of its traits, passes every call on, and
-//! charges the size of each element of a list or a map. Strings and blocks of bytes are not charged, since they take
-//! no more than they did on the wire.
+//! An empty list takes one byte on the wire and 24 in memory, so a limit on a frame's length is a
+//! poor limit on what it costs to decode. Serde has no hook for that. So [`Metered`] wraps each of
+//! its traits, passes every call on, and charges the size of each element of a list or a map.
+//! Strings and blocks of bytes are not charged, since they take no more than they did on the wire.
 
 use serde::de::{
     DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
@@ -13,13 +13,18 @@ use std::{cell::Cell, fmt};
 pub struct Metered<'a, Inner> {
     inner: Inner,
     left_bytes: &'a Cell<usize>,
-    /// Whether the elements go on the heap. Those of a struct or a tuple are part of whatever holds it.
+    /// Whether the elements go on the heap. Those of a struct or a tuple are part of whatever holds
+    /// it.
     is_collection: bool,
 }
 
 impl<'a, Inner> Metered<'a, Inner> {
     pub fn new(inner: Inner, left_bytes: &'a Cell<usize>) -> Self {
-        Self { inner, left_bytes, is_collection: false }
+        Self {
+            inner,
+            left_bytes,
+            is_collection: false,
+        }
     }
 
     fn wrap<Other>(&self, other: Other) -> Metered<'a, Other> {
@@ -27,10 +32,14 @@ impl<'a, Inner> Metered<'a, Inner> {
     }
 
     fn wrap_collection<Other>(&self, other: Other, is_collection: bool) -> Metered<'a, Other> {
-        Metered { is_collection, ..self.wrap(other) }
+        Metered {
+            is_collection,
+            ..self.wrap(other)
+        }
     }
 
-    /// Pays for the next element. A list that cannot fit is refused at its first, before it has grown.
+    /// Pays for the next element. A list that cannot fit is refused at its first, before it has
+    /// grown.
     fn charge<Element, E: Error>(&self, elements_to_come: Option<usize>) -> Result<(), E> {
         if !self.is_collection || elements_to_come == Some(0) {
             return Ok(());
@@ -147,7 +156,10 @@ impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Metered<'_, A> {
     type Error = A::Error;
 
     #[inline]
-    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
+    fn next_element_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, A::Error> {
         self.charge::<S::Value, _>(self.inner.size_hint())?;
         let seed = self.wrap(seed);
         self.inner.next_element_seed(seed)
@@ -161,7 +173,10 @@ impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Metered<'_, A> {
 impl<'de, A: MapAccess<'de>> MapAccess<'de> for Metered<'_, A> {
     type Error = A::Error;
 
-    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
+    fn next_key_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, A::Error> {
         self.charge::<S::Value, _>(self.inner.size_hint())?;
         let seed = self.wrap(seed);
         self.inner.next_key_seed(seed)
@@ -182,7 +197,10 @@ impl<'a, 'de, A: EnumAccess<'de>> EnumAccess<'de> for Metered<'a, A> {
     type Error = A::Error;
     type Variant = Metered<'a, A::Variant>;
 
-    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self::Variant), A::Error> {
+    fn variant_seed<S: DeserializeSeed<'de>>(
+        self,
+        seed: S,
+    ) -> Result<(S::Value, Self::Variant), A::Error> {
         let (tag, variant) = self.inner.variant_seed(seed)?;
         Ok((tag, Metered::new(variant, self.left_bytes)))
     }
@@ -200,7 +218,11 @@ impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Metered<'_, A> {
         self.inner.newtype_variant_seed(seed)
     }
 
-    fn tuple_variant<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, A::Error> {
+    fn tuple_variant<V: Visitor<'de>>(
+        self,
+        length: usize,
+        visitor: V,
+    ) -> Result<V::Value, A::Error> {
         let visitor = self.wrap(visitor);
         self.inner.tuple_variant(length, visitor)
     }

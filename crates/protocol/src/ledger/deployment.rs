@@ -9,11 +9,11 @@ use crate::{
     seal::Seal,
     stock::{Continuation, Continuations},
 };
+use bulkhead_mpc_core::StockCursor;
 use bulkhead_primitives::{
-    AuctionId, Committee, DeploymentId, Epoch, Party, PublicKey, Shard, Signed, Time, Window,
+    AuctionId, Committee, DeploymentId, Party, PublicKey, SeedEpoch, Shard, Signed, Time, Window,
     work::{self, Work},
 };
-use bulkhead_sharing::StockCursor;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,14 +22,17 @@ use std::{
 
 /// The next round takes bids while this one closes, so nobody waits for the log in between.
 pub const OPEN_ROUNDS: u64 = 2;
-/// Of itself a worker closes no window until it has stored the record of the one this many rounds before. So memory
-/// stays flat however slow the clearing is, and the log alone shows that older windows will never be computed again.
+/// Of itself a worker closes no window until it has stored the record of the one this many rounds
+/// before. So memory stays flat however slow the clearing is, and the log alone shows that older
+/// windows will never be computed again.
 pub const BACKLOG_ROUNDS: u64 = 3;
-/// How many agreed rounds a copy of the ledger keeps, for whoever is still computing or reading them.
+/// How many agreed rounds a copy of the ledger keeps, for whoever is still computing or reading
+/// them.
 pub const REMEMBERED_ROUNDS: u64 = 4;
 const _: () = assert!(REMEMBERED_ROUNDS > BACKLOG_ROUNDS);
 
-/// Clones share what is large and seldom changes, so that a worker can copy its ledger for each entry.
+/// Clones share what is large and seldom changes, so that a worker can copy its ledger for each
+/// entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deployment {
     pub id: DeploymentId,
@@ -44,7 +47,7 @@ pub struct Deployment {
     seals: BTreeMap<Shard, Vec<Signed<Seal>>>,
     continuations: BTreeMap<Shard, Continuations>,
     /// The epoch of the rounds from each of these on.
-    epochs: BTreeMap<u64, Epoch>,
+    epochs: BTreeMap<u64, SeedEpoch>,
     first_remembered: Window,
     first_open: Window,
     first_future_round: u64,
@@ -53,19 +56,24 @@ pub struct Deployment {
 
 /// How far a window has come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Stand {
+pub enum WindowState {
     /// Its epoch is not fixed, so it takes no bids.
     Future,
     Open,
-    /// The log has fixed its inputs in every shard, and those of every window before it. Only now may
-    /// anything be computed on them.
+    /// The log has fixed its inputs in every shard, and those of every window before it. Only now
+    /// may anything be computed on them.
     Agreed,
     /// Agreed, and dropped from this copy of the ledger.
     Forgotten,
 }
 
 impl Deployment {
-    pub(super) fn new(id: DeploymentId, program: Program, schedule: Schedule, epoch: Epoch) -> Self {
+    pub(super) fn new(
+        id: DeploymentId,
+        program: Program,
+        schedule: Schedule,
+        epoch: SeedEpoch,
+    ) -> Self {
         Self {
             id,
             capacity: program.capacity,
@@ -86,15 +94,15 @@ impl Deployment {
         }
     }
 
-    pub fn stand(&self, window: Window) -> Stand {
+    pub fn stand(&self, window: Window) -> WindowState {
         if window < self.first_remembered {
-            Stand::Forgotten
+            WindowState::Forgotten
         } else if window < self.first_open {
-            Stand::Agreed
+            WindowState::Agreed
         } else if window.round < self.first_future_round {
-            Stand::Open
+            WindowState::Open
         } else {
-            Stand::Future
+            WindowState::Future
         }
     }
 
@@ -103,13 +111,18 @@ impl Deployment {
         self.first_open
     }
 
-    /// The log shows that t + 1 operators have stored every shard's record of all windows before this one. Only one
-    /// of them need be honest, since a worker that is behind closes all the same once t + 1 peers have.
+    /// The log shows that t + 1 operators have stored every shard's record of all windows before
+    /// this one. Only one of them need be honest, since a worker that is behind closes all the same
+    /// once t + 1 peers have.
     ///
-    /// A later window may have to be computed again even if it is published, since results are published before they
-    /// are on any disk. All that it is computed from must be kept until then.
+    /// A later window may have to be computed again even if it is published, since results are
+    /// published before they are on any disk. All that it is computed from must be kept until then.
     pub fn first_in_backlog(&self) -> Window {
-        Window { deployment: self.id, round: self.first_open.round.saturating_sub(BACKLOG_ROUNDS), stage: 0 }
+        Window {
+            deployment: self.id,
+            round: self.first_open.round.saturating_sub(BACKLOG_ROUNDS),
+            stage: 0,
+        }
     }
 
     pub fn first_future_round(&self) -> u64 {
@@ -123,17 +136,21 @@ impl Deployment {
 
     /// Every window that is agreed or open, in order.
     pub fn windows(&self) -> impl Iterator<Item = Window> {
-        std::iter::successors(Some(self.first_remembered), |window| Some(self.after(*window)))
-            .take_while(|window| window.round < self.first_future_round)
+        std::iter::successors(Some(self.first_remembered), |window| {
+            Some(self.after(*window))
+        })
+        .take_while(|window| window.round < self.first_future_round)
     }
 
     pub fn after(&self, window: Window) -> Window {
         window.next(self.program.form.stages)
     }
 
-    /// When a shard of a window that is not agreed closes: by the schedule, or later after an outage.
+    /// When a shard of a window that is not agreed closes: by the schedule, or later after an
+    /// outage.
     pub fn close_of(&self, shard: Shard) -> Time {
-        self.moves.close_of(&self.schedule, shard, self.program.form.stages)
+        self.moves
+            .close_of(&self.schedule, shard, self.program.form.stages)
     }
 
     /// The close of each of a window's shards.
@@ -146,8 +163,11 @@ impl Deployment {
     }
 
     /// Final for any round that is not in the future.
-    pub fn epoch_of(&self, round: u64) -> Epoch {
-        self.epochs.range(..=round).next_back().map_or(0, |(_, epoch)| *epoch)
+    pub fn epoch_of(&self, round: u64) -> SeedEpoch {
+        self.epochs
+            .range(..=round)
+            .next_back()
+            .map_or(0, |(_, epoch)| *epoch)
     }
 
     /// Those under which every window is computed from now on, whenever it was agreed.
@@ -165,25 +185,33 @@ impl Deployment {
 
     /// Each auction's parameters. The list only grows, and stops with the round's first seal.
     pub fn auctions(&self, round: u64) -> &[Vec<u64>] {
-        self.listings.get(&round).map_or(&[], |listing| listing.as_slice())
+        self.listings
+            .get(&round)
+            .map_or(&[], |listing| listing.as_slice())
     }
 
     /// How many auctions a round may list. They fall into the shards in turn.
     pub fn auctions_max(&self) -> u64 {
-        self.capacity.auctions.saturating_mul(self.program.shards.into())
+        self.capacity
+            .auctions
+            .saturating_mul(self.program.shards.into())
     }
 
     pub fn seals(&self, shard: Shard) -> &[Signed<Seal>] {
         self.seals.get(&shard).map_or(&[], Vec::as_slice)
     }
 
-    /// Where a shard takes its first prepared products under this serial. It may change once while the window is open,
-    /// and is final when the window is agreed. `None` if the window is forgotten.
+    /// Where a shard takes its first triples under this serial. It may change once while the window
+    /// is open, and is final when the window is agreed. `None` if the window is forgotten.
     pub fn stock_cursor(&self, shard: Shard, serial: CircuitsSerial) -> Option<StockCursor> {
-        if self.stand(shard.window) == Stand::Forgotten {
+        if self.stand(shard.window) == WindowState::Forgotten {
             return None;
         }
-        match self.continuations.get(&shard).and_then(|logged| logged.confirmed.as_ref()) {
+        match self
+            .continuations
+            .get(&shard)
+            .and_then(|logged| logged.confirmed.as_ref())
+        {
             Some(confirmed) if confirmed.serial == serial => Some(confirmed.cursor.clone()),
             _ => Some(StockCursor::founding(shard.window)),
         }
@@ -201,28 +229,46 @@ impl Deployment {
         first: AuctionId,
         parameters: &[Vec<u64>],
     ) -> Result<(), Rejection> {
-        let start = Window { deployment: self.id, round, stage: 0 };
+        let start = Window {
+            deployment: self.id,
+            round,
+            stage: 0,
+        };
         let next_seal = self.seals.range(start.shard(0)..).next();
         let is_sealed = next_seal.is_some_and(|(shard, _)| shard.window.round == round);
-        require(start >= self.first_open && !is_sealed, "the round has closed")?;
+        require(
+            start >= self.first_open && !is_sealed,
+            "the round has closed",
+        )?;
         require(
             self.last_round().is_none_or(|last| round <= last),
             "the deployment is retired before that round",
         )?;
         let fit = |words: &Vec<u64>| words.len() == self.program.form.parameters;
-        require(parameters.iter().all(fit), "an auction has the wrong number of parameters")?;
+        require(
+            parameters.iter().all(fit),
+            "an auction has the wrong number of parameters",
+        )?;
         let auctions = u64::from(first) + parameters.len() as u64;
-        require(auctions <= self.auctions_max(), "the round would have more auctions than the capacity")?;
+        require(
+            auctions <= self.auctions_max(),
+            "the round would have more auctions than the capacity",
+        )?;
         match self.auctions(round).len().cmp(&(first as usize)) {
             std::cmp::Ordering::Less => Err(Rejection::OutOfTurn),
             std::cmp::Ordering::Equal => self.allows_state_keys(round, parameters),
-            std::cmp::Ordering::Greater => Err(Rejection::Invalid("those auctions are listed already")),
+            std::cmp::Ordering::Greater => {
+                Err(Rejection::Invalid("those auctions are listed already"))
+            }
         }
     }
 
-    /// Two auctions of a round with one key would both start from its state, and each leave another.
+    /// Two auctions of a round with one key would both start from its state, and each leave
+    /// another.
     fn allows_state_keys(&self, round: u64, added: &[Vec<u64>]) -> Result<(), Rejection> {
-        let Some(key_words) = &self.program.form.state_key else { return Ok(()) };
+        let Some(key_words) = &self.program.form.state_key else {
+            return Ok(());
+        };
         work::charge(Work::Lookup, self.auctions(round).len() + added.len());
         let mut keys = BTreeSet::new();
         for parameters in self.auctions(round).iter().chain(added) {
@@ -234,7 +280,10 @@ impl Deployment {
                     _ => return Err(Rejection::Invalid("an auction's key does not fit its type")),
                 }
             }
-            require(keys.insert(key), "two auctions of one round have the same key of lasting state")?;
+            require(
+                keys.insert(key),
+                "two auctions of one round have the same key of persistent state",
+            )?;
         }
         Ok(())
     }
@@ -246,7 +295,10 @@ impl Deployment {
     /// A serial must never stand for two sets of circuits, so it only ever rises.
     pub(super) fn allows_circuits(&self, circuits: &Circuits) -> Result<(), Rejection> {
         require(circuits.network.is_usable(), UNUSABLE_NETWORK)?;
-        require(circuits.serial > self.circuits.serial, "the deployment has moved to other circuits since")?;
+        require(
+            circuits.serial > self.circuits.serial,
+            "the deployment has moved to other circuits since",
+        )?;
         if *circuits != self.circuits.next(circuits.hash, circuits.network) {
             return Err(Rejection::OutOfTurn);
         }
@@ -261,7 +313,8 @@ impl Deployment {
         self.retired = true;
     }
 
-    /// A shard with a seal in the log takes no more bids, so the calendar must not give it more time.
+    /// A shard with a seal in the log takes no more bids, so the calendar must not give it more
+    /// time.
     pub(super) fn allows_schedule(&self, schedule: &Schedule) -> Result<(), Rejection> {
         for (shard, _) in self.seals.range(self.first_open.shard(0)..) {
             let new_close = schedule.close_of(shard.window, self.program.form.stages);
@@ -273,7 +326,8 @@ impl Deployment {
         Ok(())
     }
 
-    /// The administrators' word overrides any move. Like a move, it voids the seals that are not yet in the log.
+    /// The administrators' word overrides any move. Like a move, it voids the seals that are not
+    /// yet in the log.
     pub(super) fn reschedule(&mut self, schedule: Schedule) {
         self.schedule = schedule;
         self.moves.cancel();
@@ -286,20 +340,33 @@ impl Deployment {
         }
     }
 
-    pub(super) fn allows_move(&self, wanted: &MoveClose, committee: Committee) -> Result<(), Rejection> {
+    pub(super) fn allows_move(
+        &self,
+        wanted: &MoveClose,
+        committee: Committee,
+    ) -> Result<(), Rejection> {
         let Shard { window, index } = wanted.shard;
         require(
             window.stage < self.program.form.stages && index < self.program.shards,
             "there is no such shard",
         )?;
-        require(self.stand(window) == Stand::Open, "the window is not open")?;
+        require(
+            self.stand(window) == WindowState::Open,
+            "the window is not open",
+        )?;
         // Five operators have closed before one seal gets in, so too few are left to take bids.
-        require(self.seals(wanted.shard).is_empty(), "the shard has been sealed")?;
+        require(
+            self.seals(wanted.shard).is_empty(),
+            "the shard has been sealed",
+        )?;
         let close = self.close_of(wanted.shard);
         if !wanted.is_sufficient(close, self.moves.count(wanted.shard), committee) {
             return Err(Rejection::Unsigned);
         }
-        require(wanted.new_close() > close, "a close can only move to a later time")
+        require(
+            wanted.new_close() > close,
+            "a close can only move to a later time",
+        )
     }
 
     pub(super) fn move_close(&mut self, shard: Shard, close: Time) {
@@ -308,18 +375,20 @@ impl Deployment {
 
     pub(super) fn allows_seal(&self, seal: &Signed<Seal>, quorum: usize) -> Result<(), Rejection> {
         let Seal { shard, moves, .. } = seal.statement;
-        let exists = shard.window.stage < self.program.form.stages && shard.index < self.program.shards;
+        let exists =
+            shard.window.stage < self.program.form.stages && shard.index < self.program.shards;
         require(exists, "there is no such shard")?;
         let seals = self.seals(shard);
-        let is_wanted = seals.len() < quorum && seals.iter().all(|logged| logged.signer != seal.signer);
+        let is_wanted =
+            seals.len() < quorum && seals.iter().all(|logged| logged.signer != seal.signer);
         match self.stand(shard.window) {
-            Stand::Future => return Err(Rejection::OutOfTurn),
-            Stand::Open if is_wanted => {}
+            WindowState::Future => return Err(Rejection::OutOfTurn),
+            WindowState::Open if is_wanted => {}
             _ => return Err(Rejection::Repeated),
         }
         // While the previous window's shard can still move, so can this one.
         if let Some(previous) = shard.window.previous(self.program.form.stages)
-            && self.stand(previous) == Stand::Open
+            && self.stand(previous) == WindowState::Open
             && self.seals(previous.shard(shard.index)).is_empty()
         {
             return Err(Rejection::OutOfTurn);
@@ -331,12 +400,18 @@ impl Deployment {
         Ok(())
     }
 
-    pub(super) fn add_seal(&mut self, seal: Signed<Seal>, quorum: usize, epoch: Epoch) {
-        self.seals.entry(seal.statement.shard).or_default().push(seal);
-        while (0..self.program.shards).all(|index| self.seals(self.first_open.shard(index)).len() == quorum) {
+    pub(super) fn add_seal(&mut self, seal: Signed<Seal>, quorum: usize, epoch: SeedEpoch) {
+        self.seals
+            .entry(seal.statement.shard)
+            .or_default()
+            .push(seal);
+        while (0..self.program.shards)
+            .all(|index| self.seals(self.first_open.shard(index)).len() == quorum)
+        {
             self.first_open = self.after(self.first_open);
         }
-        self.moves.drop_spent(&self.schedule, self.first_open, self.program.form.stages);
+        self.moves
+            .drop_spent(&self.schedule, self.first_open, self.program.form.stages);
         let horizon = self.first_open.round + OPEN_ROUNDS;
         if horizon > self.first_future_round && !self.retired {
             if epoch != self.epoch_of(self.first_future_round) {
@@ -349,11 +424,13 @@ impl Deployment {
     pub(super) fn allows_continuation(&self, vote: &Signed<Continuation>) -> Result<(), Rejection> {
         let Continuation { shard, cursor, .. } = &vote.statement;
         require(shard.index < self.program.shards, "there is no such shard")?;
-        // An agreed window may have used its masks already, and a later one's predecessor has not been computed.
-        if shard.window != self.first_open || self.stand(shard.window) != Stand::Open {
+        // An agreed window may have used its masks already, and a later one's predecessor has not
+        // been computed.
+        if shard.window != self.first_open || self.stand(shard.window) != WindowState::Open {
             return Err(Rejection::OutOfTurn);
         }
-        let is_same_epoch = self.epoch_of(cursor.founder.round) == self.epoch_of(shard.window.round);
+        let is_same_epoch =
+            self.epoch_of(cursor.founder.round) == self.epoch_of(shard.window.round);
         require(is_same_epoch, "a stock ends with its epoch")?;
         match self.continuations.get(shard) {
             Some(logged) if !logged.takes_vote_of(vote.signer) => Err(Rejection::Repeated),
@@ -362,13 +439,18 @@ impl Deployment {
     }
 
     pub(super) fn add_continuation(&mut self, vote: &Signed<Continuation>, votes_needed: usize) {
-        self.continuations.entry(vote.statement.shard).or_default().add(vote, votes_needed);
+        self.continuations
+            .entry(vote.statement.shard)
+            .or_default()
+            .add(vote, votes_needed);
     }
 
     pub(super) fn forget_before(&mut self, window: Window) {
         self.first_remembered = window.clamp(self.first_remembered, self.first_open);
         self.seals = self.seals.split_off(&self.first_remembered.shard(0));
-        self.continuations = self.continuations.split_off(&self.first_remembered.shard(0));
+        self.continuations = self
+            .continuations
+            .split_off(&self.first_remembered.shard(0));
         self.listings = self.listings.split_off(&self.first_remembered.round);
     }
 }

@@ -1,51 +1,53 @@
 //! What the log's entries add up to.
 //!
-//! The log orders whatever it is given. The ledger decides what that means, as a pure function of the
-//! entries so far, and an entry that it rejects has no effect. Every control node, worker and auditor keeps
-//! one, and all agree.
+//! The log orders whatever it is given. The ledger decides what that means, as a pure function of
+//! the entries so far, and an entry that it rejects has no effect. Every control node, worker and
+//! auditor keeps one, and all agree.
 
 mod deployment;
+mod epoch_boundary;
 mod price;
 mod quotas;
-mod succession;
 #[cfg(test)]
 mod tests;
 
-pub use deployment::{BACKLOG_ROUNDS, Deployment, OPEN_ROUNDS, REMEMBERED_ROUNDS, Stand};
+pub use deployment::{BACKLOG_ROUNDS, Deployment, OPEN_ROUNDS, REMEMBERED_ROUNDS, WindowState};
+pub use epoch_boundary::{EpochBoundary, Process, WORKER_SEATS_MAX};
 pub use price::price_bytes;
 pub use quotas::{Admission, Load};
-pub use succession::{Process, Succession, WORKER_SEATS_MAX};
 
 use crate::{
     close::MoveClose,
-    folder::{Folder, SeatClaim},
+    folder::{Folder, NewGeneration},
     genesis::{Genesis, NewEpoch, Unanimous},
-    incarnation::{Incarnation, Life, Scope},
+    incarnation::{Incarnation, NewIncarnation, Scope},
     motion::{Change, Motion},
-    seal::{HeldSeal, Seal},
+    seal::{CertifiedSeal, Seal},
     stock::Continuation,
 };
+use bulkhead_mpc_core::Evidence;
 use bulkhead_primitives::{
-    Certificate, DeploymentId, Digest, Epoch, OperatorId, Roster, Shard, Signed, Statement, Window,
+    Certificate, DeploymentId, Digest, OperatorId, Roster, SeedEpoch, Shard, Signed, Statement,
+    Window,
 };
-use bulkhead_sharing::Evidence;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-const UNUSABLE_NETWORK: &str = "a network needs some bandwidth, and a round trip of a minute at most";
+const UNUSABLE_NETWORK: &str =
+    "a network needs some bandwidth, and a round trip of a minute at most";
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
     Motion(Certificate<Motion>),
     Epoch(Unanimous<NewEpoch>),
-    Incarnation(Signed<Incarnation>),
-    Seal(HeldSeal),
+    Incarnation(Signed<NewIncarnation>),
+    Seal(CertifiedSeal),
     Evidence(Box<Evidence>),
     MoveClose(MoveClose),
-    Seat(Signed<SeatClaim>),
+    Seat(Signed<NewGeneration>),
     Continuation(Signed<Continuation>),
 }
 
@@ -58,7 +60,7 @@ pub enum Rejection {
     Repeated,
     #[error("it is out of turn")]
     OutOfTurn,
-    #[error("it was signed in a life that has ended")]
+    #[error("it was signed in an incarnation that has ended")]
     Superseded,
     #[error("there is no such deployment")]
     UnknownDeployment,
@@ -81,9 +83,9 @@ pub struct Snapshot {
     epochs: Vec<Vec<Digest>>,
     deployments: Vec<Deployment>,
     enacted: BTreeSet<Digest>,
-    incarnations: BTreeMap<(Scope, OperatorId), Signed<Incarnation>>,
+    incarnations: BTreeMap<(Scope, OperatorId), Signed<NewIncarnation>>,
     worker_seats: BTreeMap<OperatorId, Arc<BTreeMap<Digest, Folder>>>,
-    named: BTreeSet<OperatorId>,
+    blamed: BTreeSet<OperatorId>,
 }
 
 impl Ledger {
@@ -97,12 +99,15 @@ impl Ledger {
             enacted: BTreeSet::new(),
             incarnations: BTreeMap::new(),
             worker_seats: BTreeMap::new(),
-            named: BTreeSet::new(),
+            blamed: BTreeSet::new(),
         })
     }
 
     pub fn restore(state: Snapshot) -> Option<Self> {
-        Some(Self { roster: state.genesis.roster()?, state })
+        Some(Self {
+            roster: state.genesis.roster()?,
+            state,
+        })
     }
 
     pub fn snapshot(&self) -> &Snapshot {
@@ -123,11 +128,11 @@ impl Ledger {
     }
 
     /// The epoch that the next round to open will have.
-    pub fn epoch(&self) -> Epoch {
-        self.state.epochs.len() as Epoch - 1
+    pub fn epoch(&self) -> SeedEpoch {
+        self.state.epochs.len() as SeedEpoch - 1
     }
 
-    pub fn seed_commitments(&self, epoch: Epoch) -> Option<&[Digest]> {
+    pub fn seed_commitments(&self, epoch: SeedEpoch) -> Option<&[Digest]> {
         self.state.epochs.get(epoch as usize).map(Vec::as_slice)
     }
 
@@ -140,7 +145,10 @@ impl Ledger {
     }
 
     pub fn deployment_named(&self, name: &str) -> Option<&Deployment> {
-        self.state.deployments.iter().find(|deployment| deployment.program.name == name)
+        self.state
+            .deployments
+            .iter()
+            .find(|deployment| deployment.program.name == name)
     }
 
     /// Whether the motion with this [digest](Statement::digest) has taken effect.
@@ -149,36 +157,48 @@ impl Ledger {
     }
 
     /// The operators against whom the log holds evidence.
-    pub fn named(&self) -> &BTreeSet<OperatorId> {
-        &self.state.named
+    pub fn blamed(&self) -> &BTreeSet<OperatorId> {
+        &self.state.blamed
     }
 
-    /// `None` in an operator's first life.
-    pub fn incarnation(&self, scope: Scope, operator: OperatorId) -> Option<&Signed<Incarnation>> {
+    /// `None` in an operator's first incarnation.
+    pub fn announcement(
+        &self,
+        scope: Scope,
+        operator: OperatorId,
+    ) -> Option<&Signed<NewIncarnation>> {
         self.state.incarnations.get(&(scope, operator))
     }
 
-    pub fn life(&self, scope: Scope, operator: OperatorId) -> Life {
-        self.incarnation(scope, operator).map_or(0, |incarnation| incarnation.statement.life)
+    pub fn incarnation(&self, scope: Scope, operator: OperatorId) -> Incarnation {
+        self.announcement(scope, operator)
+            .map_or(0, |announcement| announcement.statement.incarnation)
     }
 
-    pub fn control_lives(&self) -> Vec<Life> {
-        self.roster.committee().operators().map(|operator| self.life(Scope::Control, operator)).collect()
+    pub fn control_incarnations(&self) -> Vec<Incarnation> {
+        self.roster
+            .committee()
+            .operators()
+            .map(|operator| self.incarnation(Scope::Control, operator))
+            .collect()
     }
 
     /// The seals that stand for a shard, in the order of the log: at most a quorum.
     pub fn seals(&self, shard: Shard) -> &[Signed<Seal>] {
-        self.deployment(shard.window.deployment).map_or(&[], |deployment| deployment.seals(shard))
+        self.deployment(shard.window.deployment)
+            .map_or(&[], |deployment| deployment.seals(shard))
     }
 
     /// Takes the next entry of the log.
     pub fn apply(&mut self, entry: &Entry) -> Result<(), Rejection> {
         if let Entry::Motion(_) = entry {
-            // Judging a motion costs as much as the deployment is large, so only a quorum may make us do it.
+            // Judging a motion costs as much as the deployment is large, so only a quorum may make
+            // us do it.
             self.require_signed(entry)?;
             self.allows(entry)?;
         } else {
-            // Judging any other entry costs less than one signature, and most that fail are honest repeats.
+            // Judging any other entry costs less than one signature, and most that fail are honest
+            // repeats.
             self.allows(entry)?;
             self.require_signed(entry)?;
         }
@@ -193,8 +213,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Drops what is known of the agreed windows before this one. It changes the fate of no later entry, so
-    /// each node does it in its own time.
+    /// Drops what is known of the agreed windows before this one. It changes the fate of no later
+    /// entry, so each node does it in its own time.
     pub fn forget_before(&mut self, window: Window) {
         if let Some(deployment) = self.state.deployments.get_mut(window.deployment as usize) {
             deployment.forget_before(window);
@@ -202,7 +222,11 @@ impl Ledger {
     }
 
     fn require_signed(&self, entry: &Entry) -> Result<(), Rejection> {
-        if self.is_signed(entry) { Ok(()) } else { Err(Rejection::Unsigned) }
+        if self.is_signed(entry) {
+            Ok(())
+        } else {
+            Err(Rejection::Unsigned)
+        }
     }
 
     #[must_use]
@@ -210,11 +234,11 @@ impl Ledger {
         match entry {
             Entry::Motion(certificate) => certificate.verify(&self.roster),
             Entry::Epoch(epoch) => epoch.verify(&self.roster),
-            Entry::Incarnation(incarnation) => incarnation.verify(&self.roster),
+            Entry::Incarnation(announcement) => announcement.verify(&self.roster),
             Entry::Seat(claim) => claim.verify(&self.roster),
             Entry::Continuation(vote) => vote.verify(&self.roster),
-            Entry::Seal(HeldSeal { seal, holds }) => {
-                seal.verify(&self.roster) && holds.iter().all(|hold| hold.verify(&self.roster))
+            Entry::Seal(CertifiedSeal { seal, acks }) => {
+                seal.verify(&self.roster) && acks.iter().all(|ack| ack.verify(&self.roster))
             }
             Entry::MoveClose(MoveClose { reports, .. }) => {
                 reports.iter().all(|report| report.verify(&self.roster))
@@ -229,26 +253,39 @@ impl Ledger {
             Entry::Motion(certificate) => self.allows_motion(&certificate.statement),
             Entry::Epoch(Unanimous { statement, .. }) => {
                 is_next(statement.epoch, self.epoch())?;
-                if statement.lives == self.control_lives() { Ok(()) } else { Err(Rejection::Superseded) }
-            }
-            Entry::Incarnation(Signed { statement, signer, .. }) => match statement.scope {
-                Scope::Control => {
-                    succession::allows_announcement(statement, self.control_announcement(*signer))
+                if statement.incarnations == self.control_incarnations() {
+                    Ok(())
+                } else {
+                    Err(Rejection::Superseded)
                 }
+            }
+            Entry::Incarnation(Signed {
+                statement, signer, ..
+            }) => match statement.scope {
+                Scope::Control => epoch_boundary::allows_announcement(
+                    statement,
+                    self.control_announcement(*signer),
+                ),
                 Scope::Shard { deployment, index } => {
-                    require(index < self.known(deployment)?.program.shards, "there is no such shard")?;
-                    is_next(statement.life, self.life(statement.scope, *signer))
+                    require(
+                        index < self.known(deployment)?.program.shards,
+                        "there is no such shard",
+                    )?;
+                    is_next(
+                        statement.incarnation,
+                        self.incarnation(statement.scope, *signer),
+                    )
                 }
             },
             Entry::Seat(claim) => self.allows_claim(claim.signer, &claim.statement),
-            Entry::Seal(held) => self.allows_seal(held),
-            Entry::Continuation(vote) => {
-                self.known(vote.statement.shard.window.deployment)?.allows_continuation(vote)
-            }
-            Entry::MoveClose(wanted) => {
-                self.known(wanted.shard.window.deployment)?.allows_move(wanted, self.roster.committee())
-            }
-            Entry::Evidence(evidence) if self.named().contains(&evidence.accused()) => {
+            Entry::Seal(certified) => self.allows_seal(certified),
+            Entry::Continuation(vote) => self
+                .known(vote.statement.shard.window.deployment)?
+                .allows_continuation(vote),
+            Entry::MoveClose(wanted) => self
+                .known(wanted.shard.window.deployment)?
+                .allows_move(wanted, self.roster.committee()),
+            Entry::Evidence(evidence) if self.blamed().contains(&evidence.accused()) => {
                 Err(Rejection::Repeated)
             }
             Entry::Evidence(_) => Ok(()),
@@ -270,44 +307,69 @@ impl Ledger {
                     "a deployment has that name already",
                 )?;
                 require(program.first_circuits.network.is_usable(), UNUSABLE_NETWORK)?;
-                require(program.shards > 0 && program.form.stages > 0, "one of the program's sizes is zero")
+                require(
+                    program.shards > 0 && program.form.stages > 0,
+                    "one of the program's sizes is zero",
+                )
             }
-            Change::Admit { deployment, bidders } => self.known(*deployment)?.allows_admitting(bidders),
-            Change::Limit { deployment, capacity, quotas } => {
-                self.known(*deployment)?.allows_limits(*capacity, quotas)
-            }
-            Change::Revoke { deployment, party } => {
-                require(self.known(*deployment)?.admission(*party).is_some(), "the party is not admitted")
-            }
-            Change::List { deployment, round, first, parameters } => {
-                self.known(*deployment)?.allows_listing(*round, *first, parameters)
-            }
-            Change::MoveCircuits { deployment, circuits } => {
-                self.known(*deployment)?.allows_circuits(circuits)
-            }
-            Change::Reschedule { deployment, schedule } => self.known(*deployment)?.allows_schedule(schedule),
+            Change::Admit {
+                deployment,
+                bidders,
+            } => self.known(*deployment)?.allows_admitting(bidders),
+            Change::Limit {
+                deployment,
+                capacity,
+                quotas,
+            } => self.known(*deployment)?.allows_limits(*capacity, quotas),
+            Change::Revoke { deployment, party } => require(
+                self.known(*deployment)?.admission(*party).is_some(),
+                "the party is not admitted",
+            ),
+            Change::List {
+                deployment,
+                round,
+                first,
+                parameters,
+            } => self
+                .known(*deployment)?
+                .allows_listing(*round, *first, parameters),
+            Change::MoveCircuits {
+                deployment,
+                circuits,
+            } => self.known(*deployment)?.allows_circuits(circuits),
+            Change::Reschedule {
+                deployment,
+                schedule,
+            } => self.known(*deployment)?.allows_schedule(schedule),
             Change::Retire { deployment } => self.known(*deployment).map(drop),
         }
     }
 
-    fn allows_seal(&self, HeldSeal { seal, holds }: &HeldSeal) -> Result<(), Rejection> {
-        let Seal { shard, life, .. } = seal.statement;
+    fn allows_seal(&self, CertifiedSeal { seal, acks }: &CertifiedSeal) -> Result<(), Rejection> {
+        let Seal {
+            shard, incarnation, ..
+        } = seal.statement;
         let quorum = self.roster.committee().quorum();
-        self.known(shard.window.deployment)?.allows_seal(seal, quorum)?;
+        self.known(shard.window.deployment)?
+            .allows_seal(seal, quorum)?;
 
-        let is_quorum = holds.len() + 1 == quorum
-            && holds.is_sorted_by(|earlier, later| earlier.signer < later.signer)
-            && holds.iter().all(|hold| hold.signer != seal.signer)
-            && holds
-                .iter()
-                .all(|hold| (hold.statement.author, hold.statement.seal) == (seal.signer, seal.statement));
+        let is_quorum = acks.len() + 1 == quorum
+            && acks.is_sorted_by(|earlier, later| earlier.signer < later.signer)
+            && acks.iter().all(|ack| ack.signer != seal.signer)
+            && acks.iter().all(|ack| {
+                (ack.statement.author, ack.statement.seal) == (seal.signer, seal.statement)
+            });
         if !is_quorum {
             return Err(Rejection::Unsigned);
         }
         // An operator that has restarted since it signed may no longer have what it signed for.
-        let mut lives =
-            holds.iter().map(|hold| (hold.signer, hold.statement.life)).chain([(seal.signer, life)]);
-        match lives.all(|(signer, life)| life == self.life(Scope::of(shard), signer)) {
+        let mut incarnations = acks
+            .iter()
+            .map(|ack| (ack.signer, ack.statement.incarnation))
+            .chain([(seal.signer, incarnation)]);
+        match incarnations
+            .all(|(signer, incarnation)| incarnation == self.incarnation(Scope::of(shard), signer))
+        {
             true => Ok(()),
             false => Err(Rejection::Superseded),
         }
@@ -321,56 +383,77 @@ impl Ledger {
         let (epoch, state) = (self.epoch(), &mut self.state);
         state.height += 1;
         match entry {
-            Entry::Motion(Certificate { statement: motion, .. }) => {
+            Entry::Motion(Certificate {
+                statement: motion, ..
+            }) => {
                 state.enacted.insert(motion.digest(self.roster.genesis()));
                 enact_change(&mut state.deployments, &motion.change, epoch);
             }
             Entry::Epoch(new) => state.epochs.push(new.statement.seeds.clone()),
             Entry::Incarnation(new) => {
-                state.incarnations.insert((new.statement.scope, new.signer), new.clone());
+                state
+                    .incarnations
+                    .insert((new.statement.scope, new.signer), new.clone());
             }
             Entry::Seat(claim) => {
                 let seats = state.worker_seats.entry(claim.signer).or_default();
                 Arc::make_mut(seats).insert(claim.statement.seat, claim.statement.folder);
             }
-            Entry::Seal(HeldSeal { seal, .. }) => {
-                let deployment = &mut state.deployments[seal.statement.shard.window.deployment as usize];
+            Entry::Seal(CertifiedSeal { seal, .. }) => {
+                let deployment =
+                    &mut state.deployments[seal.statement.shard.window.deployment as usize];
                 deployment.add_seal(seal.clone(), self.roster.committee().quorum(), epoch);
             }
             Entry::MoveClose(wanted) => {
                 let shard = wanted.shard;
-                state.deployments[shard.window.deployment as usize].move_close(shard, wanted.new_close());
+                state.deployments[shard.window.deployment as usize]
+                    .move_close(shard, wanted.new_close());
             }
             Entry::Continuation(vote) => {
-                let deployment = &mut state.deployments[vote.statement.shard.window.deployment as usize];
-                deployment.add_continuation(vote, self.roster.committee().witnesses());
+                let deployment =
+                    &mut state.deployments[vote.statement.shard.window.deployment as usize];
+                deployment.add_continuation(vote, self.roster.committee().one_honest());
             }
-            Entry::Evidence(evidence) => drop(state.named.insert(evidence.accused())),
+            Entry::Evidence(evidence) => drop(state.blamed.insert(evidence.accused())),
         }
     }
 }
 
-fn enact_change(deployments: &mut Vec<Deployment>, change: &Change, epoch: Epoch) {
+fn enact_change(deployments: &mut Vec<Deployment>, change: &Change, epoch: SeedEpoch) {
     match change {
         Change::Deploy { program, schedule } => {
             let id = deployments.len() as DeploymentId;
             deployments.push(Deployment::new(id, (**program).clone(), *schedule, epoch));
         }
-        Change::Admit { deployment, bidders } => deployments[*deployment as usize].admit(bidders),
-        Change::Limit { deployment, capacity, quotas } => {
+        Change::Admit {
+            deployment,
+            bidders,
+        } => deployments[*deployment as usize].admit(bidders),
+        Change::Limit {
+            deployment,
+            capacity,
+            quotas,
+        } => {
             deployments[*deployment as usize].set_limits(*capacity, quotas);
         }
         Change::Revoke { deployment, party } => deployments[*deployment as usize].revoke(*party),
-        Change::List { deployment, round, parameters, .. } => {
+        Change::List {
+            deployment,
+            round,
+            parameters,
+            ..
+        } => {
             deployments[*deployment as usize].list(*round, parameters);
         }
-        Change::Reschedule { deployment, schedule } => {
-            deployments[*deployment as usize].reschedule(*schedule)
-        }
+        Change::Reschedule {
+            deployment,
+            schedule,
+        } => deployments[*deployment as usize].reschedule(*schedule),
         Change::Retire { deployment } => deployments[*deployment as usize].retire(),
-        Change::MoveCircuits { deployment, circuits } => {
-            deployments[*deployment as usize].move_circuits(*circuits)
-        }
+        Change::MoveCircuits {
+            deployment,
+            circuits,
+        } => deployments[*deployment as usize].move_circuits(*circuits),
     }
 }
 
@@ -383,5 +466,9 @@ fn is_next(number: u32, current: u32) -> Result<(), Rejection> {
 }
 
 fn require(condition: bool, otherwise: &'static str) -> Result<(), Rejection> {
-    if condition { Ok(()) } else { Err(Rejection::Invalid(otherwise)) }
+    if condition {
+        Ok(())
+    } else {
+        Err(Rejection::Invalid(otherwise))
+    }
 }

@@ -1,14 +1,16 @@
 //! The most that judging an entry can cost, told from its first bytes and without a ledger.
 //!
-//! The log adds this price to an entry's length, and bounds the sum over a block. So voters bound a block's work,
-//! although they judge none of its entries. Prices are in bytes, at 1 KiB for one signature.
+//! The log adds this price to an entry's length, and bounds the sum over a block. So voters bound a
+//! block's work, although they judge none of its entries. Prices are in bytes, at 1 KiB for one
+//! signature.
 
 use bulkhead_primitives::codec;
 use serde::Deserialize;
 
 const SIGNATURE_BYTES: usize = 1 << 10;
 
-/// The variants of [`Entry`](super::Entry), in its order, so that both are told by the same first bytes.
+/// The variants of [`Entry`](super::Entry), in its order, so that both are told by the same first
+/// bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 pub(super) enum Kind {
     Motion,
@@ -29,15 +31,19 @@ impl Kind {
 
 pub fn price_bytes(entry: &[u8]) -> usize {
     let signatures = match Kind::of(entry) {
-        // Its five signatures. Every shard needs five of these at each close, so they must stay cheap.
+        // Its five signatures. Every shard needs five of these at each close, so they must stay
+        // cheap.
         Some(Kind::Seal) => 5,
         // One signature, and a map of positions to decode and hash.
         Some(Kind::Continuation) => 4,
-        // One signature, but an operator may restart at will, and each restart goes to every worker.
+        // One signature, but an operator may restart at will, and each restart goes to every
+        // worker.
         Some(Kind::Incarnation | Kind::Seat) => 16,
-        // Up to seven signatures, and for evidence some algebra. They are rare, so a high price costs nothing.
+        // Up to seven signatures, and for evidence some algebra. They are rare, so a high price
+        // costs nothing.
         Some(Kind::Epoch | Kind::MoveClose | Kind::Evidence) => 32,
-        // One that five operators signed and the ledger refused can be sent again, and is then judged again.
+        // One that five operators signed and the ledger refused can be sent again, and is then
+        // judged again.
         Some(Kind::Motion) => 64,
         None => 1,
     };

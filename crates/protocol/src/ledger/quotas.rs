@@ -1,7 +1,8 @@
 //! Who is admitted to a deployment, and with which quota in which round.
 //!
-//! A round's quotas never change once it is open. Otherwise a book that an honest operator had filled under the old
-//! ones could be too long for its peers to hold. So a new quota starts with the first round that is not open.
+//! A round's quotas never change once it is open. Otherwise a book that an honest operator had
+//! filled under the old ones could be too long for its peers to hold. So a new quota starts with
+//! the first round that is not open.
 
 #[cfg(test)]
 mod tests;
@@ -30,12 +31,16 @@ pub struct Admission {
 }
 
 impl Admission {
-    /// `None` in a round in which the party may not bid. Final for any round that is not in the future.
+    /// `None` in a round in which the party may not bid. Final for any round that is not in the
+    /// future.
     pub fn quota(&self, round: u64) -> Option<Quota> {
         if self.until_round.is_some_and(|until| round >= until) {
             return None;
         }
-        self.quotas.iter().rfind(|(from, _)| *from <= round).map(|(_, quota)| *quota)
+        self.quotas
+            .iter()
+            .rfind(|(from, _)| *from <= round)
+            .map(|(_, quota)| *quota)
     }
 
     /// The first round that had room for the party, and the quota that it was admitted with.
@@ -73,24 +78,44 @@ impl Deployment {
     pub fn load(&self, round: u64, changes: &[(Party, Quota)]) -> Load {
         let mut quotas = self.quotas(round);
         quotas.extend(changes.iter().copied());
-        let slots: Vec<_> = quotas.iter().map(|(party, quota)| (*party, quota.slots)).collect();
+        let slots: Vec<_> = quotas
+            .iter()
+            .map(|(party, quota)| (*party, quota.slots))
+            .collect();
         Load {
-            bids: quotas.values().map(|quota| quota.bids).fold(0, u64::saturating_add),
-            sheets: quotas.values().map(|quota| quota.sheets).fold(0, u64::saturating_add),
+            bids: quotas
+                .values()
+                .map(|quota| quota.bids)
+                .fold(0, u64::saturating_add),
+            sheets: quotas
+                .values()
+                .map(|quota| quota.sheets)
+                .fold(0, u64::saturating_add),
             largest_auction: self.program.form.largest_auction(&slots),
         }
     }
 
-    /// Whether a round's quotas would fit a capacity, with `changes` added to them or in their place.
-    pub fn fits(&self, capacity: Capacity, round: u64, changes: &[(Party, Quota)]) -> Result<(), Rejection> {
+    /// Whether a round's quotas would fit a capacity, with `changes` added to them or in their
+    /// place.
+    pub fn fits(
+        &self,
+        capacity: Capacity,
+        round: u64,
+        changes: &[(Party, Quota)],
+    ) -> Result<(), Rejection> {
         let load = self.load(round, changes);
-        require(load.bids <= capacity.bids, "the quotas of bids would add up to more than the capacity")?;
+        require(
+            load.bids <= capacity.bids,
+            "the quotas of bids would add up to more than the capacity",
+        )?;
         require(
             load.sheets <= capacity.sheets,
             "the quotas of sheets would add up to more than the capacity",
         )?;
         require(
-            self.program.max_auction_bids.is_none_or(|most| load.largest_auction <= most),
+            self.program
+                .max_auction_bids
+                .is_none_or(|most| load.largest_auction <= most),
             "with these parties' slots, one auction could exceed the deployment's budget",
         )
     }
@@ -99,7 +124,10 @@ impl Deployment {
         let mut parties = BTreeSet::new();
         let mut keys = BTreeSet::new();
         for Bidder { party, key, .. } in bidders {
-            require(party.number <= Party::MAX_NUMBER, "a party's number is too large")?;
+            require(
+                party.number <= Party::NUMBER_MAX,
+                "a party's number is too large",
+            )?;
             require(
                 self.admission(*party).is_none() && parties.insert(party),
                 "a party is admitted already",
@@ -109,19 +137,30 @@ impl Deployment {
                 "a key belongs to another party",
             )?;
         }
-        self.fits(self.capacity, self.first_future_round(), &quotas_of(bidders))
+        self.fits(
+            self.capacity,
+            self.first_future_round(),
+            &quotas_of(bidders),
+        )
     }
 
     pub(super) fn admit(&mut self, bidders: &[Bidder]) {
-        // The open rounds may have been promised to others in full, whose quotas are lowered only after them.
+        // The open rounds may have been promised to others in full, whose quotas are lowered only
+        // after them.
         let newcomers = quotas_of(bidders);
         let mut open_rounds = self.first_open().round..self.first_future_round();
-        let last_full = open_rounds.rfind(|round| self.fits(self.capacity, *round, &newcomers).is_err());
+        let last_full =
+            open_rounds.rfind(|round| self.fits(self.capacity, *round, &newcomers).is_err());
         let first_round = last_full.map_or(0, |round| round + 1);
         let since = self.first_open();
         for Bidder { party, key, quota } in bidders.iter().cloned() {
             Arc::make_mut(&mut self.parties).insert(key.to_bytes(), party);
-            let admission = Admission { key, quotas: vec![(first_round, quota)], since, until_round: None };
+            let admission = Admission {
+                key,
+                quotas: vec![(first_round, quota)],
+                since,
+                until_round: None,
+            };
             Arc::make_mut(&mut self.admissions).insert(party, admission);
         }
     }
@@ -131,12 +170,24 @@ impl Deployment {
         capacity: Option<Capacity>,
         quotas: &[(Party, Quota)],
     ) -> Result<(), Rejection> {
-        require(self.last_round().is_none(), "the deployment is retired, and its last rounds are open")?;
+        require(
+            self.last_round().is_none(),
+            "the deployment is retired, and its last rounds are open",
+        )?;
         for (party, _) in quotas {
-            let admission = self.admission(*party).ok_or(Rejection::Invalid("a party is not admitted"))?;
-            require(admission.until_round.is_none(), "a party's admission has been revoked")?;
+            let admission = self
+                .admission(*party)
+                .ok_or(Rejection::Invalid("a party is not admitted"))?;
+            require(
+                admission.until_round.is_none(),
+                "a party's admission has been revoked",
+            )?;
         }
-        self.fits(capacity.unwrap_or(self.capacity), self.first_future_round(), quotas)
+        self.fits(
+            capacity.unwrap_or(self.capacity),
+            self.first_future_round(),
+            quotas,
+        )
     }
 
     pub(super) fn set_limits(&mut self, capacity: Option<Capacity>, quotas: &[(Party, Quota)]) {
@@ -152,5 +203,8 @@ impl Deployment {
 }
 
 fn quotas_of(bidders: &[Bidder]) -> Vec<(Party, Quota)> {
-    bidders.iter().map(|bidder| (bidder.party, bidder.quota)).collect()
+    bidders
+        .iter()
+        .map(|bidder| (bidder.party, bidder.quota))
+        .collect()
 }

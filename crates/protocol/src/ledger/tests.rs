@@ -4,21 +4,27 @@ use crate::{
     close::OutageReport,
     fixtures::*,
     motion::Schedule,
-    receipt::{Basis, Promise, Receipt, Tally},
+    receipt::{Basis, Promise, Receipt, ReceiptTally},
     sheet::{Header, Refusal},
 };
 use bulkhead_primitives::Time;
 use std::time::Duration;
 
-const FIRST: Window = Window { deployment: 0, round: 0, stage: 0 };
+const FIRST: Window = Window {
+    deployment: 0,
+    round: 0,
+    stage: 0,
+};
 
 fn seal(ledger: &mut Ledger, shard: Shard, signers: std::ops::Range<u8>) {
     for signer in signers {
-        ledger.apply(&Entry::Seal(held_seal(ledger, shard, OperatorId(signer)))).unwrap();
+        ledger
+            .apply(&Entry::Seal(held_seal(ledger, shard, OperatorId(signer))))
+            .unwrap();
     }
 }
 
-fn stand(ledger: &Ledger, round: u64) -> Stand {
+fn stand(ledger: &Ledger, round: u64) -> WindowState {
     ledger.deployments()[0].stand(Window { round, ..FIRST })
 }
 
@@ -27,29 +33,38 @@ fn a_window_is_agreed_only_with_five_seals_in_every_shard() {
     let mut ledger = ledger(2);
     seal(&mut ledger, FIRST.shard(0), 0..5);
     seal(&mut ledger, FIRST.shard(1), 2..6);
-    assert_eq!((stand(&ledger, 0), stand(&ledger, 2)), (Stand::Open, Stand::Future));
+    assert_eq!(
+        (stand(&ledger, 0), stand(&ledger, 2)),
+        (WindowState::Open, WindowState::Future)
+    );
     for (index, signer) in [(0, 6), (1, 2)] {
         let extra = Entry::Seal(held_seal(&ledger, FIRST.shard(index), OperatorId(signer)));
         assert_eq!(ledger.apply(&extra), Err(Rejection::Repeated));
     }
     seal(&mut ledger, FIRST.shard(1), 6..7);
-    assert_eq!((stand(&ledger, 0), stand(&ledger, 2)), (Stand::Agreed, Stand::Open));
+    assert_eq!(
+        (stand(&ledger, 0), stand(&ledger, 2)),
+        (WindowState::Agreed, WindowState::Open)
+    );
 }
 
 #[test]
 fn a_seal_needs_four_other_holders_of_the_same_book() {
     let mut ledger = ledger(1);
-    let spoilers: [fn(&mut HeldSeal); 5] = [
-        |held| held.holds.truncate(3),
-        |held| held.holds[1] = held.holds[0].clone(),
-        |held| held.holds[0].signer = held.seal.signer,
-        |held| held.holds[2].signature.0[0] ^= 1,
-        |held| held.seal.statement.book.sheets += 1,
+    let spoilers: [fn(&mut CertifiedSeal); 5] = [
+        |certified| certified.acks.truncate(3),
+        |certified| certified.acks[1] = certified.acks[0].clone(),
+        |certified| certified.acks[0].signer = certified.seal.signer,
+        |certified| certified.acks[2].signature.0[0] ^= 1,
+        |certified| certified.seal.statement.book.sheets += 1,
     ];
     for spoil in spoilers {
-        let mut held = held_seal(&ledger, FIRST.shard(0), OperatorId(0));
-        spoil(&mut held);
-        assert_eq!(ledger.apply(&Entry::Seal(held)), Err(Rejection::Unsigned));
+        let mut certified = held_seal(&ledger, FIRST.shard(0), OperatorId(0));
+        spoil(&mut certified);
+        assert_eq!(
+            ledger.apply(&Entry::Seal(certified)),
+            Err(Rejection::Unsigned)
+        );
     }
 }
 
@@ -57,33 +72,56 @@ fn a_seal_needs_four_other_holders_of_the_same_book() {
 fn a_restart_voids_seals_and_holds_that_are_not_yet_in_the_log() {
     for restarted in [0, 3] {
         let mut ledger = ledger(1);
-        let held = Entry::Seal(held_seal(&ledger, FIRST.shard(0), OperatorId(0)));
-        ledger.apply(&restart(&ledger, FIRST.shard(0), OperatorId(restarted))).unwrap();
-        assert_eq!(ledger.apply(&held), Err(Rejection::Superseded));
+        let certified = Entry::Seal(held_seal(&ledger, FIRST.shard(0), OperatorId(0)));
+        ledger
+            .apply(&restart(&ledger, FIRST.shard(0), OperatorId(restarted)))
+            .unwrap();
+        assert_eq!(ledger.apply(&certified), Err(Rejection::Superseded));
     }
 }
 
 #[test]
 fn the_first_seal_ends_the_listing_whether_or_not_the_round_is_remembered() {
     let mut ledger = ledger(1);
-    let list = |first| Change::List { deployment: 0, round: 0, first, parameters: vec![vec![0]] };
+    let list = |first| Change::List {
+        deployment: 0,
+        round: 0,
+        first,
+        parameters: vec![vec![0]],
+    };
     seal(&mut ledger, FIRST.shard(0), 0..1);
     assert!(ledger.apply(&motion(&ledger, list(AUCTIONS))).is_err());
     seal(&mut ledger, FIRST.shard(0), 1..5);
     ledger.forget_before(Window { round: 9, ..FIRST });
-    assert_eq!((stand(&ledger, 0), stand(&ledger, 1)), (Stand::Forgotten, Stand::Open));
+    assert_eq!(
+        (stand(&ledger, 0), stand(&ledger, 1)),
+        (WindowState::Forgotten, WindowState::Open)
+    );
     assert!(ledger.apply(&motion(&ledger, list(0))).is_err());
 }
 
 #[test]
 fn a_new_epoch_starts_with_the_next_round_to_open() {
     let mut ledger = ledger(1);
-    let statement = NewEpoch { epoch: 1, lives: ledger.control_lives(), seeds: Vec::new() };
-    let signatures = (0..7).map(|signer| sign(&ledger, OperatorId(signer), statement.clone()).signature);
+    let statement = NewEpoch {
+        epoch: 1,
+        incarnations: ledger.control_incarnations(),
+        seeds: Vec::new(),
+    };
+    let signatures =
+        (0..7).map(|signer| sign(&ledger, OperatorId(signer), statement.clone()).signature);
     let signatures = signatures.collect();
-    ledger.apply(&Entry::Epoch(Unanimous { statement, signatures })).unwrap();
+    ledger
+        .apply(&Entry::Epoch(Unanimous {
+            statement,
+            signatures,
+        }))
+        .unwrap();
     seal(&mut ledger, FIRST.shard(0), 0..5);
-    assert_eq!([0, 1, 2].map(|round| ledger.deployments()[0].epoch_of(round)), [0, 0, 1]);
+    assert_eq!(
+        [0, 1, 2].map(|round| ledger.deployments()[0].epoch_of(round)),
+        [0, 0, 1]
+    );
 }
 
 #[test]
@@ -95,30 +133,70 @@ fn each_flaw_in_a_sheet_has_its_reason() {
         sheet(&ledger, header).inspect(&ledger).err()
     };
     assert_eq!(refusal(|_| ()), None);
-    assert_eq!(refusal(|header| header.shard.window.round = 2), Some(Refusal::NotReady));
-    assert_eq!(refusal(|header| header.party.number = BIDDERS), Some(Refusal::NotAdmitted));
-    assert_eq!(refusal(|header| header.program.0[0] = 1), Some(Refusal::WrongProgram));
-    assert_eq!(refusal(|header| header.epoch = 1), Some(Refusal::WrongEpoch));
-    assert_eq!(refusal(|header| header.bids[0].auction = 1), Some(Refusal::UnknownAuction(1)));
-    assert_eq!(refusal(|header| header.bids[0].withdrawn = true), Some(Refusal::Malformed));
-    assert_eq!(refusal(|header| header.bids.push(header.bids[0])), Some(Refusal::Malformed));
-    let terms = Refusal::MayNotGive { auction: 0, input: 1, slot: 0 };
+    assert_eq!(
+        refusal(|header| header.shard.window.round = 2),
+        Some(Refusal::NotReady)
+    );
+    assert_eq!(
+        refusal(|header| header.party.number = BIDDERS),
+        Some(Refusal::NotAdmitted)
+    );
+    assert_eq!(
+        refusal(|header| header.program.0[0] = 1),
+        Some(Refusal::WrongProgram)
+    );
+    assert_eq!(
+        refusal(|header| header.epoch = 1),
+        Some(Refusal::WrongEpoch)
+    );
+    assert_eq!(
+        refusal(|header| header.bids[0].auction = 1),
+        Some(Refusal::UnknownAuction(1))
+    );
+    assert_eq!(
+        refusal(|header| header.bids[0].withdrawn = true),
+        Some(Refusal::Malformed)
+    );
+    assert_eq!(
+        refusal(|header| header.bids.push(header.bids[0])),
+        Some(Refusal::Malformed)
+    );
+    let terms = Refusal::MayNotGive {
+        auction: 0,
+        input: 1,
+        slot: 0,
+    };
     assert_eq!(refusal(|header| header.bids[0].input = 1), Some(terms));
 }
 
 #[test]
-fn a_receipt_from_a_life_that_has_ended_does_not_count() {
-    let (mut ledger, shard, mut tally) = (ledger(1), FIRST.shard(0), Tally::default());
-    let promise = |ledger: &Ledger, signer, life| -> Signed<Promise> {
-        let seen = ledger.incarnation(Scope::of(shard), OperatorId(0)).into_iter().cloned().collect();
-        let signer = (ledger.roster(), OperatorId(signer), &operator_key(OperatorId(signer)));
-        let (_, receipt) =
-            Receipt::issue(vec![((), Digest::ZERO)], shard, Basis::Book { life, seen }, signer).remove(0);
+fn a_receipt_from_an_incarnation_that_has_ended_does_not_count() {
+    let (mut ledger, shard, mut tally) = (ledger(1), FIRST.shard(0), ReceiptTally::default());
+    let promise = |ledger: &Ledger, signer, incarnation| -> Signed<Promise> {
+        let seen = ledger
+            .announcement(Scope::of(shard), OperatorId(0))
+            .into_iter()
+            .cloned()
+            .collect();
+        let signer = (
+            ledger.roster(),
+            OperatorId(signer),
+            &operator_key(OperatorId(signer)),
+        );
+        let (_, receipt) = Receipt::issue(
+            vec![((), Digest::ZERO)],
+            shard,
+            Basis::Book { incarnation, seen },
+            signer,
+        )
+        .remove(0);
         assert!(receipt.verify(ledger.roster()));
         receipt.promise
     };
     (0..4).for_each(|signer| tally.add(&promise(&ledger, signer, 0), ledger.roster()));
-    ledger.apply(&restart(&ledger, shard, OperatorId(0))).unwrap();
+    ledger
+        .apply(&restart(&ledger, shard, OperatorId(0)))
+        .unwrap();
     tally.add(&promise(&ledger, 4, 0), ledger.roster());
     assert!(!tally.is_saved(ledger.roster()) && !tally.counts(OperatorId(0)));
     tally.add(&promise(&ledger, 0, 1), ledger.roster());
@@ -126,19 +204,31 @@ fn a_receipt_from_a_life_that_has_ended_does_not_count() {
 }
 
 #[test]
-fn a_round_lists_each_key_of_lasting_state_once() {
+fn a_round_lists_each_key_of_persistent_state_once() {
     let mut ledger = ledger(1);
     let mut program = Box::new(ledger.deployments()[0].program.clone());
     let schedule = ledger.deployments()[0].schedule;
     program.name = "keyed".into();
     program.form.parameters = 2;
-    program.form.state_key = Some(vec![crate::form::KeyWord { index: 1, max: 255 }]);
-    ledger.apply(&motion(&ledger, Change::Deploy { program, schedule })).unwrap();
+    program.form.state_key = Some(vec![crate::input_schema::KeyWord { index: 1, max: 255 }]);
+    ledger
+        .apply(&motion(&ledger, Change::Deploy { program, schedule }))
+        .unwrap();
     let mut list = |round, first, auctions: &[[u64; 2]]| {
         let parameters = auctions.iter().map(|words| words.to_vec()).collect();
-        ledger.apply(&motion(&ledger, Change::List { deployment: 1, round, first, parameters }))
+        ledger.apply(&motion(
+            &ledger,
+            Change::List {
+                deployment: 1,
+                round,
+                first,
+                parameters,
+            },
+        ))
     };
-    let repeated = Err(Rejection::Invalid("two auctions of one round have the same key of lasting state"));
+    let repeated = Err(Rejection::Invalid(
+        "two auctions of one round have the same key of persistent state",
+    ));
     assert_eq!(list(0, 0, &[[0, 7], [1, 7]]), repeated);
     assert_eq!(list(0, 0, &[[0, 7], [0, 8]]), Ok(()));
     assert_eq!(list(0, 2, &[[2, 7]]), repeated);
@@ -150,13 +240,27 @@ fn a_round_lists_each_key_of_lasting_state_once() {
 }
 
 const SECOND: Duration = Duration::from_secs(1);
-const CLOSE: Time = Time { unix_micros: 1 << 40 };
+const CLOSE: Time = Time {
+    unix_micros: 1 << 40,
+};
 
 /// Rounds of 20 s, whose least time is 10 s.
 fn ledger_by_the_clock() -> Ledger {
     let mut ledger = ledger(1);
-    let schedule = Schedule { round: 0, close: CLOSE, period: 20 * SECOND };
-    ledger.apply(&motion(&ledger, Change::Reschedule { deployment: 0, schedule })).unwrap();
+    let schedule = Schedule {
+        round: 0,
+        close: CLOSE,
+        period: 20 * SECOND,
+    };
+    ledger
+        .apply(&motion(
+            &ledger,
+            Change::Reschedule {
+                deployment: 0,
+                schedule,
+            },
+        ))
+        .unwrap();
     ledger
 }
 
@@ -166,7 +270,12 @@ fn move_close(ledger: &Ledger, shard: Shard, delays_s: &[u32]) -> Entry {
     let moves = ledger.deployments()[0].moves().count(shard);
     let mut reports = Vec::new();
     for (signer, delay_s) in (0..).zip(delays_s) {
-        let report = OutageReport { shard, close, moves, proposed: close + *delay_s * SECOND };
+        let report = OutageReport {
+            shard,
+            close,
+            moves,
+            proposed: close + *delay_s * SECOND,
+        };
         reports.push(sign(ledger, OperatorId(signer), report));
     }
     Entry::MoveClose(MoveClose { shard, reports })
@@ -177,7 +286,12 @@ fn a_move_takes_three_reports_that_agree_and_no_seal_in_the_log() {
     let mut ledger = ledger_by_the_clock();
     let shard = FIRST.shard(0);
     for delays_s in [&[9, 9][..], &[0, 0, 0], &[9, 15, 15], &[1, 1, 9]] {
-        assert!(ledger.allows(&move_close(&ledger, shard, delays_s)).is_err(), "{delays_s:?}");
+        assert!(
+            ledger
+                .allows(&move_close(&ledger, shard, delays_s))
+                .is_err(),
+            "{delays_s:?}"
+        );
     }
     let sufficient = move_close(&ledger, shard, &[9; 3]);
     assert_eq!(ledger.allows(&sufficient), Ok(()));
@@ -193,7 +307,10 @@ fn reports_serve_once_and_move_the_close_to_the_latest_proposal() {
         assert_eq!(ledger.apply(&entry), Ok(()));
         assert!(ledger.apply(&entry).is_err());
     }
-    assert_eq!(ledger.deployments()[0].close_of(FIRST.shard(0)), CLOSE + 45 * SECOND);
+    assert_eq!(
+        ledger.deployments()[0].close_of(FIRST.shard(0)),
+        CLOSE + 45 * SECOND
+    );
 }
 
 /// Anybody can copy an entry from the log, and any operator can submit it.
@@ -203,25 +320,55 @@ fn a_move_that_the_administrators_have_cancelled_cannot_be_played_again() {
     let by_a_day = move_close(&ledger, FIRST.shard(0), &[86_400; 3]);
     ledger.apply(&by_a_day).unwrap();
     let schedule = ledger.deployments()[0].schedule;
-    let schedule = Schedule { round: 1, close: CLOSE + schedule.period, ..schedule };
-    ledger.apply(&motion(&ledger, Change::Reschedule { deployment: 0, schedule })).unwrap();
+    let schedule = Schedule {
+        round: 1,
+        close: CLOSE + schedule.period,
+        ..schedule
+    };
+    ledger
+        .apply(&motion(
+            &ledger,
+            Change::Reschedule {
+                deployment: 0,
+                schedule,
+            },
+        ))
+        .unwrap();
     assert!(ledger.apply(&by_a_day).is_err());
     assert_eq!(ledger.deployments()[0].close_of(FIRST.shard(0)), CLOSE);
-    assert_eq!(ledger.apply(&move_close(&ledger, FIRST.shard(0), &[9; 3])), Ok(()));
+    assert_eq!(
+        ledger.apply(&move_close(&ledger, FIRST.shard(0), &[9; 3])),
+        Ok(())
+    );
 }
 
 #[test]
 fn a_move_voids_earlier_seals_for_good_in_its_window_and_the_next() {
     let mut ledger = ledger_by_the_clock();
     let shards = [FIRST.shard(0), FIRST.next(1).shard(0)];
-    let early = shards.map(|shard| Entry::Seal(crate::fixtures::held_seal(&ledger, shard, OperatorId(6))));
+    let early =
+        shards.map(|shard| Entry::Seal(crate::fixtures::held_seal(&ledger, shard, OperatorId(6))));
     assert_eq!(ledger.allows(&early[1]), Err(Rejection::OutOfTurn));
-    ledger.apply(&move_close(&ledger, shards[0], &[35; 3])).unwrap();
+    ledger
+        .apply(&move_close(&ledger, shards[0], &[35; 3]))
+        .unwrap();
 
     // The move is cancelled, but the signer has given receipts in between.
     let schedule = ledger.deployments()[0].schedule;
-    let schedule = Schedule { round: 1, close: CLOSE + schedule.period, ..schedule };
-    ledger.apply(&motion(&ledger, Change::Reschedule { deployment: 0, schedule })).unwrap();
+    let schedule = Schedule {
+        round: 1,
+        close: CLOSE + schedule.period,
+        ..schedule
+    };
+    ledger
+        .apply(&motion(
+            &ledger,
+            Change::Reschedule {
+                deployment: 0,
+                schedule,
+            },
+        ))
+        .unwrap();
     assert_eq!(ledger.allows(&early[0]), Err(Rejection::Superseded));
     seal(&mut ledger, shards[0], 0..5);
     assert_eq!(ledger.allows(&early[1]), Err(Rejection::Superseded));
@@ -229,8 +376,18 @@ fn a_move_voids_earlier_seals_for_good_in_its_window_and_the_next() {
 
 /// Round `round` is to close at `close`, and the period stays as it is.
 fn reschedule(ledger: &Ledger, round: u64, close: Time) -> Entry {
-    let schedule = Schedule { round, close, ..ledger.deployments()[0].schedule };
-    motion(ledger, Change::Reschedule { deployment: 0, schedule })
+    let schedule = Schedule {
+        round,
+        close,
+        ..ledger.deployments()[0].schedule
+    };
+    motion(
+        ledger,
+        Change::Reschedule {
+            deployment: 0,
+            schedule,
+        },
+    )
 }
 
 /// Otherwise the window would be agreed at once, while the calendar says that it has an hour left.
@@ -238,8 +395,11 @@ fn reschedule(ledger: &Ledger, round: u64, close: Time) -> Entry {
 fn a_new_schedule_voids_the_seals_that_are_not_in_the_log() {
     let mut ledger = ledger_by_the_clock();
     let shards = [FIRST.shard(0), FIRST.next(1).shard(0)];
-    let early = shards.map(|shard| Entry::Seal(crate::fixtures::held_seal(&ledger, shard, OperatorId(6))));
-    ledger.apply(&reschedule(&ledger, 0, CLOSE + 3_600 * SECOND)).unwrap();
+    let early =
+        shards.map(|shard| Entry::Seal(crate::fixtures::held_seal(&ledger, shard, OperatorId(6))));
+    ledger
+        .apply(&reschedule(&ledger, 0, CLOSE + 3_600 * SECOND))
+        .unwrap();
     assert_eq!(ledger.allows(&early[0]), Err(Rejection::Superseded));
     seal(&mut ledger, shards[0], 0..5);
     assert_eq!(ledger.allows(&early[1]), Err(Rejection::Superseded));
@@ -249,13 +409,16 @@ fn a_new_schedule_voids_the_seals_that_are_not_in_the_log() {
 fn a_new_schedule_cannot_put_off_the_close_of_a_shard_that_has_a_seal_in_the_log() {
     let mut ledger = ledger_by_the_clock();
     let shards = [FIRST.shard(0), FIRST.next(1).shard(0)];
-    let made = shards.map(|shard| Entry::Seal(crate::fixtures::held_seal(&ledger, shard, OperatorId(6))));
+    let made =
+        shards.map(|shard| Entry::Seal(crate::fixtures::held_seal(&ledger, shard, OperatorId(6))));
     seal(&mut ledger, shards[0], 0..1);
     let an_hour_later = reschedule(&ledger, 0, CLOSE + 3_600 * SECOND);
     assert!(ledger.allows(&an_hour_later).is_err());
 
     // One that leaves that close alone voids the seals of the next window only.
-    ledger.apply(&reschedule(&ledger, 1, CLOSE + 20 * SECOND)).unwrap();
+    ledger
+        .apply(&reschedule(&ledger, 1, CLOSE + 20 * SECOND))
+        .unwrap();
     assert_eq!(ledger.apply(&made[0]), Ok(()));
     assert_eq!(ledger.allows(&made[1]), Err(Rejection::Superseded));
     seal(&mut ledger, shards[0], 1..4);
@@ -265,10 +428,15 @@ fn a_new_schedule_cannot_put_off_the_close_of_a_shard_that_has_a_seal_in_the_log
 #[test]
 fn later_windows_close_their_least_time_apart_until_the_schedule_has_caught_up() {
     let mut ledger = ledger_by_the_clock();
-    ledger.apply(&move_close(&ledger, FIRST.shard(0), &[35; 3])).unwrap();
+    ledger
+        .apply(&move_close(&ledger, FIRST.shard(0), &[35; 3]))
+        .unwrap();
     for (round, expected_s) in (0..).zip([35, 45, 55, 65, 80, 100]) {
         let window = Window { round, ..FIRST };
-        assert_eq!(ledger.deployments()[0].close_of(window.shard(0)), CLOSE + expected_s * SECOND);
+        assert_eq!(
+            ledger.deployments()[0].close_of(window.shard(0)),
+            CLOSE + expected_s * SECOND
+        );
         seal(&mut ledger, window.shard(0), 0..5);
     }
 }
@@ -284,13 +452,26 @@ fn no_party_is_admitted_whose_slots_could_take_an_auction_beyond_the_budget() {
         let bidder = Bidder {
             party,
             key: fixtures::bidder_key(party).public().clone(),
-            quota: Quota { bids: 1, sheets: 1, slots },
+            quota: Quota {
+                bids: 1,
+                sheets: 1,
+                slots,
+            },
         };
         ledger
-            .apply(&fixtures::motion(&ledger, Change::Admit { deployment: 0, bidders: vec![bidder] }))
+            .apply(&fixtures::motion(
+                &ledger,
+                Change::Admit {
+                    deployment: 0,
+                    bidders: vec![bidder],
+                },
+            ))
             .is_ok()
     };
-    assert_eq!([admit(4, 250), admit(5, 7), admit(5, 6), admit(6, 1)], [true, false, true, false]);
+    assert_eq!(
+        [admit(4, 250), admit(5, 7), admit(5, 6), admit(6, 1)],
+        [true, false, true, false]
+    );
 
     let refusal = |slot| {
         let mut header = fixtures::header(Window::first(0).shard(0), fixtures::party(5), 1);
@@ -305,30 +486,77 @@ fn the_serial_of_the_circuits_only_ever_rises_by_one() {
     let mut ledger = ledger(1);
     let first = ledger.deployments()[0].circuits();
     let mut move_to = |circuits| {
-        let entry = motion(&ledger, Change::MoveCircuits { deployment: 0, circuits });
+        let entry = motion(
+            &ledger,
+            Change::MoveCircuits {
+                deployment: 0,
+                circuits,
+            },
+        );
         ledger.apply(&entry)
     };
     let second = first.next(Digest([1; 32]), first.network);
     let back = second.next(first.hash, first.network);
     assert_eq!(move_to(back), Err(Rejection::OutOfTurn));
     assert_eq!(move_to(second), Ok(()));
-    for stale in [first, Circuits { hash: Digest([2; 32]), ..second }] {
+    for stale in [
+        first,
+        Circuits {
+            hash: Digest([2; 32]),
+            ..second
+        },
+    ] {
         assert!(matches!(move_to(stale), Err(Rejection::Invalid(_))));
     }
-    let no_bandwidth = Network { megabits_per_second: 0, ..first.network };
-    assert!(matches!(move_to(Circuits { network: no_bandwidth, ..back }), Err(Rejection::Invalid(_))));
+    let no_bandwidth = Network {
+        megabits_per_second: 0,
+        ..first.network
+    };
+    assert!(matches!(
+        move_to(Circuits {
+            network: no_bandwidth,
+            ..back
+        }),
+        Err(Rejection::Invalid(_))
+    ));
     assert_eq!(move_to(back), Ok(()));
-    assert_eq!(ledger.deployments()[0].circuits(), Circuits { serial: CircuitsSerial(2), ..first });
+    assert_eq!(
+        ledger.deployments()[0].circuits(),
+        Circuits {
+            serial: CircuitsSerial(2),
+            ..first
+        }
+    );
 }
 
 #[test]
 fn a_motion_without_signatures_is_not_judged() {
     let mut ledger = ledger(1);
-    let change = Change::Admit { deployment: 0, bidders: Vec::new() };
-    let unsigned = Certificate { statement: Motion { serial: 0, change }, signatures: Vec::new() };
-    let Entry::Motion(invalid) = motion(&ledger, Change::Retire { deployment: 9 }) else { unreachable!() };
-    assert_eq!(ledger.apply(&Entry::Motion(invalid.clone())), Err(Rejection::UnknownDeployment));
-    for certificate in [unsigned, Certificate { signatures: Vec::new(), ..invalid }] {
-        assert_eq!(ledger.apply(&Entry::Motion(certificate)), Err(Rejection::Unsigned));
+    let change = Change::Admit {
+        deployment: 0,
+        bidders: Vec::new(),
+    };
+    let unsigned = Certificate {
+        statement: Motion { serial: 0, change },
+        signatures: Vec::new(),
+    };
+    let Entry::Motion(invalid) = motion(&ledger, Change::Retire { deployment: 9 }) else {
+        unreachable!()
+    };
+    assert_eq!(
+        ledger.apply(&Entry::Motion(invalid.clone())),
+        Err(Rejection::UnknownDeployment)
+    );
+    for certificate in [
+        unsigned,
+        Certificate {
+            signatures: Vec::new(),
+            ..invalid
+        },
+    ] {
+        assert_eq!(
+            ledger.apply(&Entry::Motion(certificate)),
+            Err(Rejection::Unsigned)
+        );
     }
 }

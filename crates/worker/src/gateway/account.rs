@@ -18,14 +18,15 @@ const REQUEST_BYTES: usize = 2 << 10;
 const REFUSAL_BYTES: usize = 16 << 10;
 /// A bad signature spoils the check of every sheet that it is batched with.
 const FORGERY_BYTES: usize = 4 << 20;
-/// How much of one party's sheets may be waiting for their signatures to be checked, while the common room lasts.
+/// How much of one party's sheets may be waiting for their signatures to be checked, while the
+/// common room lasts.
 const UNCHECKED_BYTES: u32 = 8 << 20;
 
 /// A token bucket, kept as the moment at which it will be full again.
 #[derive(Default)]
-pub struct Allowance(Mutex<Instant>);
+pub struct TokenBucket(Mutex<Instant>);
 
-impl Allowance {
+impl TokenBucket {
     pub fn charge(&self, bytes: usize, now: Instant) {
         let mut full = self.0.lock();
         *full = now.max(*full) + Duration::from_micros(bytes as u64 * 1_000_000 / BYTES_A_SECOND);
@@ -47,7 +48,7 @@ pub enum Outlet {
 pub struct Account {
     pub deployment: DeploymentId,
     pub party: Party,
-    pub allowance: Allowance,
+    pub allowance: TokenBucket,
     host: Host,
     outlets: Mutex<Vec<Outlet>>,
     unchecked: Arc<Semaphore>,
@@ -65,17 +66,25 @@ pub struct Room {
 
 impl From<OwnedSemaphorePermit> for Room {
     fn from(permit: OwnedSemaphorePermit) -> Self {
-        Self { _own: permit, _common: None }
+        Self {
+            _own: permit,
+            _common: None,
+        }
     }
 }
 
 impl Account {
-    pub fn new(host: Host, deployment: DeploymentId, party: Party, common_room: Arc<Semaphore>) -> Self {
+    pub fn new(
+        host: Host,
+        deployment: DeploymentId,
+        party: Party,
+        common_room: Arc<Semaphore>,
+    ) -> Self {
         let unchecked = Arc::new(Semaphore::new(UNCHECKED_BYTES as usize));
         Self {
             deployment,
             party,
-            allowance: Allowance::default(),
+            allowance: TokenBucket::default(),
             host,
             outlets: Mutex::default(),
             unchecked,
@@ -86,7 +95,10 @@ impl Account {
 
     pub fn add_outlet(&self, new: Outlet) {
         let mut outlets = self.outlets.lock();
-        if !outlets.iter().any(|outlet| outlet.sender().is_same(new.sender())) {
+        if !outlets
+            .iter()
+            .any(|outlet| outlet.sender().is_same(new.sender()))
+        {
             outlets.retain(|outlet| !outlet.sender().is_closed());
             outlets.push(new);
         }
@@ -94,7 +106,8 @@ impl Account {
 
     /// How many links the party has open to this worker.
     pub fn direct_links(&self) -> u32 {
-        let is_open = |outlet: &&Outlet| matches!(outlet, Outlet::Direct(link) if !link.is_closed());
+        let is_open =
+            |outlet: &&Outlet| matches!(outlet, Outlet::Direct(link) if !link.is_closed());
         self.outlets.lock().iter().filter(is_open).count() as u32
     }
 
@@ -113,20 +126,33 @@ impl Account {
     /// It never waits for another party.
     pub async fn room(&self, bytes: u64) -> Option<Room> {
         let bytes = bytes.min(UNCHECKED_BYTES.into()) as u32;
-        let own = self.unchecked.clone().acquire_many_owned(bytes).await.ok()?;
+        let own = self
+            .unchecked
+            .clone()
+            .acquire_many_owned(bytes)
+            .await
+            .ok()?;
         let common = match self.common_room.clone().try_acquire_many_owned(bytes) {
             Ok(permit) => permit,
             Err(_) => self.own_room.clone().acquire_owned().await.ok()?,
         };
-        Some(Room { _own: own, _common: Some(common) })
+        Some(Room {
+            _own: own,
+            _common: Some(common),
+        })
     }
 
     pub fn try_room(&self, bytes: u64) -> Option<Room> {
         let bytes = bytes.min(UNCHECKED_BYTES.into()) as u32;
         let own = self.unchecked.clone().try_acquire_many_owned(bytes).ok()?;
         let common = self.common_room.clone().try_acquire_many_owned(bytes);
-        let common = common.or_else(|_| self.own_room.clone().try_acquire_owned()).ok()?;
-        Some(Room { _own: own, _common: Some(common) })
+        let common = common
+            .or_else(|_| self.own_room.clone().try_acquire_owned())
+            .ok()?;
+        Some(Room {
+            _own: own,
+            _common: Some(common),
+        })
     }
 
     /// Sends a reply on all of the party's links.
@@ -143,13 +169,17 @@ impl Account {
 
     pub fn tell_encoded(&self, frame: &Bytes) {
         self.charge(frame.len());
-        let Self { deployment, party, .. } = *self;
+        let Self {
+            deployment, party, ..
+        } = *self;
         for outlet in &*self.outlets.lock() {
             match outlet {
                 Outlet::Direct(link) => link.send(frame.clone()),
-                Outlet::Sibling(link) => {
-                    link.send(codec::encode(&Relayed { deployment, party, frame: frame.clone() }))
-                }
+                Outlet::Sibling(link) => link.send(codec::encode(&Relayed {
+                    deployment,
+                    party,
+                    frame: frame.clone(),
+                })),
             };
         }
     }
@@ -178,11 +208,17 @@ mod tests {
 
     #[test]
     fn an_allowance_permits_a_burst_and_then_its_rate() {
-        let (allowance, start) = (Allowance::default(), Instant::LONG_AGO + Duration::from_secs(1000));
+        let (allowance, start) = (
+            TokenBucket::default(),
+            Instant::LONG_AGO + Duration::from_secs(1000),
+        );
         allowance.charge(4 * BYTES_A_SECOND as usize, start);
         assert_eq!(allowance.debt(start), Duration::ZERO);
         allowance.charge(3 * BYTES_A_SECOND as usize, start);
-        assert_eq!(allowance.debt(start + Duration::from_secs(1)), Duration::from_secs(2));
+        assert_eq!(
+            allowance.debt(start + Duration::from_secs(1)),
+            Duration::from_secs(2)
+        );
 
         let much_later = start + Duration::from_secs(1000);
         allowance.charge(5 * BYTES_A_SECOND as usize, much_later);

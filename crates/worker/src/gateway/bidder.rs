@@ -1,29 +1,41 @@
 //! One bidder's link.
 //!
-//! Questions about the ledger are answered here. The rest is about one shard, and goes to its post, on this
-//! worker or on a sibling. A request that cannot be answered yet is dropped, and the bidder asks again.
+//! Questions about the ledger are answered here. The rest is about one shard, and goes to its shard
+//! server, on this worker or on a sibling. A request that cannot be answered yet is dropped, and
+//! the bidder asks again.
 
 use super::{Account, GREETING_BYTES, Gateway, account::Outlet, listing, subscription};
-use crate::{view::View, worker::Worker};
+use crate::{view::FeedState, worker::Worker};
 use bulkhead_host::{Host, Incoming, Limits, Link, LinkKind, Receiver, Sender};
 use bulkhead_primitives::{PublicKey, Shard, codec};
 use bulkhead_protocol::{
-    bidder::{MAX_REQUEST_BYTES, Reply, Request, Welcome, selection_digest},
-    sheet::{MAX_SHEET_BYTES, Refusal, Sheet},
+    bidder::{REQUEST_BYTES_MAX, Reply, Request, Welcome, selection_digest},
+    sheet::{Refusal, SHEET_BYTES_MAX, Sheet},
     timing,
 };
 use bytes::Bytes;
 use futures::FutureExt;
 use std::{collections::BTreeMap, sync::Arc};
 
-const LIMITS: Limits =
-    Limits { kind: LinkKind::Bidder, frame_bytes: MAX_REQUEST_BYTES, queue_bytes: 8 << 20 };
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Bidder,
+    frame_bytes: REQUEST_BYTES_MAX,
+    queue_bytes: 8 << 20,
+};
 
 pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
-    let (worker, mut link) =
-        (&gateway.worker, incoming.admit(Limits { frame_bytes: GREETING_BYTES, ..LIMITS }));
-    let Some(welcome) =
-        worker.host.timeout(timing::STEP_TIMEOUT, identify(worker, &mut link)).await.flatten()
+    let (worker, mut link) = (
+        &gateway.worker,
+        incoming.admit(Limits {
+            frame_bytes: GREETING_BYTES,
+            ..LIMITS
+        }),
+    );
+    let Some(welcome) = worker
+        .host
+        .timeout(timing::STEP_TIMEOUT, identify(worker, &mut link))
+        .await
+        .flatten()
     else {
         return;
     };
@@ -63,17 +75,21 @@ async fn serve(gateway: &Arc<Gateway>, mut link: Link, welcome: Welcome) {
             Ok(Request::Submit(sheets)) => submit(gateway, &account, &link.sender, sheets).await,
             Ok(request) => match shard_of(&request) {
                 Some(shard) => ask(gateway, &account, shard, request),
-                None => fact(&worker.view(), &account, request).iter().for_each(answer),
+                None => fact(&worker.view(), &account, request)
+                    .iter()
+                    .for_each(answer),
             },
             Err(codec::Malformed) => return,
         }
     }
 }
 
-/// A party's next request may always be there already. Then it goes behind the other parties' tasks. To yield after
-/// every request would wake a second thread each time, for nothing.
+/// A party's next request may always be there already. Then it goes behind the other parties'
+/// tasks. To yield after every request would wake a second thread each time, for nothing.
 async fn next_request(host: &Host, receiver: &mut Receiver) -> Option<Bytes> {
-    let Some(waiting) = receiver.recv().now_or_never() else { return receiver.recv().await };
+    let Some(waiting) = receiver.recv().now_or_never() else {
+        return receiver.recv().await;
+    };
     host.yield_now().await;
     waiting
 }
@@ -92,7 +108,7 @@ async fn identify(worker: &Worker, link: &mut Link) -> Option<Welcome> {
     None
 }
 
-fn welcome(view: &View, deployment: &str, key: &PublicKey) -> Option<Welcome> {
+fn welcome(view: &FeedState, deployment: &str, key: &PublicKey) -> Option<Welcome> {
     let deployment = view.ledger.deployment_named(deployment)?;
     Some(Welcome {
         party: deployment.party_with_key(key)?,
@@ -102,7 +118,7 @@ fn welcome(view: &View, deployment: &str, key: &PublicKey) -> Option<Welcome> {
     })
 }
 
-fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
+fn fact(view: &FeedState, account: &Account, request: Request) -> Option<Reply> {
     let deployment = view.deployment(account.deployment);
     match request {
         Request::Calendar => Some(Reply::Calendar(subscription::calendar(deployment))),
@@ -118,11 +134,17 @@ fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
         Request::Auctions { round, wanted } => listing::by_number(deployment, round, wanted),
         Request::Selection(selection) => {
             let auctions = listing::select(deployment, &selection, account)?;
-            Some(Reply::Selection { name: selection.name(), auctions })
+            Some(Reply::Selection {
+                name: selection.name(),
+                auctions,
+            })
         }
         Request::SelectionDigest(selection) => {
             let auctions = listing::select(deployment, &selection, account)?;
-            Some(Reply::SelectionDigest { name: selection.name(), digest: selection_digest(&auctions) })
+            Some(Reply::SelectionDigest {
+                name: selection.name(),
+                digest: selection_digest(&auctions),
+            })
         }
         _ => None,
     }
@@ -131,9 +153,9 @@ fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
 /// The shard that a request is about. For sheets, that of the first.
 pub fn shard_of(request: &Request) -> Option<Shard> {
     match request {
-        Request::MySheets { shard, .. } | Request::Watch { shard, .. } | Request::Record { shard, .. } => {
-            Some(*shard)
-        }
+        Request::MySheets { shard, .. }
+        | Request::Watch { shard, .. }
+        | Request::Record { shard, .. } => Some(*shard),
         Request::Page(name) => Some(name.shard),
         Request::Submit(sheets) => sheets.first().map(|sheet| sheet.header.shard),
         _ => None,
@@ -142,8 +164,8 @@ pub fn shard_of(request: &Request) -> Option<Shard> {
 
 fn ask(gateway: &Arc<Gateway>, account: &Arc<Account>, shard: Shard, request: Request) {
     if shard.window.deployment == account.deployment {
-        match gateway.worker.post(account.deployment, shard.index) {
-            Some(post) => post.ask(account, request),
+        match gateway.worker.server(account.deployment, shard.index) {
+            Some(server) => server.ask(account, request),
             None => drop(gateway.forward(account, shard.index, &request)),
         }
     }
@@ -157,8 +179,10 @@ async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, link: &Sender, s
     let mut piles = BTreeMap::<Result<Shard, Refusal>, Vec<Sheet>>::new();
     for sheet in sheets {
         let shard = sheet.header.shard;
-        let pile = match (shard.window.deployment == account.deployment, sheet.header.party == account.party)
-        {
+        let pile = match (
+            shard.window.deployment == account.deployment,
+            sheet.header.party == account.party,
+        ) {
             (false, _) => Err(Refusal::WrongProgram),
             (_, false) => Err(Refusal::BadSignature),
             _ if shard.index >= program.shards || shard.window.stage >= program.form.stages => {
@@ -172,12 +196,17 @@ async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, link: &Sender, s
     if piles.len() > 1 {
         link.expect(piles.len(), gateway.siblings.spread());
     }
-    let parts = piles.into_iter().flat_map(|(pile, sheets)| split(sheets).map(move |part| (pile, part)));
+    let parts = piles
+        .into_iter()
+        .flat_map(|(pile, sheets)| split(sheets).map(move |part| (pile, part)));
     for (pile, sheets) in parts {
-        match pile.map(|shard| (shard, worker.post(account.deployment, shard.index))) {
-            Ok((shard, Some(post))) => {
-                if let Some(room) = account.room(sheets.iter().map(Sheet::weight_bytes).sum()).await {
-                    post.submit(account, shard.window, sheets, room);
+        match pile.map(|shard| (shard, worker.server(account.deployment, shard.index))) {
+            Ok((shard, Some(server))) => {
+                if let Some(room) = account
+                    .room(sheets.iter().map(Sheet::weight_bytes).sum())
+                    .await
+                {
+                    server.submit(account, shard.window, sheets, room);
                 }
             }
             Ok((shard, None)) => {
@@ -199,7 +228,7 @@ fn split(sheets: Vec<Sheet>) -> impl Iterator<Item = Vec<Sheet>> {
     std::iter::from_fn(move || {
         let mut part = Vec::new();
         let mut weight_bytes = 0;
-        while weight_bytes < MAX_SHEET_BYTES / 4
+        while weight_bytes < SHEET_BYTES_MAX / 4
             && let Some(sheet) = sheets.next()
         {
             weight_bytes += sheet.weight_bytes();
@@ -212,7 +241,10 @@ fn split(sheets: Vec<Sheet>) -> impl Iterator<Item = Vec<Sheet>> {
 impl Worker {
     pub fn refuse(&self, account: &Account, sheets: &[Sheet], reason: Refusal) {
         self.counters.lock().sheets_refused += sheets.len() as u64;
-        let sheets = sheets.iter().map(|sheet| sheet.id(self.roster.genesis())).collect();
+        let sheets = sheets
+            .iter()
+            .map(|sheet| sheet.id(self.roster.genesis()))
+            .collect();
         account.tell(&Reply::Refused { sheets, reason });
     }
 }

@@ -4,33 +4,57 @@ use super::Account;
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::{
     bidder::{Interest, Listed, Reply, Selection},
-    ledger::{Deployment, Stand},
+    ledger::{Deployment, WindowState},
     page::listing_page_length,
 };
 
 /// What copying and hashing one selected auction costs, reckoned in bytes.
 const AUCTION_BYTES: usize = 8;
 
-fn stand(deployment: &Deployment, round: u64) -> Stand {
-    deployment.stand(Window { deployment: deployment.id, round, stage: 0 })
+fn stand(deployment: &Deployment, round: u64) -> WindowState {
+    deployment.stand(Window {
+        deployment: deployment.id,
+        round,
+        stage: 0,
+    })
 }
 
-/// Also for a round that is forgotten: a bidder that has been away for long needs the epoch, to decrypt its results.
+/// Also for a round that is forgotten: a bidder that has been away for long needs the epoch, to
+/// decrypt its results.
 pub fn by_number(deployment: &Deployment, round: u64, wanted: Vec<AuctionId>) -> Option<Reply> {
-    if stand(deployment, round) == Stand::Future {
+    if stand(deployment, round) == WindowState::Future {
         return None;
     }
     let listing = deployment.auctions(round);
-    let auctions = look_up(listing, &wanted, listing_page_length(&deployment.program.form));
+    let auctions = look_up(
+        listing,
+        &wanted,
+        listing_page_length(&deployment.program.form),
+    );
     let epoch = deployment.epoch_of(round);
-    Some(Reply::Auctions { round, wanted, epoch, listed: listing.len() as u32, auctions })
+    Some(Reply::Auctions {
+        round,
+        wanted,
+        epoch,
+        listed: listing.len() as u32,
+        auctions,
+    })
 }
 
-/// `None` until this operator has the whole range. Of a round that is forgotten, nothing is selected.
-pub fn select(deployment: &Deployment, selection: &Selection, asker: &Account) -> Option<Vec<Listed>> {
-    let Selection { round, which, range } = selection;
+/// `None` until this operator has the whole range. Of a round that is forgotten, nothing is
+/// selected.
+pub fn select(
+    deployment: &Deployment,
+    selection: &Selection,
+    asker: &Account,
+) -> Option<Vec<Listed>> {
+    let Selection {
+        round,
+        which,
+        range,
+    } = selection;
     let listing = deployment.auctions(*round);
-    if listing.is_empty() && stand(deployment, *round) == Stand::Forgotten {
+    if listing.is_empty() && stand(deployment, *round) == WindowState::Forgotten {
         return Some(Vec::new());
     }
     let listing = listing.get(..range.end as usize)?;
@@ -49,7 +73,8 @@ pub fn select(deployment: &Deployment, selection: &Selection, asker: &Account) -
             }
             searched += 1;
             let parameters = &listing[auction as usize];
-            if *which == Interest::All || form.parties(parameters).any(|party| party == asker.party) {
+            if *which == Interest::All || form.parties(parameters).any(|party| party == asker.party)
+            {
                 page.push((auction, parameters.clone()));
             }
         }

@@ -1,8 +1,9 @@
 //! The worker's one listening address.
 //!
-//! A link's key says who is calling: a bidder (`bidder`), a sibling that relays for bidders (`relay`), or
-//! another operator's worker. Each key has a number of links of its own, and a new one pushes out its oldest.
-//! Keys that we do not know share one such number, so strangers can crowd out only each other.
+//! A link's key says who is calling: a bidder (`bidder`), a sibling that relays for bidders
+//! (`relay`), or another operator's worker. Each key has a number of links of its own, and a new
+//! one pushes out its oldest. Keys that we do not know share one such number, so strangers can
+//! crowd out only each other.
 
 mod account;
 mod bidder;
@@ -10,7 +11,7 @@ mod listing;
 mod relay;
 mod subscription;
 
-pub use account::{Account, Allowance, Room};
+pub use account::{Account, Room, TokenBucket};
 
 use crate::{
     wire::{Greeting, SIBLING_LIMITS},
@@ -42,14 +43,28 @@ impl Gateway {
     /// Only for a party that has been admitted, which bounds their number.
     fn account(&self, deployment: DeploymentId, party: Party) -> Arc<Account> {
         let common_room = &self.worker.budgets.unchecked_sheets;
-        let open =
-            || Arc::new(Account::new(self.worker.host.clone(), deployment, party, common_room.clone()));
-        self.accounts.lock().entry((deployment, party)).or_insert_with(open).clone()
+        let open = || {
+            Arc::new(Account::new(
+                self.worker.host.clone(),
+                deployment,
+                party,
+                common_room.clone(),
+            ))
+        };
+        self.accounts
+            .lock()
+            .entry((deployment, party))
+            .or_insert_with(open)
+            .clone()
     }
 }
 
 pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
-    let gateway = Arc::new(Gateway { worker, accounts: Mutex::default(), siblings: Default::default() });
+    let gateway = Arc::new(Gateway {
+        worker,
+        accounts: Mutex::default(),
+        siblings: Default::default(),
+    });
     let worker = &gateway.worker;
     let _announcing = worker.host.spawn(subscription::announce(gateway.clone()));
     let mut links = BTreeMap::<Option<PublicKey>, VecDeque<Task>>::new();
@@ -58,15 +73,29 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
         let key = incoming.peer().clone();
         let (owner, links_max, task) = if let Some(operator) = worker.roster.operator(&key) {
             incoming.recognise();
-            (Some(key), OPERATOR_LINKS_MAX, worker.host.spawn(greet(gateway.clone(), operator, incoming)))
+            (
+                Some(key),
+                OPERATOR_LINKS_MAX,
+                worker
+                    .host
+                    .spawn(greet(gateway.clone(), operator, incoming)),
+            )
         } else {
             let view = worker.view();
-            let is_admitted = view.ledger.deployments().iter().any(|it| it.party_with_key(&key).is_some());
+            let is_admitted = view
+                .ledger
+                .deployments()
+                .iter()
+                .any(|it| it.party_with_key(&key).is_some());
             if is_admitted {
                 incoming.recognise();
             }
             let task = worker.host.spawn(bidder::attend(gateway.clone(), incoming));
-            if is_admitted { (Some(key), BIDDER_LINKS_MAX, task) } else { (None, STRANGER_LINKS_MAX, task) }
+            if is_admitted {
+                (Some(key), BIDDER_LINKS_MAX, task)
+            } else {
+                (None, STRANGER_LINKS_MAX, task)
+            }
         };
         let tasks = links.entry(owner).or_default();
         tasks.retain(|task| !task.is_finished());
@@ -80,32 +109,45 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
 async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) {
     let worker = &gateway.worker;
     let kind = incoming.kind();
-    let mut link = incoming.admit(Limits { kind, frame_bytes: GREETING_BYTES, ..SIBLING_LIMITS });
-    let frame = worker.host.timeout(timing::STEP_TIMEOUT, link.receiver.recv()).await.flatten();
-    let Some(Ok(greeting)) = frame.map(|frame| codec::decode::<Greeting>(&frame)) else { return };
+    let mut link = incoming.admit(Limits {
+        kind,
+        frame_bytes: GREETING_BYTES,
+        ..SIBLING_LIMITS
+    });
+    let frame = worker
+        .host
+        .timeout(timing::STEP_TIMEOUT, link.receiver.recv())
+        .await
+        .flatten();
+    let Some(Ok(greeting)) = frame.map(|frame| codec::decode::<Greeting>(&frame)) else {
+        return;
+    };
     if greeting.kind() != kind {
         return;
     }
     match (greeting, operator == worker.me) {
         (Greeting::Sibling, true) => relay::attend(&gateway, link).await,
         (Greeting::Bequest { deployment, index }, true) => {
-            if let Some(post) = worker.post(deployment, index) {
-                worker.host.timeout(timing::STEP_TIMEOUT, post.inherit(link)).await;
+            if let Some(server) = worker.server(deployment, index) {
+                worker
+                    .host
+                    .timeout(timing::STEP_TIMEOUT, server.inherit(link))
+                    .await;
             }
         }
         (Greeting::Carry(shard), _) => {
-            if let Some(post) = worker.post(shard.window.deployment, shard.index) {
-                post.send_carry(operator, shard.window, link).await;
+            if let Some(server) = worker.server(shard.window.deployment, shard.index) {
+                server.send_carry(operator, shard.window, link).await;
             }
         }
         (Greeting::Counterpart { deployment, index }, false) => {
-            if let Some(post) = worker.post(deployment, index) {
-                post.counterparts.adopt(operator, link);
+            if let Some(server) = worker.server(deployment, index) {
+                server.counterparts.adopt(operator, link);
             }
         }
-        (Greeting::Joint { deployment, index }, false) => {
-            if let Some(post) = worker.post(deployment, index) {
-                post.joint.adopt(operator, link);
+        (Greeting::Mpc { deployment, index }, false) => {
+            if let Some(server) = worker.server(deployment, index) {
+                server.mpc.adopt(operator, link);
             }
         }
         _ => {}

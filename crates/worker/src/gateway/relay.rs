@@ -1,11 +1,13 @@
 //! Passing a bidder's requests to the sibling that serves their shard.
 //!
-//! A bidder keeps one link to each operator, and a worker one to each sibling, so neither grows as bidders
-//! times workers. Siblings trust each other to say whose request it is. Since all parties share a sibling's
-//! link, it never waits for any one of them: a request that would have to is dropped.
+//! A bidder keeps one link to each operator, and a worker one to each sibling, so neither grows as
+//! bidders times workers. Siblings trust each other to say whose request it is. Since all parties
+//! share a sibling's link, it never waits for any one of them: a request that would have to is
+//! dropped.
 //!
-//! A bidder's sheets scatter over the shards, and a packet costs about as much as checking a sheet. So the more
-//! siblings a worker has, the less often it writes to each, and its packets to all of them together stay few.
+//! A bidder's sheets scatter over the shards, and a packet costs about as much as checking a sheet.
+//! So the more siblings a worker has, the less often it writes to each, and its packets to all of
+//! them together stay few.
 
 use super::{Account, Gateway, account::Outlet, bidder::shard_of};
 use crate::wire::{Greeting, Relayed, SIBLING_LIMITS};
@@ -36,7 +38,8 @@ impl Siblings {
         SPACING_MAX.min(SPACING_A_SIBLING * self.0.lock().len() as u32)
     }
 
-    /// How far apart the receipts for sheets that were sent together may come back, when all is well.
+    /// How far apart the receipts for sheets that were sent together may come back, when all is
+    /// well.
     pub fn spread(&self) -> Duration {
         2 * self.spacing() + RECEIPT_TIME
     }
@@ -44,12 +47,22 @@ impl Siblings {
 
 impl Gateway {
     /// Whether the request is on its way.
-    pub(super) fn forward(self: &Arc<Self>, account: &Account, index: u16, request: &Request) -> bool {
+    pub(super) fn forward(
+        self: &Arc<Self>,
+        account: &Account,
+        index: u16,
+        request: &Request,
+    ) -> bool {
         let (worker, view) = (&self.worker, self.worker.view());
         let route = view.route(worker.me, account.deployment, index);
-        let Some(address) = route.filter(|address| *address != worker.config.address) else { return false };
-        let relayed =
-            Relayed { deployment: account.deployment, party: account.party, frame: codec::encode(request) };
+        let Some(address) = route.filter(|address| *address != worker.config.address) else {
+            return false;
+        };
+        let relayed = Relayed {
+            deployment: account.deployment,
+            party: account.party,
+            frame: codec::encode(request),
+        };
         let sibling = self.sibling(address);
         sibling.space_writes(self.siblings.spacing());
         sibling.send(codec::encode(&relayed))
@@ -76,7 +89,11 @@ impl Gateway {
 async fn pass_back(gateway: Weak<Gateway>, mut events: Events) {
     loop {
         if let Event::Frame(frame) = events.recv().await
-            && let Ok(Relayed { deployment, party, frame }) = codec::decode(&frame)
+            && let Ok(Relayed {
+                deployment,
+                party,
+                frame,
+            }) = codec::decode(&frame)
             && let Some(gateway) = gateway.upgrade()
         {
             gateway.account(deployment, party).relay(&frame);
@@ -88,7 +105,14 @@ async fn pass_back(gateway: Weak<Gateway>, mut events: Events) {
 pub async fn attend(gateway: &Gateway, mut link: Link) {
     link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
     while let Some(frame) = link.receiver.recv().await {
-        let Ok(Relayed { deployment, party, frame }) = codec::decode(&frame) else { continue };
+        let Ok(Relayed {
+            deployment,
+            party,
+            frame,
+        }) = codec::decode(&frame)
+        else {
+            continue;
+        };
         let account = gateway.account(deployment, party);
         if account.debt().is_zero()
             && let Ok(request) = codec::decode(&frame)
@@ -102,16 +126,23 @@ pub async fn attend(gateway: &Gateway, mut link: Link) {
 }
 
 fn serve(gateway: &Gateway, account: &Arc<Account>, request: Request) {
-    let Some(shard) = shard_of(&request) else { return };
-    match (gateway.worker.post(account.deployment, shard.index), request) {
-        (Some(post), Request::Submit(sheets)) => {
+    let Some(shard) = shard_of(&request) else {
+        return;
+    };
+    match (
+        gateway.worker.server(account.deployment, shard.index),
+        request,
+    ) {
+        (Some(server), Request::Submit(sheets)) => {
             match account.try_room(sheets.iter().map(Sheet::weight_bytes).sum()) {
-                Some(room) => post.submit(account, shard.window, sheets, room),
+                Some(room) => server.submit(account, shard.window, sheets, room),
                 None => gateway.worker.refuse(account, &sheets, Refusal::NotReady),
             }
         }
-        (None, Request::Submit(sheets)) => gateway.worker.refuse(account, &sheets, Refusal::NotReady),
-        (Some(post), request) => post.ask(account, request),
+        (None, Request::Submit(sheets)) => {
+            gateway.worker.refuse(account, &sheets, Refusal::NotReady)
+        }
+        (Some(server), request) => server.ask(account, request),
         (None, _) => {}
     }
 }

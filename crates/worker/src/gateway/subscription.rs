@@ -1,5 +1,5 @@
-//! Telling bidders, unasked, of each change to the calendar: a window that has closed, a new schedule, a close that
-//! an outage has moved, a retirement. Nobody then needs to keep asking.
+//! Telling bidders, unasked, of each change to the calendar: a window that has closed, a new
+//! schedule, a close that an outage has moved, a retirement. Nobody then needs to keep asking.
 
 use super::{Account, Gateway};
 use bulkhead_host::Sender;
@@ -19,12 +19,15 @@ pub fn calendar(deployment: &Deployment) -> Calendar {
     }
 }
 
-/// Tells a new link how things stand. It must be among the account's outlets already, so that it misses no change.
+/// Tells a new link how things stand. It must be among the account's outlets already, so that it
+/// misses no change.
 pub(super) fn open(gateway: &Gateway, account: &Account, link: &Sender) {
-    // `announce` holds this lock too, so what it sends cannot be overtaken by something older from here.
+    // `announce` holds this lock too, so what it sends cannot be overtaken by something older from
+    // here.
     let _accounts = gateway.accounts.lock();
-    let frame =
-        codec::encode(&Reply::Calendar(calendar(gateway.worker.view().deployment(account.deployment))));
+    let frame = codec::encode(&Reply::Calendar(calendar(
+        gateway.worker.view().deployment(account.deployment),
+    )));
     account.charge(frame.len());
     link.send(frame);
 }

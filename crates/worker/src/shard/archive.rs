@@ -1,17 +1,20 @@
 //! Published windows: their results for those who watch, and their records for anyone.
 //!
-//! Watchers are told early, under our own signature alone, and get the certificate when the window is published. To
-//! everything else in the worker, results that are only announced early do not exist yet.
+//! Watchers are told early, under our own signature alone, and get the certificate when the window
+//! is published. To everything else in the worker, results that are only announced early do not
+//! exist yet.
 //!
-//! The latest results are in memory. For anything else the `librarian` reads the record's journal.
+//! The latest results are in memory. For anything else the `record_reader` reads the record's
+//! journal.
 //!
-//! A record counts as stored once the window's intake journal is gone, which a crash cannot leave half done.
+//! A record counts as stored once the window's intake journal is gone, which a crash cannot leave
+//! half done.
 
 use super::{
-    Post,
-    librarian::{self, Counter, Query, Queues},
+    ShardServer,
     record::EncodedRecord,
-    results::{Audience, Edition, Results},
+    record_reader::{self, Query, QueryQueue, Queues},
+    results::{Audience, ResultIndex, Results},
 };
 use crate::{Error, gateway::Account, latest::Latest};
 use bulkhead_host::Host;
@@ -45,57 +48,77 @@ pub fn record_journal(shard: Shard) -> String {
 
 /// The inverse of [`intake_journal`] or [`record_journal`], by `kind`.
 pub fn shard_named(journal: &str, kind: &str) -> Option<Shard> {
-    let [deployment, round, stage, index] =
-        *journal.strip_prefix(kind)?.strip_prefix("-d")?.split('-').collect::<Vec<_>>()
+    let [deployment, round, stage, index] = *journal
+        .strip_prefix(kind)?
+        .strip_prefix("-d")?
+        .split('-')
+        .collect::<Vec<_>>()
     else {
         return None;
     };
-    let (round, stage) = (round.strip_prefix('r')?.parse().ok()?, stage.strip_prefix('s')?.parse().ok()?);
-    Some(Window { deployment: deployment.parse().ok()?, round, stage }.shard(index.parse().ok()?))
+    let (round, stage) = (
+        round.strip_prefix('r')?.parse().ok()?,
+        stage.strip_prefix('s')?.parse().ok()?,
+    );
+    Some(
+        Window {
+            deployment: deployment.parse().ok()?,
+            round,
+            stage,
+        }
+        .shard(index.parse().ok()?),
+    )
 }
 
 /// A published shard's results.
 pub struct Announcement {
-    pub edition: Arc<Edition>,
+    pub result_index: Arc<ResultIndex>,
     pub publication: Publication,
 }
 
 impl Announcement {
-    pub fn of(record: Record, bidders: Audience, post: &Post) -> Self {
+    pub fn of(record: Record, bidders: Audience, server: &ShardServer) -> Self {
         let results = Arc::new(Results::new(record.results, record.carry));
-        Self { edition: Arc::new(Edition::new(post, results, bidders)), publication: record.publication }
+        Self {
+            result_index: Arc::new(ResultIndex::new(server, results, bidders)),
+            publication: record.publication,
+        }
     }
 
     pub fn attested(&self) -> Attested {
-        Attested { edition: self.edition.clone(), attestation: self.publication.clone().into() }
+        Attested {
+            result_index: self.result_index.clone(),
+            attestation: self.publication.clone().into(),
+        }
     }
 }
 
 /// A shard's results, under the signatures that we have for them.
 #[derive(Clone)]
 pub struct Attested {
-    edition: Arc<Edition>,
+    result_index: Arc<ResultIndex>,
     attestation: Attestation,
 }
 
 impl Attested {
     pub fn tell(&self, account: &Account, also: &Interest) {
-        self.edition.tell(&self.attestation, account, also);
+        self.result_index.tell(&self.attestation, account, also);
     }
 
     pub fn send_piece(&self, account: &Account, name: PieceName) {
-        self.edition.send_piece(&self.attestation, account, name);
+        self.result_index
+            .send_piece(&self.attestation, account, name);
     }
 }
 
 pub struct Archive {
     host: Host,
-    shelves: Latest<Shelves>,
-    queries: Counter,
+    shelves: Latest<ArchiveState>,
+    queries: QueryQueue,
 }
 
 #[derive(Default)]
-struct Shelves {
+struct ArchiveState {
     /// Live windows whose head we have signed, and that are not published.
     early: BTreeMap<Window, Attested>,
     recent: BTreeMap<Window, Arc<Announcement>>,
@@ -105,7 +128,7 @@ struct Shelves {
     watchers: BTreeMap<Window, BTreeMap<Party, Watcher>>,
 }
 
-impl Shelves {
+impl ArchiveState {
     fn attested(&self, window: Window) -> Option<Attested> {
         match self.recent.get(&window) {
             Some(announcement) => Some(announcement.attested()),
@@ -119,7 +142,10 @@ impl Shelves {
 
     fn add_watcher(&mut self, window: Window, account: &Arc<Account>, also: &Interest) {
         let watchers = self.watchers.entry(window).or_default();
-        let new = || Watcher { account: account.clone(), interests: Vec::new() };
+        let new = || Watcher {
+            account: account.clone(),
+            interests: Vec::new(),
+        };
         let Watcher { interests, .. } = watchers.entry(account.party).or_insert_with(new);
         if !interests.contains(also) {
             interests.truncate(INTERESTS_MAX - 1);
@@ -135,57 +161,96 @@ struct Watcher {
 }
 
 impl Archive {
-    pub async fn open(host: &Host, deployment: DeploymentId, index: u16) -> Result<(Self, Queues), Error> {
+    pub async fn open(
+        host: &Host,
+        deployment: DeploymentId,
+        index: u16,
+    ) -> Result<(Self, Queues), Error> {
         let journals: BTreeSet<String> = host.journals().await?.into_iter().collect();
-        let stored = (journals.iter().filter_map(|journal| shard_named(journal, "record")))
-            .filter(|shard| (shard.window.deployment, shard.index) == (deployment, index))
-            .filter(|shard| !journals.contains(&intake_journal(*shard)))
-            .map(|shard| shard.window);
-        let shelves = Latest::new(Shelves { stored: stored.collect(), ..Shelves::default() });
-        let (queries, receiver) = librarian::queues();
-        Ok((Self { host: host.clone(), shelves, queries }, receiver))
+        let stored = (journals
+            .iter()
+            .filter_map(|journal| shard_named(journal, "record")))
+        .filter(|shard| (shard.window.deployment, shard.index) == (deployment, index))
+        .filter(|shard| !journals.contains(&intake_journal(*shard)))
+        .map(|shard| shard.window);
+        let shelves = Latest::new(ArchiveState {
+            stored: stored.collect(),
+            ..ArchiveState::default()
+        });
+        let (queries, receiver) = record_reader::queues();
+        Ok((
+            Self {
+                host: host.clone(),
+                shelves,
+                queries,
+            },
+            receiver,
+        ))
     }
 
     pub fn is_stored(&self, window: Window) -> bool {
-        self.shelves.read(|shelves| shelves.stored.contains(&window))
+        self.shelves
+            .read(|shelves| shelves.stored.contains(&window))
     }
 
     /// Notes that a window's record should be here.
     pub fn require(&self, window: Window) {
         if !self.is_stored(window) {
-            self.shelves.update(|shelves| shelves.missing.insert(window));
+            self.shelves
+                .update(|shelves| shelves.missing.insert(window));
         }
     }
 
     /// Notes that a stored record cannot be read.
     pub fn lose(&self, window: Window) {
-        self.shelves.update(|shelves| (shelves.stored.remove(&window), shelves.missing.insert(window)));
+        self.shelves.update(|shelves| {
+            (
+                shelves.stored.remove(&window),
+                shelves.missing.insert(window),
+            )
+        });
     }
 
     /// Waits until there are any, and gives the latest first.
     pub async fn missing(&self) -> Vec<Window> {
-        self.shelves.until(|shelves| !shelves.missing.is_empty()).await;
-        self.shelves.read(|shelves| shelves.missing.iter().rev().copied().collect())
+        self.shelves
+            .until(|shelves| !shelves.missing.is_empty())
+            .await;
+        self.shelves
+            .read(|shelves| shelves.missing.iter().rev().copied().collect())
     }
 
     pub async fn complete(&self) {
-        self.shelves.until(|shelves| shelves.missing.is_empty()).await;
+        self.shelves
+            .until(|shelves| shelves.missing.is_empty())
+            .await;
     }
 
     pub async fn published(&self, window: Window) {
-        self.shelves.until(|shelves| shelves.is_published(window)).await;
+        self.shelves
+            .until(|shelves| shelves.is_published(window))
+            .await;
     }
 
     /// Waits for a window's results.
     pub async fn announcement(&self, window: Window) -> Arc<Announcement> {
         loop {
             self.published(window).await;
-            if let Some(announcement) = self.shelves.read(|shelves| shelves.recent.get(&window).cloned()) {
+            if let Some(announcement) = self
+                .shelves
+                .read(|shelves| shelves.recent.get(&window).cloned())
+            {
                 return announcement;
             }
             let (answer, answered) = oneshot::channel();
             let query = Query::Announcement(answer);
-            if self.queries.queue_for(&query).send((window, query)).await.is_err() {
+            if self
+                .queries
+                .queue_for(&query)
+                .send((window, query))
+                .await
+                .is_err()
+            {
                 return std::future::pending().await;
             }
             if let Ok(announcement) = answered.await {
@@ -197,7 +262,10 @@ impl Archive {
     /// Dropped if the window is not stored, or if too much is being asked.
     pub fn ask(&self, window: Window, query: Query) {
         if self.is_stored(window) {
-            self.queries.queue_for(&query).try_send((window, query)).ok();
+            self.queries
+                .queue_for(&query)
+                .try_send((window, query))
+                .ok();
         }
     }
 
@@ -223,10 +291,14 @@ impl Archive {
         }
     }
 
-    /// Gives the watchers our results under our own signature. They stay watchers until they have had the certificate.
-    pub fn announce_early(&self, edition: Arc<Edition>, attestation: Attestation) {
+    /// Gives the watchers our results under our own signature. They stay watchers until they have
+    /// had the certificate.
+    pub fn announce_early(&self, result_index: Arc<ResultIndex>, attestation: Attestation) {
         let window = attestation.cleared.shard.window;
-        let attested = Attested { edition, attestation };
+        let attested = Attested {
+            result_index,
+            attestation,
+        };
         let watchers = self.shelves.update(|shelves| {
             if shelves.is_published(window) {
                 return BTreeMap::new();
@@ -242,17 +314,25 @@ impl Archive {
         let cleared = &announcement.publication.cleared;
         let window = cleared.shard.window;
         let (early, watchers) = self.shelves.update(|shelves| {
-            shelves.recent.insert(cleared.shard.window, announcement.clone());
+            shelves
+                .recent
+                .insert(cleared.shard.window, announcement.clone());
             if shelves.recent.len() > RECENT_WINDOWS {
                 shelves.recent.pop_first();
             }
-            (shelves.early.remove(&window), shelves.watchers.remove(&window).unwrap_or_default())
+            (
+                shelves.early.remove(&window),
+                shelves.watchers.remove(&window).unwrap_or_default(),
+            )
         });
         let head = &announcement.publication.head;
         if early.is_some_and(|early| early.attestation.head.statement == head.statement) {
-            // They have the results. But a bidder may hear fewer than five of us, or cheaters may have signed only here.
+            // They have the results. But a bidder may hear fewer than five of us, or cheaters may
+            // have signed only here.
             let frame = codec::encode(&Reply::Certified(Box::new(head.clone().into())));
-            self.for_each_watcher(watchers, move |watcher| watcher.account.tell_encoded(&frame));
+            self.for_each_watcher(watchers, move |watcher| {
+                watcher.account.tell_encoded(&frame)
+            });
         } else {
             self.tell_results(watchers, announcement.attested());
         }
@@ -310,7 +390,12 @@ mod tests {
 
     #[test]
     fn a_journals_name_says_which_shard_it_records() {
-        let shard = Window { deployment: 12, round: 345, stage: 6 }.shard(78);
+        let shard = Window {
+            deployment: 12,
+            round: 345,
+            stage: 6,
+        }
+        .shard(78);
         assert_eq!(shard_named(&record_journal(shard), "record"), Some(shard));
         assert_eq!(shard_named(&intake_journal(shard), "record"), None);
     }

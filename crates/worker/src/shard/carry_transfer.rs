@@ -1,12 +1,13 @@
 //! Reading the carry of another shard, from any operator.
 //!
-//! A carry is public, and the window's certified head covers it, so nobody has to be trusted for it. The reader
-//! greets with the shard that it wants. It gets that shard's [`Publication`] and the digests of the carry's pages,
-//! and then the next page for each frame that it sends. It reads them all, so a key cannot be hidden from it.
+//! A carry is public, and the window's certified head covers it, so nobody has to be trusted for
+//! it. The reader greets with the shard that it wants. It gets that shard's [`Publication`] and the
+//! digests of the carry's pages, and then the next page for each frame that it sends. It reads them
+//! all, so a key cannot be hidden from it.
 
-use super::Post;
+use super::ShardServer;
 use crate::{
-    gateway::Allowance,
+    gateway::TokenBucket,
     wire::{CARRY_LIMITS, Greeting},
 };
 use bulkhead_host::Link;
@@ -20,30 +21,40 @@ use tokio::sync::Semaphore;
 
 /// How many transfers one operator may have under way with one shard.
 const TRANSFERS_MAX: usize = 4;
-/// What a frame may take once it is decoded. A page of the shortest entries takes a quarter of this.
+/// What a frame may take once it is decoded. A page of the shortest entries takes a quarter of
+/// this.
 const DECODED_BYTES_MAX: usize = 16 << 20;
 /// What a transfer costs beyond its bytes.
 const TRANSFER_BYTES: usize = 16 << 10;
 
 /// What each operator may cost us by reading carries, so that a cheater's flood delays only itself.
-pub struct Readers(Vec<(Semaphore, Allowance)>);
+pub struct Readers(Vec<(Semaphore, TokenBucket)>);
 
 impl Readers {
     pub fn new(committee: Committee) -> Self {
-        Self(committee.operators().map(|_| (Semaphore::new(TRANSFERS_MAX), Allowance::default())).collect())
+        Self(
+            committee
+                .operators()
+                .map(|_| (Semaphore::new(TRANSFERS_MAX), TokenBucket::default()))
+                .collect(),
+        )
     }
 }
 
 /// Those of a published shard's carries that are for the `wanted` keys, however long that takes.
-pub async fn fetch(post: &Post, shard: Shard, wanted: &BTreeSet<StateKey>) -> Vec<Vec<u8>> {
-    let worker = &post.worker;
+pub async fn fetch(
+    server: &ShardServer,
+    shard: Shard,
+    wanted: &BTreeSet<StateKey>,
+) -> Vec<Vec<u8>> {
+    let worker = &server.worker;
     let size = worker.roster.committee().size();
     let keep_asking = |turn: usize| async move {
         let operator = OperatorId(((worker.me.index() + turn) % size) as u8);
         // Our own operator is asked first, and one more each time that this passes.
         worker.host.sleep(timing::RETRY * turn as u32).await;
         loop {
-            if let Some(carries) = fetch_from(post, operator, shard, wanted).await {
+            if let Some(carries) = fetch_from(server, operator, shard, wanted).await {
                 if operator != worker.me {
                     tracing::info!(path = "carry-from-peer", %shard, "read a carry from another operator");
                 }
@@ -59,19 +70,29 @@ pub async fn fetch(post: &Post, shard: Shard, wanted: &BTreeSet<StateKey>) -> Ve
 
 /// `None` unless the operator gives us the whole of the certified carry.
 async fn fetch_from(
-    post: &Post,
+    server: &ShardServer,
     operator: OperatorId,
     shard: Shard,
     wanted: &BTreeSet<StateKey>,
 ) -> Option<Vec<Vec<u8>>> {
-    let worker = &post.worker;
+    let worker = &server.worker;
     let host = &worker.host;
-    let address = worker.view().route(operator, post.deployment, shard.index)?.to_owned();
-    let connecting = host.connect(&address, &worker.key, worker.roster.key(operator)?, CARRY_LIMITS);
+    let address = worker
+        .view()
+        .route(operator, server.deployment, shard.index)?
+        .to_owned();
+    let connecting = host.connect(
+        &address,
+        &worker.key,
+        worker.roster.key(operator)?,
+        CARRY_LIMITS,
+    );
     let mut link = host.timeout(timing::STEP_TIMEOUT, connecting).await?.ok()?;
     link.sender.send(codec::encode(&Greeting::Carry(shard)));
 
-    let frame = host.timeout(timing::STEP_TIMEOUT, link.receiver.recv()).await??;
+    let frame = host
+        .timeout(timing::STEP_TIMEOUT, link.receiver.recv())
+        .await??;
     let (publication, page_digests): (Publication, Vec<Digest>) =
         codec::decode_within(&frame, DECODED_BYTES_MAX).ok()?;
     // An earlier window's carry is certified too, and would turn a key's state back.
@@ -86,14 +107,16 @@ async fn fetch_from(
     let mut found = Vec::new();
     for digest in page_digests {
         link.sender.send(codec::encode(&true));
-        let frame = host.timeout(timing::STEP_TIMEOUT, link.receiver.recv()).await??;
+        let frame = host
+            .timeout(timing::STEP_TIMEOUT, link.receiver.recv())
+            .await??;
         let page: Vec<Bytes> = codec::decode_within(&frame, DECODED_BYTES_MAX).ok()?;
         if Carry::page_digest(&page) != digest {
             tracing::warn!(path = "carry-refused", %operator, %shard, "a page is not the certified one");
             return None;
         }
         for carry in page {
-            if wanted.contains(&post.engine.key_of_carry(&carry).ok()?) {
+            if wanted.contains(&server.engine.key_of_carry(&carry).ok()?) {
                 found.push(carry.to_vec());
             }
         }
@@ -101,37 +124,59 @@ async fn fetch_from(
     Some(found)
 }
 
-impl Post {
+impl ShardServer {
     /// Answers [`fetch`].
-    pub async fn send_carry(&self, reader: OperatorId, window: Window, mut link: Link) -> Option<()> {
+    pub async fn send_carry(
+        &self,
+        reader: OperatorId,
+        window: Window,
+        mut link: Link,
+    ) -> Option<()> {
         let host = &self.worker.host;
         let stages = self.program.form.stages;
         let view = self.worker.view();
         let deployment = view.deployment(self.deployment);
-        if !self.engine.has_state() || window.stage != stages - 1 || window >= deployment.first_open() {
+        if !self.engine.has_state()
+            || window.stage != stages - 1
+            || window >= deployment.first_open()
+        {
             return None;
         }
-        // Only the next window needs a carry. But the reader may have to compute that window again, long after our own
-        // shard's record of it is stored. Past the backlog it adopts a record, so nobody can make us read old windows.
+        // Only the next window needs a carry. But the reader may have to compute that window again,
+        // long after our own shard's record of it is stored. Past the backlog it adopts a record,
+        // so nobody can make us read old windows.
         let is_needed = window.next(stages) >= deployment.first_in_backlog();
         if !is_needed {
             return None;
         }
 
         let (transfers, allowance) = self.carry_readers.0.get(reader.index())?;
-        let _transfer = host.timeout(timing::STEP_TIMEOUT, transfers.acquire()).await?.ok()?;
+        let _transfer = host
+            .timeout(timing::STEP_TIMEOUT, transfers.acquire())
+            .await?
+            .ok()?;
         host.sleep(allowance.debt(host.now())).await;
-        let announcement = host.timeout(timing::STEP_TIMEOUT, self.archive.announcement(window)).await?;
-        let carry = &announcement.edition.results.carry;
-        allowance.charge(TRANSFER_BYTES + carry.0.iter().map(Bytes::len).sum::<usize>(), host.now());
+        let announcement = host
+            .timeout(timing::STEP_TIMEOUT, self.archive.announcement(window))
+            .await?;
+        let carry = &announcement.result_index.results.carry;
+        allowance.charge(
+            TRANSFER_BYTES + carry.0.iter().map(Bytes::len).sum::<usize>(),
+            host.now(),
+        );
 
-        link.sender.send(codec::encode(&(&announcement.publication, carry.page_digests())));
+        link.sender.send(codec::encode(&(
+            &announcement.publication,
+            carry.page_digests(),
+        )));
         for page in carry.pages() {
-            host.timeout(timing::STEP_TIMEOUT, link.receiver.recv()).await??;
+            host.timeout(timing::STEP_TIMEOUT, link.receiver.recv())
+                .await??;
             link.sender.send(codec::encode(&page));
         }
         // Closing the link first could cut the last page short.
-        host.timeout(timing::STEP_TIMEOUT, link.receiver.recv()).await;
+        host.timeout(timing::STEP_TIMEOUT, link.receiver.recv())
+            .await;
         Some(())
     }
 }

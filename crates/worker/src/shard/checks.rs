@@ -1,8 +1,9 @@
-//! Checking sheets' signatures, in batches and away from the desk.
+//! Checking sheets' signatures, in batches and away from the intake driver.
 //!
-//! Parties take turns to fill a batch, so one with a long queue delays only itself. A sheet that comes alone
-//! is checked at once. Those that follow it gather for an interval, which the intake's pace sets, and then share one
-//! check, one sync and one signature. The interval is over early once there is enough to be worth all that.
+//! Parties take turns to fill a batch, so one with a long queue delays only itself. A sheet that
+//! comes alone is checked at once. Those that follow it gather for an interval, which the intake's
+//! pace sets, and then share one check, one sync and one signature. The interval is over early once
+//! there is enough to be worth all that.
 
 use crate::gateway::Room;
 use bulkhead_host::{Host, Task, backend::Sleep};
@@ -91,12 +92,17 @@ impl Checks {
                 return;
             }
             // One interval's sheets stay together, since each batch may cost a flush.
-            let least = if self.interval.is_zero() { BATCH_SHEETS } else { INTERVAL_SHEETS };
+            let least = if self.interval.is_zero() {
+                BATCH_SHEETS
+            } else {
+                INTERVAL_SHEETS
+            };
             let size = (self.waiting() / BATCHES_AT_ONCE).clamp(least, BACKLOG_BATCH_SHEETS);
             self.lone_party = self.only_waiting_party();
             let batch: Vec<_> = std::iter::from_fn(|| self.take_turn()).take(size).collect();
             let host = self.host.clone();
-            self.running.push(self.host.spawn(async move { check(batch, &host) }));
+            self.running
+                .push(self.host.spawn(async move { check(batch, &host) }));
             self.gathering = Some(self.host.sleep(GATHERING));
             // A sheet that this batch had no room for must not wait for a second interval.
             self.interval_timer = None;
@@ -114,12 +120,21 @@ impl Checks {
         if self.waiting() >= INTERVAL_SHEETS {
             return false;
         }
-        let bytes: u64 = self.queues.values().flatten().map(|(sheet, _)| sheet.weight_bytes()).sum();
+        let bytes: u64 = self
+            .queues
+            .values()
+            .flatten()
+            .map(|(sheet, _)| sheet.weight_bytes())
+            .sum();
         bytes < INTERVAL_BYTES
     }
 
     fn only_waiting_party(&self) -> Option<Party> {
-        if self.turns.len() == 1 { self.turns.front().copied() } else { None }
+        if self.turns.len() == 1 {
+            self.turns.front().copied()
+        } else {
+            None
+        }
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -132,12 +147,13 @@ impl Checks {
 
     /// Takes out each party's oldest sheets, as far as they need no check any more.
     ///
-    /// A worker that is behind gets sheets from its peers while its own copies wait here. Checking both would
-    /// keep it behind for as long as the rush lasts.
+    /// A worker that is behind gets sheets from its peers while its own copies wait here. Checking
+    /// both would keep it behind for as long as the rush lasts.
     pub fn take_known(&mut self, is_known: impl Fn(&SheetId) -> bool) -> Vec<InspectedSheet> {
         let mut known = Vec::new();
         self.queues.retain(|_, queue| {
-            while let Some((sheet, _room)) = queue.pop_front_if(|(sheet, _)| is_known(&sheet.id())) {
+            while let Some((sheet, _room)) = queue.pop_front_if(|(sheet, _)| is_known(&sheet.id()))
+            {
                 known.push(sheet);
             }
             !queue.is_empty()
@@ -158,7 +174,8 @@ impl Checks {
         Some(sheet)
     }
 
-    /// The next batch to finish. A forger's queue is dropped, so that it spoils no more batches for now.
+    /// The next batch to finish. A forger's queue is dropped, so that it spoils no more batches for
+    /// now.
     pub async fn next(&mut self) -> Checked {
         let checked = loop {
             tokio::select! {
@@ -184,9 +201,15 @@ impl Checks {
 }
 
 fn check(batch: Vec<InspectedSheet>, host: &Host) -> Checked {
-    let names: Vec<_> = batch.iter().map(|sheet| (sheet.party(), sheet.id())).collect();
+    let names: Vec<_> = batch
+        .iter()
+        .map(|sheet| (sheet.party(), sheet.id()))
+        .collect();
     let mut checked = Checked::default();
-    for (verdict, (party, id)) in InspectedSheet::verify_all(batch, &mut host.rng()).into_iter().zip(names) {
+    for (verdict, (party, id)) in InspectedSheet::verify_all(batch, &mut host.rng())
+        .into_iter()
+        .zip(names)
+    {
         match verdict {
             Ok(sheet) => checked.good.push(sheet),
             Err(_) => checked.forged.entry(party).or_default().push(id),

@@ -1,19 +1,20 @@
 //! Computing a window under the circuits that the ledger names, or saying why that cannot be done.
 //!
-//! A worker takes part only if its own release has those circuits. If a motion changes them, it starts again from the
-//! agreed set under the new serial, whose masks are all new. It does so even if it has its results already: its peers
-//! may not have finished, and may need it for a quorum.
+//! A worker takes part only if its own release has those circuits. If a motion changes them, it
+//! starts again from the agreed set under the new serial, whose masks are all new. It does so even
+//! if it has its results already: its peers may not have finished, and may need it for a quorum.
 //!
-//! A failure here stops this window's computation and nothing else. The desk goes on taking sheets, other
-//! deployments go on, and the window's record is adopted if the peers can compute it.
+//! A failure here stops this window's computation and nothing else. The intake driver goes on
+//! taking sheets, other deployments go on, and the window's record is adopted if the peers can
+//! compute it.
 
 use super::{
     attempts::Attempts,
     clearing::{Clearing, Computed},
-    lasting,
-    window::Live,
+    persistent,
+    window::WindowTask,
 };
-use crate::view::View;
+use crate::view::FeedState;
 use bulkhead_host::{DiskError, Panic};
 use bulkhead_primitives::Digest;
 use bulkhead_protocol::circuits::Circuits;
@@ -35,7 +36,7 @@ pub enum CannotCompute {
     #[error(transparent)]
     Engine(#[from] bulkhead_engine::Error),
     #[error(transparent)]
-    Lasting(#[from] lasting::Error),
+    Persistent(#[from] persistent::Error),
     #[error(transparent)]
     Disk(#[from] DiskError),
     #[error("one auction may need {needed_mib} MiB; raise `memory_mib`")]
@@ -59,31 +60,41 @@ impl CannotCompute {
             Self::Panicked(_) => "clearing-panicked",
             Self::LacksMemory { .. } => "lacks-memory",
             Self::KeepsStopping { .. } => "clearing-paused",
-            Self::Engine(_) | Self::Disk(_) | Self::Lasting(_) | Self::ListingForgotten | Self::MasksUsed => {
-                "cannot-clear"
-            }
+            Self::Engine(_)
+            | Self::Disk(_)
+            | Self::Persistent(_)
+            | Self::ListingForgotten
+            | Self::MasksUsed => "cannot-clear",
         }
     }
 }
 
-/// Sends the first results that any circuits give, and goes on until it is dropped or the disk fails.
+/// Sends the first results that any circuits give, and goes on until it is dropped or the disk
+/// fails.
 pub async fn follow(
-    live: &Live,
+    live: &WindowTask,
     attempts: &mut Attempts,
     results: oneshot::Sender<Computed>,
 ) -> Result<Infallible, DiskError> {
-    let worker = &live.post.worker;
-    let circuits_in = |view: &View| view.deployment(live.post.deployment).circuits();
+    let worker = &live.server.worker;
+    let circuits_in = |view: &FeedState| view.deployment(live.server.deployment).circuits();
     let mut results = Some(results);
     loop {
         let circuits = circuits_in(&worker.view());
-        let moved = || worker.view.until(move |view| circuits_in(view).serial != circuits.serial);
+        let moved = || {
+            worker
+                .view
+                .until(move |view| circuits_in(view).serial != circuits.serial)
+        };
 
         // Under this serial, our own circuits would put the peers' masks on other values.
         if circuits.hash != worker.config.circuits_hash {
             stall(
                 live,
-                CannotCompute::OtherCircuits { ours: worker.config.circuits_hash, wanted: circuits.hash },
+                CannotCompute::OtherCircuits {
+                    ours: worker.config.circuits_hash,
+                    wanted: circuits.hash,
+                },
             );
             moved().await;
             continue;
@@ -115,8 +126,12 @@ pub async fn follow(
     }
 }
 
-/// Returns only on a failure. The computation must outlive our own results, since laggards still ask it for vectors.
-async fn compute(clearing: Clearing, results: &mut Option<oneshot::Sender<Computed>>) -> CannotCompute {
+/// Returns only on a failure. The computation must outlive our own results, since laggards still
+/// ask it for vectors.
+async fn compute(
+    clearing: Clearing,
+    results: &mut Option<oneshot::Sender<Computed>>,
+) -> CannotCompute {
     let computed = match clearing.run().await {
         Ok(computed) => computed,
         Err(reason) => return reason,
@@ -129,13 +144,13 @@ async fn compute(clearing: Clearing, results: &mut Option<oneshot::Sender<Comput
     pending().await
 }
 
-fn stop_computation(live: &Live) {
+fn stop_computation(live: &WindowTask) {
     let computation = live.mailbox.computation.lock().take();
     drop(computation);
 }
 
-fn stall(live: &Live, reason: CannotCompute) {
-    let shard = live.post.shard(live.window);
+fn stall(live: &WindowTask, reason: CannotCompute) {
+    let shard = live.server.shard(live.window);
     tracing::error!(path = reason.path(), %shard, %reason, "cannot compute a window");
     *live.mailbox.stall.lock() = Some(reason);
 }

@@ -1,34 +1,35 @@
-//! From sheets to results: the table, the triples, and the engine over the joint computation.
+//! From sheets to results: the table, the triples, and the engine over the MPC.
 //!
-//! No share is sent before the desk hands over an [`AgreedSet`], which only the log can bring about.
+//! No share is sent before the intake driver hands over an [`AgreedSet`], which only the log can
+//! bring about.
 
 use super::{
-    Post,
+    ShardServer,
     attempts::Effort,
     circuits::CannotCompute,
-    desk::Handover,
-    envelopes::Envelopes,
-    lasting, pool,
+    intake_driver::ClearingInput,
+    persistent, pool,
     results::{Audience, Results},
     stock,
-    table::{Lot, SampleRequest, Table},
-    window::Live,
+    table::{SampleRequest, Table, UnresolvedBatch},
+    window::WindowTask,
+    wrapped_keys::KeyWrapper,
 };
-use crate::{view::View, wire::JointHeader, worker::Worker};
+use crate::{view::FeedState, wire::MpcHeader, worker::Worker};
 use bulkhead_engine::{Auction, Dormant, Engine};
 use bulkhead_host::{DiskError, Host, Mesh, SpoolBudget, Task};
 use bulkhead_intake::{AgreedSet, KeptSheet};
-use bulkhead_joint::{Computation, Sink, Stream};
+use bulkhead_mpc_core::{Evidence, PadCache, Positions, Seeds, StockCursor};
+use bulkhead_mpc_net::{Computation, Sink, Stream};
 use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Window, codec};
 use bulkhead_protocol::{
     circuits::{Circuits, Cost},
-    ledger::Stand,
+    ledger::WindowState,
     record::Carry,
-    results::{AuctionResult, Cleared},
+    results::{AuctionResult, ShardResult},
     seal::agreed_set_digest,
     stock::Continuation,
 };
-use bulkhead_sharing::{Evidence, PadBook, Positions, Seeds, StockCursor};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, future::pending, sync::Arc, time::Duration};
@@ -38,13 +39,14 @@ use tokio::sync::mpsc;
 const FINAL_STRETCH: Duration = Duration::from_millis(500);
 /// With less, the table would go to disk in runs of a few bids each.
 const TABLE_BYTES_MIN: u64 = 4 << 20;
-/// Even a batch of few bids can take this much, in gates that save exchanges, or that a loop leaves waiting.
+/// Even a batch of few bids can take this much, in gates that save exchanges, or that a loop leaves
+/// waiting.
 const BATCH_BYTES_MIN: u64 = 80 << 20;
 
 pub struct Computed {
     pub agreed: Arc<AgreedSet>,
     pub results: Arc<Results>,
-    pub cleared: Cleared,
+    pub cleared: ShardResult,
     pub bidders: Task<Result<Audience, DiskError>>,
     pub bids: u64,
     pub cost: Cost,
@@ -70,46 +72,76 @@ impl Sink for Outlet {
 /// One attempt at a window, under one serial.
 #[derive(Clone)]
 pub struct Clearing {
-    pub live: Live,
+    pub live: WindowTask,
     /// It contains panics, so all of the attempt's tasks are started on it.
     host: Host,
     circuits: Circuits,
     pub engine: Engine,
-    /// With less memory it prepares less and runs fewer batches at once. It sends the same bytes all the same.
+    /// With less memory it prepares less and runs fewer batches at once. It sends the same bytes
+    /// all the same.
     pub effort: Effort,
 }
 
 impl Clearing {
     /// These must be our own release's circuits.
-    pub fn new(live: &Live, host: Host, circuits: Circuits, effort: Effort) -> Self {
-        let engine = bulkhead_deployment::tuned(&live.post.engine, &circuits);
-        Self { live: live.clone(), host, circuits, engine, effort }
+    pub fn new(live: &WindowTask, host: Host, circuits: Circuits, effort: Effort) -> Self {
+        let engine = bulkhead_deployment::tuned(&live.server.engine, &circuits);
+        Self {
+            live: live.clone(),
+            host,
+            circuits,
+            engine,
+            effort,
+        }
     }
 
     /// Leaves its computation in the mailbox, where the peers' frames find it.
     pub async fn run(self) -> Result<Computed, CannotCompute> {
         let live = &self.live;
-        let post = &live.post;
-        let seeds = post.worker.view.find(|view| view.seeds_of(live.window)).await;
-        let pads = Arc::new(PadBook::new(seeds.clone(), post.deployment));
+        let server = &live.server;
+        let seeds = server
+            .worker
+            .view
+            .find(|view| view.seeds_of(live.window))
+            .await;
+        let pads = Arc::new(PadCache::new(seeds.clone(), server.deployment));
 
         let bids = Arc::new(Mutex::new(Vec::new()));
         let room_bytes = TABLE_BYTES_MIN.max(self.effort.memory_bytes / 16);
         let overflow = self.host.spool(&SpoolBudget::new(0));
-        let table =
-            Table::new(&post.program.form.inputs, post.program.shards, pads.clone(), room_bytes, overflow);
+        let table = Table::new(
+            &server.program.form.inputs,
+            server.program.shards,
+            pads.clone(),
+            room_bytes,
+            overflow,
+        );
         let (samples, sample_requests) = mpsc::channel(1);
-        let filling = self.host.spawn_heavy(fill_table(self.clone(), table, sample_requests, bids.clone()));
+        let filling = self.host.spawn_heavy(fill_table(
+            self.clone(),
+            table,
+            sample_requests,
+            bids.clone(),
+        ));
 
-        // The log changes an open window's cursor once at most, usually just after the window before is published.
+        // The log changes an open window's cursor once at most, usually just after the window
+        // before is published.
         loop {
-            let cursor = self.cursor_in(&post.worker.view()).ok_or(CannotCompute::ListingForgotten)?;
+            let cursor = self
+                .cursor_in(&server.worker.view())
+                .ok_or(CannotCompute::ListingForgotten)?;
             let computation = Arc::new(self.start_computation(seeds.clone(), cursor.clone()));
             *live.mailbox.computation.lock() = Some(computation.clone());
             let support = async {
                 futures::join!(
-                    shun_the_named(&post.worker, &computation),
-                    self.prepare(&computation, pool::Arrivals { bids: &bids, samples: samples.clone() })
+                    shun_the_blamed(&server.worker, &computation),
+                    self.prepare(
+                        &computation,
+                        pool::Arrivals {
+                            bids: &bids,
+                            samples: samples.clone()
+                        }
+                    )
                 );
                 pending().await
             };
@@ -134,71 +166,97 @@ impl Clearing {
         }
     }
 
-    fn cursor_in(&self, view: &View) -> Option<StockCursor> {
-        let Live { post, window, .. } = &self.live;
-        view.deployment(post.deployment).stock_cursor(post.shard(*window), self.circuits.serial)
+    fn cursor_in(&self, view: &FeedState) -> Option<StockCursor> {
+        let WindowTask { server, window, .. } = &self.live;
+        view.deployment(server.deployment)
+            .stock_cursor(server.shard(*window), self.circuits.serial)
     }
 
     /// Waits until the window is agreed with this cursor, or the log gives another.
     async fn becomes_final(&self, cursor: &StockCursor) -> bool {
-        let Live { post, window, .. } = &self.live;
-        let verdict = |view: &Arc<View>| {
+        let WindowTask { server, window, .. } = &self.live;
+        let verdict = |view: &Arc<FeedState>| {
             if self.cursor_in(view).as_ref() != Some(cursor) {
                 return Some(false);
             }
-            (view.deployment(post.deployment).stand(*window) == Stand::Agreed).then_some(true)
+            (view.deployment(server.deployment).stand(*window) == WindowState::Agreed)
+                .then_some(true)
         };
-        post.worker.view.find(verdict).await
+        server.worker.view.find(verdict).await
     }
 
     fn start_computation(&self, seeds: Arc<Seeds>, cursor: StockCursor) -> Computation {
-        let Live { post, window, .. } = &self.live;
-        let worker = &post.worker;
+        let WindowTask { server, window, .. } = &self.live;
+        let worker = &server.worker;
         let serial = self.circuits.serial;
-        let header = JointHeader { window: *window, serial, founder: cursor.founder };
+        let header = MpcHeader {
+            window: *window,
+            serial,
+            founder: cursor.founder,
+        };
         let mut leftovers = None;
         if cursor.founder != *window {
-            tracing::info!(path = "stock-continued", shard = %post.shard(*window), founder = %cursor.founder);
+            tracing::info!(path = "stock-continued", shard = %server.shard(*window), founder = %cursor.founder);
             leftovers = stock::inherit(&self.live);
         }
-        let config = bulkhead_joint::Config {
+        let config = bulkhead_mpc_net::Config {
             host: self.host.clone(),
             roster: worker.roster.clone(),
             key: worker.key.clone(),
             seeds,
-            shard: post.shard(*window),
+            shard: server.shard(*window),
             serial,
-            shape: post.program.shape,
+            shape: server.program.shape,
             cursor,
             products_max: pool::products_max(self.effort.memory_bytes),
             network: self.network(),
             prefix: codec::encode(&header),
             spool: worker.spool(),
         };
-        Computation::start(config, leftovers, Outlet { mesh: post.joint.clone(), worker: worker.clone() })
+        Computation::start(
+            config,
+            leftovers,
+            Outlet {
+                mesh: server.mpc.clone(),
+                worker: worker.clone(),
+            },
+        )
     }
 
-    fn network(&self) -> bulkhead_joint::Network {
+    fn network(&self) -> bulkhead_mpc_net::Network {
         let network = self.circuits.network;
-        bulkhead_joint::Network { round_trip: network.round_trip(), bytes_a_second: network.bytes_a_second() }
+        bulkhead_mpc_net::Network {
+            round_trip: network.round_trip(),
+            bytes_a_second: network.bytes_a_second(),
+        }
     }
 
-    /// The forecast runs the engine on other bids than the agreed ones, so its failure is not the window's.
+    /// The forecast runs the engine on other bids than the agreed ones, so its failure is not the
+    /// window's.
     async fn prepare(&self, computation: &Computation, arrivals: pool::Arrivals<'_>) {
         if !self.effort.prepares {
             return;
         }
-        if let Err(panic) = self.host.contain(|host| pool::fill(self, host, computation, arrivals)).await {
+        if let Err(panic) = self
+            .host
+            .contain(|host| pool::fill(self, host, computation, arrivals))
+            .await
+        {
             tracing::error!(path = "forecast-panicked", window = %self.live.window, %panic, "preparing no more");
         }
     }
 }
 
-async fn shun_the_named(worker: &Worker, computation: &Computation) {
+async fn shun_the_blamed(worker: &Worker, computation: &Computation) {
     loop {
-        let named = worker.view().ledger.named().clone();
-        named.iter().for_each(|&operator| computation.name(operator));
-        worker.view.until(|view| *view.ledger.named() != named).await;
+        let blamed = worker.view().ledger.blamed().clone();
+        blamed
+            .iter()
+            .for_each(|&operator| computation.name(operator));
+        worker
+            .view
+            .until(|view| *view.ledger.blamed() != blamed)
+            .await;
     }
 }
 
@@ -208,14 +266,19 @@ async fn fill_table(
     mut sample_requests: mpsc::Receiver<SampleRequest>,
     bids: Arc<Mutex<Vec<usize>>>,
 ) -> Result<(Table, Arc<AgreedSet>), DiskError> {
-    let worker = &live.post.worker;
+    let worker = &live.server.worker;
     let handover = &live.mailbox.handover;
     let mut closed = false;
     let mut taken = 0;
     loop {
-        let has_news = move |handover: &Handover| handover.sheets.len() > taken || handover.agreed.is_some();
+        let has_news = move |handover: &ClearingInput| {
+            handover.sheets.len() > taken || handover.agreed.is_some()
+        };
         // Sorting now saves time after the agreement, but gives way the moment there is news.
-        let close = worker.view().deployment(live.post.deployment).close_of(live.post.shard(live.window));
+        let close = worker
+            .view()
+            .deployment(live.server.deployment)
+            .close_of(live.server.shard(live.window));
         let is_nearly_over = closed || worker.host.wall_clock() + FINAL_STRETCH >= close;
         let mut untidy = (is_nearly_over || table.is_messy()).then_some(0);
         while let Some(from) = untidy
@@ -237,11 +300,11 @@ async fn fill_table(
                 }
             }
             Some(SampleRequest { offset, answer }) = sample_requests.recv() => {
-                let post = &live.post;
-                let auctions = auctions_of(post, &worker.view(), live.window);
-                let streams = busy_streams(post, &engine, auctions.len(), table.bids().iter().sum()).into();
+                let server = &live.server;
+                let auctions = auctions_of(server, &worker.view(), live.window);
+                let streams = busy_streams(server, &engine, auctions.len(), table.bids().iter().sum()).into();
                 let bytes_a_bid = |bids| engine.bytes_a_bid(bids);
-                answer.send(table.sample(auctions, streams, offset, post.program.batch_bytes, bytes_a_bid)).ok();
+                answer.send(table.sample(auctions, streams, offset, server.program.batch_bytes, bytes_a_bid)).ok();
             }
             () = live.mailbox.progress.until(|progress| progress.closed && !closed) => closed = true,
         }
@@ -249,43 +312,76 @@ async fn fill_table(
 }
 
 async fn evaluate(
-    Clearing { live, host, circuits, engine, effort }: &Clearing,
+    Clearing {
+        live,
+        host,
+        circuits,
+        engine,
+        effort,
+    }: &Clearing,
     computation: &Computation,
     mut cursor: StockCursor,
     table: Table,
     agreed: Arc<AgreedSet>,
-    pads: Arc<PadBook>,
+    pads: Arc<PadCache>,
 ) -> Result<Computed, CannotCompute> {
-    let post = &live.post;
+    let server = &live.server;
     let shard = agreed.shard;
-    let mut auctions = listed(post, live.window).ok_or(CannotCompute::ListingForgotten)?;
-    let (carry_pads, mut dormant) = lasting::inherit(post, live.window, &mut auctions).await?.unzip();
-    let envelopes = Envelopes::new(post, &agreed).await;
+    let mut auctions = listed(server, live.window).ok_or(CannotCompute::ListingForgotten)?;
+    let (carry_pads, mut dormant) = persistent::inherit(server, live.window, &mut auctions)
+        .await?
+        .unzip();
+    let wrapped_keys = KeyWrapper::new(server, &agreed).await;
     let agreed_set = agreed_set_digest(&agreed.seals);
-    let inputs = Digest::of("inputs", &(post.program.hash, agreed_set, &cursor));
+    let inputs = Digest::of("inputs", &(server.program.hash, agreed_set, &cursor));
     let ready = computation.ready_ands();
     let made_ahead = computation.made_ands();
-    let streams = computation.evaluate(inputs, pads, carry_pads).ok_or(CannotCompute::MasksUsed)?;
+    let streams = computation
+        .evaluate(inputs, pads, carry_pads)
+        .ok_or(CannotCompute::MasksUsed)?;
 
-    let places = agreed.sheets.iter().map(|(place, _)| *place);
-    let batch_bytes = post.program.batch_bytes;
+    let indexes = agreed.sheets.iter().map(|(index, _)| *index);
+    let batch_bytes = server.program.batch_bytes;
     let listed_auctions = auctions.len();
-    let busy = |bids| busy_streams(post, engine, listed_auctions, bids).into();
-    let lots =
-        table.deal(auctions, places, streams.len(), busy, batch_bytes, |bids| engine.bytes_a_bid(bids))?;
-    check_memory(post, engine, &lots)?;
-    let largest_bytes = lots.iter().flatten().map(|lot| lot.estimated_bytes).max().unwrap_or(0);
-    let at_once = streams_at_once(room_for_batches(post, effort.memory_bytes), largest_bytes, batch_bytes);
+    let busy = |bids| busy_streams(server, engine, listed_auctions, bids).into();
+    let lots = table.deal(
+        auctions,
+        indexes,
+        streams.len(),
+        busy,
+        batch_bytes,
+        |bids| engine.bytes_a_bid(bids),
+    )?;
+    check_memory(server, engine, &lots)?;
+    let largest_bytes = lots
+        .iter()
+        .flatten()
+        .map(|lot| lot.estimated_bytes)
+        .max()
+        .unwrap_or(0);
+    let at_once = streams_at_once(
+        room_for_batches(server, effort.memory_bytes),
+        largest_bytes,
+        batch_bytes,
+    );
     let last = streams.len() - 1;
-    let start = |(place, (stream, lots))| {
-        let dormant = dormant.take_if(|_| place == last).unwrap_or_default();
-        host.spawn_heavy(run_stream(engine.clone(), live.window, stream, lots, dormant, envelopes.clone()))
+    let start = |(index, (stream, lots))| {
+        let dormant = dormant.take_if(|_| index == last).unwrap_or_default();
+        host.spawn_heavy(run_stream(
+            engine.clone(),
+            live.window,
+            stream,
+            lots,
+            dormant,
+            wrapped_keys.clone(),
+        ))
     };
-    // Streams start in order everywhere. So operators that run fewer at once still meet in the first that is left.
+    // Streams start in order everywhere. So operators that run fewer at once still meet in the
+    // first that is left.
     let mut unstarted = streams.into_iter().zip(lots).enumerate().map(start);
     let mut tasks: VecDeque<_> = unstarted.by_ref().take(at_once).collect();
     let set = agreed.clone();
-    let shards = post.program.shards;
+    let shards = server.program.shards;
     let bidders = host.compute(move || {
         let mut bidders = Audience::default();
         for (_, sheet) in &set.sheets {
@@ -299,73 +395,133 @@ async fn evaluate(
         tasks.extend(unstarted.next());
     }
 
-    let Part { mut results, mut leaves, carry, bids, cost, positions } = whole;
-    Envelopes::drop_repeats(&mut results, &mut leaves);
+    let Part {
+        mut results,
+        mut leaves,
+        carry,
+        bids,
+        cost,
+        positions,
+    } = whole;
+    KeyWrapper::drop_repeats(&mut results, &mut leaves);
     let results = Arc::new(Results::with_leaves(results, leaves, Carry(carry)));
-    let cleared = Cleared { shard, agreed_set, results: results.root(), carry: results.carry.digest() };
+    let cleared = ShardResult {
+        shard,
+        agreed_set,
+        results: results.root(),
+        carry: results.carry.digest(),
+    };
     tracing::debug!(%shard, bids, and_gates = cost.and_gates, exchanges = cost.exchanges, "computed");
     let made_late = computation.made_ands() - made_ahead;
     tracing::debug!(%shard, ready, made_ahead, made_late, sent_bytes = host.sent_bytes(), "products");
 
-    // Every stream has finished, so these cover all that the window takes. Unused templates keep their positions.
+    // Every stream has finished, so these cover all that the window takes. Unused templates keep
+    // their positions.
     cursor.positions.merge(&positions);
-    let next = post.shard(live.window.next(post.program.form.stages));
-    let continuation =
-        cursor.positions.has_room().then_some(Continuation { shard: next, serial: circuits.serial, cursor });
-    Ok(Computed { agreed, results, cleared, bidders, bids, cost, continuation })
+    let next = server.shard(live.window.next(server.program.form.stages));
+    let continuation = cursor.positions.has_room().then_some(Continuation {
+        shard: next,
+        serial: circuits.serial,
+        cursor,
+    });
+    Ok(Computed {
+        agreed,
+        results,
+        cleared,
+        bidders,
+        bids,
+        cost,
+        continuation,
+    })
 }
 
 /// How many of the deployment's streams a window of this size takes. They are the first ones.
-pub fn busy_streams(post: &Post, engine: &Engine, auctions: usize, bids: usize) -> u8 {
-    engine.busy_streams(post.program.shape.streams(), post.program.stream_bids_min, auctions, bids)
+pub fn busy_streams(server: &ShardServer, engine: &Engine, auctions: usize, bids: usize) -> u8 {
+    engine.busy_streams(
+        server.program.shape.streams(),
+        server.program.stream_bids_min,
+        auctions,
+        bids,
+    )
 }
 
-/// A stream that has to wait for another's memory adds all of its exchanges to the wait. So room is set aside for the
-/// batches that this round has, with a margin, and not for the largest that any round could have.
+/// A stream that has to wait for another's memory adds all of its exchanges to the wait. So room is
+/// set aside for the batches that this round has, with a margin, and not for the largest that any
+/// round could have.
 fn streams_at_once(room_bytes: u64, largest_estimate_bytes: u64, batch_bytes_max: u64) -> usize {
-    let each_bytes = (2 * largest_estimate_bytes).min(batch_bytes_max).max(BATCH_BYTES_MIN);
+    let each_bytes = (2 * largest_estimate_bytes)
+        .min(batch_bytes_max)
+        .max(BATCH_BYTES_MIN);
     // Batches seldom peak together, so a stream that nearly fits is let in.
     ((room_bytes + each_bytes / 4) / each_bytes).max(1) as usize
 }
 
-/// A quarter of the shard's memory, less what the open windows' sheets take beyond an eighth for their index.
-fn room_for_batches(post: &Post, memory_bytes: u64) -> u64 {
-    let sheets: usize = post.mailboxes().iter().map(|it| it.handover.read(|all| all.sheets.len())).sum();
+/// A quarter of the shard's memory, less what the open windows' sheets take beyond an eighth for
+/// their index.
+fn room_for_batches(server: &ShardServer, memory_bytes: u64) -> u64 {
+    let sheets: usize = server
+        .mailboxes()
+        .iter()
+        .map(|it| it.handover.read(|all| all.sheets.len()))
+        .sum();
     let excess_bytes = (sheets as u64 * KeptSheet::INDEX_BYTES).saturating_sub(memory_bytes / 8);
     (memory_bytes / 4).saturating_sub(excess_bytes)
 }
 
-/// Fails if one auction alone may need more than the worker has. Trying it would put the other shards at risk.
-fn check_memory(post: &Post, engine: &Engine, lots: &[Vec<Lot>]) -> Result<(), CannotCompute> {
-    // The bound can be loose, so it is held against the worker only if it was held against the bidders.
-    let Some(most_bids) = post.program.max_auction_bids else { return Ok(()) };
-    let bids = lots.iter().flatten().map(|lot| lot.most_lines).max().unwrap_or(0).min(most_bids);
-    let memory_bytes = post.worker.config.memory_bytes;
-    if bids.saturating_mul(2).saturating_mul(engine.bytes_a_bid(bids)) < memory_bytes {
+/// Fails if one auction alone may need more than the worker has. Trying it would put the other
+/// shards at risk.
+fn check_memory(
+    server: &ShardServer,
+    engine: &Engine,
+    lots: &[Vec<UnresolvedBatch>],
+) -> Result<(), CannotCompute> {
+    // The bound can be loose, so it is held against the worker only if it was held against the
+    // bidders.
+    let Some(most_bids) = server.program.max_auction_bids else {
+        return Ok(());
+    };
+    let bids = lots
+        .iter()
+        .flatten()
+        .map(|lot| lot.most_lines)
+        .max()
+        .unwrap_or(0)
+        .min(most_bids);
+    let memory_bytes = server.worker.config.memory_bytes;
+    if bids
+        .saturating_mul(2)
+        .saturating_mul(engine.bytes_a_bid(bids))
+        < memory_bytes
+    {
         return Ok(());
     }
     let needed_bytes = engine.footprint(bids).memory_bytes;
     if needed_bytes <= memory_bytes {
         return Ok(());
     }
-    Err(CannotCompute::LacksMemory { needed_mib: needed_bytes.div_ceil(1 << 20) })
+    Err(CannotCompute::LacksMemory {
+        needed_mib: needed_bytes.div_ceil(1 << 20),
+    })
 }
 
 /// The shard's auctions; `None` if we are so late that the ledger has forgotten them.
-fn listed(post: &Post, window: Window) -> Option<Vec<Auction>> {
-    let view = post.worker.view();
-    let is_agreed = view.deployment(post.deployment).stand(window) == Stand::Agreed;
-    is_agreed.then(|| auctions_of(post, &view, window))
+fn listed(server: &ShardServer, window: Window) -> Option<Vec<Auction>> {
+    let view = server.worker.view();
+    let is_agreed = view.deployment(server.deployment).stand(window) == WindowState::Agreed;
+    is_agreed.then(|| auctions_of(server, &view, window))
 }
 
-fn auctions_of(post: &Post, view: &View, window: Window) -> Vec<Auction> {
-    let numbers = (u32::from(post.index)..).step_by(post.program.shards.into());
+fn auctions_of(server: &ShardServer, view: &FeedState, window: Window) -> Vec<Auction> {
+    let numbers = (u32::from(server.index)..).step_by(server.program.shards.into());
     let auction = |(number, parameters): (_, &Vec<u64>)| Auction {
         number,
         parameters: parameters.clone(),
         ..Auction::default()
     };
-    numbers.zip(post.listing(view, window.round)).map(auction).collect()
+    numbers
+        .zip(server.listing(view, window.round))
+        .map(auction)
+        .collect()
 }
 
 /// What some of a shard's auctions came to.
@@ -394,18 +550,22 @@ async fn run_stream(
     engine: Engine,
     window: Window,
     mut stream: Stream,
-    lots: Vec<Lot>,
+    lots: Vec<UnresolvedBatch>,
     dormant: Vec<Dormant>,
-    envelopes: Arc<Envelopes>,
+    wrapped_keys: Arc<KeyWrapper>,
 ) -> Result<Part, CannotCompute> {
     let mut part = Part::default();
     for lot in lots {
         let batch = lot.into_batch(window)?;
         tracing::trace!(%window, auctions = batch.auctions.len(), "formed a batch");
         let outcomes = engine.clear(&batch, &mut stream).await?;
-        part.bids += batch.inputs.iter().map(|bids| bids.senders.len() as u64).sum::<u64>();
+        part.bids += batch
+            .inputs
+            .iter()
+            .map(|bids| bids.senders.len() as u64)
+            .sum::<u64>();
         for (auction, cleared) in batch.auctions.into_iter().zip(outcomes) {
-            let named = named(&engine, auction.equivocators, &cleared.outcome);
+            let blamed = blamed(&engine, auction.equivocators, &cleared.outcome);
             let openings_bytes = match &cleared.outcome {
                 Outcome::Result { public, .. } => engine.openings_bytes(public)?,
                 Outcome::Abort { .. } => 0,
@@ -415,25 +575,36 @@ async fn run_stream(
                 parameters: auction.parameters,
                 outcome: cleared.outcome,
                 openings_bytes: openings_bytes as u64,
-                named,
-                envelopes: Vec::new(),
+                blamed,
+                wrapped_keys: Vec::new(),
             };
             part.leaves.push(result.digest());
             part.results.push(result);
             part.carry.push(cleared.carry.into());
         }
     }
-    part.carry.extend(engine.pass_on(&dormant, &mut stream).await?.into_iter().map(Bytes::from));
-    envelopes.enclose(&mut part.results, &mut part.leaves, &mut stream).await;
-    part.cost = Cost { and_gates: stream.and_gates(), exchanges: stream.exchanges() };
+    part.carry.extend(
+        engine
+            .pass_on(&dormant, &mut stream)
+            .await?
+            .into_iter()
+            .map(Bytes::from),
+    );
+    wrapped_keys
+        .enclose(&mut part.results, &mut part.leaves, &mut stream)
+        .await;
+    part.cost = Cost {
+        and_gates: stream.and_gates(),
+        exchanges: stream.exchanges(),
+    };
     part.positions = stream.positions();
     Ok(part)
 }
 
 /// The equivocators, and those whose commitments did not open.
-fn named(engine: &Engine, mut named: Vec<Party>, outcome: &Outcome) -> Vec<Party> {
+fn blamed(engine: &Engine, mut blamed: Vec<Party>, outcome: &Outcome) -> Vec<Party> {
     if let Outcome::Result { public, .. } = outcome {
-        named.extend(
+        blamed.extend(
             engine
                 .openings(public)
                 .iter()
@@ -441,10 +612,10 @@ fn named(engine: &Engine, mut named: Vec<Party>, outcome: &Outcome) -> Vec<Party
                 .filter(|opening| !opening.honest)
                 .map(|opening| opening.sender),
         );
-        named.sort_unstable();
-        named.dedup();
+        blamed.sort_unstable();
+        blamed.dedup();
     }
-    named
+    blamed
 }
 
 #[cfg(test)]

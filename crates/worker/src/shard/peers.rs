@@ -1,13 +1,14 @@
 //! Hearing from the counterparts, any two of whom may be flooding us.
 //!
-//! Their notes share the desk with the bidders' sheets. So each has an allowance, and only so much room in the
-//! desks' mail. A note beyond either is dropped: an honest peer stays far below them, and sends again anyway.
-//! Nothing here waits for a desk, and both the inbox and the desks share their time evenly among the senders.
+//! Their notes share the intake driver with the bidders' sheets. So each has an allowance, and only
+//! so much room in the intake drivers' mail. A note beyond either is dropped: an honest peer stays
+//! far below them, and sends again anyway. Nothing here waits for an intake driver, and both the
+//! inbox and the intake drivers share their time evenly among the senders.
 
-use super::{Post, desk::Mail, librarian::Query};
+use super::{ShardServer, intake_driver::IntakeEvent, record_reader::Query};
 use crate::{
-    gateway::Allowance,
-    wire::{COUNTERPART_LIMITS, JointHeader, Note},
+    gateway::TokenBucket,
+    wire::{COUNTERPART_LIMITS, MpcHeader, Note},
 };
 use bulkhead_host::{Event, Inbox};
 use bulkhead_primitives::codec;
@@ -19,74 +20,91 @@ use tokio::sync::Semaphore;
 const NOTE_BYTES: usize = 2 << 10;
 const ROOM_BYTES: usize = 2 * COUNTERPART_LIMITS.frame_bytes;
 
-pub async fn follow_routes(post: Arc<Post>) {
-    let (worker, mut view) = (&post.worker, post.worker.view());
-    let (scope, mut lives) =
-        (Scope::Shard { deployment: post.deployment, index: post.index }, BTreeMap::new());
+pub async fn follow_routes(server: Arc<ShardServer>) {
+    let (worker, mut view) = (&server.worker, server.worker.view());
+    let (scope, mut incarnations) = (
+        Scope::Shard {
+            deployment: server.deployment,
+            index: server.index,
+        },
+        BTreeMap::new(),
+    );
     loop {
         for peer in worker.roster.committee().peers(worker.me) {
             // A link to a machine that has lost power looks alive for a long time.
-            let life = view.ledger.life(scope, peer);
-            if lives.insert(peer, life).is_some_and(|before| before != life) {
-                post.counterparts.forget(peer);
-                post.joint.forget(peer);
-            }
-            if let Some((address, key)) =
-                view.route(peer, post.deployment, post.index).zip(worker.roster.key(peer))
+            let incarnation = view.ledger.incarnation(scope, peer);
+            if incarnations
+                .insert(peer, incarnation)
+                .is_some_and(|before| before != incarnation)
             {
-                post.counterparts.route(peer, address, key);
-                post.joint.route(peer, address, key);
+                server.counterparts.forget(peer);
+                server.mpc.forget(peer);
+            }
+            if let Some((address, key)) = view
+                .route(peer, server.deployment, server.index)
+                .zip(worker.roster.key(peer))
+            {
+                server.counterparts.route(peer, address, key);
+                server.mpc.route(peer, address, key);
             }
         }
         view = worker.view_after(&view).await;
     }
 }
 
-pub async fn sort_notes(post: Arc<Post>, mut inbox: Inbox) {
-    let (host, committee) = (&post.worker.host, post.worker.roster.committee());
-    let limits = |_| (Allowance::default(), Arc::new(Semaphore::new(ROOM_BYTES)));
+pub async fn sort_notes(server: Arc<ShardServer>, mut inbox: Inbox) {
+    let (host, committee) = (&server.worker.host, server.worker.roster.committee());
+    let limits = |_| (TokenBucket::default(), Arc::new(Semaphore::new(ROOM_BYTES)));
     let limits: Vec<_> = committee.operators().map(limits).collect();
     loop {
-        let (from, Event::Frame(frame)) = inbox.recv().await else { continue };
+        let (from, Event::Frame(frame)) = inbox.recv().await else {
+            continue;
+        };
         let ((allowance, room), now) = (&limits[from.index()], host.now());
         if !allowance.debt(now).is_zero() {
             continue;
         }
         let note = COUNTERPART_LIMITS.decode(&frame);
-        let is_wanted = matches!(&note, Ok(Note::Piece(piece)) if post.downloads.wants(piece));
+        let is_wanted = matches!(&note, Ok(Note::Piece(piece)) if server.downloads.wants(piece));
         let cost_bytes = NOTE_BYTES + if is_wanted { 0 } else { frame.len() };
         allowance.charge(cost_bytes, now);
         match note {
             Ok(Note::Intake(window, message)) => {
-                if let Some(mailbox) = post.mailbox(window)
+                if let Some(mailbox) = server.mailbox(window)
                     && let Ok(room) = room.clone().try_acquire_many_owned(cost_bytes as u32)
                 {
-                    mailbox.desk.send(Mail::Peer(from, message, room.into())).ok();
+                    mailbox
+                        .intake_driver
+                        .send(IntakeEvent::Peer(from, message, room.into()))
+                        .ok();
                 }
             }
             Ok(Note::Vote(vote)) => {
-                if let Some(mailbox) =
-                    post.mailbox(vote.statement.shard.window).filter(|_| vote.signer == from)
+                if let Some(mailbox) = server
+                    .mailbox(vote.statement.shard.window)
+                    .filter(|_| vote.signer == from)
                 {
                     mailbox.votes.update(|votes| votes.push_from(vote));
                 }
             }
-            Ok(Note::WantPiece(window, number)) => post.archive.ask(window, Query::PeerPiece(from, number)),
-            Ok(Note::Piece(piece)) => post.downloads.deliver(from, piece),
+            Ok(Note::WantPiece(window, number)) => {
+                server.archive.ask(window, Query::PeerPiece(from, number))
+            }
+            Ok(Note::Piece(piece)) => server.downloads.deliver(from, piece),
             Err(codec::Malformed) => {}
         }
     }
 }
 
 /// The computation has limits of its own.
-pub async fn sort_frames(post: Arc<Post>, mut inbox: Inbox) {
+pub async fn sort_frames(server: Arc<ShardServer>, mut inbox: Inbox) {
     loop {
         match inbox.recv().await {
             (from, Event::Frame(frame)) => {
-                // A frame of other circuits, or of another stock, would take the place of the one that its sender
-                // will send under ours.
-                if let Some((header, frame)) = JointHeader::split(&frame)
-                    && let Some(mailbox) = post.mailbox(header.window)
+                // A frame of other circuits, or of another stock, would take the place of the one
+                // that its sender will send under ours.
+                if let Some((header, frame)) = MpcHeader::split(&frame)
+                    && let Some(mailbox) = server.mailbox(header.window)
                     && let Some(computation) = mailbox.computation()
                     && computation.serial() == header.serial
                     && computation.founder() == header.founder
@@ -95,7 +113,11 @@ pub async fn sort_frames(post: Arc<Post>, mut inbox: Inbox) {
                 }
             }
             (to, Event::Connected) => {
-                for computation in post.mailboxes().iter().filter_map(|mailbox| mailbox.computation()) {
+                for computation in server
+                    .mailboxes()
+                    .iter()
+                    .filter_map(|mailbox| mailbox.computation())
+                {
                     computation.reconnected(to);
                 }
             }

@@ -1,8 +1,9 @@
-//! Deciding how much to get ready before the close: prepared products, and memory to compute in.
+//! Deciding how much to get ready before the close: triples, and memory to compute in.
 //!
-//! Any amount is right: a stream that runs out makes more, and what a window leaves goes to the next (`stock`). The
-//! pool starts from what the last round was expected to take, and follows the bids as they arrive. When it has all that,
-//! it adds enough for a burst that comes with no warning. So a later round makes about as much as it uses.
+//! Any amount is right: a stream that runs out makes more, and what a window leaves goes to the
+//! next (`stock`). The pool starts from what the last round was expected to take, and follows the
+//! bids as they arrive. When it has all that, it adds enough for a burst that comes with no
+//! warning. So a later round makes about as much as it uses.
 //!
 //! Nothing here can affect what is computed.
 
@@ -10,24 +11,26 @@ use super::{
     clearing::{Clearing, busy_streams},
     stock,
     table::SampleRequest,
-    window::Live,
+    window::WindowTask,
 };
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
-use bulkhead_joint::Computation;
+use bulkhead_mpc_core::Usage;
+use bulkhead_mpc_net::Computation;
 use bulkhead_primitives::{Instant, Time};
 use bulkhead_protocol::timing;
-use bulkhead_sharing::Usage;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
 const REVIEW: Duration = Duration::from_millis(100);
-/// Far from the close there is time to catch up with any bids, and each review may cost a rehearsal.
+/// Far from the close there is time to catch up with any bids, and each review may cost a dry run.
 const CALM_REVIEW: Duration = Duration::from_secs(5);
-/// A rehearsal on real bids takes an eighth of the engine's work for a round, so they are kept this far apart.
-const REHEARSAL_GAP: Duration = Duration::from_secs(1);
-/// A product takes a bit for its correction. Our part of it, which is kept for laggards, is the spool's concern.
+/// A dry run on real bids takes an eighth of the engine's work for a round, so they are kept this
+/// far apart.
+const DRY_RUN_GAP: Duration = Duration::from_secs(1);
+/// A product takes a bit for its correction. Our part of it, which is kept for laggards, is the
+/// spool's concern.
 const PRODUCTS_A_BYTE: u64 = 8;
 
 /// A burst has so many times the usual bids, in the usual auctions or in as many times more.
@@ -94,7 +97,7 @@ pub struct Arrivals<'a> {
 
 /// What the window is expected to use.
 struct Forecast<'a> {
-    live: &'a Live,
+    live: &'a WindowTask,
     host: &'a Host,
     has_wide_gates: bool,
     arrivals: Arrivals<'a>,
@@ -105,19 +108,35 @@ struct Forecast<'a> {
     samples_taken: usize,
 }
 
-/// Prepared products and the reserve take an eighth of `memory_bytes` at most.
+/// Triples and the reserve take an eighth of `memory_bytes` at most.
 ///
 /// The engine runs on `host`. If that contains its panics, the window can go on without a pool.
-pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, arrivals: Arrivals<'_>) {
+pub async fn fill(
+    clearing: &Clearing,
+    host: Host,
+    computation: &Computation,
+    arrivals: Arrivals<'_>,
+) {
     let Clearing { live, engine, .. } = clearing;
     let memory_bytes = clearing.effort.memory_bytes;
-    let (post, worker) = (&live.post, &live.post.worker);
+    let (server, worker) = (&live.server, &live.server.worker);
     let most_products = products_max(memory_bytes);
-    let streams_for =
-        |bids: usize| busy_streams(post, engine, post.listing(&worker.view(), live.window.round).len(), bids);
+    let streams_for = |bids: usize| {
+        busy_streams(
+            server,
+            engine,
+            server.listing(&worker.view(), live.window.round).len(),
+            bids,
+        )
+    };
     let want = |usage: &Usage, streams: u8, burst: &Usage, burst_streams: u8| {
         // Half the room is left for templates that this window's own bids turn out to call for.
-        let burst = burst.with_products(burst.products().min(most_products / 2).min(BURST_PRODUCTS_MAX));
+        let burst = burst.with_products(
+            burst
+                .products()
+                .min(most_products / 2)
+                .min(BURST_PRODUCTS_MAX),
+        );
         let usage = usage.with_products(usage.products().min(most_products));
         computation.want_with_spare(&usage, streams, &burst, burst_streams);
     };
@@ -134,8 +153,16 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
 
     let ahead = async {
         stock::until_settled(live, computation).await;
-        worker.view.until(|view| post.listing(view, live.window.round).len() > 0).await;
-        let demand = post.demand.lock().entry(live.window.stage).or_default().clone();
+        worker
+            .view
+            .until(|view| server.listing(view, live.window.round).len() > 0)
+            .await;
+        let demand = server
+            .demand
+            .lock()
+            .entry(live.window.stage)
+            .or_default()
+            .clone();
         let last_bids = demand.loads.values().next_back().map_or(0, Load::all_bids);
         let burst_bids = BURST_FACTOR * demand.usual_load().map_or(0, Load::all_bids);
         let usual = demand.usage;
@@ -149,10 +176,20 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
                 wanted.cover(&forecast.usage.scaled(5, 4));
             }
             let expected_bids = last_bids.max(forecast.bids as usize);
-            want(&wanted, streams_for(expected_bids), &burst, streams_for(burst_bids));
+            want(
+                &wanted,
+                streams_for(expected_bids),
+                &burst,
+                streams_for(burst_bids),
+            );
             // The allocator has kept what the last round used.
-            let opened_bits = forecast.usage.opened_bits().saturating_sub(usual.opened_bits());
-            reserve.grow(&worker.host, opened_bits.min(memory_bytes / 16)).await;
+            let opened_bits = forecast
+                .usage
+                .opened_bits()
+                .saturating_sub(usual.opened_bits());
+            reserve
+                .grow(&worker.host, opened_bits.min(memory_bytes / 16))
+                .await;
             worker.host.sleep(review_period(live)).await;
         }
     };
@@ -162,10 +199,18 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
         () = ahead, if !worker.config.cold => {}
     }
     if forecast.bids > 0 {
-        let auctions = post.listing(&worker.view(), live.window.round).len();
-        let load = Load { auctions, bids: forecast.arrivals.bids.lock().clone() };
+        let auctions = server.listing(&worker.view(), live.window.round).len();
+        let load = Load {
+            auctions,
+            bids: forecast.arrivals.bids.lock().clone(),
+        };
         let usage = forecast.for_all_bids();
-        post.demand.lock().entry(live.window.stage).or_default().note(live.window.round, load, usage);
+        server
+            .demand
+            .lock()
+            .entry(live.window.stage)
+            .or_default()
+            .note(live.window.round, load, usage);
     }
 
     // The log now takes a while to agree, and the processors have nothing else to do.
@@ -173,14 +218,22 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
         forecast.renew(engine).await;
     }
     let streams = streams_for(forecast.bids_so_far() as usize);
-    want(&forecast.for_all_bids(), streams, &Usage::default(), streams);
+    want(
+        &forecast.for_all_bids(),
+        streams,
+        &Usage::default(),
+        streams,
+    );
 }
 
-/// What either kind of burst would take. Longer lists take other templates, so this is no multiple of the usual need.
-async fn estimate_burst(live: &Live, engine: &Engine, host: &Host) -> Usage {
+/// What either kind of burst would take. Longer lists take other templates, so this is no multiple
+/// of the usual need.
+async fn estimate_burst(live: &WindowTask, engine: &Engine, host: &Host) -> Usage {
     let stage = live.window.stage;
-    let demand = live.post.demand.lock().entry(stage).or_default().clone();
-    let Some(usual) = demand.usual_load().cloned() else { return Usage::default() };
+    let demand = live.server.demand.lock().entry(stage).or_default().clone();
+    let Some(usual) = demand.usual_load().cloned() else {
+        return Usage::default();
+    };
     // Each new estimate has its own mix of templates, and would add those to the stock.
     if let Some((load, usage)) = demand.burst
         && load.is_close_to(&usual)
@@ -193,12 +246,17 @@ async fn estimate_burst(live: &Live, engine: &Engine, host: &Host) -> Usage {
     let estimate = move || {
         let mut usage = Usage::default();
         for auctions in [auctions, BURST_FACTOR * auctions] {
-            usage.cover(&engine.estimate(auctions, &bids).swap_remove(stage.into()).usage);
+            usage.cover(
+                &engine
+                    .estimate(auctions, &bids)
+                    .swap_remove(stage.into())
+                    .usage,
+            );
         }
         usage.scaled(9, 8)
     };
     let usage = host.compute(estimate).await;
-    live.post.demand.lock().entry(stage).or_default().burst = Some((usual, usage.clone()));
+    live.server.demand.lock().entry(stage).or_default().burst = Some((usual, usage.clone()));
     usage
 }
 
@@ -209,7 +267,7 @@ impl Forecast<'_> {
 
     fn is_stale(&self) -> bool {
         if self.has_wide_gates {
-            let is_time = self.host.now() >= self.made_at + REHEARSAL_GAP;
+            let is_time = self.host.now() >= self.made_at + DRY_RUN_GAP;
             return is_time && self.bids_so_far() > self.bids + self.bids / 16;
         }
         self.bids_so_far() > self.bids + self.bids / 8
@@ -221,36 +279,56 @@ impl Forecast<'_> {
     }
 
     async fn renew(&mut self, engine: &Engine) {
-        let post = &self.live.post;
+        let server = &self.live.server;
         let bids = self.arrivals.bids.lock().clone();
         let total = bids.iter().sum::<usize>() as u64;
         if total == 0 {
             return;
         }
-        // With wide gates it matters which templates are used, and that depends on the lengths of the real lists.
-        let rehearsed = if engine.has_wide_gates() { self.rehearse(engine).await } else { None };
+        // With wide gates it matters which templates are used, and that depends on the lengths of
+        // the real lists.
+        let rehearsed = if engine.has_wide_gates() {
+            self.rehearse(engine).await
+        } else {
+            None
+        };
         self.usage = match rehearsed {
             Some(usage) => usage,
             None => {
                 let engine = engine.clone();
                 let stage = self.live.window.stage;
-                let auctions = post.listing(&post.worker.view(), self.live.window.round).len();
+                let auctions = server
+                    .listing(&server.worker.view(), self.live.window.round)
+                    .len();
                 self.host
-                    .compute(move || engine.estimate(auctions, &bids).swap_remove(stage.into()).usage)
+                    .compute(move || {
+                        engine
+                            .estimate(auctions, &bids)
+                            .swap_remove(stage.into())
+                            .usage
+                    })
                     .await
             }
         };
         // A product takes one bit to prepare. Openings may be folded to half of this.
-        let bits_a_peer = self.usage.products().saturating_add(self.usage.opened_bits());
-        post.worker.note_demand(self.live.window.shard(post.index), bits_a_peer / 8);
+        let bits_a_peer = self
+            .usage
+            .products()
+            .saturating_add(self.usage.opened_bits());
+        server
+            .worker
+            .note_demand(self.live.window.shard(server.index), bits_a_peer / 8);
         self.bids = total;
-        self.made_at = post.worker.host.now();
+        self.made_at = server.worker.host.now();
     }
 
     /// Runs one stream's worth of the auctions with their secrets blanked, and scales that up.
     async fn rehearse(&mut self, engine: &Engine) -> Option<Usage> {
         let (answer, sample) = oneshot::channel();
-        let request = SampleRequest { offset: self.samples_taken, answer };
+        let request = SampleRequest {
+            offset: self.samples_taken,
+            answer,
+        };
         self.samples_taken += 1;
         self.arrivals.samples.send(request).await.ok()?;
         let sample = sample.await.ok()??;
@@ -264,19 +342,24 @@ impl Forecast<'_> {
     }
 }
 
-fn review_period(live: &Live) -> Duration {
-    let post = &live.post;
-    let close = post.worker.view().deployment(post.deployment).close_of(post.shard(live.window));
+fn review_period(live: &WindowTask) -> Duration {
+    let server = &live.server;
+    let close = server
+        .worker
+        .view()
+        .deployment(server.deployment)
+        .close_of(server.shard(live.window));
     // A window that is closed by hand may close at any moment.
     if close == Time::NEVER {
         return REVIEW;
     }
-    let calm_left = close.since(post.worker.host.wall_clock() + timing::NEAR_CLOSE);
+    let calm_left = close.since(server.worker.host.wall_clock() + timing::NEAR_CLOSE);
     calm_left.clamp(REVIEW, CALM_REVIEW)
 }
 
-/// Memory that has been touched, and goes back to the allocator at the close for the computation to find there.
-/// The kernel takes longer to hand over a fresh page than the computation takes to fill it.
+/// Memory that has been touched, and goes back to the allocator at the close for the computation to
+/// find there. The kernel takes longer to hand over a fresh page than the computation takes to fill
+/// it.
 #[derive(Default)]
 struct Reserve(Vec<Vec<u8>>);
 
@@ -288,7 +371,8 @@ impl Reserve {
     async fn grow(&mut self, host: &Host, bytes: u64) {
         let pieces = (bytes / Self::PIECE_BYTES as u64).min(Self::PIECES_MAX);
         while (self.0.len() as u64) < pieces {
-            self.0.push(host.compute(|| vec![1; Self::PIECE_BYTES]).await);
+            self.0
+                .push(host.compute(|| vec![1; Self::PIECE_BYTES]).await);
         }
     }
 }
@@ -300,10 +384,21 @@ mod tests {
     #[test]
     fn one_burst_is_not_the_usual_load_and_two_are() {
         let mut demand = Demand::default();
-        for (round, bids, usual) in
-            [(0, 100, 100), (1, 500, 100), (2, 100, 100), (3, 500, 100), (4, 500, 500)]
-        {
-            demand.note(round, Load { auctions: 1, bids: vec![bids] }, Usage::default());
+        for (round, bids, usual) in [
+            (0, 100, 100),
+            (1, 500, 100),
+            (2, 100, 100),
+            (3, 500, 100),
+            (4, 500, 500),
+        ] {
+            demand.note(
+                round,
+                Load {
+                    auctions: 1,
+                    bids: vec![bids],
+                },
+                Usage::default(),
+            );
             assert_eq!(demand.usual_load().map(Load::all_bids), Some(usual));
         }
     }

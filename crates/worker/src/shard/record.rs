@@ -1,4 +1,5 @@
-//! A [`Record`] that is written and read piece by piece, since its sheets may not fit in memory together.
+//! A [`Record`] that is written and read piece by piece, since its sheets may not fit in memory
+//! together.
 
 use super::results::Results;
 use bulkhead_host::{DiskError, Host, Journal, Spool, Spooled};
@@ -9,7 +10,7 @@ use bulkhead_protocol::{
     page,
     record::{PIECE_BYTES, Record},
     results::Publication,
-    sheet::{MAX_SHEET_BYTES, Sheet, SheetId},
+    sheet::{SHEET_BYTES_MAX, Sheet, SheetId},
 };
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
@@ -32,7 +33,11 @@ pub enum Unreadable {
 
 impl EncodedRecord {
     pub fn new(shard: Shard, spool: Spool) -> Self {
-        Self { shard, pieces: Vec::new(), spool }
+        Self {
+            shard,
+            pieces: Vec::new(),
+            spool,
+        }
     }
 
     pub fn push(&mut self, piece: Bytes) {
@@ -46,16 +51,20 @@ impl EncodedRecord {
         results: &Results,
         spool: Spool,
     ) -> Result<Self, DiskError> {
-        let places = agreed.sheets.iter().map(|(place, _)| *place as usize);
-        let mut numbers = vec![0u32; places.clone().max().map_or(0, |last| last + 1)];
-        for (number, place) in (0..).zip(places) {
-            numbers[place] = number;
+        let indexes = agreed.sheets.iter().map(|(index, _)| *index as usize);
+        let mut numbers = vec![0u32; indexes.clone().max().map_or(0, |last| last + 1)];
+        for (number, index) in (0..).zip(indexes) {
+            numbers[index] = number;
         }
-        let renumber = |book: &Vec<u32>| book.iter().map(|&place| numbers[place as usize]).collect();
+        let renumber =
+            |book: &Vec<u32>| book.iter().map(|&index| numbers[index as usize]).collect();
         let books: Vec<Vec<u32>> = agreed.books.iter().map(renumber).collect();
 
         // A struct is encoded as its fields in order, and a list as its length and then its items.
-        let mut writer = Writer { record: Self::new(agreed.shard, spool), buffer: Vec::new() };
+        let mut writer = Writer {
+            record: Self::new(agreed.shard, spool),
+            buffer: Vec::new(),
+        };
         writer.write(&(publication, &agreed.seals, books, agreed.sheets.len()));
         for (_, sheet) in &agreed.sheets {
             writer.write::<Sheet>(&*sheet.read()?);
@@ -71,17 +80,28 @@ impl EncodedRecord {
     /// Gives the sheets to `take` one by one, and returns the rest.
     /// The bytes may be a cheater's. This is heavy work.
     pub fn read(&self, mut take: impl FnMut(Sheet)) -> Result<Record, Unreadable> {
-        let mut reader = Reader { pieces: self.pieces.iter(), buffer: Vec::new(), start: 0 };
+        let mut reader = Reader {
+            pieces: self.pieces.iter(),
+            buffer: Vec::new(),
+            start: 0,
+        };
         let (publication, seals, books, sheets): (_, _, _, usize) = reader.next(usize::MAX)?;
         for _ in 0..sheets {
-            take(reader.next(2 * MAX_SHEET_BYTES as usize)?);
+            take(reader.next(2 * SHEET_BYTES_MAX as usize)?);
         }
         reader.fill(usize::MAX)?;
         let (results, carry) = reader.next(0)?;
         if reader.start < reader.buffer.len() {
             return Err(Unreadable::Malformed);
         }
-        Ok(Record { publication, seals, books, sheets: Vec::new(), results, carry })
+        Ok(Record {
+            publication,
+            seals,
+            books,
+            sheets: Vec::new(),
+            results,
+            carry,
+        })
     }
 
     pub async fn write_to(self, host: &Host, mut journal: Journal) -> Result<(), DiskError> {
@@ -103,7 +123,9 @@ pub fn page_of<'a>(
     own: impl Iterator<Item = &'a KeptSheet>,
     after: Option<SheetId>,
 ) -> Result<(Vec<Sheet>, bool), DiskError> {
-    let own = own.map(|sheet| (sheet.id(), sheet.summary().weight_bytes.into(), sheet)).collect();
+    let own = own
+        .map(|sheet| (sheet.id(), sheet.summary().weight_bytes.into(), sheet))
+        .collect();
     let (page, is_last) = page::sheet_page(own, after);
     let mut sheets = Vec::new();
     for sheet in page {
@@ -150,7 +172,8 @@ impl Reader<'_> {
         while self.buffer.len() < bytes
             && let Some(piece) = self.pieces.next()
         {
-            self.buffer.extend_from_slice(&piece.read().map_err(Unreadable::Disk)?);
+            self.buffer
+                .extend_from_slice(&piece.read().map_err(Unreadable::Disk)?);
         }
         Ok(())
     }
@@ -181,19 +204,34 @@ mod tests {
     #[test]
     fn values_come_back_whole_however_they_fall_across_pieces() {
         let record = EncodedRecord::new(Window::first(0).shard(0), Spool::in_memory());
-        let mut writer = Writer { record, buffer: Vec::new() };
+        let mut writer = Writer {
+            record,
+            buffer: Vec::new(),
+        };
         let lengths = [0, PIECE_BYTES - 5, 9, 3 * PIECE_BYTES, 1];
         let values = lengths.map(|length| Bytes::from(vec![length as u8; length]));
         for value in &values {
             writer.write(value);
         }
         let record = writer.finish();
-        let pieces: Vec<_> = record.pieces.iter().map(|piece| piece.read().unwrap()).collect();
+        let pieces: Vec<_> = record
+            .pieces
+            .iter()
+            .map(|piece| piece.read().unwrap())
+            .collect();
         assert!(pieces.iter().eq(codec::encode(&values).chunks(PIECE_BYTES)));
 
-        let reader = || Reader { pieces: record.pieces.iter(), buffer: Vec::new(), start: 0 };
+        let reader = || Reader {
+            pieces: record.pieces.iter(),
+            buffer: Vec::new(),
+            start: 0,
+        };
         let mut patient = reader();
-        assert!(values.iter().all(|value| patient.next::<Bytes>(usize::MAX).unwrap() == value));
+        assert!(
+            values
+                .iter()
+                .all(|value| patient.next::<Bytes>(usize::MAX).unwrap() == value)
+        );
         assert!(patient.next::<Bytes>(usize::MAX).is_err());
         assert!(reader().next::<[Bytes; 4]>(PIECE_BYTES).is_err());
     }

@@ -1,15 +1,17 @@
 //! A shard's results, arranged for handing each bidder its own.
 
-use super::Post;
+use super::ShardServer;
 use crate::gateway::Account;
-use bulkhead_primitives::{AuctionId, Committee, Digest, OperatorId, Outcome, Party, codec, merkle};
+use bulkhead_primitives::{
+    AuctionId, Committee, Digest, OperatorId, Outcome, Party, codec, merkle,
+};
 use bulkhead_protocol::{
     bidder::{Interest, Reply},
-    form::Form,
+    input_schema::InputSchema,
     page::{self, Delivery, PieceName},
     record::Carry,
     result_view::ViewCache,
-    results::{Attestation, AuctionResult, Excerpt},
+    results::{Attestation, AuctionResult, ProvedResults},
     sheet::Sheet,
 };
 use bytes::Bytes;
@@ -20,7 +22,7 @@ use std::{
 };
 
 /// All that it takes to answer a watcher, except for signatures.
-pub struct Edition {
+pub struct ResultIndex {
     pub results: Arc<Results>,
     /// The parties that have a sheet in the agreed set.
     pub bidders: Vec<Party>,
@@ -32,15 +34,15 @@ pub struct Edition {
     served: Mutex<BTreeSet<Party>>,
 }
 
-impl Edition {
-    pub fn new(post: &Post, results: Arc<Results>, bidders: Audience) -> Self {
+impl ResultIndex {
+    pub fn new(server: &ShardServer, results: Arc<Results>, bidders: Audience) -> Self {
         Self {
             bidders: bidders.0.keys().copied().collect(),
-            audience: bidders.with(&results, &post.program.form),
+            audience: bidders.with(&results, &server.program.form),
             results,
-            me: post.worker.me,
-            committee: post.worker.roster.committee(),
-            shards: post.program.shards,
+            me: server.worker.me,
+            committee: server.worker.roster.committee(),
+            shards: server.program.shards,
             served: Mutex::default(),
         }
     }
@@ -48,23 +50,30 @@ impl Edition {
     /// Sends a party its excerpt, or the table of contents. See [`Delivery`].
     pub fn tell(&self, attestation: &Attestation, account: &Account, also: &Interest) {
         let party = account.party;
-        let places = self.places(party, also);
-        let contents = self.results.contents(party, &places);
+        let indexes = self.places(party, also);
+        let contents = self.results.contents(party, &indexes);
         let size_bytes = contents.iter().map(|(_, size_bytes)| size_bytes).sum();
         let sends_excerpt = match Delivery::of(size_bytes, self.shards) {
             Delivery::FromAll => true,
-            // Only once. A bidder also asks again while its excerpt is still in our queue, and a second copy would
-            // hold up everybody else's. If the first was lost, it asks for pages.
-            Delivery::FromSenders => {
+            // Only once. A bidder also asks again while its excerpt is still in our queue, and a
+            // second copy would hold up everybody else's. If the first was lost, it asks for pages.
+            Delivery::FromAssigned => {
                 page::is_sender(self.me, party, attestation.cleared.shard, self.committee)
                     && self.served.lock().insert(party)
             }
             Delivery::InPages => false,
         };
         if sends_excerpt {
-            account.tell(&Reply::Results(Box::new(self.results.excerpt(attestation, party, &places))));
+            account.tell(&Reply::Results(Box::new(self.results.excerpt(
+                attestation,
+                party,
+                &indexes,
+            ))));
         } else {
-            account.tell(&Reply::Contents { attestation: Box::new(attestation.clone()), auctions: contents });
+            account.tell(&Reply::Contents {
+                attestation: Box::new(attestation.clone()),
+                auctions: contents,
+            });
         }
     }
 
@@ -76,21 +85,24 @@ impl Edition {
 
     /// The results that concern a party or that it has asked for, rising.
     fn places(&self, party: Party, also: &Interest) -> Vec<u32> {
-        let mut places = self.audience.0.get(&party).cloned().unwrap_or_default();
+        let mut indexes = self.audience.0.get(&party).cloned().unwrap_or_default();
         match also {
             Interest::All => {
-                for place in 0..self.results.auctions.len() {
-                    places.insert(place);
+                for index in 0..self.results.auctions.len() {
+                    indexes.insert(index);
                 }
             }
             Interest::NamingMe => {}
             Interest::These(these) => {
-                for place in these.iter().filter_map(|auction| self.results.place_of(*auction)) {
-                    places.insert(place as usize);
+                for index in these
+                    .iter()
+                    .filter_map(|auction| self.results.place_of(*auction))
+                {
+                    indexes.insert(index as usize);
                 }
             }
         }
-        places.rising().collect()
+        indexes.rising().collect()
     }
 }
 
@@ -100,7 +112,8 @@ pub struct Results {
     tree: merkle::Tree,
     /// By place.
     view_caches: Vec<ViewCache>,
-    /// By place, the pages of several pieces, each of which is the same for all parties and is encoded only once.
+    /// By place, the pages of several pieces, each of which is the same for all parties and is
+    /// encoded only once.
     long_pages: Mutex<BTreeMap<u32, Bytes>>,
 }
 
@@ -113,17 +126,20 @@ pub struct Audience(BTreeMap<Party, Places>);
 struct Places(Vec<u64>);
 
 impl Places {
-    fn insert(&mut self, place: usize) {
-        if place / 64 >= self.0.len() {
-            self.0.resize(place / 64 + 1, 0);
+    fn insert(&mut self, index: usize) {
+        if index / 64 >= self.0.len() {
+            self.0.resize(index / 64 + 1, 0);
         }
-        self.0[place / 64] |= 1 << (place % 64);
+        self.0[index / 64] |= 1 << (index % 64);
     }
 
     fn rising(&self) -> impl Iterator<Item = u32> {
         let bits = |(number, word): (u32, &u64)| {
-            let rests = std::iter::successors(Some(*word), |rest| Some(rest & rest.wrapping_sub(1)));
-            rests.take_while(|rest| *rest != 0).map(move |rest| 64 * number + rest.trailing_zeros())
+            let rests =
+                std::iter::successors(Some(*word), |rest| Some(rest & rest.wrapping_sub(1)));
+            rests
+                .take_while(|rest| *rest != 0)
+                .map(move |rest| 64 * number + rest.trailing_zeros())
         };
         (0..).zip(&self.0).flat_map(bits)
     }
@@ -132,20 +148,23 @@ impl Places {
 impl Audience {
     /// For the part that is known before the results.
     pub fn add_bidder(&mut self, sheet: &Sheet, shards: u16) {
-        let places = self.0.entry(sheet.header.party).or_default();
+        let indexes = self.0.entry(sheet.header.party).or_default();
         for bid in &sheet.header.bids {
-            places.insert((bid.auction / u32::from(shards)) as usize);
+            indexes.insert((bid.auction / u32::from(shards)) as usize);
         }
     }
 
-    fn with(mut self, results: &Results, form: &Form) -> Self {
-        for (place, result) in results.auctions.iter().enumerate() {
+    fn with(mut self, results: &Results, form: &InputSchema) -> Self {
+        for (index, result) in results.auctions.iter().enumerate() {
             let recipients = match &result.outcome {
                 Outcome::Result { private, .. } => private.as_slice(),
                 Outcome::Abort { .. } => &[],
             };
-            for party in form.parties(&result.parameters).chain(recipients.iter().map(|(party, _)| *party)) {
-                self.0.entry(party).or_default().insert(place);
+            for party in form
+                .parties(&result.parameters)
+                .chain(recipients.iter().map(|(party, _)| *party))
+            {
+                self.0.entry(party).or_default().insert(index);
             }
         }
         self
@@ -161,16 +180,24 @@ impl Results {
     /// For results whose digests have been taken already.
     pub fn with_leaves(auctions: Vec<AuctionResult>, leaves: Vec<Digest>, carry: Carry) -> Self {
         let view_caches = auctions.iter().map(|_| ViewCache::default()).collect();
-        Self { auctions, carry, tree: merkle::Tree::new(leaves), view_caches, long_pages: Mutex::default() }
+        Self {
+            auctions,
+            carry,
+            tree: merkle::Tree::new(leaves),
+            view_caches,
+            long_pages: Mutex::default(),
+        }
     }
 
     pub fn root(&self) -> Digest {
         self.tree.root()
     }
 
-    fn contents(&self, party: Party, places: &[u32]) -> Vec<(AuctionId, u64)> {
-        let results = places.iter().map(|place| &self.auctions[*place as usize]);
-        results.map(|result| (result.auction, result.view_size_bytes(party))).collect()
+    fn contents(&self, party: Party, indexes: &[u32]) -> Vec<(AuctionId, u64)> {
+        let results = indexes.iter().map(|index| &self.auctions[*index as usize]);
+        results
+            .map(|result| (result.auction, result.view_size_bytes(party)))
+            .collect()
     }
 
     /// `None` if the auctions are not one page of this shard, or if the page has no such piece.
@@ -178,34 +205,51 @@ impl Results {
         if !name.auctions.is_sorted_by(|earlier, later| earlier < later) {
             return None;
         }
-        let places: Option<Vec<u32>> = name.auctions.iter().map(|auction| self.place_of(*auction)).collect();
-        let places = places?;
-        let size_bytes = self.contents(party, &places).iter().map(|(_, size_bytes)| size_bytes).sum();
+        let indexes: Option<Vec<u32>> = name
+            .auctions
+            .iter()
+            .map(|auction| self.place_of(*auction))
+            .collect();
+        let indexes = indexes?;
+        let size_bytes = self
+            .contents(party, &indexes)
+            .iter()
+            .map(|(_, size_bytes)| size_bytes)
+            .sum();
         let pieces = page::piece_count(size_bytes);
-        if !page::is_one_page(places.len(), size_bytes) || name.number >= pieces {
+        if !page::is_one_page(indexes.len(), size_bytes) || name.number >= pieces {
             return None;
         }
-        let encode = || codec::encode(&self.excerpt(attestation, party, &places));
+        let encode = || codec::encode(&self.excerpt(attestation, party, &indexes));
         if pieces == 1 {
             return Some(encode());
         }
-        let whole = self.long_pages.lock().entry(places[0]).or_insert_with(encode).clone();
+        let whole = self
+            .long_pages
+            .lock()
+            .entry(indexes[0])
+            .or_insert_with(encode)
+            .clone();
         let boundary = |number: u64| (whole.len() as u64 * number / pieces) as usize;
         Some(whole.slice(boundary(name.number)..boundary(name.number + 1)))
     }
 
     fn place_of(&self, auction: AuctionId) -> Option<u32> {
-        let place = self.auctions.binary_search_by_key(&auction, |result| result.auction).ok()?;
-        Some(place as u32)
+        let index = self
+            .auctions
+            .binary_search_by_key(&auction, |result| result.auction)
+            .ok()?;
+        Some(index as u32)
     }
 
-    fn excerpt(&self, attestation: &Attestation, party: Party, places: &[u32]) -> Excerpt {
-        let view =
-            |&place: &u32| self.auctions[place as usize].view(party, &self.view_caches[place as usize]);
-        Excerpt {
+    fn excerpt(&self, attestation: &Attestation, party: Party, indexes: &[u32]) -> ProvedResults {
+        let view = |&index: &u32| {
+            self.auctions[index as usize].view(party, &self.view_caches[index as usize])
+        };
+        ProvedResults {
             attestation: attestation.clone(),
-            results: places.iter().map(view).collect(),
-            proof: self.tree.prove(places.iter().copied()),
+            results: indexes.iter().map(view).collect(),
+            proof: self.tree.prove(indexes.iter().copied()),
         }
     }
 }

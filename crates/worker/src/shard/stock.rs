@@ -1,30 +1,39 @@
-//! Handing the stock of prepared products from one window to the next.
+//! Handing the stock of triples from one window to the next.
 //!
-//! The log says where each window starts (`bulkhead_protocol::stock`), and that alone picks the masks. Everything here
-//! only saves work: a vote that is lost makes the next window found a new stock, and blocks that are lost are made again.
+//! The log says where each window starts (`bulkhead_protocol::stock`), and that alone picks the
+//! masks. Everything here only saves work: a vote that is lost makes the next window found a new
+//! stock, and blocks that are lost are made again.
 
-use super::window::{LULL, Live};
+use super::window::{LULL, WindowTask};
 use crate::worker::Worker;
-use bulkhead_joint::{Computation, Leftovers};
+use bulkhead_mpc_net::{Computation, Leftovers};
 use bulkhead_protocol::{feed::Report, ledger::Entry, stock::Continuation};
 use std::{sync::Arc, time::Duration};
 
 const RETRY: Duration = Duration::from_secs(1);
-/// The log is given this part of a period to say where the next window starts, and a second at least.
+/// The log is given this part of a period to say where the next window starts, and a second at
+/// least.
 const CONTINUATION_WAIT_PARTS: u32 = 8;
 
-/// Waits for the time to prepare: when the window before is over, and the stock is unlikely to change.
-pub async fn until_settled(live: &Live, computation: &Computation) {
-    let post = &live.post;
-    let worker = &post.worker;
-    let Some(previous) = post.previous(live.window) else { return };
-    post.archive.published(previous).await;
+/// Waits for the time to prepare: when the window before is over, and the stock is unlikely to
+/// change.
+pub async fn until_settled(live: &WindowTask, computation: &Computation) {
+    let server = &live.server;
+    let worker = &server.worker;
+    let Some(previous) = server.previous(live.window) else {
+        return;
+    };
+    server.archive.published(previous).await;
     if computation.founder() != live.window {
         return worker.host.sleep(LULL).await;
     }
-    // If the log has this window go on in the old stock, whatever we have made of a new one is in vain.
-    let period = worker.view().deployment(post.deployment).schedule.period;
-    worker.host.sleep(RETRY.max(period / CONTINUATION_WAIT_PARTS)).await;
+    // If the log has this window go on in the old stock, whatever we have made of a new one is in
+    // vain.
+    let period = worker.view().deployment(server.deployment).schedule.period;
+    worker
+        .host
+        .sleep(RETRY.max(period / CONTINUATION_WAIT_PARTS))
+        .await;
     *live.mailbox.leftovers.lock() = None;
 }
 
@@ -37,22 +46,32 @@ pub async fn vote(worker: Arc<Worker>, continuation: Continuation) {
     }
 }
 
-/// What the window before has left. That window keeps its blocks too, since a laggard may yet need them.
-pub fn inherit(live: &Live) -> Option<Leftovers> {
+/// What the window before has left. That window keeps its blocks too, since a laggard may yet need
+/// them.
+pub fn inherit(live: &WindowTask) -> Option<Leftovers> {
     let parked = live.mailbox.leftovers.lock().take();
-    let previous = live.post.mailbox(live.post.previous(live.window)?);
+    let previous = live.server.mailbox(live.server.previous(live.window)?);
     match previous.and_then(|mailbox| mailbox.computation()) {
         Some(computation) => Some(computation.leftovers()),
         None => parked,
     }
 }
 
-/// Parks this window's leftovers with the next, in case the log has not yet said where that one starts.
-pub fn park_leftovers(live: &Live) {
-    let Some(computation) = live.mailbox.computation() else { return };
-    let Some(next) = live.post.mailbox(live.window.next(live.post.program.form.stages)) else { return };
+/// Parks this window's leftovers with the next, in case the log has not yet said where that one
+/// starts.
+pub fn park_leftovers(live: &WindowTask) {
+    let Some(computation) = live.mailbox.computation() else {
+        return;
+    };
+    let Some(next) = live
+        .server
+        .mailbox(live.window.next(live.server.program.form.stages))
+    else {
+        return;
+    };
     // There is memory for one stock.
-    let has_stock = |next: Arc<Computation>| next.founder() == computation.founder() || next.made_ands() > 0;
+    let has_stock =
+        |next: Arc<Computation>| next.founder() == computation.founder() || next.made_ands() > 0;
     if !next.computation().is_some_and(has_stock) {
         *next.leftovers.lock() = Some(computation.leftovers());
     }

@@ -1,27 +1,29 @@
 //! The bids of one shard, as shares and by auction, built up while the sheets arrive.
 //!
-//! Turning a ciphertext into shares sends nothing and so releases nothing, and need not wait for the log. What is
-//! left for the agreed set is to skip the few sheets that are not in it, and to copy out the bids that stand.
+//! Turning a ciphertext into shares sends nothing and so releases nothing, and need not wait for
+//! the log. What is left for the agreed set is to skip the few sheets that are not in it, and to
+//! copy out the bids that stand.
 //!
-//! Shares take several times the room of the ciphertext. So whenever the table is full, it goes to a scratch file, and
-//! each batch reads its own auctions back when its turn comes (`lines`).
+//! Shares take several times the room of the ciphertext. So whenever the table is full, it goes to
+//! a scratch file, and each batch reads its own auctions back when its turn comes (`lines`).
 //!
-//! How auctions fall into streams and batches picks the mask of every gate. It follows from the agreed set and the
-//! constants here alone, and never from the order in which this operator happened to get its sheets.
+//! How auctions fall into streams and batches picks the mask of every gate. It follows from the
+//! agreed set and the constants here alone, and never from the order in which this operator
+//! happened to get its sheets.
 
 mod lines;
 
 use bulkhead_engine::{Auction, Batch, Bids};
 use bulkhead_host::{DiskError, Spool};
 use bulkhead_intake::KeptSheet;
+use bulkhead_mpc_core::{PadCache, Rows};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
-    form::InputForm,
+    input_schema::InputSpec,
     sheet::{Bid, CheckedSheet},
-    standing::{Line, resolve},
+    standing::{BidEntry, resolve},
 };
-use bulkhead_sharing::{PadBook, Rows};
-use lines::{Lines, Source};
+use lines::{BidRows, Source};
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
@@ -34,8 +36,8 @@ const CARRY_BYTES_A_LINE: usize = 4;
 
 pub struct Table {
     sharer: Sharer,
-    /// By the auction's place in the shard.
-    auctions: Vec<Lines>,
+    /// By the auction's index in the shard.
+    auctions: Vec<BidRows>,
     sheets: Vec<KeptSheet>,
     /// Of the lines that are in memory.
     used_bytes: u64,
@@ -49,18 +51,18 @@ pub struct Table {
 /// Turns sheets into lines.
 #[derive(Clone)]
 struct Sharer {
-    inputs: Arc<[InputForm]>,
+    inputs: Arc<[InputSpec]>,
     shards: u32,
-    pads: Arc<PadBook>,
+    pads: Arc<PadCache>,
 }
 
 /// The auctions of one batch, before their bids are resolved.
-pub struct Lot {
+pub struct UnresolvedBatch {
     sharer: Sharer,
     /// For each sheet that we hold, whether it is in the agreed set; `None` if all are.
     counts: Option<Arc<[bool]>>,
     auctions: Vec<Auction>,
-    lines: Vec<Lines>,
+    lines: Vec<BidRows>,
     /// Of any one auction.
     pub most_lines: u64,
     /// What its batch is estimated to take.
@@ -69,7 +71,7 @@ pub struct Lot {
 
 /// A copy of some auctions as they stand, about as many as one stream will get.
 pub struct Sample {
-    pub lot: Lot,
+    pub lot: UnresolvedBatch,
     pub bids: u64,
     /// Of the whole shard.
     pub all_bids: u64,
@@ -87,25 +89,46 @@ impl Sharer {
     }
 
     /// `shares` is scratch space.
-    fn add(&self, place: u32, sheet: &CheckedSheet, auctions: &mut [Lines], shares: &mut Rows) {
+    fn add(&self, index: u32, sheet: &CheckedSheet, auctions: &mut [BidRows], shares: &mut Rows) {
         let party = sheet.header.party;
         shares.clear();
-        self.pads.of(party).share_sheet(sheet.header_digest(), &sheet.sealed, shares);
+        self.pads
+            .of(party)
+            .share_sheet(sheet.header_digest(), &sheet.sealed, shares);
         let (mut clear, mut sealed) = (0, 0);
         for bid in &sheet.header.bids {
             let form = &self.inputs[usize::from(bid.input)];
-            let (clear_bytes, sealed_bytes) =
-                if bid.withdrawn { (0, 0) } else { (form.clear_bytes, form.sealed_bytes) };
-            let Lines { lines, rows, .. } = &mut auctions[self.place_of(bid)];
-            let Bid { input, slot, version, withdrawn, .. } = *bid;
-            let content = Source { sheet: place, row: rows.len() };
-            lines.push(Line { party, input, slot, version, withdrawn, content });
-            rows.extend_from_slice(&sheet.header.clear[clear..][..clear_bytes]);
+            let (plaintext_bytes, ciphertext_bytes) = if bid.withdrawn {
+                (0, 0)
+            } else {
+                (form.plaintext_bytes, form.ciphertext_bytes)
+            };
+            let BidRows { lines, rows, .. } = &mut auctions[self.place_of(bid)];
+            let Bid {
+                input,
+                slot,
+                version,
+                withdrawn,
+                ..
+            } = *bid;
+            let content = Source {
+                sheet: index,
+                row: rows.len(),
+            };
+            lines.push(BidEntry {
+                party,
+                input,
+                slot,
+                version,
+                withdrawn,
+                content,
+            });
+            rows.extend_from_slice(&sheet.header.clear[clear..][..plaintext_bytes]);
             for plane in &shares.planes {
-                rows.extend_from_slice(&plane[sealed..][..sealed_bytes]);
+                rows.extend_from_slice(&plane[sealed..][..ciphertext_bytes]);
             }
-            clear += clear_bytes;
-            sealed += sealed_bytes;
+            clear += plaintext_bytes;
+            sealed += ciphertext_bytes;
         }
     }
 }
@@ -113,14 +136,18 @@ impl Sharer {
 impl Table {
     /// Lines go to `overflow` whenever they take more than `room_bytes`.
     pub fn new(
-        inputs: &[InputForm],
+        inputs: &[InputSpec],
         shards: u16,
-        pads: Arc<PadBook>,
+        pads: Arc<PadCache>,
         room_bytes: u64,
         overflow: Spool,
     ) -> Self {
         Self {
-            sharer: Sharer { inputs: inputs.into(), shards: shards.into(), pads },
+            sharer: Sharer {
+                inputs: inputs.into(),
+                shards: shards.into(),
+                pads,
+            },
             auctions: Vec::new(),
             sheets: Vec::new(),
             used_bytes: 0,
@@ -142,11 +169,21 @@ impl Table {
         for bid in header.bids.iter().filter(|bid| !bid.withdrawn) {
             self.bids[usize::from(bid.input)] += 1;
         }
-        let bytes =
-            header.bids.len() * size_of::<Line<Source>>() + header.clear.len() + 3 * sheet.sealed.len();
-        let auctions = header.bids.last().map_or(0, |bid| self.sharer.place_of(bid) + 1);
-        self.auctions.resize_with(auctions.max(self.auctions.len()), Lines::default);
-        self.sharer.add(self.sheets.len() as u32, &sheet, &mut self.auctions, &mut self.shares);
+        let bytes = header.bids.len() * size_of::<BidEntry<Source>>()
+            + header.clear.len()
+            + 3 * sheet.sealed.len();
+        let auctions = header
+            .bids
+            .last()
+            .map_or(0, |bid| self.sharer.place_of(bid) + 1);
+        self.auctions
+            .resize_with(auctions.max(self.auctions.len()), BidRows::default);
+        self.sharer.add(
+            self.sheets.len() as u32,
+            &sheet,
+            &mut self.auctions,
+            &mut self.shares,
+        );
         self.sheets.push(kept);
         self.used_bytes += bytes as u64;
         if self.used_bytes > self.room_bytes {
@@ -158,23 +195,25 @@ impl Table {
         Ok(())
     }
 
-    /// Whether the table has grown by a third since it was in order. Tidying only then costs a few passes in all.
+    /// Whether the table has grown by a third since it was in order. Tidying only then costs a few
+    /// passes in all.
     pub fn is_messy(&self) -> bool {
-        let (lines, sorted) = self
-            .auctions
-            .iter()
-            .fold((0, 0), |(lines, sorted), it| (lines + it.lines.len(), sorted + it.sorted));
+        let (lines, sorted) = self.auctions.iter().fold((0, 0), |(lines, sorted), it| {
+            (lines + it.lines.len(), sorted + it.sorted)
+        });
         3 * lines > 4 * sorted
     }
 
-    /// Puts one more auction in order ahead of time. Returns where to go on, or `None` if all are in order.
+    /// Puts one more auction in order ahead of time. Returns where to go on, or `None` if all are
+    /// in order.
     pub fn tidy(&mut self, from: usize) -> Option<usize> {
-        let place = (from..self.auctions.len()).find(|&place| !self.auctions[place].is_sorted())?;
-        self.auctions[place].sort();
-        Some(place + 1)
+        let index = (from..self.auctions.len()).find(|&index| !self.auctions[index].is_sorted())?;
+        self.auctions[index].sort();
+        Some(index + 1)
     }
 
-    /// One in every so many of the shard's auctions, but no more than a batch. `None` if none of those has a bid.
+    /// One in every so many of the shard's auctions, but no more than a batch. `None` if none of
+    /// those has a bid.
     pub fn sample(
         &self,
         auctions: Vec<Auction>,
@@ -184,7 +223,7 @@ impl Table {
         bytes_a_bid: impl Fn(u64) -> u64,
     ) -> Option<Sample> {
         let stride = streams.min(auctions.len()).max(1);
-        let mut lot = Lot {
+        let mut lot = UnresolvedBatch {
             sharer: self.sharer.clone(),
             counts: None,
             auctions: Vec::new(),
@@ -194,7 +233,11 @@ impl Table {
         };
         let batch_weight = batch_weight(batch_bytes);
         let mut room = batch_weight;
-        for (auction, lines) in auctions.into_iter().zip(&self.auctions).skip(offset % stride).step_by(stride)
+        for (auction, lines) in auctions
+            .into_iter()
+            .zip(&self.auctions)
+            .skip(offset % stride)
+            .step_by(stride)
         {
             let weight = weight(lines.lines.len(), batch_weight, &bytes_a_bid);
             if weight < room {
@@ -205,13 +248,18 @@ impl Table {
         }
         let bids = lot.lines.iter().map(|lines| lines.lines.len() as u64).sum();
         let all_bids = self.bids.iter().sum::<usize>() as u64;
-        (bids > 0).then_some(Sample { lot, bids, all_bids })
+        (bids > 0).then_some(Sample {
+            lot,
+            bids,
+            all_bids,
+        })
     }
 
-    /// Deals the shard's auctions out to the streams in runs of about equal weight, and each run into batches.
-    /// `busy_streams` says how many of the streams so many bids are worth.
-    /// `agreed` are the places of the sheets that count, and `bytes_a_bid` is the memory that the program needs
-    /// for each bid of an auction with so many. A batch needs about `batch_bytes`, unless one auction needs more.
+    /// Deals the shard's auctions out to the streams in runs of about equal weight, and each run
+    /// into batches. `busy_streams` says how many of the streams so many bids are worth. `agreed`
+    /// are the places of the sheets that count, and `bytes_a_bid` is the memory that the program
+    /// needs for each bid of an auction with so many. A batch needs about `batch_bytes`, unless one
+    /// auction needs more.
     pub fn deal(
         mut self,
         auctions: Vec<Auction>,
@@ -220,15 +268,15 @@ impl Table {
         busy_streams: impl Fn(usize) -> usize,
         batch_bytes: u64,
         bytes_a_bid: impl Fn(u64) -> u64,
-    ) -> Result<Vec<Vec<Lot>>, DiskError> {
-        self.auctions.resize_with(auctions.len(), Lines::default);
+    ) -> Result<Vec<Vec<UnresolvedBatch>>, DiskError> {
+        self.auctions.resize_with(auctions.len(), BidRows::default);
         let mut counts = vec![false; self.sheets.len()];
-        agreed.for_each(|place| counts[place as usize] = true);
+        agreed.for_each(|index| counts[index as usize] = true);
 
         // Only the lines that count may weigh: the rest differs from one operator to the next.
-        let mut lines: Vec<_> = self.auctions.iter().map(Lines::count).collect();
-        for (place, sheet) in self.sheets.iter().enumerate() {
-            if !counts[place] {
+        let mut lines: Vec<_> = self.auctions.iter().map(BidRows::count).collect();
+        for (index, sheet) in self.sheets.iter().enumerate() {
+            if !counts[index] {
                 for bid in &sheet.read()?.header.bids {
                     lines[self.sharer.place_of(bid)] -= 1;
                 }
@@ -238,7 +286,10 @@ impl Table {
             *lines += auction.carry.len() / CARRY_BYTES_A_LINE;
         }
         let batch_weight = batch_weight(batch_bytes);
-        let weights: Vec<_> = lines.iter().map(|&lines| weight(lines, batch_weight, &bytes_a_bid)).collect();
+        let weights: Vec<_> = lines
+            .iter()
+            .map(|&lines| weight(lines, batch_weight, &bytes_a_bid))
+            .collect();
 
         // A batch that had to wait for another would add all of its exchanges to the wait.
         let batches = weights.iter().sum::<usize>().div_ceil(batch_weight);
@@ -253,16 +304,22 @@ impl Table {
         let mut lot = |size| {
             let first = next;
             next += size;
-            Lot {
+            UnresolvedBatch {
                 sharer: self.sharer.clone(),
                 counts: counts.clone(),
                 auctions: auctions.by_ref().take(size).collect(),
                 lines: tables.by_ref().take(size).collect(),
-                most_lines: lines[first..next].iter().max().map_or(0, |&most| most as u64),
+                most_lines: lines[first..next]
+                    .iter()
+                    .max()
+                    .map_or(0, |&most| most as u64),
                 estimated_bytes: weights[first..next].iter().sum::<usize>() as u64 * BYTES_A_WEIGHT,
             }
         };
-        Ok(sizes.into_iter().map(|sizes| sizes.into_iter().map(&mut lot).collect()).collect())
+        Ok(sizes
+            .into_iter()
+            .map(|sizes| sizes.into_iter().map(&mut lot).collect())
+            .collect())
     }
 }
 
@@ -270,7 +327,8 @@ fn batch_weight(batch_bytes: u64) -> usize {
     (batch_bytes / BYTES_A_WEIGHT).clamp(1, u32::MAX.into()) as usize
 }
 
-/// Of an auction with so many lines. One that fills a batch weighs no more than that, since it cannot be split.
+/// Of an auction with so many lines. One that fills a batch weighs no more than that, since it
+/// cannot be split.
 fn weight(lines: usize, batch_weight: usize, bytes_a_bid: impl Fn(u64) -> u64) -> usize {
     let lines = (AUCTION_WEIGHT + lines) as u64;
     let weight_a_line = (bytes_a_bid(lines) / BYTES_A_WEIGHT).max(1);
@@ -301,11 +359,19 @@ fn plan(weights: &[usize], streams: usize, batch_weight: usize) -> Vec<Vec<usize
         .collect()
 }
 
-impl Lot {
+impl UnresolvedBatch {
     pub fn into_batch(self, window: Window) -> Result<Batch, DiskError> {
         let inputs = &self.sharer.inputs;
-        let counts = |sheet: u32| self.counts.as_ref().is_none_or(|counts| counts[sheet as usize]);
-        let mut batch = Batch { window, auctions: Vec::new(), inputs: vec![Bids::default(); inputs.len()] };
+        let counts = |sheet: u32| {
+            self.counts
+                .as_ref()
+                .is_none_or(|counts| counts[sheet as usize])
+        };
+        let mut batch = Batch {
+            window,
+            auctions: Vec::new(),
+            inputs: vec![Bids::default(); inputs.len()],
+        };
         for (mut auction, lines) in self.auctions.into_iter().zip(self.lines) {
             for bids in &mut batch.inputs {
                 bids.counts.push(0);
@@ -317,10 +383,13 @@ impl Lot {
                     bids.counts[batch.auctions.len()] += 1;
                     bids.senders.push(line.party);
                     bids.slots.push(line.slot);
-                    let (clear, planes) = part.rows[line.content.row..].split_at(form.clear_bytes);
+                    let (clear, planes) =
+                        part.rows[line.content.row..].split_at(form.plaintext_bytes);
                     bids.clear.extend_from_slice(clear);
                     for (number, plane) in bids.sealed.iter_mut().enumerate() {
-                        plane.extend_from_slice(&planes[number * form.sealed_bytes..][..form.sealed_bytes]);
+                        plane.extend_from_slice(
+                            &planes[number * form.ciphertext_bytes..][..form.ciphertext_bytes],
+                        );
                     }
                 });
                 auction.equivocators.extend(equivocators);
@@ -334,9 +403,9 @@ impl Lot {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use bulkhead_mpc_core::Seeds;
     use bulkhead_primitives::{Committee, Digest};
     use bulkhead_protocol::fixtures::*;
-    use bulkhead_sharing::Seeds;
 
     const BATCH_WEIGHT: usize = 1 << 18;
 
@@ -344,13 +413,19 @@ mod tests {
     fn streams_are_balanced_and_batches_bounded() {
         assert_eq!(plan(&[], 2, BATCH_WEIGHT), [[0; 0]; 2]);
         assert_eq!(plan(&[6, 2, 2, 2], 2, BATCH_WEIGHT), [[1], [3]]);
-        assert_eq!(plan(&[BATCH_WEIGHT / 4; 16], 2, BATCH_WEIGHT), [[4, 4], [4, 4]]);
+        assert_eq!(
+            plan(&[BATCH_WEIGHT / 4; 16], 2, BATCH_WEIGHT),
+            [[4, 4], [4, 4]]
+        );
     }
 
     #[test]
     fn a_few_auctions_take_the_first_streams() {
         assert_eq!(plan(&[9], 3, BATCH_WEIGHT), [vec![1], vec![], vec![]]);
-        assert_eq!(plan(&[1000, 1, 1], 4, BATCH_WEIGHT), [vec![1], vec![1], vec![1], vec![]]);
+        assert_eq!(
+            plan(&[1000, 1, 1], 4, BATCH_WEIGHT),
+            [vec![1], vec![1], vec![1], vec![]]
+        );
     }
 
     #[test]
@@ -369,28 +444,54 @@ mod tests {
             header.bids[0].auction = auction;
             CheckedSheet::from_own_disk(sheet(&ledger, header), ledger.roster().genesis())
         };
-        let mut agreed = vec![offer(0, 1, 1), offer(0, 0, 1), offer(0, 1, 2), offer(1, 2, 1), offer(3, 0, 1)];
-        // Amendments enough for several parts, and an equivocation that lies among the oldest of them.
+        let mut agreed = vec![
+            offer(0, 1, 1),
+            offer(0, 0, 1),
+            offer(0, 1, 2),
+            offer(1, 2, 1),
+            offer(3, 0, 1),
+        ];
+        // Amendments enough for several parts, and an equivocation that lies among the oldest of
+        // them.
         agreed.extend((3..40).map(|version| offer(0, version as u32 % 3, version)));
         let mut twin = header(window.shard(0), party(2), 5);
         twin.salt = [1; 16];
-        agreed.push(CheckedSheet::from_own_disk(sheet(&ledger, twin), ledger.roster().genesis()));
+        agreed.push(CheckedSheet::from_own_disk(
+            sheet(&ledger, twin),
+            ledger.roster().genesis(),
+        ));
         let batches = |held: Vec<CheckedSheet>, room_bytes| {
             let seeds = Seeds::dealt(Digest::ZERO, Committee::Seven, 0, 1).remove(0);
             let mut table = Table::new(
                 &ledger.deployments()[0].program.form.inputs,
                 1,
-                Arc::new(PadBook::new(seeds.into(), 0)),
+                Arc::new(PadCache::new(seeds.into(), 0)),
                 room_bytes,
                 Spool::in_memory(),
             );
             for sheet in &held {
-                table.add(KeptSheet::new(sheet.clone(), &Spool::in_memory())).unwrap();
+                table
+                    .add(KeptSheet::new(sheet.clone(), &Spool::in_memory()))
+                    .unwrap();
             }
-            let counted = (0..).zip(&held).filter(|(_, sheet)| agreed.iter().any(|it| it.id() == sheet.id()));
-            let auctions = (0..AUCTIONS).map(|number| Auction { number, ..Auction::default() }).collect();
+            let counted = (0..)
+                .zip(&held)
+                .filter(|(_, sheet)| agreed.iter().any(|it| it.id() == sheet.id()));
+            let auctions = (0..AUCTIONS)
+                .map(|number| Auction {
+                    number,
+                    ..Auction::default()
+                })
+                .collect();
             let lots = table
-                .deal(auctions, counted.map(|(place, _)| place), 2, |_| 2, 1 << 28, |_| 0)
+                .deal(
+                    auctions,
+                    counted.map(|(index, _)| index),
+                    2,
+                    |_| 2,
+                    1 << 28,
+                    |_| 0,
+                )
                 .unwrap()
                 .into_iter()
                 .flatten();
@@ -398,13 +499,20 @@ mod tests {
             for lot in lots {
                 let mut batch = lot.into_batch(window).unwrap();
                 let bids = batch.inputs.remove(0);
-                let equivocators: Vec<_> = batch.auctions.into_iter().map(|it| it.equivocators).collect();
+                let equivocators: Vec<_> = batch
+                    .auctions
+                    .into_iter()
+                    .map(|it| it.equivocators)
+                    .collect();
                 batches.push((bids.counts, bids.senders, bids.sealed, equivocators));
             }
             batches
         };
         let plain = batches(agreed.to_vec(), u64::MAX);
-        assert_eq!((&plain[0].0, &plain[0].1), (&vec![2], &vec![party(0), party(1)]));
+        assert_eq!(
+            (&plain[0].0, &plain[0].1),
+            (&vec![2], &vec![party(0), party(1)])
+        );
         assert_eq!(plain[0].3, [[party(2)]]);
         let strays = (3..20).map(|version| offer(3, 0, version));
         let held: Vec<_> = strays.chain(agreed.iter().rev().cloned()).collect();

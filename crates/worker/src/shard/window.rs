@@ -1,53 +1,58 @@
 //! One shard of one window, from its opening to the archive.
 //!
-//! The `desk` takes sheets until the close and ends with the agreed set, and `clearing` turns that into results,
-//! under the `circuits` that the ledger names. They go to the bidders as soon as our own control node has signed the window's head. Five such signatures publish the
-//! window. A worker that has not got the results by then takes the record from a peer instead (`adoption`). Either way
-//! it stays at its desk, where a laggard can still fetch sheets, until the record is on its own disk.
+//! The `intake_driver` takes sheets until the close and ends with the agreed set, and `clearing`
+//! turns that into results, under the `circuits` that the ledger names. They go to the bidders as
+//! soon as our own control node has signed the window's head. Five such signatures publish the
+//! window. A worker that has not got the results by then takes the record from a peer instead
+//! (`state_sync`). Either way it stays at its intake driver, where a laggard can still fetch
+//! sheets, until the record is on its own disk.
 //!
-//! From the agreed set to the watching bidders, nothing waits for a disk or a timer, nor for a peer once the results
-//! are computed.
+//! From the agreed set to the watching bidders, nothing waits for a disk or a timer, nor for a peer
+//! once the results are computed.
 
 use super::{
-    Post, adoption,
+    ShardServer,
     archive::Announcement,
     attempts::Attempts,
     circuits::{self, CannotCompute},
     clearing::Computed,
-    desk::{self, Handover, Mail},
+    intake_driver::{self, ClearingInput, IntakeEvent},
     record::EncodedRecord,
-    results::Edition,
-    stock,
+    results::ResultIndex,
+    state_sync, stock,
 };
-use crate::{Error, latest::Latest, view::View, wire::Note};
+use crate::{Error, latest::Latest, view::FeedState, wire::Note};
 use bulkhead_host::{DiskError, Task};
-use bulkhead_intake::{Seat, Start};
-use bulkhead_joint::{Computation, Leftovers};
+use bulkhead_intake::{IntakeContext, Start};
+use bulkhead_mpc_net::{Computation, Leftovers};
 use bulkhead_primitives::{Certificate, Signed, Window, codec};
 use bulkhead_protocol::{
     feed::Report,
-    incarnation::Life,
-    ledger::{BACKLOG_ROUNDS, Stand},
-    results::{Attestation, Cleared, Publication},
+    incarnation::Incarnation,
+    ledger::{BACKLOG_ROUNDS, WindowState},
+    results::{Attestation, Publication, ShardResult},
     timing,
 };
 use parking_lot::Mutex;
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
-/// Writing the record waits this long, so as not to compete with the results on their way to the bidders.
+/// Writing the record waits this long, so as not to compete with the results on their way to the
+/// bidders.
 pub const LULL: Duration = Duration::from_millis(300);
 
 /// Where a live window's messages go.
 pub struct Mailbox {
-    /// Whatever a bidder or a peer sends comes with some of its own room, so nobody waits for another's.
-    pub desk: mpsc::UnboundedSender<Mail>,
-    pub handover: Latest<Handover>,
+    /// Whatever a bidder or a peer sends comes with some of its own room, so nobody waits for
+    /// another's.
+    pub intake_driver: mpsc::UnboundedSender<IntakeEvent>,
+    pub handover: Latest<ClearingInput>,
     /// Under the latest circuits, once we have the window's seeds.
     pub computation: Mutex<Option<Arc<Computation>>>,
     /// Why there is none, if that will not change by itself.
     pub stall: Mutex<Option<CannotCompute>>,
-    /// The unused products of the window before, if that ended before we knew whether to go on from it.
+    /// The unused products of the window before, if that ended before we knew whether to go on from
+    /// it.
     pub leftovers: Mutex<Option<Leftovers>>,
     pub votes: Latest<Votes>,
     pub attestation: Latest<Option<Attestation>>,
@@ -71,19 +76,24 @@ pub struct Progress {
 
 /// Votes that have not been looked at yet: the latest from each operator.
 #[derive(Default)]
-pub struct Votes(Vec<Signed<Cleared>>);
+pub struct Votes(Vec<Signed<ShardResult>>);
 
 impl Votes {
-    pub fn push_from(&mut self, vote: Signed<Cleared>) {
+    pub fn push_from(&mut self, vote: Signed<ShardResult>) {
         self.0.retain(|other| other.signer != vote.signer);
         self.0.push(vote);
     }
 }
 
-pub fn open(post: &Arc<Post>, window: Window, life: Life, start: Start) -> Task {
-    let (desk, mail) = mpsc::unbounded_channel();
+pub fn open(
+    server: &Arc<ShardServer>,
+    window: Window,
+    incarnation: Incarnation,
+    start: Start,
+) -> Task {
+    let (intake_driver, events) = mpsc::unbounded_channel();
     let mailbox = Arc::new(Mailbox {
-        desk,
+        intake_driver,
         handover: Latest::default(),
         computation: Mutex::default(),
         stall: Mutex::default(),
@@ -91,31 +101,57 @@ pub fn open(post: &Arc<Post>, window: Window, life: Life, start: Start) -> Task 
         votes: Latest::default(),
         attestation: Latest::default(),
         publication: Latest::default(),
-        progress: Latest::new(Progress { recovered: start == Start::Fresh, ..Progress::default() }),
+        progress: Latest::new(Progress {
+            recovered: start == Start::Fresh,
+            ..Progress::default()
+        }),
     });
-    post.live.update(|live| live.insert(window, mailbox.clone()));
-    let live = Live { post: post.clone(), window, mailbox };
-    post.worker.spawn_vital(live.see_through(life, start, mail))
+    server
+        .live
+        .update(|live| live.insert(window, mailbox.clone()));
+    let live = WindowTask {
+        server: server.clone(),
+        window,
+        mailbox,
+    };
+    server
+        .worker
+        .spawn_vital(live.see_through(incarnation, start, events))
 }
 
 #[derive(Clone)]
-pub struct Live {
-    pub post: Arc<Post>,
+pub struct WindowTask {
+    pub server: Arc<ShardServer>,
     pub window: Window,
     pub mailbox: Arc<Mailbox>,
 }
 
-impl Live {
+impl WindowTask {
     async fn see_through(
         self,
-        life: Life,
+        incarnation: Incarnation,
         start: Start,
-        mail: mpsc::UnboundedReceiver<Mail>,
+        events: mpsc::UnboundedReceiver<IntakeEvent>,
     ) -> Result<(), Error> {
-        let (post, worker, shard) = (&self.post, &self.post.worker, self.post.shard(self.window));
-        let journal = desk::open_journal(worker, shard).await?;
-        let seat = Seat { shard, me: worker.me, key: worker.key.clone(), life };
-        let desk = worker.spawn_vital(desk::run(self.clone(), seat, start, journal, mail));
+        let (server, worker, shard) = (
+            &self.server,
+            &self.server.worker,
+            self.server.shard(self.window),
+        );
+        let journal = intake_driver::open_journal(worker, shard).await?;
+        let seat = IntakeContext {
+            shard,
+            me: worker.me,
+            key: worker.key.clone(),
+            incarnation,
+        };
+        let intake_driver = worker.spawn_vital(intake_driver::run(
+            self.clone(),
+            seat,
+            start,
+            journal,
+            events,
+        ));
         let _closing = worker.host.spawn(self.clone().close_in_time());
 
         let mut attempts = Attempts::open(&self, start).await?;
@@ -126,76 +162,121 @@ impl Live {
             record = self.publish(computed) => record?,
             record = self.adopt() => record,
         };
-        post.archive.store(record).await?;
+        server.archive.store(record).await?;
         attempts.forget().await?;
-        self.mailbox.progress.update(|progress| progress.recovered = true);
-        self.mailbox.desk.send(Mail::Finish).ok();
-        desk.await;
+        self.mailbox
+            .progress
+            .update(|progress| progress.recovered = true);
+        self.mailbox.intake_driver.send(IntakeEvent::Finish).ok();
+        intake_driver.await;
         stock::park_leftovers(&self);
-        post.live.update(|live| live.remove(&self.window));
+        server.live.update(|live| live.remove(&self.window));
         Ok(())
     }
 
     async fn close_in_time(self) {
-        let (post, window) = (&self.post, self.window);
-        let ordered = post.worker.view.until(|view| view.closed.get(&window.deployment) >= Some(&window));
+        let (server, window) = (&self.server, self.window);
+        let ordered = server
+            .worker
+            .view
+            .until(|view| view.closed.get(&window.deployment) >= Some(&window));
         tokio::select! {
             biased;
             () = ordered => {}
             never = self.follow_clock() => match never {},
         }
         self.backlog_is_short().await;
-        self.mailbox.desk.send(Mail::Close).ok();
+        self.mailbox.intake_driver.send(IntakeEvent::Close).ok();
     }
 
-    /// Wakes the desk when the close comes, and again whenever the log has moved it. The intake then decides.
+    /// Wakes the intake driver when the close comes, and again whenever the log has moved it. The
+    /// intake then decides.
     async fn follow_clock(&self) -> Infallible {
-        let (post, worker) = (&self.post, &self.post.worker);
-        // A later stage's bids answer the results of the one before, however late those are. A worker that restarts
-        // waits here again. So the wait is no longer than a rush, or a restart before the rush would put off the close.
-        if let Some(previous) = post.previous(self.window).filter(|_| self.window.stage > 0) {
-            post.archive.published(previous).await;
-            worker.host.sleep(worker.view().deployment(post.deployment).schedule.least_time()).await;
+        let (server, worker) = (&self.server, &self.server.worker);
+        // A later stage's bids answer the results of the one before, however late those are. A
+        // worker that restarts waits here again. So the wait is no longer than a rush, or a restart
+        // before the rush would put off the close.
+        if let Some(previous) = server
+            .previous(self.window)
+            .filter(|_| self.window.stage > 0)
+        {
+            server.archive.published(previous).await;
+            worker
+                .host
+                .sleep(
+                    worker
+                        .view()
+                        .deployment(server.deployment)
+                        .schedule
+                        .least_time(),
+                )
+                .await;
         }
         loop {
-            let close = worker.view().deployment(post.deployment).close_of(post.shard(self.window));
-            let changed = worker
-                .view
-                .until(|view| view.deployment(post.deployment).close_of(post.shard(self.window)) != close);
-            let wake_desk = async {
+            let close = worker
+                .view()
+                .deployment(server.deployment)
+                .close_of(server.shard(self.window));
+            let changed = worker.view.until(|view| {
+                view.deployment(server.deployment)
+                    .close_of(server.shard(self.window))
+                    != close
+            });
+            let wake_intake_driver = async {
                 worker.host.sleep_until_wall_clock(close).await;
                 self.backlog_is_short().await;
-                self.mailbox.desk.send(Mail::Due).ok();
+                self.mailbox.intake_driver.send(IntakeEvent::Due).ok();
                 pending().await
             };
             tokio::select! {
                 biased;
                 () = changed => {}
-                () = wake_desk => {}
+                () = wake_intake_driver => {}
             }
         }
     }
 
     async fn backlog_is_short(&self) {
         let is_recent = |oldest: &Window| oldest.round + BACKLOG_ROUNDS > self.window.round;
-        self.post.live.until(|live| live.keys().next().is_none_or(is_recent)).await;
+        self.server
+            .live
+            .until(|live| live.keys().next().is_none_or(is_recent))
+            .await;
     }
 
     /// Never returns if our results are not the published ones.
-    async fn publish(&self, computed: oneshot::Receiver<Computed>) -> Result<EncodedRecord, DiskError> {
-        let (post, host) = (&self.post, &self.post.worker.host);
-        let Ok(computed) = computed.await else { return pending().await };
+    async fn publish(
+        &self,
+        computed: oneshot::Receiver<Computed>,
+    ) -> Result<EncodedRecord, DiskError> {
+        let (server, host) = (&self.server, &self.server.worker.host);
+        let Ok(computed) = computed.await else {
+            return pending().await;
+        };
         self.count(&computed);
-        let Computed { agreed, results, cleared, bidders, continuation, .. } = computed;
+        let Computed {
+            agreed,
+            results,
+            cleared,
+            bidders,
+            continuation,
+            ..
+        } = computed;
         let _reporting = host.spawn(self.clone().report_computed(cleared.clone()));
         let _certifying = host.spawn(self.clone().certify(cleared.clone()));
-        let edition = Arc::new(Edition::new(post, results.clone(), bidders.await?));
+        let result_index = Arc::new(ResultIndex::new(server, results.clone(), bidders.await?));
 
         let announce_early = async {
             let is_ours = |attestation: &Attestation| attestation.cleared == cleared;
-            let attestation = self.mailbox.attestation.find(|known| known.clone().filter(is_ours)).await;
+            let attestation = self
+                .mailbox
+                .attestation
+                .find(|known| known.clone().filter(is_ours))
+                .await;
             tracing::debug!(shard = %cleared.shard, "attested");
-            post.archive.announce_early(edition.clone(), attestation);
+            server
+                .archive
+                .announce_early(result_index.clone(), attestation);
             pending().await
         };
         let publication = tokio::select! {
@@ -208,31 +289,43 @@ impl Live {
             return pending().await;
         }
         tracing::debug!(shard = %cleared.shard, "published");
-        post.archive.announce(Arc::new(Announcement { edition, publication: publication.clone() }));
-        self.mailbox.progress.update(|progress| progress.announced = true);
+        server.archive.announce(Arc::new(Announcement {
+            result_index,
+            publication: publication.clone(),
+        }));
+        self.mailbox
+            .progress
+            .update(|progress| progress.announced = true);
         // Only now, so that the log is not busy with it while the control nodes sign the head.
         if let Some(continuation) = continuation {
-            *post.stock_vote.lock() = Some(host.spawn(stock::vote(post.worker.clone(), continuation)));
+            *server.stock_vote.lock() =
+                Some(host.spawn(stock::vote(server.worker.clone(), continuation)));
         }
         host.sleep(LULL).await;
-        let spool = post.worker.spool();
-        host.compute(move || EncodedRecord::of(&publication, &agreed, &results, spool)).await
+        let spool = server.worker.spool();
+        host.compute(move || EncodedRecord::of(&publication, &agreed, &results, spool))
+            .await
     }
 
     fn count(&self, computed: &Computed) {
-        let worker = &self.post.worker;
+        let worker = &self.server.worker;
         {
             let mut counters = worker.counters.lock();
             counters.shards_computed += 1;
             counters.bids_cleared += computed.bids;
             counters.and_gates += computed.cost.and_gates;
         }
-        worker.costs.lock().entry((self.post.deployment, self.post.index)).or_default().add(computed.cost);
+        worker
+            .costs
+            .lock()
+            .entry((self.server.deployment, self.server.index))
+            .or_default()
+            .add(computed.cost);
         worker.report_computing();
     }
 
-    async fn report_computed(self, cleared: Cleared) {
-        let worker = &self.post.worker;
+    async fn report_computed(self, cleared: ShardResult) {
+        let worker = &self.server.worker;
         let report = Report::Computed(cleared);
         while self.mailbox.publication.read(Option::is_none) {
             worker.report(&report);
@@ -240,16 +333,18 @@ impl Live {
         }
     }
 
-    /// Votes until there is a certificate, and then presses it on the control node. With that, an operator whose own
-    /// worker for this shard is down can still sign the head.
-    async fn certify(self, cleared: Cleared) {
-        let (post, worker) = (&self.post, &self.post.worker);
+    /// Votes until there is a certificate, and then presses it on the control node. With that, an
+    /// operator whose own worker for this shard is down can still sign the head.
+    async fn certify(self, cleared: ShardResult) {
+        let (server, worker) = (&self.server, &self.server.worker);
         let mut votes = vec![worker.sign(cleared.clone())];
         let own = codec::encode(&Note::Vote(votes[0].clone()));
         let certificate = loop {
-            post.counterparts.broadcast(own.clone());
-            if let Some(certificate) =
-                worker.host.timeout(timing::RETRY, self.gather(&cleared, &mut votes)).await
+            server.counterparts.broadcast(own.clone());
+            if let Some(certificate) = worker
+                .host
+                .timeout(timing::RETRY, self.gather(&cleared, &mut votes))
+                .await
             {
                 break Report::Cleared(certificate);
             }
@@ -258,15 +353,23 @@ impl Live {
         while self.mailbox.publication.read(Option::is_none) {
             worker.report(&certificate);
             worker.host.sleep(timing::RETRY).await;
-            post.counterparts.broadcast(own.clone());
+            server.counterparts.broadcast(own.clone());
         }
     }
 
-    async fn gather(&self, cleared: &Cleared, votes: &mut Vec<Signed<Cleared>>) -> Certificate<Cleared> {
-        let roster = &self.post.worker.roster;
+    async fn gather(
+        &self,
+        cleared: &ShardResult,
+        votes: &mut Vec<Signed<ShardResult>>,
+    ) -> Certificate<ShardResult> {
+        let roster = &self.server.worker.roster;
         loop {
             self.mailbox.votes.until(|votes| !votes.0.is_empty()).await;
-            for vote in self.mailbox.votes.update(|votes| std::mem::take(&mut votes.0)) {
+            for vote in self
+                .mailbox
+                .votes
+                .update(|votes| std::mem::take(&mut votes.0))
+            {
                 let is_new = votes.iter().all(|counted| counted.signer != vote.signer);
                 if is_new && vote.statement == *cleared && vote.verify(roster) {
                     votes.push(vote);
@@ -284,21 +387,26 @@ impl Live {
 
     /// Never returns once our own results are announced.
     async fn adopt(&self) -> EncodedRecord {
-        let (post, worker) = (&self.post, &self.post.worker);
-        let is_open = |view: &Arc<View>| view.deployment(post.deployment).stand(self.window) == Stand::Open;
+        let (server, worker) = (&self.server, &self.server.worker);
+        let is_open = |view: &Arc<FeedState>| {
+            view.deployment(server.deployment).stand(self.window) == WindowState::Open
+        };
         // The control node tells us unasked, unless the window was published while we were away.
         if worker.view.read(is_open) {
             worker.view.until(|view| !is_open(view)).await;
             worker.host.timeout(timing::RETRY, self.publication()).await;
         }
         while self.mailbox.publication.read(Option::is_none) {
-            worker.report(&Report::WantPublished { from: self.window, index: post.index });
+            worker.report(&Report::WantPublished {
+                from: self.window,
+                index: server.index,
+            });
             worker.host.timeout(timing::RETRY, self.publication()).await;
         }
         tokio::select! {
             biased;
             () = self.mailbox.progress.until(|progress| progress.announced) => pending().await,
-            record = async { worker.host.sleep(timing::HEDGE).await; adoption::adopt(post, self.window).await } => record,
+            record = async { worker.host.sleep(timing::HEDGE).await; state_sync::adopt(server, self.window).await } => record,
         }
     }
 }

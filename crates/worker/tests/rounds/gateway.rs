@@ -14,7 +14,10 @@ use bulkhead_protocol::{
 use bytes::Bytes;
 use std::time::Duration;
 
-const CARRIER: Party = Party { number: 77, role: 0 };
+const CARRIER: Party = Party {
+    number: 77,
+    role: 0,
+};
 
 pub struct Caller<'a> {
     pub party: Party,
@@ -27,12 +30,30 @@ impl<'a> Caller<'a> {
     async fn connect(site: &'a Site, operator: usize, key: &SecretKey) -> (Self, Reply) {
         let (contact, limits) = (
             &site.cluster.operators[operator],
-            Limits { kind: LinkKind::Bidder, frame_bytes: 1 << 24, queue_bytes: 1 << 24 },
+            Limits {
+                kind: LinkKind::Bidder,
+                frame_bytes: 1 << 24,
+                queue_bytes: 1 << 24,
+            },
         );
-        let link = site.world.host().connect(&contact.gateways[0], key, &contact.key, limits).await.unwrap();
-        let mut caller =
-            Self { party: CARRIER, site, genesis: site.admin.genesis().await.statement.id(), link };
-        let reply = caller.ask(Request::Hello { deployment: "rule".into() }).await.unwrap();
+        let link = site
+            .world
+            .host()
+            .connect(&contact.gateways[0], key, &contact.key, limits)
+            .await
+            .unwrap();
+        let mut caller = Self {
+            party: CARRIER,
+            site,
+            genesis: site.admin.genesis().await.statement.id(),
+            link,
+        };
+        let reply = caller
+            .ask(Request::Hello {
+                deployment: "rule".into(),
+            })
+            .await
+            .unwrap();
         (caller, reply)
     }
 
@@ -47,10 +68,19 @@ impl<'a> Caller<'a> {
         let bidder = |&party| Bidder {
             party,
             key: bidder_key(party).public().clone(),
-            quota: Quota { sheets, ..Quota::UNLIMITED },
+            quota: Quota {
+                sheets,
+                ..Quota::UNLIMITED
+            },
         };
         let bidders = parties.iter().map(bidder).collect();
-        site.admin.change(Change::Admit { deployment: 0, bidders }).await.unwrap();
+        site.admin
+            .change(Change::Admit {
+                deployment: 0,
+                bidders,
+            })
+            .await
+            .unwrap();
         site.world.sleep(Duration::from_millis(100)).await;
     }
 
@@ -68,7 +98,9 @@ impl<'a> Caller<'a> {
     async fn reply(&mut self) -> Option<Reply> {
         let host = self.site.world.host();
         loop {
-            let frame = host.timeout(Duration::from_millis(500), self.link.receiver.recv()).await??;
+            let frame = host
+                .timeout(Duration::from_millis(500), self.link.receiver.recv())
+                .await??;
             match codec::decode(&frame).unwrap() {
                 Reply::Calendar(_) => {}
                 reply => return Some(reply),
@@ -79,14 +111,25 @@ impl<'a> Caller<'a> {
     /// The withdrawal of an offer that was never made, which changes no result.
     pub fn sheet(&self, auction: u32, version: u64) -> Sheet {
         let program = &self.site.program;
-        let input = program.form.inputs.iter().position(|input| input.slots > 1).unwrap() as u8;
+        let input = program
+            .form
+            .inputs
+            .iter()
+            .position(|input| input.slots > 1)
+            .unwrap() as u8;
         let header = Header {
             program: program.hash,
             epoch: 0,
             shard: Window::first(0).shard(program.shard_of(auction)),
             party: self.party,
             salt: [0; 16],
-            bids: vec![Bid { auction, input, slot: 0, version, withdrawn: true }],
+            bids: vec![Bid {
+                auction,
+                input,
+                slot: 0,
+                version,
+                withdrawn: true,
+            }],
             clear: Bytes::new(),
         };
         Sheet::sign(header, Bytes::new(), &self.genesis, &bidder_key(self.party))
@@ -103,7 +146,11 @@ impl<'a> Caller<'a> {
 
 #[test]
 fn a_stranger_learns_nothing() {
-    Trial { rounds: 1, ..Trial::default() }.run(20, async |site| {
+    Trial {
+        rounds: 1,
+        ..Trial::default()
+    }
+    .run(20, async |site| {
         site.at(0, -3000).await;
         let (mut stranger, greeting) = Caller::connect(site, 0, &bidder_key(CARRIER)).await;
         assert!(greeting == Reply::Unknown);
@@ -113,7 +160,13 @@ fn a_stranger_learns_nothing() {
 
 #[test]
 fn each_bad_sheet_gets_its_reason_from_whichever_sibling_serves_it() {
-    Trial { rounds: 1, workers: 2, shards: 2, ..Trial::default() }.run(21, async |site| {
+    Trial {
+        rounds: 1,
+        workers: 2,
+        shards: 2,
+        ..Trial::default()
+    }
+    .run(21, async |site| {
         let mut caller = Caller::admitted(site).await.remove(3);
         for auction in [0, 1] {
             let mut forged = caller.sheet(auction, 9);
@@ -130,22 +183,35 @@ fn each_bad_sheet_gets_its_reason_from_whichever_sibling_serves_it() {
             for version in 1..=3 {
                 assert!(caller.submit(caller.sheet(auction, version)).await.is_ok());
             }
-            assert_eq!(caller.submit(caller.sheet(auction, 4)).await, Err(Refusal::OverSheetQuota(3)));
+            assert_eq!(
+                caller.submit(caller.sheet(auction, 4)).await,
+                Err(Refusal::OverSheetQuota(3))
+            );
         }
     });
 }
 
 #[test]
 fn a_sheet_gets_the_same_verdict_long_after_and_from_an_operator_that_never_saw_it() {
-    Trial { rounds: 7, ..Trial::default() }.run(22, async |site| {
+    Trial {
+        rounds: 7,
+        ..Trial::default()
+    }
+    .run(22, async |site| {
         let mut callers = Caller::admitted(site).await;
         for caller in &mut callers[..5] {
-            assert!(matches!(caller.submit(caller.sheet(0, 1)).await, Ok(Basis::Book { .. })));
+            assert!(matches!(
+                caller.submit(caller.sheet(0, 1)).await,
+                Ok(Basis::Book { .. })
+            ));
         }
         let caller = &mut callers[6];
         for (window, millis) in [(0, 5), (0, 2000), (6, 0)] {
             site.at(window, millis).await;
-            assert_eq!(caller.submit(caller.sheet(0, 1)).await, Ok(Basis::AgreedSet));
+            assert_eq!(
+                caller.submit(caller.sheet(0, 1)).await,
+                Ok(Basis::AgreedSet)
+            );
             assert_eq!(caller.submit(caller.sheet(0, 2)).await, Err(Refusal::Late));
         }
     });
@@ -153,14 +219,21 @@ fn a_sheet_gets_the_same_verdict_long_after_and_from_an_operator_that_never_saw_
 
 #[test]
 fn a_forger_is_slowed_to_a_trickle_and_nobody_else_is() {
-    let findings = Trial { rounds: 1, ..Trial::default() }.run(23, async |site| {
+    let findings = Trial {
+        rounds: 1,
+        ..Trial::default()
+    }
+    .run(23, async |site| {
         let mut callers = Caller::admitted(site).await;
         let flood = async |caller: &mut Caller| {
             let (mut forged, mut refusals) = (caller.sheet(0, 1), 0);
             forged.signature.0[0] ^= 1;
             let end = site.world.now() + Duration::from_secs(2);
             while site.world.now() < end {
-                assert_eq!(caller.submit(forged.clone()).await, Err(Refusal::BadSignature));
+                assert_eq!(
+                    caller.submit(forged.clone()).await,
+                    Err(Refusal::BadSignature)
+                );
                 refusals += 1;
             }
             assert!(refusals < 60, "{refusals} forgeries were checked");

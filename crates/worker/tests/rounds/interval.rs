@@ -1,4 +1,5 @@
-//! Sheets share a commit far from the close, and wait for nothing near it. Times are the simulator's.
+//! Sheets share a commit far from the close, and wait for nothing near it. Times are the
+//! simulator's.
 
 use crate::{
     gateway::Caller,
@@ -17,29 +18,42 @@ const CROWD: u32 = 20;
 const CALM_MS: i64 = -36_000;
 
 fn long_round() -> Trial {
-    Trial { rounds: 1, period: Duration::from_secs(40), ..Trial::default() }
+    Trial {
+        rounds: 1,
+        period: Duration::from_secs(40),
+        ..Trial::default()
+    }
 }
 
 /// For each of so many new carriers, its links to the first so many operators.
 async fn crowd(site: &Site, carriers: u32, operators: usize) -> Vec<Vec<Caller<'_>>> {
     site.at(0, -39_000).await;
-    let parties: Vec<_> = (100..100 + carriers).map(|number| Party { number, role: 0 }).collect();
+    let parties: Vec<_> = (100..100 + carriers)
+        .map(|number| Party { number, role: 0 })
+        .collect();
     Caller::admit(site, &parties, 1 << 20).await;
     let mut crowd = Vec::new();
     for party in parties {
-        crowd.push(join_all((0..operators).map(|operator| Caller::of(site, operator, party))).await);
+        crowd
+            .push(join_all((0..operators).map(|operator| Caller::of(site, operator, party))).await);
     }
     crowd
 }
 
-/// Each carrier sends one sheet to each of its operators, 10 ms after the carrier before. Returns how many
-/// signatures the receipts took, and the longest wait.
+/// Each carrier sends one sheet to each of its operators, 10 ms after the carrier before. Returns
+/// how many signatures the receipts took, and the longest wait.
 async fn trickle(site: &Site, crowd: &mut [Vec<Caller<'_>>], version: u64) -> (usize, Duration) {
     let submit = async |turn: usize, caller: &mut Caller<'_>| {
-        site.world.sleep(Duration::from_millis(10 * turn as u64)).await;
+        site.world
+            .sleep(Duration::from_millis(10 * turn as u64))
+            .await;
         let sent: Time = site.world.now();
-        let reply = caller.ask(Request::Submit(vec![caller.sheet(0, version)])).await;
-        let Some(Reply::Receipt(receipt)) = reply else { panic!("a sheet got no receipt") };
+        let reply = caller
+            .ask(Request::Submit(vec![caller.sheet(0, version)]))
+            .await;
+        let Some(Reply::Receipt(receipt)) = reply else {
+            panic!("a sheet got no receipt")
+        };
         (receipt.promise.signature.0, site.world.now().since(sent))
     };
     let mut submissions = Vec::new();
@@ -51,7 +65,11 @@ async fn trickle(site: &Site, crowd: &mut [Vec<Caller<'_>>], version: u64) -> (u
     let receipts = join_all(submissions).await;
     let signatures: BTreeSet<_> = receipts.iter().map(|(signature, _)| signature).collect();
     let longest = receipts.iter().map(|(_, wait)| *wait).max().unwrap();
-    println!("{} sheets, {} signatures, longest wait {longest:?}", receipts.len(), signatures.len());
+    println!(
+        "{} sheets, {} signatures, longest wait {longest:?}",
+        receipts.len(),
+        signatures.len()
+    );
     (signatures.len(), longest)
 }
 
@@ -85,7 +103,10 @@ fn a_lone_bidder_and_a_heavy_load_do_not_wait() {
         let start = site.world.now();
         let busy = &mut crowd[1][0];
         let sheets: Vec<Sheet> = (1..=200).map(|version| busy.sheet(0, version)).collect();
-        assert!(matches!(busy.ask(Request::Submit(sheets)).await, Some(Reply::Receipt(_))));
+        assert!(matches!(
+            busy.ask(Request::Submit(sheets)).await,
+            Some(Reply::Receipt(_))
+        ));
         assert!(site.world.now().since(start) < Duration::from_millis(100));
     });
 }
@@ -105,9 +126,15 @@ fn a_sheet_that_waits_for_the_interval_is_not_fetched_from_a_peer() {
         let before = fetches();
         assert!(before > 0, "sheets that never came are fetched");
 
-        // Operator 0's interval begins just before the others' end, so their books run far ahead of its own.
+        // Operator 0's interval begins just before the others' end, so their books run far ahead of
+        // its own.
         let (late, early) = crowd.last_mut().unwrap().split_first_mut().unwrap();
-        join_all(early.iter_mut().map(async |caller| caller.submit(caller.sheet(0, 9)).await.unwrap())).await;
+        join_all(
+            early
+                .iter_mut()
+                .map(async |caller| caller.submit(caller.sheet(0, 9)).await.unwrap()),
+        )
+        .await;
         site.world.sleep(Duration::from_millis(230)).await;
         late.submit(late.sheet(0, 9)).await.unwrap();
         trickle(site, &mut crowd, 10).await;
@@ -129,7 +156,10 @@ fn a_receipt_from_an_interval_survives_a_power_cut_everywhere() {
         site.at(0, 1000).await;
         for callers in &crowd {
             let mut caller = Caller::of(site, 6, callers[0].party).await;
-            assert_eq!(caller.submit(caller.sheet(0, 1)).await, Ok(Basis::AgreedSet));
+            assert_eq!(
+                caller.submit(caller.sheet(0, 1)).await,
+                Ok(Basis::AgreedSet)
+            );
         }
     });
 }

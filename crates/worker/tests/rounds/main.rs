@@ -1,7 +1,8 @@
-//! Whole rounds in the simulator, with real control nodes and clients, while things happen to the workers.
+//! Whole rounds in the simulator, with real control nodes and clients, while things happen to the
+//! workers.
 //!
-//! Every trial checks that the clients' results are the central program's on the saved bids, and that the public
-//! record passes its audit.
+//! Every trial checks that the clients' results are the central program's on the saved bids, and
+//! that the public record passes its audit.
 
 #![allow(clippy::unwrap_used)]
 

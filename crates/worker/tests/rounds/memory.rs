@@ -12,21 +12,40 @@ fn count(site: &Site, path: &str) -> u64 {
     site.world.paths().get(path).copied().unwrap_or(0)
 }
 
-/// Deploys the rule under another name, and waits until its first round, which has no auctions, is published.
+/// Deploys the rule under another name, and waits until its first round, which has no auctions, is
+/// published.
 pub async fn another_deployment_goes_on(site: &Site) {
-    let program = Box::new(Program { name: "other".into(), ..site.program.clone() });
-    site.admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await.unwrap();
+    let program = Box::new(Program {
+        name: "other".into(),
+        ..site.program.clone()
+    });
+    site.admin
+        .change(Change::Deploy {
+            program,
+            schedule: Schedule::BY_HAND,
+        })
+        .await
+        .unwrap();
     site.admin.close(Window::first(1)).await;
     let is_published = |status: &Status| status.deployments.get(1)?.published;
     site.admin.until(5, is_published).await;
     let statuses = site.admin.statuses(Duration::from_millis(100)).await;
-    assert!(statuses.values().all(|status| status.deployments[0].published.is_none()));
+    assert!(
+        statuses
+            .values()
+            .all(|status| status.deployments[0].published.is_none())
+    );
 }
 
-/// Room for the bids, but not for a second batch. The other operators run all their batches at once.
+/// Room for the bids, but not for a second batch. The other operators run all their batches at
+/// once.
 #[test]
 fn workers_with_little_memory_get_the_same_results() {
-    let findings = Trial { rounds: 2, ..Trial::default() }.run(40, async |site| {
+    let findings = Trial {
+        rounds: 2,
+        ..Trial::default()
+    }
+    .run(40, async |site| {
         site.at(0, -3900).await;
         site.kill(6);
         site.kill(5);
@@ -40,7 +59,11 @@ fn workers_with_little_memory_get_the_same_results() {
 
 #[test]
 fn a_window_that_needs_more_memory_waits_until_it_is_added() {
-    let findings = Trial { rounds: 1, ..Trial::default() }.run(41, async |site| {
+    let findings = Trial {
+        rounds: 1,
+        ..Trial::default()
+    }
+    .run(41, async |site| {
         site.at(0, -100).await;
         for operator in 0..7 {
             site.worker(operator, 0).crash();
@@ -60,7 +83,11 @@ fn a_window_that_needs_more_memory_waits_until_it_is_added() {
 /// The workers have too little memory to finish, and are killed as if they had tried all the same.
 #[test]
 fn a_worker_that_dies_at_every_attempt_pauses_until_it_has_more_memory() {
-    let findings = Trial { rounds: 1, ..Trial::default() }.run(42, async |site| {
+    let findings = Trial {
+        rounds: 1,
+        ..Trial::default()
+    }
+    .run(42, async |site| {
         site.at(0, -100).await;
         let mut restarts = 0;
         let mut attempts_seen = None;
@@ -76,7 +103,10 @@ fn a_worker_that_dies_at_every_attempt_pauses_until_it_has_more_memory() {
             }
             site.world.sleep(Duration::from_secs(1)).await;
         }
-        assert!((5..=7).contains(&restarts), "{restarts} restarts in a minute");
+        assert!(
+            (5..=7).contains(&restarts),
+            "{restarts} restarts in a minute"
+        );
 
         another_deployment_goes_on(site).await;
 
@@ -91,12 +121,20 @@ fn a_worker_that_dies_at_every_attempt_pauses_until_it_has_more_memory() {
     assert!(findings.count("clearing-frugally") > 0 && findings.saved > 0.9);
 }
 
-/// Every sheet, record, product and vector goes through a scratch file: when it is taken, when a journal is replayed,
-/// when a peer recovers or lags, and when a record is adopted.
+/// Every sheet, record, product and vector goes through a scratch file: when it is taken, when a
+/// journal is replayed, when a peer recovers or lags, and when a record is adopted.
 #[test]
 fn workers_that_keep_everything_on_disk_recover_and_get_the_same_results() {
-    let policy = bulkhead_protocol::operator::Policy { memory_mib: 1, ..Default::default() };
-    let findings = Trial { rounds: 4, policy, ..Trial::default() }.run(43, async |site| {
+    let policy = bulkhead_protocol::operator::Policy {
+        memory_mib: 1,
+        ..Default::default()
+    };
+    let findings = Trial {
+        rounds: 4,
+        policy,
+        ..Trial::default()
+    }
+    .run(43, async |site| {
         site.kill(6);
         site.at(0, -1500).await;
         site.worker(1, 0).crash();

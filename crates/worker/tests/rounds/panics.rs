@@ -11,12 +11,16 @@ use tracing::{Event, Metadata, Subscriber, span};
 
 const MENDED: Digest = Digest([7; 32]);
 
-/// The product has no switch that makes it fail. So this panics from within the stream's task, when that logs a batch.
+/// The product has no switch that makes it fail. So this panics from within the stream's task, when
+/// that logs a batch.
 struct PanicOnBatch;
 
 impl Subscriber for PanicOnBatch {
     fn event(&self, event: &Event) {
-        assert!(!format!("{event:?}").contains("formed a batch"), "a gate has no inputs");
+        assert!(
+            !format!("{event:?}").contains("formed a batch"),
+            "a gate has no inputs"
+        );
     }
 
     fn enabled(&self, metadata: &Metadata) -> bool {
@@ -35,12 +39,19 @@ impl Subscriber for PanicOnBatch {
 
 async fn sheets_taken(site: &Site) -> u64 {
     let statuses = site.admin.statuses(Duration::from_millis(100)).await;
-    statuses.values().map(|status| status.workers[0].counters.sheets_taken).sum()
+    statuses
+        .values()
+        .map(|status| status.workers[0].counters.sheets_taken)
+        .sum()
 }
 
 #[test]
 fn a_panic_stops_only_its_own_deployment_until_that_moves_to_a_mended_release() {
-    let findings = Trial { rounds: 2, ..Trial::default() }.run(43, async |site| {
+    let findings = Trial {
+        rounds: 2,
+        ..Trial::default()
+    }
+    .run(43, async |site| {
         let bug = tracing::subscriber::set_default(PanicOnBatch);
         site.at(0, 0).await;
         let says_why = |status: &Status| {
@@ -62,10 +73,18 @@ fn a_panic_stops_only_its_own_deployment_until_that_moves_to_a_mended_release() 
         }
         let first = site.program.first_circuits;
         let circuits = first.next(MENDED, first.network);
-        site.admin.change(Change::MoveCircuits { deployment: 0, circuits }).await.unwrap();
+        site.admin
+            .change(Change::MoveCircuits {
+                deployment: 0,
+                circuits,
+            })
+            .await
+            .unwrap();
         let is_cleared = |status: &Status| {
             let stalls = &status.workers[0].computing.stalls;
-            let is_stalled = stalls.iter().any(|stall| stall.shard.window.deployment == 0);
+            let is_stalled = stalls
+                .iter()
+                .any(|stall| stall.shard.window.deployment == 0);
             (!is_stalled && status.deployments[0].published.is_some()).then_some(())
         };
         site.admin.until(7, is_cleared).await;
@@ -73,10 +92,15 @@ fn a_panic_stops_only_its_own_deployment_until_that_moves_to_a_mended_release() 
     assert!(findings.saved > 0.9);
 }
 
-/// The forecast of the pool runs the engine before the close. If that overflowed the stack, no bid could be taken.
+/// The forecast of the pool runs the engine before the close. If that overflowed the stack, no bid
+/// could be taken.
 #[test]
 fn a_worker_that_keeps_dying_in_an_open_window_stops_forecasting_it() {
-    let trial = Trial { rounds: 1, period: Duration::from_secs(20), ..Trial::default() };
+    let trial = Trial {
+        rounds: 1,
+        period: Duration::from_secs(20),
+        ..Trial::default()
+    };
     let findings = trial.run(44, async |site| {
         for restart in 0..4 {
             site.at(0, -18_000 + 2_000 * restart).await;

@@ -1,15 +1,24 @@
 use crate::trial::{Site, Trial};
 use bulkhead_primitives::codec;
 use bulkhead_protocol::{operator::Policy, record::Record};
-use bulkhead_simulator::Weather;
+use bulkhead_simulator::LinkConditions;
 use std::time::Duration;
 
-/// Two stages, with a secret that passes from the first to the second and one that lasts from round to round.
+/// Two stages, with a secret that passes from the first to the second and one that lasts from round
+/// to round.
 const STAGES_AND_STATE: &str = include_str!("running_total.bh");
 
 #[test]
 fn siblings_share_the_shards_and_a_seed_replays_exactly() {
-    let run = || Trial { rounds: 2, workers: 2, shards: 3, ..Trial::default() }.run(1, async |_| ());
+    let run = || {
+        Trial {
+            rounds: 2,
+            workers: 2,
+            shards: 3,
+            ..Trial::default()
+        }
+        .run(1, async |_| ())
+    };
     let findings = run();
     assert_eq!((findings.saved, findings.count("record-adopted")), (1.0, 0));
     assert_eq!(findings.fingerprint, run().fingerprint);
@@ -18,13 +27,25 @@ fn siblings_share_the_shards_and_a_seed_replays_exactly() {
 #[test]
 fn state_waits_through_rounds_that_do_not_list_its_key() {
     let listed = |round| [5, 1, 0, 5][round as usize];
-    let trial = Trial { source: STAGES_AND_STATE, rounds: 4, listed, shards: 2, ..Trial::default() };
+    let trial = Trial {
+        source: STAGES_AND_STATE,
+        rounds: 4,
+        listed,
+        shards: 2,
+        ..Trial::default()
+    };
     assert_eq!(trial.run(91, async |_| ()).saved, 1.0);
 }
 
 #[test]
 fn five_operators_suffice_with_nothing_made_ahead() {
-    let trial = Trial { policy: Policy { cold: true, ..Policy::default() }, ..Trial::default() };
+    let trial = Trial {
+        policy: Policy {
+            cold: true,
+            ..Policy::default()
+        },
+        ..Trial::default()
+    };
     let findings = trial.run(2, async |site| {
         site.at(0, -2000).await;
         site.kill(0);
@@ -36,11 +57,19 @@ fn five_operators_suffice_with_nothing_made_ahead() {
 #[test]
 fn every_worker_loses_power_at_any_point_of_a_close() {
     for millis in [-2000, 3, 15, 30, 45, 60, 100, 340, 400] {
-        let findings = Trial { rounds: 2, ..Trial::default() }.run(3, async |site| {
+        let findings = Trial {
+            rounds: 2,
+            ..Trial::default()
+        }
+        .run(3, async |site| {
             site.at(0, millis).await;
             (0..7).for_each(|operator| site.start_worker(operator, 0));
         });
-        assert_eq!((findings.saved, findings.count("shard-restarted")), (1.0, 7), "at {millis} ms");
+        assert_eq!(
+            (findings.saved, findings.count("shard-restarted")),
+            (1.0, 7),
+            "at {millis} ms"
+        );
     }
 }
 
@@ -53,11 +82,15 @@ fn workers_outlive_their_control_nodes() {
         site.control(5).wipe();
         site.start_control(5);
     });
-    assert_eq!((findings.saved, findings.count("shard-restarted")), (1.0, 0));
+    assert_eq!(
+        (findings.saved, findings.count("shard-restarted")),
+        (1.0, 0)
+    );
     assert!(findings.count("feed-restart") >= 4);
 }
 
-/// Three control nodes restart, which stops the log for a grace period. The third round opens only then.
+/// Three control nodes restart, which stops the log for a grace period. The third round opens only
+/// then.
 #[test]
 fn bidders_soon_learn_of_a_round_that_opens_late() {
     for seed in 0..12 {
@@ -71,7 +104,11 @@ fn bidders_soon_learn_of_a_round_that_opens_late() {
 
 #[test]
 fn an_empty_disk_gets_every_record_back_and_is_then_relied_on() {
-    let findings = Trial { rounds: 8, ..Trial::default() }.run(5, async |site| {
+    let findings = Trial {
+        rounds: 8,
+        ..Trial::default()
+    }
+    .run(5, async |site| {
         site.at(5, 2000).await;
         site.worker(2, 0).wipe();
         site.start_worker(2, 0);
@@ -80,18 +117,35 @@ fn an_empty_disk_gets_every_record_back_and_is_then_relied_on() {
         site.kill(1);
         site.at(7, 2000).await;
         let records = (0..8).map(|round| format!("record-d0-r{round}-s0-0"));
-        let open = ["folder", "intake-d0-r8-s0-0", "intake-d0-r9-s0-0", "mark-d0-0"].map(String::from);
-        assert_eq!(site.journals(2, 0).await, open.into_iter().chain(records).collect::<Vec<_>>());
+        let open = [
+            "folder",
+            "intake-d0-r8-s0-0",
+            "intake-d0-r9-s0-0",
+            "mark-d0-0",
+        ]
+        .map(String::from);
+        assert_eq!(
+            site.journals(2, 0).await,
+            open.into_iter().chain(records).collect::<Vec<_>>()
+        );
     });
     assert_eq!(
-        (findings.saved, findings.count("shard-rebuilding"), findings.count("record-adopted")),
+        (
+            findings.saved,
+            findings.count("shard-rebuilding"),
+            findings.count("record-adopted")
+        ),
         (1.0, 1, 6)
     );
 }
 
 #[test]
 fn every_disk_is_lost_in_turn() {
-    let findings = Trial { rounds: 5, ..Trial::default() }.run(6, async |site| {
+    let findings = Trial {
+        rounds: 5,
+        ..Trial::default()
+    }
+    .run(6, async |site| {
         site.at(0, 1000).await;
         for operator in 0..7 {
             site.worker(operator, 0).wipe();
@@ -99,11 +153,14 @@ fn every_disk_is_lost_in_turn() {
             site.serving(operator).await;
         }
     });
-    assert_eq!((findings.saved, findings.count("shard-rebuilding")), (1.0, 7));
+    assert_eq!(
+        (findings.saved, findings.count("shard-rebuilding")),
+        (1.0, 7)
+    );
 }
 
 #[test]
-fn a_disk_from_before_the_last_life_is_known_to_be_old() {
+fn a_disk_from_before_the_last_incarnation_is_known_to_be_old() {
     let findings = Trial::default().run(7, async |site| {
         site.at(0, -2500).await;
         let backup = site.worker(3, 0).image();
@@ -112,7 +169,13 @@ fn a_disk_from_before_the_last_life_is_known_to_be_old() {
         site.worker(3, 0).restore(&backup);
         site.start_worker(3, 0);
     });
-    assert_eq!((findings.count("shard-restarted"), findings.count("shard-rebuilding")), (1, 1));
+    assert_eq!(
+        (
+            findings.count("shard-restarted"),
+            findings.count("shard-rebuilding")
+        ),
+        (1, 1)
+    );
 }
 
 #[test]
@@ -128,7 +191,11 @@ fn with_two_dead_for_good_a_restarted_worker_goes_on_after_its_grace() {
 
 #[test]
 fn a_worker_that_slept_through_rounds_adopts_them() {
-    let findings = Trial { rounds: 8, ..Trial::default() }.run(9, async |site| {
+    let findings = Trial {
+        rounds: 8,
+        ..Trial::default()
+    }
+    .run(9, async |site| {
         site.at(0, -100).await;
         site.worker(1, 0).pause();
         site.at(5, 1000).await;
@@ -143,23 +210,44 @@ fn a_worker_that_slept_through_rounds_adopts_them() {
 
 #[test]
 fn a_lost_workers_shard_moves_to_its_sibling() {
-    let policy = Policy { worker_lost_ms: 1000, ..Policy::default() };
-    let findings =
-        Trial { rounds: 5, workers: 2, shards: 2, policy, ..Trial::default() }.run(10, async |site| {
-            site.at(0, -1500).await;
-            site.worker(4, 1).crash();
-            site.at(1, 0).await;
-            site.serving(4).await;
-            site.kill(0);
-            site.kill(1);
-        });
-    assert_eq!((findings.saved, findings.count("shard-rebuilding")), (1.0, 1));
+    let policy = Policy {
+        worker_lost_ms: 1000,
+        ..Policy::default()
+    };
+    let findings = Trial {
+        rounds: 5,
+        workers: 2,
+        shards: 2,
+        policy,
+        ..Trial::default()
+    }
+    .run(10, async |site| {
+        site.at(0, -1500).await;
+        site.worker(4, 1).crash();
+        site.at(1, 0).await;
+        site.serving(4).await;
+        site.kill(0);
+        site.kill(1);
+    });
+    assert_eq!(
+        (findings.saved, findings.count("shard-rebuilding")),
+        (1.0, 1)
+    );
 }
 
 #[test]
 fn carried_secrets_survive_restarts_lost_disks_and_new_seeds() {
-    let policy = Policy { epoch_s: 5, ..Policy::default() };
-    let trial = Trial { source: STAGES_AND_STATE, rounds: 4, shards: 2, policy, ..Trial::default() };
+    let policy = Policy {
+        epoch_s: 5,
+        ..Policy::default()
+    };
+    let trial = Trial {
+        source: STAGES_AND_STATE,
+        rounds: 4,
+        shards: 2,
+        policy,
+        ..Trial::default()
+    };
     let findings = trial.run(11, async |site| {
         site.at(0, 1000).await;
         (0..7).for_each(|operator| site.start_worker(operator, 0));
@@ -175,9 +263,18 @@ fn carried_secrets_survive_restarts_lost_disks_and_new_seeds() {
 
 #[test]
 fn rounds_finish_in_a_storm() {
-    Trial { rounds: 2, workers: 2, shards: 2, ..Trial::default() }.run(12, async |site| {
+    Trial {
+        rounds: 2,
+        workers: 2,
+        shards: 2,
+        ..Trial::default()
+    }
+    .run(12, async |site| {
         site.at(0, -3000).await;
-        site.world.set_weather(Weather { straggle_max: Duration::from_secs(1), ..Weather::STORMY });
+        site.world.set_weather(LinkConditions {
+            straggle_max: Duration::from_secs(1),
+            ..LinkConditions::STORMY
+        });
     });
 }
 
@@ -185,7 +282,12 @@ const FIRST_RECORD: &str = "record-d0-r0-s0-0";
 
 /// Stops a worker, and gives its record of the first round.
 async fn first_record(site: &Site, operator: u8) -> Option<Record> {
-    let (_, pieces) = site.worker(operator, 0).boot().open_journal(FIRST_RECORD).await.unwrap();
+    let (_, pieces) = site
+        .worker(operator, 0)
+        .boot()
+        .open_journal(FIRST_RECORD)
+        .await
+        .unwrap();
     codec::decode(&pieces.concat()).ok()
 }
 
@@ -207,7 +309,11 @@ fn a_false_record_is_never_adopted_and_a_damaged_one_is_fetched_again() {
         |record| record.results.swap(0, 1),
         |record| drop(record.carry.0.pop()),
     ];
-    let findings = Trial { rounds: 4, ..Trial::default() }.run(13, async |site| {
+    let findings = Trial {
+        rounds: 4,
+        ..Trial::default()
+    }
+    .run(13, async |site| {
         site.at(0, 1000).await;
         let genuine = first_record(site, 0).await.unwrap();
         for (operator, spoil) in (0..).zip(spoilers) {
@@ -223,8 +329,16 @@ fn a_false_record_is_never_adopted_and_a_damaged_one_is_fetched_again() {
         for operator in [4, 5] {
             let record = first_record(site, operator).await.unwrap();
             site.start_worker(operator, 0);
-            assert_eq!((&record.results, &record.carry), (&genuine.results, &genuine.carry));
-            assert!(genuine.sheets.iter().all(|sheet| record.sheets.contains(sheet)));
+            assert_eq!(
+                (&record.results, &record.carry),
+                (&genuine.results, &genuine.carry)
+            );
+            assert!(
+                genuine
+                    .sheets
+                    .iter()
+                    .all(|sheet| record.sheets.contains(sheet))
+            );
         }
     });
     assert!(findings.count("record-refused") > 0 && findings.count("record-damaged") == 1);

@@ -2,8 +2,9 @@
 
 use bulkhead_client::Admin;
 use bulkhead_compiler::{Options, compile};
+use bulkhead_devnet::play::{Happening, Outcome, Play, play_workload};
 use bulkhead_engine::Engine;
-use bulkhead_harness::play::{Happening, Outcome, Play, play_workload};
+use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Digest, OperatorId, SecretKey, Time, Window};
 use bulkhead_protocol::{
     fixtures::operator_key,
@@ -11,7 +12,6 @@ use bulkhead_protocol::{
     motion::Program,
     operator::Policy,
 };
-use bulkhead_sharing::Shape;
 use bulkhead_simulator::{Machine, Simulation, World};
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 use parking_lot::Mutex;
@@ -89,21 +89,41 @@ impl Trial {
             ..Arbitrary::default()
         };
         let mut workload = shape.generate(engine.interface());
-        workload.auctions.retain(|listing| listing.auction < (self.listed)(listing.round));
+        workload
+            .auctions
+            .retain(|listing| listing.auction < (self.listed)(listing.round));
         let workload = Arc::new(workload.keeping(|row| row.auction < (self.listed)(row.round)));
-        Simulation::new(seed).time_limit(Duration::from_secs(600)).run(|world| async move {
-            let site = Site::start(world.clone(), self, &engine).await;
-            let (outcome, ()) =
-                futures::join!(play_workload(site.play(&engine), workload.clone()), script(&site));
-            let Outcome { played, agreed, lines, .. } = outcome.unwrap();
-            let differences =
-                compare(&evaluate(&bulkhead_language::lower(self.source).unwrap(), &agreed, 0), &lines);
-            assert!(differences.is_empty(), "{differences:?}");
-            played.record().await.unwrap().audit(&engine).unwrap();
-            assert!(!world.paths().contains_key("accuse") && !world.paths().contains_key("results-differ"));
-            let saved = agreed.rows.len() as f64 / workload.rows.len() as f64;
-            Findings { saved, paths: world.paths(), fingerprint: world.fingerprint() }
-        })
+        Simulation::new(seed)
+            .time_limit(Duration::from_secs(600))
+            .run(|world| async move {
+                let site = Site::start(world.clone(), self, &engine).await;
+                let (outcome, ()) = futures::join!(
+                    play_workload(site.play(&engine), workload.clone()),
+                    script(&site)
+                );
+                let Outcome {
+                    played,
+                    agreed,
+                    lines,
+                    ..
+                } = outcome.unwrap();
+                let differences = compare(
+                    &evaluate(&bulkhead_language::lower(self.source).unwrap(), &agreed, 0),
+                    &lines,
+                );
+                assert!(differences.is_empty(), "{differences:?}");
+                played.record().await.unwrap().audit(&engine).unwrap();
+                assert!(
+                    !world.paths().contains_key("accuse")
+                        && !world.paths().contains_key("results-differ")
+                );
+                let saved = agreed.rows.len() as f64 / workload.rows.len() as f64;
+                Findings {
+                    saved,
+                    paths: world.paths(),
+                    fingerprint: world.fingerprint(),
+                }
+            })
     }
 }
 
@@ -112,12 +132,22 @@ impl Site {
         let contact = |operator| Contact {
             key: operator_key(OperatorId(operator)).public().clone(),
             control: format!("control-{operator}:1"),
-            gateways: (0..trial.workers).map(|index| format!("worker-{operator}-{index}:1")).collect(),
+            gateways: (0..trial.workers)
+                .map(|index| format!("worker-{operator}-{index}:1"))
+                .collect(),
         };
-        let cluster = Cluster { operators: (0..7).map(contact).collect() };
+        let cluster = Cluster {
+            operators: (0..7).map(contact).collect(),
+        };
         let site = Self {
             admin: Admin::of_all(&world.host(), &cluster, &admin_key()).unwrap(),
-            program: bulkhead_deployment::describe("rule", trial.source, engine, trial.shards, Shape::SMALL),
+            program: bulkhead_deployment::describe(
+                "rule",
+                trial.source,
+                engine,
+                trial.shards,
+                TripleLayout::SMALL,
+            ),
             world,
             cluster,
             trial,
@@ -132,7 +162,10 @@ impl Site {
     }
 
     fn play(&self, engine: &Engine) -> Play {
-        let (bidders, first_close) = (self.world.machine("bidders").boot(), self.first_close.clone());
+        let (bidders, first_close) = (
+            self.world.machine("bidders").boot(),
+            self.first_close.clone(),
+        );
         Play {
             host: self.world.host(),
             host_of: Box::new(move |_| bidders.clone()),
@@ -143,7 +176,7 @@ impl Site {
             window: Some(self.trial.period),
             singly: false,
             clients_max: usize::MAX,
-            patience: Duration::from_secs(200),
+            timeout: Duration::from_secs(200),
             listener: Arc::new(move |happening| match happening {
                 Happening::Closes { window, at } if window == Window::first(0) => {
                     *first_close.lock() = Some(at)
@@ -166,7 +199,9 @@ impl Site {
             cluster: self.cluster.clone(),
             listen: address(&self.control(operator)),
             admin: admin_key().public().clone(),
-            workers: self.cluster.operators[usize::from(operator)].gateways.clone(),
+            workers: self.cluster.operators[usize::from(operator)]
+                .gateways
+                .clone(),
             policy: self.trial.policy,
         };
         let host = self.control(operator).boot();
@@ -179,7 +214,12 @@ impl Site {
     }
 
     pub fn start_worker_with(&self, operator: u8, index: u8, memory_bytes: u64) {
-        self.start_release(operator, index, memory_bytes, bulkhead_deployment::CIRCUITS_HASH);
+        self.start_release(
+            operator,
+            index,
+            memory_bytes,
+            bulkhead_deployment::CIRCUITS_HASH,
+        );
     }
 
     pub fn start_release(&self, operator: u8, index: u8, memory_bytes: u64, circuits_hash: Digest) {
@@ -212,11 +252,17 @@ impl Site {
                 None => self.world.sleep(Duration::from_millis(10)).await,
             }
         };
-        let (close, offset) =
-            (first_close + self.trial.period * window, Duration::from_millis(millis.unsigned_abs()));
+        let (close, offset) = (
+            first_close + self.trial.period * window,
+            Duration::from_millis(millis.unsigned_abs()),
+        );
         self.world
             .host()
-            .sleep_until_wall_clock(if millis < 0 { close - offset } else { close + offset })
+            .sleep_until_wall_clock(if millis < 0 {
+                close - offset
+            } else {
+                close + offset
+            })
             .await;
     }
 
@@ -225,7 +271,10 @@ impl Site {
         loop {
             self.world.sleep(Duration::from_millis(500)).await;
             let statuses = self.admin.statuses(Duration::from_millis(100)).await;
-            let workers = statuses.get(&OperatorId(operator)).into_iter().flat_map(|status| &status.workers);
+            let workers = statuses
+                .get(&OperatorId(operator))
+                .into_iter()
+                .flat_map(|status| &status.workers);
             if workers.map(|worker| worker.serving).sum::<u64>() == u64::from(self.trial.shards) {
                 return;
             }
@@ -234,6 +283,10 @@ impl Site {
 
     /// The names of a worker's journals. This crashes it.
     pub async fn journals(&self, operator: u8, index: u8) -> Vec<String> {
-        self.worker(operator, index).boot().journals().await.unwrap()
+        self.worker(operator, index)
+            .boot()
+            .journals()
+            .await
+            .unwrap()
     }
 }

@@ -1,4 +1,5 @@
-//! Made-up traffic for Tidewater's four rules, with the distributions of `acceptance/generate.py`.
+//! Made-up traffic for Tidewater's four rules, with the distributions of
+//! `verify/oracle/generate.py`.
 
 mod sliced;
 
@@ -76,9 +77,13 @@ impl Tidewater {
     pub fn generate(&self, interface: &Interface) -> Result<Workload, UnknownRule> {
         let unknown = || UnknownRule(interface.name.clone());
         let kinds = Kind::of_inputs(interface).ok_or_else(unknown)?;
-        let carrier = interface.role_named("carrier").filter(|_| kinds.len() == interface.inputs.len());
-        let (carrier, shipper) =
-            (carrier.ok_or_else(unknown)?, interface.role_named("shipper").unwrap_or(u8::MAX));
+        let carrier = interface
+            .role_named("carrier")
+            .filter(|_| kinds.len() == interface.inputs.len());
+        let (carrier, shipper) = (
+            carrier.ok_or_else(unknown)?,
+            interface.role_named("shipper").unwrap_or(u8::MAX),
+        );
         let (carriers, shippers) = (self.carriers.max(1), self.shippers.max(1));
         let mut workload = Workload {
             interface: interface.clone(),
@@ -95,13 +100,27 @@ impl Tidewater {
         for round in 0..self.rounds {
             let carriers = Family::new(&mut rng, carrier, carriers, self.sheets);
             let shippers = Family::new(&mut rng, shipper, shippers, self.sheets);
-            let heat: Vec<_> = (0..self.auctions).map(|_| (0.9 * normal(&mut rng)).exp()).collect();
-            let bids_per_heat = f64::from(self.bids) * f64::from(self.auctions) / heat.iter().sum::<f64>();
+            let heat: Vec<_> = (0..self.auctions)
+                .map(|_| (0.9 * normal(&mut rng)).exp())
+                .collect();
+            let bids_per_heat =
+                f64::from(self.bids) * f64::from(self.auctions) / heat.iter().sum::<f64>();
             for (auction, heat) in (0..).zip(heat) {
-                let (miles, bids) = (rng.random_range(80..=2_800), (heat * bids_per_heat).round() as usize);
+                let (miles, bids) = (
+                    rng.random_range(80..=2_800),
+                    (heat * bids_per_heat).round() as usize,
+                );
                 let (rng, equivocate) = (&mut rng, self.equivocate);
-                Draw { rng, workload: &mut workload, round, auction, miles, bids, equivocate }
-                    .auction(kinds, &carriers, &shippers);
+                Draw {
+                    rng,
+                    workload: &mut workload,
+                    round,
+                    auction,
+                    miles,
+                    bids,
+                    equivocate,
+                }
+                .auction(kinds, &carriers, &shippers);
             }
         }
         Ok(workload)
@@ -119,22 +138,35 @@ impl Family {
     fn new(rng: &mut StdRng, role: u8, size: u32, sheets: u32) -> Self {
         // Half of all sheets are sent in the last 30 seconds.
         let mut rush = || {
-            let start = if rng.random_bool(0.5) { WINDOW_MS - 30_000 } else { 0 };
+            let start = if rng.random_bool(0.5) {
+                WINDOW_MS - 30_000
+            } else {
+                0
+            };
             rng.random_range(start..WINDOW_MS - 2_000)
         };
-        let member = |number| (Party { role, number }, (0..sheets.max(1)).map(|_| rush()).collect());
+        let member = |number| {
+            (
+                Party { role, number },
+                (0..sheets.max(1)).map(|_| rush()).collect(),
+            )
+        };
         let mut members: Vec<_> = (0..size).map(member).collect();
         members.shuffle(rng);
         let add = |total: &mut f64, rank: u32| {
             *total += f64::from(rank).powf(-0.8);
             Some(*total)
         };
-        Self { members, running_busyness: (1..=size).scan(0.0, add).collect() }
+        Self {
+            members,
+            running_busyness: (1..=size).scan(0.0, add).collect(),
+        }
     }
 
     fn draw(&self, rng: &mut StdRng) -> usize {
         let point = rng.random::<f64>() * self.running_busyness.last().unwrap_or(&0.0);
-        self.running_busyness.partition_point(|&total| total < point)
+        self.running_busyness
+            .partition_point(|&total| total < point)
     }
 }
 
@@ -153,8 +185,9 @@ impl Draw<'_> {
     /// Lists the auction, and gives its shipper.
     fn list<'a>(&mut self, shippers: &'a Family) -> &'a (Party, Vec<u64>) {
         let shipper = &shippers.members[shippers.draw(self.rng)];
-        let parameters =
-            [shipper.0.to_word(), self.miles].into_iter().take(self.workload.interface.parameters.len());
+        let parameters = [shipper.0.to_word(), self.miles]
+            .into_iter()
+            .take(self.workload.interface.parameters.len());
         self.workload.auctions.push(Listing {
             round: self.round,
             auction: self.auction,
@@ -183,16 +216,32 @@ impl Draw<'_> {
     fn crowd(&mut self, input: usize, kind: Kind, family: &Family, bids: usize) {
         let mut counts = BTreeMap::new();
         (0..bids).for_each(|_| *counts.entry(family.draw(self.rng)).or_insert(0) += 1);
-        counts.into_iter().for_each(|(member, count)| self.send(input, kind, &family.members[member], count));
+        counts
+            .into_iter()
+            .for_each(|(member, count)| self.send(input, kind, &family.members[member], count));
     }
 
     /// A party's bids on one sheet, and its second thoughts on a later one.
-    fn send(&mut self, input: usize, kind: Kind, (party, moments): &(Party, Vec<u64>), count: usize) {
+    fn send(
+        &mut self,
+        input: usize,
+        kind: Kind,
+        (party, moments): &(Party, Vec<u64>),
+        count: usize,
+    ) {
         let [first, second] = [(); 2].map(|()| moments[self.rng.random_range(0..moments.len())]);
         let (round, auction, party) = (self.round, self.auction, *party);
         for slot in (0..=u8::MAX).take(count.min(SLOTS)) {
-            let row =
-                |version, at_ms, words| Row { round, auction, input, party, slot, version, at_ms, words };
+            let row = |version, at_ms, words| Row {
+                round,
+                auction,
+                input,
+                party,
+                slot,
+                version,
+                at_ms,
+                words,
+            };
             let mut words = self.fields(kind);
             self.workload.rows.push(row(1, first, Some(words.clone())));
             let (version, words) = match self.rng.random::<f64>() {
@@ -219,9 +268,12 @@ impl Draw<'_> {
                 hours + self.rng.random_range(0..16),
             ]
             .into(),
-            Kind::CapacityTerms => {
-                [self.cents(240.0), self.rng.random_range(1..=(3 * self.bids as u64 + 1).min(65_535))].into()
-            }
+            Kind::CapacityTerms => [
+                self.cents(240.0),
+                self.rng
+                    .random_range(1..=(3 * self.bids as u64 + 1).min(65_535)),
+            ]
+            .into(),
             Kind::Order => [self.cents(240.0), self.rng.random_range(1..=12)].into(),
             Kind::Price => [self.cents(240.0)].into(),
         }
@@ -229,7 +281,10 @@ impl Draw<'_> {
 
     /// Prices are round, so that there are ties.
     fn cents(&mut self, per_mile: f64) -> u64 {
-        (self.miles as f64 * (per_mile + 20.0 * normal(self.rng)) / 500.0).round().max(1.0) as u64 * 500
+        (self.miles as f64 * (per_mile + 20.0 * normal(self.rng)) / 500.0)
+            .round()
+            .max(1.0) as u64
+            * 500
     }
 }
 

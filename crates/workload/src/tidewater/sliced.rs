@@ -1,8 +1,9 @@
 //! A market that is too large for one machine to generate, though its carriers bid all across it.
 //!
-//! The parties and the auctions are each split into equal runs, the *slices*. The bids of one slice's parties in one
-//! slice's auctions are a *block*, which has a seed of its own. So a machine can make all that its parties send, or
-//! all that its auctions get, without making the rest. A shipper deals only in the auctions of its own slice.
+//! The parties and the auctions are each split into equal runs, the *slices*. The bids of one
+//! slice's parties in one slice's auctions are a *block*, which has a seed of its own. So a machine
+//! can make all that its parties send, or all that its auctions get, without making the rest. A
+//! shipper deals only in the auctions of its own slice.
 
 use super::{Draw, Family, Kind, Tidewater, UnknownRule, normal};
 use crate::{Listing, Row, Workload};
@@ -37,7 +38,14 @@ impl SlicedMarket {
         let kinds = Kind::of_inputs(interface).ok_or_else(unknown)?;
         let carrier = interface.role_named("carrier").ok_or_else(unknown)?;
         let shipper = interface.role_named("shipper").unwrap_or(u8::MAX);
-        Ok(Self { whole, slices, empty, kinds, carrier, shipper })
+        Ok(Self {
+            whole,
+            slices,
+            empty,
+            kinds,
+            carrier,
+            shipper,
+        })
     }
 
     pub fn window_ms(&self) -> Vec<u64> {
@@ -48,7 +56,10 @@ impl SlicedMarket {
     pub fn parties(&self, slice: u32) -> Vec<Party> {
         let mut parties = Vec::new();
         for (role, members) in (0..).zip(&self.empty.members) {
-            parties.extend(self.share(*members, slice).map(|number| Party { number, role }));
+            parties.extend(
+                self.share(*members, slice)
+                    .map(|number| Party { number, role }),
+            );
         }
         parties.sort_unstable();
         parties
@@ -68,7 +79,14 @@ impl SlicedMarket {
         let (carriers, weight) = self.carriers(round, slice);
         for auctions in 0..self.slices {
             let rng = self.rng("block", round, [slice, auctions]);
-            self.add_block(&mut workload, rng, round, &self.lots(round, auctions), &carriers, weight);
+            self.add_block(
+                &mut workload,
+                rng,
+                round,
+                &self.lots(round, auctions),
+                &carriers,
+                weight,
+            );
         }
         workload.rows
     }
@@ -86,7 +104,8 @@ impl SlicedMarket {
     }
 
     fn share(&self, total: u32, slice: u32) -> Range<u32> {
-        let start = |slice: u32| (u64::from(total) * u64::from(slice) / u64::from(self.slices)) as u32;
+        let start =
+            |slice: u32| (u64::from(total) * u64::from(slice) / u64::from(self.slices)) as u32;
         start(slice)..start(slice + 1)
     }
 
@@ -102,12 +121,18 @@ impl SlicedMarket {
         family
     }
 
-    /// A slice's carriers, and the share of all carriers' bids that is theirs. The ranks of the whole market are
-    /// dealt round the slices, so the busiest carrier is as busy however many slices there are.
+    /// A slice's carriers, and the share of all carriers' bids that is theirs. The ranks of the
+    /// whole market are dealt round the slices, so the busiest carrier is as busy however many
+    /// slices there are.
     fn carriers(&self, round: u64, slice: u32) -> (Family, f64) {
         let mut rng = self.rng("carriers", round, [slice, 0]);
-        let mut family = self.family(&mut rng, self.carrier, self.share(self.whole.carriers, slice));
-        let busyness = |slice: u32, place: u32| f64::from(place * self.slices + slice + 1).powf(-0.8);
+        let mut family = self.family(
+            &mut rng,
+            self.carrier,
+            self.share(self.whole.carriers, slice),
+        );
+        let busyness =
+            |slice: u32, place: u32| f64::from(place * self.slices + slice + 1).powf(-0.8);
         let mut own = 0.0;
         for (place, running) in (0..).zip(&mut family.running_busyness) {
             own += busyness(slice, place);
@@ -124,8 +149,12 @@ impl SlicedMarket {
     fn lots(&self, round: u64, slice: u32) -> Vec<Lot> {
         let mut rng = self.rng("lots", round, [slice, 0]);
         let numbers = self.auction_numbers(slice);
-        let heat: Vec<f64> = numbers.clone().map(|_| (0.9 * normal(&mut rng)).exp()).collect();
-        let bids_per_heat = f64::from(self.whole.bids) * heat.len() as f64 / heat.iter().sum::<f64>();
+        let heat: Vec<f64> = numbers
+            .clone()
+            .map(|_| (0.9 * normal(&mut rng)).exp())
+            .collect();
+        let bids_per_heat =
+            f64::from(self.whole.bids) * heat.len() as f64 / heat.iter().sum::<f64>();
         let lot = |(auction, heat)| Lot {
             auction,
             miles: rng.random_range(80..=2_800),
@@ -134,8 +163,18 @@ impl SlicedMarket {
         numbers.zip(heat).map(lot).collect()
     }
 
-    fn draw<'a>(&self, workload: &'a mut Workload, rng: &'a mut StdRng, round: u64, lot: &Lot) -> Draw<'a> {
-        let Lot { auction, miles, bids } = *lot;
+    fn draw<'a>(
+        &self,
+        workload: &'a mut Workload,
+        rng: &'a mut StdRng,
+        round: u64,
+        lot: &Lot,
+    ) -> Draw<'a> {
+        let Lot {
+            auction,
+            miles,
+            bids,
+        } = *lot;
         Draw {
             rng,
             workload,
@@ -151,12 +190,18 @@ impl SlicedMarket {
     fn shippers_part(&self, round: u64, slice: u32) -> Workload {
         let mut workload = self.empty.clone();
         let mut rng = self.rng("shippers", round, [slice, 0]);
-        let shippers = self.family(&mut rng, self.shipper, self.share(self.whole.shippers, slice));
+        let shippers = self.family(
+            &mut rng,
+            self.shipper,
+            self.share(self.whole.shippers, slice),
+        );
         for lot in self.lots(round, slice) {
             let mut draw = self.draw(&mut workload, &mut rng, round, &lot);
             let owner = draw.list(&shippers);
             match *self.kinds {
-                [Kind::Order, Kind::Order] => draw.crowd(1, Kind::Order, &shippers, draw.bids.div_ceil(2)),
+                [Kind::Order, Kind::Order] => {
+                    draw.crowd(1, Kind::Order, &shippers, draw.bids.div_ceil(2))
+                }
                 [terms, _] => draw.send(0, terms, owner, 1),
                 _ => {}
             }
@@ -180,7 +225,12 @@ impl SlicedMarket {
         for lot in lots {
             // Rounded by chance, since a block may have less than one bid in an auction.
             let bids = (lot.bids * weight + rng.random::<f64>()) as usize;
-            self.draw(workload, &mut rng, round, lot).crowd(input, self.kinds[input], carriers, bids);
+            self.draw(workload, &mut rng, round, lot).crowd(
+                input,
+                self.kinds[input],
+                carriers,
+                bids,
+            );
         }
     }
 }

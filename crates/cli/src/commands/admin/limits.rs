@@ -1,6 +1,6 @@
 //! `admin admit` and `admin limit`: who may bid, and how much.
 
-use super::{Office, party};
+use super::{AdminSession, party};
 use crate::{access, deployment::Compilation};
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_deployment::sizing;
@@ -46,20 +46,30 @@ struct Plan {
     newcomers: Vec<(Party, Quota)>,
 }
 
-impl Office {
-    /// What `deploy` takes for `--memory`. Separate administrators cannot see each other's workers, and must arrive
-    /// at one motion, so they assume the default.
+impl AdminSession {
+    /// What `deploy` takes for `--memory`. Separate administrators cannot see each other's workers,
+    /// and must arrive at one motion, so they assume the default.
     pub(super) async fn memory_for_a_shard(&self, compilation: &Compilation) -> u64 {
         let cluster = self.admin.cluster();
         let shards = compilation.shards_for(access::most_workers(cluster));
         let mut worker_bytes = Policy::default().memory_bytes();
         if self.is_alone {
             let quorum = self.admin.committee().quorum();
-            let statuses = self.admin.survey(&Request::Status, quorum, Duration::MAX).await;
-            let least = statuses.values().map(|status| status.worker_memory_bytes).min();
+            let statuses = self
+                .admin
+                .survey(&Request::Status, quorum, Duration::MAX)
+                .await;
+            let least = statuses
+                .values()
+                .map(|status| status.worker_memory_bytes)
+                .min();
             worker_bytes = least.unwrap_or(worker_bytes);
         }
-        let fewest_workers = cluster.operators.iter().map(|operator| operator.gateways.len()).min();
+        let fewest_workers = cluster
+            .operators
+            .iter()
+            .map(|operator| operator.gateways.len())
+            .min();
         sizing::memory_for_a_shard(worker_bytes, fewest_workers.unwrap_or(1), shards)
     }
 
@@ -70,24 +80,44 @@ impl Office {
         options: QuotaOptions,
     ) -> Result<String> {
         let (deployment, interface) = self.find(name).await?;
-        let keys = bidders.iter().map(|text| read_bidder(&interface, text)).collect::<Result<Vec<_>>>()?;
+        let keys = bidders
+            .iter()
+            .map(|text| read_bidder(&interface, text))
+            .collect::<Result<Vec<_>>>()?;
         let parties: Vec<_> = keys.iter().map(|(party, _)| *party).collect();
         let Plan { lowered, newcomers } = plan(&deployment, &parties, options)?;
 
         let mut lines = Vec::new();
         if !lowered.is_empty() {
-            lines.push("to make room, these have less from the first round that is not yet open:".into());
+            lines.push(
+                "to make room, these have less from the first round that is not yet open:".into(),
+            );
             lines.extend(describe(&interface, &lowered));
-            self.enact(Change::Limit { deployment: deployment.id, capacity: None, quotas: lowered }).await?;
+            self.enact(Change::Limit {
+                deployment: deployment.id,
+                capacity: None,
+                quotas: lowered,
+            })
+            .await?;
         }
         let mut bidders = Vec::new();
         for ((party, key), (_, quota)) in keys.into_iter().zip(&newcomers) {
-            bidders.push(Bidder { party, key, quota: *quota });
+            bidders.push(Bidder {
+                party,
+                key,
+                quota: *quota,
+            });
         }
-        self.enact(Change::Admit { deployment: deployment.id, bidders }).await?;
+        self.enact(Change::Admit {
+            deployment: deployment.id,
+            bidders,
+        })
+        .await?;
 
         let (deployment, _) = self.find(name).await?;
-        let first_round = deployment.admission(parties[0]).map_or(0, |admission| admission.first_quota().0);
+        let first_round = deployment
+            .admission(parties[0])
+            .map_or(0, |admission| admission.first_quota().0);
         if first_round > deployment.first_open().round {
             lines.push(format!(
                 "admitted {} from round {first_round}; the rounds before it are full",
@@ -130,13 +160,24 @@ impl Office {
                 "the auction budget and the batches were set for {least_mib} MiB; less takes a new deployment"
             );
         }
-        check_fit(&deployment, capacity.unwrap_or(deployment.capacity()), &quotas)?;
-        self.enact(Change::Limit { deployment: deployment.id, capacity, quotas: quotas.clone() }).await?;
+        check_fit(
+            &deployment,
+            capacity.unwrap_or(deployment.capacity()),
+            &quotas,
+        )?;
+        self.enact(Change::Limit {
+            deployment: deployment.id,
+            capacity,
+            quotas: quotas.clone(),
+        })
+        .await?;
 
         let (deployment, _) = self.find(name).await?;
         let now = deployment.quotas(deployment.first_future_round());
         ensure!(
-            quotas.iter().all(|(party, quota)| now.get(party) == Some(quota))
+            quotas
+                .iter()
+                .all(|(party, quota)| now.get(party) == Some(quota))
                 && capacity.is_none_or(|capacity| capacity == deployment.capacity()),
             "this very change was made before, and undone since; to make it again, give --again another number"
         );
@@ -145,22 +186,38 @@ impl Office {
 }
 
 fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Result<Plan> {
-    // An administrator who comes after the others have admitted these parties must arrive at their motion.
-    let as_admitted =
-        |party: &Party| Some((*party, options.or(deployment.admission(*party)?.first_quota().1)));
+    // An administrator who comes after the others have admitted these parties must arrive at their
+    // motion.
+    let as_admitted = |party: &Party| {
+        Some((
+            *party,
+            options.or(deployment.admission(*party)?.first_quota().1),
+        ))
+    };
     if let Some(newcomers) = parties.iter().map(as_admitted).collect() {
-        return Ok(Plan { lowered: Vec::new(), newcomers });
+        return Ok(Plan {
+            lowered: Vec::new(),
+            newcomers,
+        });
     }
 
     let capacity = deployment.capacity();
     let round = deployment.first_future_round();
     let members = deployment.quotas(round);
-    let old_defaults = sizing::default_quotas(&deployment.program, capacity, members.keys().copied());
-    let defaults =
-        sizing::default_quotas(&deployment.program, capacity, members.keys().chain(parties).copied());
-    let newcomers: Vec<_> = parties.iter().map(|party| (*party, options.or(defaults[&party.role]))).collect();
+    let old_defaults =
+        sizing::default_quotas(&deployment.program, capacity, members.keys().copied());
+    let defaults = sizing::default_quotas(
+        &deployment.program,
+        capacity,
+        members.keys().chain(parties).copied(),
+    );
+    let newcomers: Vec<_> = parties
+        .iter()
+        .map(|party| (*party, options.or(defaults[&party.role])))
+        .collect();
 
-    // A quota that the administrators chose is theirs to change. A default follows the size of its role.
+    // A quota that the administrators chose is theirs to change. A default follows the size of its
+    // role.
     let mut lowered = Vec::new();
     for (party, quota) in members {
         let default = defaults[&party.role];
@@ -168,14 +225,24 @@ fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Re
             lowered.push((party, default));
         }
     }
-    check_fit(deployment, capacity, &[lowered.as_slice(), &newcomers].concat())?;
+    check_fit(
+        deployment,
+        capacity,
+        &[lowered.as_slice(), &newcomers].concat(),
+    )?;
     Ok(Plan { lowered, newcomers })
 }
 
 /// The ledger's own check, with the numbers and the remedies.
-fn check_fit(deployment: &Deployment, capacity: Capacity, changes: &[(Party, Quota)]) -> Result<()> {
+fn check_fit(
+    deployment: &Deployment,
+    capacity: Capacity,
+    changes: &[(Party, Quota)],
+) -> Result<()> {
     let round = deployment.first_future_round();
-    let Err(reason) = deployment.fits(capacity, round, changes) else { return Ok(()) };
+    let Err(reason) = deployment.fits(capacity, round, changes) else {
+        return Ok(());
+    };
     let load = deployment.load(round, changes);
     bail!(
         "{reason}: {} bids of {}, {} sheets of {}, and {} bids in one auction of {}.\n\
@@ -202,8 +269,9 @@ fn chosen(
             chosen.extend(members.iter().filter(|(party, _)| party.role == role));
         } else {
             let party = party(interface, name)?;
-            let quota =
-                members.get(&party).with_context(|| format!("{name} is not admitted, or is revoked"))?;
+            let quota = members
+                .get(&party)
+                .with_context(|| format!("{name} is not admitted, or is revoked"))?;
             chosen.insert(party, *quota);
         }
     }
@@ -222,8 +290,14 @@ fn show(deployment: &Deployment, interface: &Interface) -> String {
         capacity.sheets,
         capacity.memory_bytes >> 20
     )];
-    lines.push(format!("a round may list {} auctions", deployment.auctions_max()));
-    lines.extend(describe(interface, &Vec::from_iter(deployment.quotas(round))));
+    lines.push(format!(
+        "a round may list {} auctions",
+        deployment.auctions_max()
+    ));
+    lines.extend(describe(
+        interface,
+        &Vec::from_iter(deployment.quotas(round)),
+    ));
     lines.join("\n")
 }
 
@@ -231,7 +305,10 @@ fn show(deployment: &Deployment, interface: &Interface) -> String {
 fn describe(interface: &Interface, quotas: &[(Party, Quota)]) -> Vec<String> {
     let mut groups = BTreeMap::<_, Vec<Party>>::new();
     for (party, quota) in quotas {
-        groups.entry((party.role, quota.bids, quota.sheets, quota.slots)).or_default().push(*party);
+        groups
+            .entry((party.role, quota.bids, quota.sheets, quota.slots))
+            .or_default()
+            .push(*party);
     }
     let mut lines = Vec::new();
     for ((_, bids, sheets, slots), parties) in groups {
@@ -239,14 +316,20 @@ fn describe(interface: &Interface, quotas: &[(Party, Quota)]) -> Vec<String> {
         if parties.len() > 1 {
             who += &format!(" and {} more", parties.len() - 1);
         }
-        lines.push(format!("  {who}: {bids} bids, {sheets} sheets, {slots} slots"));
+        lines.push(format!(
+            "  {who}: {bids} bids, {sheets} sheets, {slots} slots"
+        ));
     }
     lines
 }
 
 fn read_bidder(interface: &Interface, text: &str) -> Result<(Party, PublicKey)> {
-    let (name, key) = text.split_once('=').with_context(|| format!("`{text}` is not PARTY=KEY"))?;
-    let key = key.parse::<PublicKey>().with_context(|| format!("the key of {name}"))?;
+    let (name, key) = text
+        .split_once('=')
+        .with_context(|| format!("`{text}` is not PARTY=KEY"))?;
+    let key = key
+        .parse::<PublicKey>()
+        .with_context(|| format!("the key of {name}"))?;
     Ok((party(interface, name)?, key))
 }
 

@@ -5,10 +5,11 @@ use bulkhead_language::ir::{Block, Op, Var};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A heat's gates grow as the cube of its places.
-const MOST_PLACES: usize = 4;
+const PLACES_MAX: usize = 4;
 
-/// A reduction whose rows are sorted arrays of records, and whose body gives the front of two of them merged.
-/// [`Op::Reduce`] promises that a body of this form means that. `min_by` has arrays of one.
+/// A reduction whose rows are sorted arrays of records, and whose body gives the front of two of
+/// them merged. [`Op::Reduce`] promises that a body of this form means that. `min_by` has arrays of
+/// one.
 pub struct Merge {
     pub places: usize,
     /// For each scalar of the record, its column at each place. One that is no key may stop short.
@@ -22,58 +23,106 @@ pub struct Merge {
 impl Merge {
     pub fn recognise(body: &Block, rows: &[Column]) -> Option<Self> {
         let (earlier, later) = body.parameters.split_at(rows.len());
-        let definition = |var: Var| body.statements.iter().find(|statement| statement.results == [var]);
-        let &Op::Select { condition, .. } = &definition(*body.yields.first()?)?.op else { return None };
-        let Op::Less(_) = definition(condition)?.op else { return None };
+        let definition = |var: Var| {
+            body.statements
+                .iter()
+                .find(|statement| statement.results == [var])
+        };
+        let &Op::Select { condition, .. } = &definition(*body.yields.first()?)?.op else {
+            return None;
+        };
+        let Op::Less(_) = definition(condition)?.op else {
+            return None;
+        };
 
         let is_head = |&column: &usize| {
-            let choice = Op::Select { condition, then: later[column], otherwise: earlier[column] };
+            let choice = Op::Select {
+                condition,
+                then: later[column],
+                otherwise: earlier[column],
+            };
             definition(body.yields[column]).is_some_and(|statement| statement.op == choice)
         };
         let sources = sources(body)?;
         let field = |head: usize| {
-            let mut field: Vec<_> =
-                (0..rows.len()).filter(|&column| sources[column].contains(&earlier[head])).collect();
+            let mut field: Vec<_> = (0..rows.len())
+                .filter(|&column| sources[column].contains(&earlier[head]))
+                .collect();
             field.sort_by_key(|&column| sources[column].len());
             // Each place is filled from those up to it, and all but the first start out empty.
             let mut so_far = BTreeSet::new();
             let fits = |&column: &usize| {
                 so_far.extend([earlier[column], later[column]]);
-                sources[column] == so_far && (column == head || rows[column].as_uniform() == Some(0))
+                sources[column] == so_far
+                    && (column == head || rows[column].as_uniform() == Some(0))
             };
             field.iter().all(fits).then_some(field)
         };
-        let fields: Vec<_> = (0..rows.len()).filter(is_head).map(field).collect::<Option<_>>()?;
+        let fields: Vec<_> = (0..rows.len())
+            .filter(is_head)
+            .map(field)
+            .collect::<Option<_>>()?;
         let places = fields.iter().map(Vec::len).max()?;
 
-        let order = Block { yields: vec![condition], ..body.clone() };
-        let unused = Plan::new(&order.parameters, &order.statements, &order.yields).0.unused;
-        let is_read =
-            |&column: &usize| !unused.contains(&earlier[column]) || !unused.contains(&later[column]);
-        let keys: Vec<_> = fields.iter().filter(|field| field.iter().any(is_read)).cloned().collect();
+        let order = Block {
+            yields: vec![condition],
+            ..body.clone()
+        };
+        let unused = Plan::new(&order.parameters, &order.statements, &order.yields)
+            .0
+            .unused;
+        let is_read = |&column: &usize| {
+            !unused.contains(&earlier[column]) || !unused.contains(&later[column])
+        };
+        let keys: Vec<_> = fields
+            .iter()
+            .filter(|field| field.iter().any(is_read))
+            .cloned()
+            .collect();
         let fits = fields.iter().map(Vec::len).sum::<usize>() == rows.len()
-            && keys.iter().all(|key| key.len() == places && !key[1..].iter().any(is_read));
-        (fits && places <= MOST_PLACES).then_some(Self { places, fields, keys, order })
+            && keys
+                .iter()
+                .all(|key| key.len() == places && !key[1..].iter().any(is_read));
+        (fits && places <= PLACES_MAX).then_some(Self {
+            places,
+            fields,
+            keys,
+            order,
+        })
     }
 
     /// Arguments for [`Self::order`]: the keys of one place at the head, and zero elsewhere.
     pub fn with_head(&self, rows: &[Column], place: usize) -> Vec<Column> {
-        let mut moved: Vec<_> = rows.iter().map(|rows| Column::uniform(rows.scalar, rows.lanes, 0)).collect();
-        self.keys.iter().for_each(|key| moved[key[0]] = rows[key[place]].clone());
+        let mut moved: Vec<_> = rows
+            .iter()
+            .map(|rows| Column::uniform(rows.scalar, rows.lanes, 0))
+            .collect();
+        self.keys
+            .iter()
+            .for_each(|key| moved[key[0]] = rows[key[place]].clone());
         moved
     }
 }
 
-/// For each yield, the parameters that it is chosen from. `None` if any yield is more than such a choice.
+/// For each yield, the parameters that it is chosen from. `None` if any yield is more than such a
+/// choice.
 fn sources(body: &Block) -> Option<Vec<BTreeSet<Var>>> {
-    let mut sources: BTreeMap<_, _> =
-        body.parameters.iter().map(|&var| (var, BTreeSet::from([var]))).collect();
+    let mut sources: BTreeMap<_, _> = body
+        .parameters
+        .iter()
+        .map(|&var| (var, BTreeSet::from([var])))
+        .collect();
     for statement in &body.statements {
-        if let Op::Select { then, otherwise, .. } = &statement.op
+        if let Op::Select {
+            then, otherwise, ..
+        } = &statement.op
             && let (Some(then), Some(otherwise)) = (sources.get(then), sources.get(otherwise))
         {
             sources.insert(statement.results[0], then | otherwise);
         }
     }
-    body.yields.iter().map(|var| sources.get(var).cloned()).collect()
+    body.yields
+        .iter()
+        .map(|var| sources.get(var).cloned())
+        .collect()
 }

@@ -1,8 +1,9 @@
 //! Several levels of a tournament at once, where layers are dear.
 //!
-//! A reduction that [merges](Merge) need not go pair by pair. In a *heat*, every entrant is compared with every
-//! other in the same layers. How many come before a row says which place it takes, and one more layer puts it there.
-//! With wide gates, 22 entrants take 4 exchanges in place of 15, for 231 comparisons in place of 21.
+//! A reduction that [merges](Merge) need not go pair by pair. In a *heat*, every entrant is
+//! compared with every other in the same layers. How many come before a row says which place it
+//! takes, and one more layer puts it there. With wide gates, 22 entrants take 4 exchanges in place
+//! of 15, for 231 comparisons in place of 21.
 
 mod merge;
 mod stages;
@@ -12,7 +13,7 @@ pub use merge::Merge;
 use super::{Body, Machine, frame::Frame, plan::Plan, trees::pair_frame};
 use crate::{Error, column::Column, segments::Segments};
 use bulkhead_circuit::{Circuit, Number, Route, Wire};
-use bulkhead_sharing::Joint;
+use bulkhead_mpc_core::MpcBackend;
 use stages::{Heats, Stage};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -31,10 +32,11 @@ struct Rival {
     views: Route,
 }
 
-/// For a place of the earlier side and one of the later: in each meeting, whether the later's row comes first.
+/// For a place of the earlier side and one of the later: in each meeting, whether the later's row
+/// comes first.
 type Overtakes = BTreeMap<(usize, usize), Wire>;
 
-impl<J: Joint> Machine<'_, J> {
+impl<J: MpcBackend> Machine<'_, J> {
     /// Leaves one row of each list, and returns the shape that those have.
     pub(super) async fn play_tournament(
         &mut self,
@@ -53,7 +55,9 @@ impl<J: Joint> Machine<'_, J> {
                     filled = merge.places.min(2 * filled);
                 }
                 Stage::Heats(heats) => {
-                    segments = self.play_heats(merge, heats, filled, &segments, rows, frame).await?;
+                    segments = self
+                        .play_heats(merge, heats, filled, &segments, rows, frame)
+                        .await?;
                     filled = merge.places;
                 }
             }
@@ -80,14 +84,17 @@ impl<J: Joint> Machine<'_, J> {
         let frame = pair_frame(frame, segments, &entered.then(&meetings.sides[0]));
         // Meetings are not the program's rows, and `stages` bounds them by itself.
         let most_rows = self.effects.most_rows;
-        let overtakes = self.compare(merge, filled, &entrants, &meetings, &frame).await?;
+        let overtakes = self
+            .compare(merge, filled, &entrants, &meetings, &frame)
+            .await?;
         self.effects.most_rows = most_rows;
         let mut falls = Vec::new();
         for place in 0..filled {
             falls.push(meetings.falls(self.circuit, &overtakes, place, merge.places - place));
         }
 
-        // One row at most lands in each place of a heat, so the XOR of all that are kept for it is that row.
+        // One row at most lands in each place of a heat, so the XOR of all that are kept for it is
+        // that row.
         let sums = RunSums::of(&heats);
         let mut merged = entrants.clone();
         for field in &merge.fields {
@@ -101,7 +108,10 @@ impl<J: Joint> Machine<'_, J> {
                         landed = self.circuit.bitwise(&landed, &kept, Circuit::xor);
                     }
                 }
-                let wires: Number = landed.iter().map(|wire| sums.xor(self.circuit, wire)).collect();
+                let wires: Number = landed
+                    .iter()
+                    .map(|wire| sums.xor(self.circuit, wire))
+                    .collect();
                 merged[column] = Column::from_wires(scalar, heats.lanes(), wires);
             }
         }
@@ -131,7 +141,9 @@ impl<J: Joint> Machine<'_, J> {
         let mut overtakes = Overtakes::new();
         for (first, earlier) in earlier.iter().enumerate() {
             for (second, later) in later.iter().enumerate().take(merge.places - first) {
-                let verdict = self.combine(Body(order, &plan), frame, earlier, later).await?;
+                let verdict = self
+                    .combine(Body(order, &plan), frame, earlier, later)
+                    .await?;
                 overtakes.insert((first, second), verdict[0].wires(self.circuit).remove(0));
             }
         }
@@ -141,13 +153,17 @@ impl<J: Joint> Machine<'_, J> {
 
 impl Meetings {
     fn of(heats: &Segments) -> Self {
-        let count: u32 = heats.lengths().map(|entrants| entrants * (entrants - 1) / 2).sum();
+        let count: u32 = heats
+            .lengths()
+            .map(|entrants| entrants * (entrants - 1) / 2)
+            .sum();
         let mut earlier = Vec::with_capacity(count as usize);
         let mut later = Vec::with_capacity(count as usize);
         let mut rivals = vec![(Vec::new(), Vec::new()); heats.longest().saturating_sub(1) as usize];
         for heat in heats.runs() {
             let first_meeting = earlier.len() as u32;
-            let meeting = |first: u32, second: u32| first_meeting + second * (second - 1) / 2 + first;
+            let meeting =
+                |first: u32, second: u32| first_meeting + second * (second - 1) / 2 + first;
             let size = heat.end - heat.start;
             for own in 0..size {
                 earlier.extend(heat.start..heat.start + own);
@@ -155,7 +171,11 @@ impl Meetings {
                 let others = (0..size).filter(|&other| other != own);
                 for (other, (entrants, views)) in others.zip(&mut rivals) {
                     entrants.push(heat.start + own);
-                    views.push(if other < own { count + meeting(other, own) } else { meeting(own, other) });
+                    views.push(if other < own {
+                        count + meeting(other, own)
+                    } else {
+                        meeting(own, other)
+                    });
                 }
             }
         }
@@ -169,8 +189,8 @@ impl Meetings {
         }
     }
 
-    /// For each entrant's row at `place`: the ways in which it stays there, those in which it falls one place, and
-    /// so on, for so many `distances`. Each way is a flag, and no two hold at once.
+    /// For each entrant's row at `place`: the ways in which it stays there, those in which it falls
+    /// one place, and so on, for so many `distances`. Each way is a flag, and no two hold at once.
     fn falls(
         &self,
         circuit: &mut Circuit,
@@ -178,19 +198,24 @@ impl Meetings {
         place: usize,
         distances: usize,
     ) -> Vec<Vec<Wire>> {
-        // For each place of the rivals: whether exactly none of their rows there come first, exactly one, and so on.
+        // For each place of the rivals: whether exactly none of their rows there come first,
+        // exactly one, and so on.
         let mut counts = Vec::new();
         for rival_place in 0..distances {
-            let Some(overtaken) = overtakes.get(&(place, rival_place)) else { break };
+            let Some(overtaken) = overtakes.get(&(place, rival_place)) else {
+                break;
+            };
             let meetings = self.sides[0].lanes();
             let overtaking = !&overtakes[&(rival_place, place)];
-            let behind = circuit.concatenate(&[(overtaken.clone(), meetings), (overtaking, meetings)]);
+            let behind =
+                circuit.concatenate(&[(overtaken.clone(), meetings), (overtaking, meetings)]);
             let mut flags = Vec::new();
             for rival in &self.rivals {
                 let flag = circuit.take(&behind, &rival.views);
                 flags.push(circuit.place(&flag, &rival.entrants));
             }
-            // A rival's row comes first only if those before it in its array do, which bounds how many can.
+            // A rival's row comes first only if those before it in its array do, which bounds how
+            // many can.
             counts.push(circuit.exactly(&flags, (distances - 1) / (rival_place + 1) + 1));
         }
         let mut falls = Vec::new();
@@ -202,17 +227,27 @@ impl Meetings {
     }
 }
 
-/// The ways in which exactly `distance` rows come first, each as the flags that must all hold.
-/// No more than `most` are at the first place of `counts`, and no more at any place than at the one before.
+/// The ways in which exactly `distance` rows come first, each as the flags that must all hold. No
+/// more than `most` are at the first place of `counts`, and no more at any place than at the one
+/// before.
 fn ways_to_fall(counts: &[Vec<Wire>], distance: usize, most: usize) -> Vec<Vec<Wire>> {
     let Some((exactly, later_places)) = counts.split_first() else {
-        return if distance == 0 { vec![Vec::new()] } else { Vec::new() };
+        return if distance == 0 {
+            vec![Vec::new()]
+        } else {
+            Vec::new()
+        };
     };
     if distance == 0 {
         return vec![vec![exactly[0].clone()]];
     }
     let mut ways = Vec::new();
-    for (here, flag) in exactly.iter().enumerate().take(distance.min(most) + 1).skip(1) {
+    for (here, flag) in exactly
+        .iter()
+        .enumerate()
+        .take(distance.min(most) + 1)
+        .skip(1)
+    {
         for mut way in ways_to_fall(later_places, distance - here, here) {
             way.push(flag.clone());
             ways.push(way);

@@ -1,22 +1,25 @@
-//! How large the heats of a tournament are. Only public sizes decide, and only whole numbers are used.
+//! How large the heats of a tournament are. Only public sizes decide, and only whole numbers are
+//! used.
 //!
-//! All the lists of a batch go through the same stages, so the longest decides how many there are. Each list then
-//! takes the smallest heats that get it to the top in that many: a heat costs the square of its size.
+//! All the lists of a batch go through the same stages, so the longest decides how many there are.
+//! Each list then takes the smallest heats that get it to the top in that many: a heat costs the
+//! square of its size.
 
 use super::Merge;
 use crate::{column::Column, segments::Segments};
-use bulkhead_circuit::{Circuit, Cost, Number, Shape};
-use bulkhead_sharing::Template;
+use bulkhead_circuit::{Circuit, Cost, CostModel, Number};
+use bulkhead_mpc_core::Template;
 use std::collections::BTreeMap;
 
-/// The limits on a heat's size that are tried. Each is the most that some number of wide gates can count.
+/// The limits on a heat's size that are tried. Each is the most that some number of wide gates can
+/// count.
 const LARGEST_HEATS: [u32; 5] = [2, 4, 8, 15, 22];
-/// Spent to save one layer, however dear it is. Heats can cost the square of their rows, and this keeps a batch's
-/// work in proportion to its bids, which is what an estimate counts on.
-const MOST_ANDS_A_BID: u64 = 6;
-const MOST_ANDS_A_BID_WHEN_WIDE: u64 = 48;
+/// Spent to save one layer, however dear it is. Heats can cost the square of their rows, and this
+/// keeps a batch's work in proportion to its bids, which is what an estimate counts on.
+const ANDS_A_BID_MAX: u64 = 6;
+const WIDE_ANDS_A_BID_MAX: u64 = 48;
 /// This bounds the memory of one stage.
-const MOST_COMPARED_BITS: u64 = 1 << 25;
+const COMPARED_BITS_MAX: u64 = 1 << 25;
 
 /// What to play next.
 pub enum Stage {
@@ -35,13 +38,15 @@ pub struct Heats {
 impl Heats {
     /// The most entrants that a heat of a list of this length has now.
     pub fn size(self, length: u32) -> u32 {
-        (2..self.largest).find(|&size| self.reach(size) >= u64::from(length)).unwrap_or(self.largest)
+        (2..self.largest)
+            .find(|&size| self.reach(size) >= u64::from(length))
+            .unwrap_or(self.largest)
     }
 
     /// How long a list can be that starts with heats of this size.
     ///
-    /// A stage with heats of h costs h/2 meetings an entrant, and leaves one entrant in h. So the total is least
-    /// when each stage's heats are half the square of those before.
+    /// A stage with heats of h costs h/2 meetings an entrant, and leaves one entrant in h. So the
+    /// total is least when each stage's heats are half the square of those before.
     fn reach(self, mut size: u32) -> u64 {
         let mut reach = 1u64;
         for _ in 0..self.stages {
@@ -56,7 +61,7 @@ impl Heats {
 type Lengths = BTreeMap<u32, u64>;
 
 struct Prices {
-    shape: Shape,
+    shape: CostModel,
     places: usize,
     key_bits: usize,
     row_bits: usize,
@@ -67,7 +72,8 @@ struct Prices {
 struct Entry {
     /// How many places of an array can hold a row.
     filled: usize,
-    /// By how many layers most bits of the key are ready before the last. A comparison gets those layers for free.
+    /// By how many layers most bits of the key are ready before the last. A comparison gets those
+    /// layers for free.
     lead: u32,
 }
 
@@ -80,7 +86,8 @@ struct Field {
 }
 
 impl Merge {
-    /// The first stage of the cheapest way to the top. Before it, `filled` places of an array can hold a row.
+    /// The first stage of the cheapest way to the top. Before it, `filled` places of an array can
+    /// hold a row.
     pub fn next_stage(
         &self,
         segments: &Segments,
@@ -90,33 +97,71 @@ impl Merge {
         bids: usize,
     ) -> Stage {
         let mut shape = circuit.shape();
-        let bits =
-            |fields: &[Vec<usize>]| fields.iter().map(|field| rows[field[0]].varying_bits() as usize).sum();
-        let ands_a_bid = if shape.is_wide() { MOST_ANDS_A_BID_WHEN_WIDE } else { MOST_ANDS_A_BID };
-        shape.exchange =
-            shape.exchange.min(ands_a_bid * shape.price(Template::AND, bids.max(segments.rows())));
-        let prices =
-            Prices { shape, places: self.places, key_bits: bits(&self.keys), row_bits: bits(&self.fields) };
+        let bits = |fields: &[Vec<usize>]| {
+            fields
+                .iter()
+                .map(|field| rows[field[0]].varying_bits() as usize)
+                .sum()
+        };
+        let ands_a_bid = if shape.is_wide() {
+            WIDE_ANDS_A_BID_MAX
+        } else {
+            ANDS_A_BID_MAX
+        };
+        shape.exchange = shape
+            .exchange
+            .min(ands_a_bid * shape.price(Template::AND, bids.max(segments.rows())));
+        let prices = Prices {
+            shape,
+            places: self.places,
+            key_bits: bits(&self.keys),
+            row_bits: bits(&self.fields),
+        };
         let mut lengths = Lengths::new();
         for length in segments.lengths().filter(|&length| length > 1) {
             *lengths.entry(length).or_default() += 1;
         }
-        let key: Number = self.keys.iter().flat_map(|key| rows[key[0]].wires(circuit)).collect();
-        prices.cheapest(&lengths, Entry { filled, lead: circuit.lead(&key) }).0
+        let key: Number = self
+            .keys
+            .iter()
+            .flat_map(|key| rows[key[0]].wires(circuit))
+            .collect();
+        prices
+            .cheapest(
+                &lengths,
+                Entry {
+                    filled,
+                    lead: circuit.lead(&key),
+                },
+            )
+            .0
     }
 }
 
 impl Prices {
     /// Of all plans that play some levels in pairs, and the rest in heats.
     fn cheapest(&self, lengths: &Lengths, entry: Entry) -> (Stage, Cost) {
-        let Some((&longest, _)) = lengths.last_key_value() else { return (Stage::Pairs, Cost::default()) };
+        let Some((&longest, _)) = lengths.last_key_value() else {
+            return (Stage::Pairs, Cost::default());
+        };
         let (halved, field) = advance(lengths, |_| 2);
-        let rest = self.cheapest(&halved, Entry { filled: self.places.min(2 * entry.filled), lead: 0 }).1;
+        let rest = self
+            .cheapest(
+                &halved,
+                Entry {
+                    filled: self.places.min(2 * entry.filled),
+                    lead: 0,
+                },
+            )
+            .1;
         let mut best = (Stage::Pairs, self.pairs(field.meetings, entry) + rest);
 
         for largest in LARGEST_HEATS {
             let fewest_stages = (longest - 1).ilog(largest) + 1;
-            let heats = Heats { largest, stages: fewest_stages };
+            let heats = Heats {
+                largest,
+                stages: fewest_stages,
+            };
             if let Some(cost) = self.all_heats(heats, lengths, entry)
                 && self.shape.total(cost) < self.shape.total(best.1)
             {
@@ -132,8 +177,13 @@ impl Prices {
     /// One level. The later places of a merge overlap with the next level, but for two layers.
     fn pairs(&self, pairs: usize, Entry { filled, lead }: Entry) -> Cost {
         let comparing = self.shape.comparison(self.key_bits, pairs * filled, lead);
-        let choosing = self.shape.keeping(1, self.row_bits, pairs * filled * filled);
-        let later_places = Cost { layers: if self.places > 1 { 2 } else { 0 }, work: 0 };
+        let choosing = self
+            .shape
+            .keeping(1, self.row_bits, pairs * filled * filled);
+        let later_places = Cost {
+            layers: if self.places > 1 { 2 } else { 0 },
+            work: 0,
+        };
         comparing + choosing + later_places
     }
 
@@ -144,7 +194,10 @@ impl Prices {
         while !lengths.is_empty() {
             let (next, field) = advance(&lengths, |length| heats.size(length));
             cost = cost + self.one_stage(&field, entry)?;
-            entry = Entry { filled: self.places, lead: 0 };
+            entry = Entry {
+                filled: self.places,
+                lead: 0,
+            };
             lengths = next;
             heats.stages -= 1;
         }
@@ -152,18 +205,31 @@ impl Prices {
     }
 
     fn one_stage(&self, field: &Field, Entry { filled, lead }: Entry) -> Option<Cost> {
-        let comparisons =
-            field.meetings * (0..filled).map(|place| filled.min(self.places - place)).sum::<usize>();
-        if (comparisons * self.key_bits) as u64 > MOST_COMPARED_BITS {
+        let comparisons = field.meetings
+            * (0..filled)
+                .map(|place| filled.min(self.places - place))
+                .sum::<usize>();
+        if (comparisons * self.key_bits) as u64 > COMPARED_BITS_MAX {
             return None;
         }
         // Each row is kept once for each place that it may end up in.
         let destinations: usize = (0..filled).map(|place| self.places - place).sum();
-        let placing =
-            self.shape.keeping(field.largest_heat - 1, self.row_bits, field.entrants * destinations);
-        // Wide gates count up to seven rivals at once, and a second place takes a further layer beyond that.
-        let counts_in_one = !self.shape.is_wide() || field.largest_heat <= Template::MAX_FAN_IN + 1;
-        let counting = Cost { layers: if self.places == 1 || counts_in_one { 0 } else { 2 }, work: 0 };
+        let placing = self.shape.keeping(
+            field.largest_heat - 1,
+            self.row_bits,
+            field.entrants * destinations,
+        );
+        // Wide gates count up to seven rivals at once, and a second place takes a further layer
+        // beyond that.
+        let counts_in_one = !self.shape.is_wide() || field.largest_heat <= Template::FAN_IN_MAX + 1;
+        let counting = Cost {
+            layers: if self.places == 1 || counts_in_one {
+                0
+            } else {
+                2
+            },
+            work: 0,
+        };
         Some(self.shape.comparison(self.key_bits, comparisons, lead) + counting + placing)
     }
 }

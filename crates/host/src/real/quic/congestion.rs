@@ -1,12 +1,14 @@
 //! Congestion control for bursts, on a path where a lost packet need not mean congestion.
 //!
-//! Cubic takes every loss for a full queue. At 60 ms, with one packet in a thousand lost, that leaves a link about
-//! 7 Mbit/s. A queue that does overflow loses far more than that. So, as BBR does from its second version on, we heed
-//! losses only when they pass a threshold within one round trip.
+//! Cubic takes every loss for a full queue. At 60 ms, with one packet in a thousand lost, that
+//! leaves a link about 7 Mbit/s. A queue that does overflow loses far more than that. So, as BBR
+//! does from its second version on, we heed losses only when they pass a threshold within one round
+//! trip.
 //!
-//! A link is idle for minutes and then busy for a second, so it cannot take seconds to win its window back. The window
-//! therefore grows by a share of itself in each round trip, as in Scalable TCP (Kelly, 2003). That would overflow a
-//! slow link's queue again and again. So, as in Compound TCP, it grows only by a packet once round trips get longer.
+//! A link is idle for minutes and then busy for a second, so it cannot take seconds to win its
+//! window back. The window therefore grows by a share of itself in each round trip, as in Scalable
+//! TCP (Kelly, 2003). That would overflow a slow link's queue again and again. So, as in Compound
+//! TCP, it grows only by a packet once round trips get longer.
 
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
@@ -44,8 +46,8 @@ impl ControllerFactory for WindowBounds {
 struct Window {
     bounds: WindowBounds,
     bytes: u64,
-    /// Packets that were sent before the last backoff say nothing about the window since. Until the first, the window
-    /// doubles in each round trip.
+    /// Packets that were sent before the last backoff say nothing about the window since. Until the
+    /// first, the window doubles in each round trip.
     backed_off: Option<Instant>,
     /// What has become of the packets of this round trip.
     round_began: Instant,
@@ -68,7 +70,8 @@ impl Window {
         }
     }
 
-    /// Whether a packet was sent under the present window. If so, it may be the first of a new round trip.
+    /// Whether a packet was sent under the present window. If so, it may be the first of a new
+    /// round trip.
     fn counts(&mut self, now: Instant, sent: Instant) -> bool {
         if self.backed_off.is_some_and(|backed_off| sent <= backed_off) {
             return false;
@@ -100,8 +103,9 @@ impl Window {
         self.bytes = self.bounds.bytes_max.min(self.bytes + growth_bytes);
     }
 
-    /// A round trip's packets are judged as they are reported, so the share is taken of at least half a window.
-    /// Otherwise a few losses at its start, or in a short burst, would pass for a large share.
+    /// A round trip's packets are judged as they are reported, so the share is taken of at least
+    /// half a window. Otherwise a few losses at its start, or in a short burst, would pass for a
+    /// large share.
     fn has_lost_too_much(&self) -> bool {
         let sent_bytes = (self.acknowledged_bytes + self.lost_bytes).max(self.bytes / 2);
         self.lost_bytes > FEW_PACKETS_BYTES.max(sent_bytes / TOLERATED_LOSS_PARTS)
@@ -109,12 +113,25 @@ impl Window {
 }
 
 impl Controller for Window {
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, round_trip: &RttEstimator) {
+    fn on_ack(
+        &mut self,
+        now: Instant,
+        sent: Instant,
+        bytes: u64,
+        _: bool,
+        round_trip: &RttEstimator,
+    ) {
         let is_queueing = round_trip.get() > round_trip.min() * 3 / 2 + JITTER;
         self.acknowledge(now, sent, bytes, is_queueing);
     }
 
-    fn on_congestion_event(&mut self, now: Instant, sent: Instant, is_persistent: bool, lost_bytes: u64) {
+    fn on_congestion_event(
+        &mut self,
+        now: Instant,
+        sent: Instant,
+        is_persistent: bool,
+        lost_bytes: u64,
+    ) {
         if !self.counts(now, sent) {
             return;
         }
@@ -122,7 +139,8 @@ impl Controller for Window {
         // A router's explicit notification (ECN) comes with no loss, and is never chance.
         let is_notified = lost_bytes == 0;
         if is_persistent {
-            // Nothing got through for several round trips. The path may be another one now, so we start again.
+            // Nothing got through for several round trips. The path may be another one now, so we
+            // start again.
             self.bytes = FEW_PACKETS_BYTES;
             self.backed_off = None;
         } else if is_notified || self.has_lost_too_much() {
@@ -154,7 +172,10 @@ impl Controller for Window {
 mod tests {
     use super::*;
 
-    const BOUNDS: WindowBounds = WindowBounds { initial_bytes: 1 << 20, bytes_max: 8 << 20 };
+    const BOUNDS: WindowBounds = WindowBounds {
+        initial_bytes: 1 << 20,
+        bytes_max: 8 << 20,
+    };
     const ROUND_TRIP: Duration = Duration::from_millis(60);
 
     struct Sender {
@@ -166,19 +187,26 @@ mod tests {
     impl Sender {
         fn new() -> Self {
             let now = Instant::now();
-            Self { window: Window::new(BOUNDS, now), now, is_queueing: false }
+            Self {
+                window: Window::new(BOUNDS, now),
+                now,
+                is_queueing: false,
+            }
         }
 
-        /// Sends a whole window, and loses the packets whose numbers are picked. Gives how many there were.
+        /// Sends a whole window, and loses the packets whose numbers are picked. Gives how many
+        /// there were.
         fn send_round(&mut self, is_lost: impl Fn(u64) -> bool) -> u64 {
             let sent = self.now + Duration::from_millis(1);
             self.now = sent + ROUND_TRIP;
             let packets = self.window.bytes / PACKET_BYTES;
             for number in 0..packets {
                 if is_lost(number) {
-                    self.window.on_congestion_event(self.now, sent, false, PACKET_BYTES);
+                    self.window
+                        .on_congestion_event(self.now, sent, false, PACKET_BYTES);
                 } else {
-                    self.window.acknowledge(self.now, sent, PACKET_BYTES, self.is_queueing);
+                    self.window
+                        .acknowledge(self.now, sent, PACKET_BYTES, self.is_queueing);
                 }
             }
             packets
@@ -196,7 +224,10 @@ mod tests {
 
     #[test]
     fn a_window_that_fills_a_queue_hardly_grows() {
-        let mut sender = Sender { is_queueing: true, ..Sender::new() };
+        let mut sender = Sender {
+            is_queueing: true,
+            ..Sender::new()
+        };
         for _ in 0..10 {
             sender.send_round(|_| false);
         }

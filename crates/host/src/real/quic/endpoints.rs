@@ -25,10 +25,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const FIRST_FLIGHT_BYTES: u64 = 4 << 10;
 
 pub fn ticket(session: &rustls::Connection) -> io::Result<Ticket> {
-    session.export_keying_material([0; 16], b"EXPORTER-bulkhead-quic-ticket", None).map_err(io::Error::other)
+    session
+        .export_keying_material([0; 16], b"EXPORTER-bulkhead-quic-ticket", None)
+        .map_err(io::Error::other)
 }
 
-/// A process's sockets for calling, one for each version of IP. Each is made when it is first needed.
+/// A process's sockets for calling, one for each version of IP. Each is made when it is first
+/// needed.
 #[derive(Default)]
 pub struct Dialler([Mutex<Option<Arc<Port>>>; 2]);
 
@@ -38,11 +41,16 @@ impl Dialler {
         if let Some(port) = &*slot {
             return Ok(port.clone());
         }
-        let any = if address.is_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+        let any = if address.is_ipv6() {
+            Ipv6Addr::UNSPECIFIED.into()
+        } else {
+            Ipv4Addr::UNSPECIFIED.into()
+        };
         Ok(slot.insert(Port::bind(SocketAddr::new(any, 0))?).clone())
     }
 
-    /// Tries for as long as there is no answer. `tls` demands the key that the TCP connection proved.
+    /// Tries for as long as there is no answer. `tls` demands the key that the TCP connection
+    /// proved.
     pub async fn call(
         &self,
         address: SocketAddr,
@@ -53,14 +61,24 @@ impl Dialler {
     ) -> io::Result<Accepted> {
         let inbox = self.port_for(address)?.inbox(ticket)?;
         let endpoint = inbox.open(None, profile.window_bytes(), Vec::new())?;
-        let mut config =
-            ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).map_err(io::Error::other)?));
+        let mut config = ClientConfig::new(Arc::new(
+            QuicClientConfig::try_from(tls).map_err(io::Error::other)?,
+        ));
         config.transport_config(profile.transport(round_trip));
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&ticket)));
         let name = address.ip().to_string();
         loop {
-            match endpoint.connect_with(config.clone(), address, &name).map_err(io::Error::other)?.await {
-                Ok(connection) => return Ok(Accepted { connection, profile }),
+            match endpoint
+                .connect_with(config.clone(), address, &name)
+                .map_err(io::Error::other)?
+                .await
+            {
+                Ok(connection) => {
+                    return Ok(Accepted {
+                        connection,
+                        profile,
+                    });
+                }
                 // Only silence is tried again, so a peer cannot make us spin.
                 Err(ConnectionError::TimedOut) => {}
                 Err(error) => return Err(error.into()),
@@ -88,7 +106,9 @@ impl Room {
         // Keys that have no connection any more.
         of_keys.retain(|_, room| Arc::strong_count(room) > 1);
         let all_free = || Arc::new(Semaphore::new(profile.connections_max()));
-        let of_key = of_keys.entry((key.clone(), profile)).or_insert_with(all_free);
+        let of_key = of_keys
+            .entry((key.clone(), profile))
+            .or_insert_with(all_free);
         let mut permits = vec![of_key.clone().try_acquire_owned().ok()?];
         if profile == Profile::Bidder {
             permits.push(self.of_bidders.clone().try_acquire_owned().ok()?);
@@ -104,8 +124,15 @@ impl Listener {
         bidders_room: Arc<Semaphore>,
     ) -> io::Result<Self> {
         let crypto = Arc::new(QuicServerConfig::try_from(tls).map_err(io::Error::other)?);
-        let room = Arc::new(Room { of_keys: Mutex::default(), of_bidders: bidders_room });
-        Ok(Self { port: Port::bind(address)?, crypto, room })
+        let room = Arc::new(Room {
+            of_keys: Mutex::default(),
+            of_bidders: bidders_room,
+        });
+        Ok(Self {
+            port: Port::bind(address)?,
+            crypto,
+            room,
+        })
     }
 
     /// Honours a recognised peer's ticket for as long as the returned handshake is waited for.
@@ -130,21 +157,27 @@ impl Listener {
                 inbox.clear();
             };
             let config = server_config(crypto, profile);
-            let endpoint = inbox.open(Some(config), profile.window_bytes(), permits).ok()?;
+            let endpoint = inbox
+                .open(Some(config), profile.window_bytes(), permits)
+                .ok()?;
             loop {
                 let call = endpoint.accept().await?;
-                // A failed handshake's connection lingers for a few round trips, and there is room for only one.
+                // A failed handshake's connection lingers for a few round trips, and there is room
+                // for only one.
                 if endpoint.open_connections() > 0 {
                     call.ignore();
                     continue;
                 }
-                // A ticket travels in the clear, so it only says whom to expect.
+                // A ticket travels in plaintext, so it only says whom to expect.
                 if let Ok(handshake) = call.accept()
                     && let Ok(connection) = handshake.await
                     && proves(&connection, &peer, kind)
                 {
                     endpoint.set_server_config(None);
-                    return Some(Accepted { connection, profile });
+                    return Some(Accepted {
+                        connection,
+                        profile,
+                    });
                 }
             }
         }
@@ -153,7 +186,8 @@ impl Listener {
 
 fn server_config(crypto: Arc<QuicServerConfig>, profile: Profile) -> ServerConfig {
     let mut config = ServerConfig::with_crypto(crypto);
-    // The caller knows the round trip, and repeats its handshake. Our own guess only has to be on the safe side.
+    // The caller knows the round trip, and repeats its handshake. Our own guess only has to be on
+    // the safe side.
     config.transport_config(profile.transport(Duration::from_millis(100)));
     config.max_incoming(1);
     config.incoming_buffer_size(FIRST_FLIGHT_BYTES);
@@ -163,9 +197,13 @@ fn server_config(crypto: Arc<QuicServerConfig>, profile: Profile) -> ServerConfi
 }
 
 fn proves(connection: &Connection, peer: &PublicKey, kind: LinkKind) -> bool {
-    let keys = connection.peer_identity().and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
+    let keys = connection
+        .peer_identity()
+        .and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
     let key = keys.and_then(|keys| tls::parse(keys.first()?).ok());
-    let handshake = connection.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
+    let handshake = connection
+        .handshake_data()
+        .and_then(|data| data.downcast::<HandshakeData>().ok());
     let protocol = handshake.and_then(|handshake| handshake.protocol);
     key.as_ref() == Some(peer) && protocol.as_deref() == Some(kind.alpn().as_bytes())
 }

@@ -1,15 +1,18 @@
 //! Moving a link's frames from TCP to QUIC, which does not depend on the host's congestion control.
 //!
-//! Every link starts on TCP, and carries frames at once. The caller then tries QUIC on the same port number, for as
-//! long as the link lives. When that succeeds, each end writes a mark on TCP and goes on over QUIC, so frames keep
-//! their order. Where UDP is blocked it never succeeds, and nothing has waited for it.
+//! Every link starts on TCP, and carries frames at once. The caller then tries QUIC on the same
+//! port number, for as long as the link lives. When that succeeds, each end writes a mark on TCP
+//! and goes on over QUIC, so frames keep their order. Where UDP is blocked it never succeeds, and
+//! nothing has waited for it.
 //!
-//! The TCP connection stays open, and the link ends when either connection does. So a killed peer's kernel still
-//! tells us at once, and the limits on callers' sockets also limit their QUIC connections.
+//! The TCP connection stays open, and the link ends when either connection does. So a killed peer's
+//! kernel still tells us at once, and the limits on callers' sockets also limit their QUIC
+//! connections.
 //!
-//! **The UDP port starts no handshake with a stranger.** A caller's first packet must carry a *ticket* as its connection id. Both ends
-//! derive that from the TLS session on TCP, and the listener honours it only once it has recognised the caller's key.
-//! QUIC's own handshake must then prove the same key and kind of link.
+//! **The UDP port starts no handshake with a stranger.** A caller's first packet must carry a
+//! *ticket* as its connection id. Both ends derive that from the TLS session on TCP, and the
+//! listener honours it only once it has recognised the caller's key. QUIC's own handshake must then
+//! prove the same key and kind of link.
 
 mod congestion;
 mod endpoints;
@@ -21,7 +24,7 @@ pub use endpoints::{Dialler, Listener, ticket};
 pub use port::Ticket;
 pub use transfer::Sending;
 
-use super::{network::ACKNOWLEDGEMENT_PATIENCE, sockets::Socket};
+use super::{network::ACKNOWLEDGEMENT_TIMEOUT, sockets::Socket};
 use crate::LinkKind;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -35,7 +38,8 @@ use tokio::{
     task::JoinSet,
 };
 
-/// A link is busy once it has carried this much in a burst, which is more than TCP sends in its first round trip.
+/// A link is busy once it has carried this much in a burst, which is more than TCP sends in its
+/// first round trip.
 const BURST_BYTES: f64 = (16 << 10) as f64;
 /// Up to this rate, traffic makes no burst.
 const TRICKLE_BYTES_A_SECOND: f64 = (4 << 10) as f64;
@@ -45,19 +49,20 @@ const TRICKLE_BYTES_A_SECOND: f64 = (4 << 10) as f64;
 pub enum Profile {
     /// Between different operators. It moves at once.
     Operator,
-    /// It moves only if it gets busy. Most bidders send and get a few packets a round, and QUIC would only cost more.
+    /// It moves only if it gets busy. Most bidders send and get a few packets a round, and QUIC
+    /// would only cost more.
     Bidder,
 }
 
 impl Profile {
-    /// What one bidder's connection can make us hold: its inbox, both windows with their waste, three windows beyond a
-    /// gap, parity, and the blocks on their way to the reader.
+    /// What one bidder's connection can make us hold: its inbox, both windows with their waste,
+    /// three windows beyond a gap, parity, and the blocks on their way to the reader.
     pub const BIDDER_BYTES_MAX: usize = 12 * Self::Bidder.window_bytes();
 
     /// `None` for links that stay within one operator, or are used once.
     pub fn of(kind: LinkKind) -> Option<Self> {
         match kind {
-            LinkKind::Control | LinkKind::Log | LinkKind::Counterpart | LinkKind::Joint => {
+            LinkKind::Control | LinkKind::Log | LinkKind::Counterpart | LinkKind::Mpc => {
                 Some(Self::Operator)
             }
             LinkKind::Bidder => Some(Self::Bidder),
@@ -74,7 +79,8 @@ impl Profile {
         }
     }
 
-    /// What may be in flight. At 60 ms, that is 1 Gbit/s between operators and 70 Mbit/s to a bidder.
+    /// What may be in flight. At 60 ms, that is 1 Gbit/s between operators and 70 Mbit/s to a
+    /// bidder.
     const fn window_bytes(self) -> usize {
         match self {
             Self::Operator => 8 << 20,
@@ -82,8 +88,9 @@ impl Profile {
         }
     }
 
-    /// A link that has moved carries bursts, and the first must not wait for seven doublings of a window. It is
-    /// paced over a round trip: 170 Mbit/s between operators at 60 ms, and 40 to a bidder.
+    /// A link that has moved carries bursts, and the first must not wait for seven doublings of a
+    /// window. It is paced over a round trip: 170 Mbit/s between operators at 60 ms, and 40 to a
+    /// bidder.
     fn initial_window_bytes(self) -> u64 {
         match self {
             Self::Operator => 1 << 20,
@@ -101,8 +108,8 @@ impl Profile {
         transport.datagram_receive_buffer_size(Some(window_bytes / 4));
         transport.datagram_send_buffer_size(window_bytes / 4);
         transport.initial_rtt(round_trip);
-        transport.max_idle_timeout(IdleTimeout::try_from(ACKNOWLEDGEMENT_PATIENCE).ok());
-        transport.keep_alive_interval(Some(ACKNOWLEDGEMENT_PATIENCE / 3));
+        transport.max_idle_timeout(IdleTimeout::try_from(ACKNOWLEDGEMENT_TIMEOUT).ok());
+        transport.keep_alive_interval(Some(ACKNOWLEDGEMENT_TIMEOUT / 3));
         let bounds = congestion::WindowBounds {
             initial_bytes: self.initial_window_bytes(),
             bytes_max: window_bytes as u64,
@@ -132,7 +139,9 @@ pub struct Upgrade {
 
 impl Upgrade {
     /// Gives the writer's and the reader's ends too. Nothing comes to those until [`Self::start`].
-    pub fn new(socket: Arc<Socket>) -> (Arc<Self>, oneshot::Receiver<Sending>, mpsc::Receiver<Bytes>) {
+    pub fn new(
+        socket: Arc<Socket>,
+    ) -> (Arc<Self>, oneshot::Receiver<Sending>, mpsc::Receiver<Bytes>) {
         let (to_writer, sending) = oneshot::channel();
         let (to_reader, stretches) = mpsc::channel(1);
         let upgrade = Self {
@@ -170,24 +179,34 @@ impl Upgrade {
 
     /// The link stays on TCP if the handshake gives nothing.
     pub fn start(&self, handshake: impl Future<Output = Option<Accepted>> + Send + 'static) {
-        let Some((to_writer, to_reader)) = self.outlets.lock().take() else { return };
+        let Some((to_writer, to_reader)) = self.outlets.lock().take() else {
+            return;
+        };
         let socket = self.socket.clone();
         let established = self.connection.clone();
         self.task.lock().spawn(async move {
-            let Some(accepted) = handshake.await else { return };
+            let Some(accepted) = handshake.await else {
+                return;
+            };
             let connection = established.get_or_init(|| accepted.connection.clone());
             // Boxed, since most links never get here and each has this task.
             let carry = Box::pin(async {
                 socket.forgive_lost_probes()?;
-                to_writer.send(Sending::open(connection.clone()).await?).ok();
+                to_writer
+                    .send(Sending::open(connection.clone()).await?)
+                    .ok();
                 transfer::receive(connection, accepted.profile.window_bytes(), to_reader).await
             });
             let ended = carry.await;
             tracing::debug!(?ended, "a link's QUIC connection has ended");
             let has_peer_left = ended.is_ok()
-                || matches!(connection.close_reason(), Some(ConnectionError::ApplicationClosed(_)));
+                || matches!(
+                    connection.close_reason(),
+                    Some(ConnectionError::ApplicationClosed(_))
+                );
             connection.close(0u32.into(), b"");
-            // A peer that leaves ends the TCP connection itself, behind frames that we may not have read yet.
+            // A peer that leaves ends the TCP connection itself, behind frames that we may not have
+            // read yet.
             if !has_peer_left {
                 socket.close();
             }

@@ -1,11 +1,12 @@
 //! Forward error correction for a reliable stream.
 //!
-//! A computation is dozens of exchanges, each of which waits for thousands of packets on twenty links. With any loss
-//! at all, nearly every exchange would wait a round trip or two for a retransmission. So the sender cuts its stream
-//! into *blocks*, and sends Reed-Solomon parity for each in datagrams. The receiver fills gaps from that.
+//! A computation is dozens of exchanges, each of which waits for thousands of packets on twenty
+//! links. With any loss at all, nearly every exchange would wait a round trip or two for a
+//! retransmission. So the sender cuts its stream into *blocks*, and sends Reed-Solomon parity for
+//! each in datagrams. The receiver fills gaps from that.
 //!
-//! QUIC still retransmits everything, and bytes still come out in order. Parity only ever saves time, and there is no
-//! more of it than the link's losses call for. Nothing here does any I/O.
+//! QUIC still retransmits everything, and bytes still come out in order. Parity only ever saves
+//! time, and there is no more of it than the link's losses call for. Nothing here does any I/O.
 
 use bytes::{Buf, BufMut, Bytes};
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
@@ -16,7 +17,8 @@ pub const BLOCK_BYTES_MAX: usize = 256 << 10;
 const GAPS_MAX: usize = 8192;
 /// The block's offset and length, and the datagram's index and their count.
 const HEADER_BYTES: usize = 8 + 4 + 1 + 1;
-/// QUIC's smallest packet has room for a longer symbol. Shorter ones would make a block dearer to decode.
+/// QUIC's smallest packet has room for a longer symbol. Shorter ones would make a block dearer to
+/// decode.
 const SYMBOL_BYTES_MIN: usize = 1024;
 const SYMBOL_BYTES_MAX: usize = 1500;
 /// The share of blocks that may have to wait for a retransmission. A round has several thousand.
@@ -68,15 +70,20 @@ fn parity_count(symbols: usize, loss_share: f64) -> usize {
         chance_of_exactly *= mean / losses as f64;
         chance_of_more -= chance_of_exactly;
     }
-    // A symbol is as long as a packet, but QUIC cuts the stream elsewhere. So a lost packet spoils two.
+    // A symbol is as long as a packet, but QUIC cuts the stream elsewhere. So a lost packet spoils
+    // two.
     losses * symbols.min(2)
 }
 
-/// The datagrams that protect `block`, which starts at `offset` in the stream. Each fills a packet, so that it is
-/// not lost together with what it protects.
+/// The datagrams that protect `block`, which starts at `offset` in the stream. Each fills a packet,
+/// so that it is not lost together with what it protects.
 pub fn encode(offset: u64, block: &[u8], datagram_bytes: usize, loss_share: f64) -> Vec<Bytes> {
     // The code works on pairs of bytes.
-    let symbol_bytes = datagram_bytes.saturating_sub(HEADER_BYTES).min(SYMBOL_BYTES_MAX) / 2 * 2;
+    let symbol_bytes = datagram_bytes
+        .saturating_sub(HEADER_BYTES)
+        .min(SYMBOL_BYTES_MAX)
+        / 2
+        * 2;
     if symbol_bytes < SYMBOL_BYTES_MIN {
         return Vec::new();
     }
@@ -90,7 +97,9 @@ pub fn encode(offset: u64, block: &[u8], datagram_bytes: usize, loss_share: f64)
     let mut encoder = ReedSolomonEncoder::new(symbols, count, symbol_bytes).expect(FITS);
     let mut padded = Vec::new();
     for symbol in block.chunks(symbol_bytes) {
-        encoder.add_original_shard(pad(symbol, symbol_bytes, &mut padded)).expect(FITS);
+        encoder
+            .add_original_shard(pad(symbol, symbol_bytes, &mut padded))
+            .expect(FITS);
     }
     let mut datagrams = Vec::new();
     for (index, symbol) in encoder.encode().expect(FITS).recovery_iter().enumerate() {
@@ -157,8 +166,8 @@ pub struct Reassembly {
 }
 
 impl Reassembly {
-    /// For a sender that may have so much in flight. To get three windows beyond a gap, an honest one would have to lose
-    /// a packet, its parity and two retransmissions, all at full speed.
+    /// For a sender that may have so much in flight. To get three windows beyond a gap, an honest
+    /// one would have to lose a packet, its parity and two retransmissions, all at full speed.
     pub fn new(window_bytes: usize) -> Self {
         Self {
             ahead_bytes_max: 3 * window_bytes as u64,
@@ -218,35 +227,59 @@ impl Reassembly {
         let block_bytes = datagram.get_u32_le() as usize;
         let index = usize::from(datagram.get_u8());
         let parity_count = usize::from(datagram.get_u8());
-        let shape = BlockShape { block_bytes, symbol_bytes: datagram.len(), parity_count };
+        let shape = BlockShape {
+            block_bytes,
+            symbol_bytes: datagram.len(),
+            parity_count,
+        };
 
-        let is_sound =
-            block_bytes <= BLOCK_BYTES_MAX && datagram.len() <= SYMBOL_BYTES_MAX && index < parity_count;
+        let is_sound = block_bytes <= BLOCK_BYTES_MAX
+            && datagram.len() <= SYMBOL_BYTES_MAX
+            && index < parity_count;
         if !is_sound || offset > self.complete + self.ahead_bytes_max {
             return;
         }
-        if offset + block_bytes as u64 <= self.complete || self.parity_datagrams >= self.parity_datagrams_max
+        if offset + block_bytes as u64 <= self.complete
+            || self.parity_datagrams >= self.parity_datagrams_max
         {
             return;
         }
-        let parity = self.parity.entry(offset).or_insert_with(|| Parity { shape, symbols: BTreeMap::new() });
+        let parity = self.parity.entry(offset).or_insert_with(|| Parity {
+            shape,
+            symbols: BTreeMap::new(),
+        });
         if parity.shape == shape && parity.symbols.insert(index, datagram.to_vec()).is_none() {
             self.parity_datagrams += 1;
         }
     }
 
-    /// Fills the gaps of the first incomplete block, if there is enough parity for that. Returns whether it did.
+    /// Fills the gaps of the first incomplete block, if there is enough parity for that. Returns
+    /// whether it did.
     pub fn repair(&mut self) -> bool {
         self.drop_spent_parity();
-        let Some((&offset, parity)) = self.parity.first_key_value() else { return false };
+        let Some((&offset, parity)) = self.parity.first_key_value() else {
+            return false;
+        };
         if offset > self.complete {
             return false;
         }
-        let BlockShape { block_bytes, symbol_bytes, .. } = parity.shape;
+        let BlockShape {
+            block_bytes,
+            symbol_bytes,
+            ..
+        } = parity.shape;
         let end = offset + block_bytes as u64;
         let stretch_of = |start: u64| start..end.min(start + symbol_bytes as u64);
-        let symbols: Vec<Range<u64>> = (offset..end).step_by(symbol_bytes).map(stretch_of).collect();
-        if symbols.iter().filter(|symbol| !self.is_present(symbol)).count() > parity.symbols.len() {
+        let symbols: Vec<Range<u64>> = (offset..end)
+            .step_by(symbol_bytes)
+            .map(stretch_of)
+            .collect();
+        if symbols
+            .iter()
+            .filter(|symbol| !self.is_present(symbol))
+            .count()
+            > parity.symbols.len()
+        {
             return false;
         }
 
@@ -254,7 +287,9 @@ impl Reassembly {
             self.drop_first_parity();
             return false;
         };
-        restored.iter().all(|(start, bytes)| self.add_piece(*start, bytes).is_ok())
+        restored
+            .iter()
+            .all(|(start, bytes)| self.add_piece(*start, bytes).is_ok())
     }
 
     /// The missing symbols, each with its offset.
@@ -263,7 +298,11 @@ impl Reassembly {
         symbols: &[Range<u64>],
         parity: &Parity,
     ) -> Result<Vec<(u64, Vec<u8>)>, reed_solomon_simd::Error> {
-        let BlockShape { symbol_bytes, parity_count, .. } = parity.shape;
+        let BlockShape {
+            symbol_bytes,
+            parity_count,
+            ..
+        } = parity.shape;
         let mut decoder = ReedSolomonDecoder::new(symbols.len(), parity_count, symbol_bytes)?;
         let mut padded = Vec::new();
         for (index, symbol) in symbols.iter().enumerate() {
@@ -313,7 +352,8 @@ impl Reassembly {
         let spent_bytes = ((self.taken - self.base) as usize).saturating_sub(BLOCK_BYTES_MAX);
         if spent_bytes > BLOCK_BYTES_MAX.max(self.bytes.len() / 2) {
             self.bytes.drain(..spent_bytes);
-            self.bytes.shrink_to(3 * BLOCK_BYTES_MAX.max(self.bytes.len()));
+            self.bytes
+                .shrink_to(3 * BLOCK_BYTES_MAX.max(self.bytes.len()));
             self.base += spent_bytes as u64;
         }
         ready

@@ -1,16 +1,17 @@
 //! A UDP port that many links share, without any of them waiting for another.
 //!
-//! `quinn` puts an endpoint's packets into an unbounded queue for each connection, and a peer chooses both how many
-//! it sends and how long each takes us. So each link has an endpoint of its own, and we share out the packets. All of
-//! a link's connection ids begin with its *route*. Its packets wait in a bounded inbox, and what does not fit there is
-//! dropped, as by a router. The socket itself is always read.
+//! `quinn` puts an endpoint's packets into an unbounded queue for each connection, and a peer
+//! chooses both how many it sends and how long each takes us. So each link has an endpoint of its
+//! own, and we share out the packets. All of a link's connection ids begin with its *route*. Its
+//! packets wait in a bounded inbox, and what does not fit there is dropped, as by a router. The
+//! socket itself is always read.
 
 use bytes::Bytes;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use quinn::{
-    AsyncTimer, AsyncUdpSocket, ConnectionId, ConnectionIdGenerator, Endpoint, EndpointConfig, Runtime,
-    ServerConfig, TokioRuntime, UdpPoller,
+    AsyncTimer, AsyncUdpSocket, ConnectionId, ConnectionIdGenerator, Endpoint, EndpointConfig,
+    Runtime, ServerConfig, TokioRuntime, UdpPoller,
     udp::{BATCH_SIZE, RecvMeta, Transmit},
 };
 use socket2::SockRef;
@@ -68,48 +69,77 @@ impl Port {
         let routes = Routes::default();
         let mut task = JoinSet::new();
         task.spawn(share_out(socket.clone(), routes.clone()));
-        Ok(Arc::new(Self { socket, routes, _task: task }))
+        Ok(Arc::new(Self {
+            socket,
+            routes,
+            _task: task,
+        }))
     }
 
     /// Takes in the packets of the link that has this ticket. Fails if another link has its route.
     pub fn inbox(self: &Arc<Self>, ticket: Ticket) -> io::Result<Inbox> {
         let route = std::array::from_fn(|index| ticket[index]);
         let mut routes = self.routes.lock();
-        let Entry::Vacant(entry) = routes.entry(route) else { return Err(io::ErrorKind::AddrInUse.into()) };
-        let waiting = Waiting { packets: VecDeque::new(), packets_max: FIRST_PACKETS_MAX };
-        let queue =
-            entry.insert(Arc::new(Queue { waiting: Mutex::new(waiting), reader: AtomicWaker::new() }));
-        Ok(Inbox { port: self.clone(), route, queue: queue.clone(), _permits: Vec::new() })
+        let Entry::Vacant(entry) = routes.entry(route) else {
+            return Err(io::ErrorKind::AddrInUse.into());
+        };
+        let waiting = Waiting {
+            packets: VecDeque::new(),
+            packets_max: FIRST_PACKETS_MAX,
+        };
+        let queue = entry.insert(Arc::new(Queue {
+            waiting: Mutex::new(waiting),
+            reader: AtomicWaker::new(),
+        }));
+        Ok(Inbox {
+            port: self.clone(),
+            route,
+            queue: queue.clone(),
+            _permits: Vec::new(),
+        })
     }
 }
 
-/// A thread that only takes packets out of the sockets, and puts them into inboxes. Linux's usual buffer holds 3 ms of
-/// a layer, which is less than a light thread may be busy for.
+/// A thread that only takes packets out of the sockets, and puts them into inboxes. Linux's usual
+/// buffer holds 3 ms of a layer, which is less than a light thread may be busy for.
 fn receiving_thread() -> io::Result<&'static runtime::Runtime> {
     static THREAD: OnceLock<io::Result<runtime::Runtime>> = OnceLock::new();
-    let start =
-        || runtime::Builder::new_multi_thread().worker_threads(1).thread_name("udp").enable_all().build();
-    THREAD.get_or_init(start).as_ref().map_err(|error| io::Error::from(error.kind()))
+    let start = || {
+        runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("udp")
+            .enable_all()
+            .build()
+    };
+    THREAD
+        .get_or_init(start)
+        .as_ref()
+        .map_err(|error| io::Error::from(error.kind()))
 }
 
 async fn share_out(socket: Arc<dyn AsyncUdpSocket>, routes: Routes) {
     let mut space = vec![0; BATCH_SIZE * MESSAGE_BYTES_MAX];
-    let mut buffers: Vec<IoSliceMut> = space.chunks_mut(MESSAGE_BYTES_MAX).map(IoSliceMut::new).collect();
+    let mut buffers: Vec<IoSliceMut> = space
+        .chunks_mut(MESSAGE_BYTES_MAX)
+        .map(IoSliceMut::new)
+        .collect();
     let mut messages = [RecvMeta::default(); BATCH_SIZE];
     loop {
-        let count = match poll_fn(|context| socket.poll_recv(context, &mut buffers, &mut messages)).await {
-            Ok(count) => count,
-            // Anybody can cause this one, with a forged ICMP message.
-            Err(error) if error.kind() == io::ErrorKind::ConnectionReset => continue,
-            Err(error) => return tracing::warn!(%error, "cannot read a UDP socket"),
-        };
+        let count =
+            match poll_fn(|context| socket.poll_recv(context, &mut buffers, &mut messages)).await {
+                Ok(count) => count,
+                // Anybody can cause this one, with a forged ICMP message.
+                Err(error) if error.kind() == io::ErrorKind::ConnectionReset => continue,
+                Err(error) => return tracing::warn!(%error, "cannot read a UDP socket"),
+            };
         for (message, buffer) in messages.iter().zip(&buffers).take(count) {
             deliver(&routes, message, &buffer[..message.len]);
         }
     }
 }
 
-/// The packets of one message come from one address and are of one length, but may be for several links.
+/// The packets of one message come from one address and are of one length, but may be for several
+/// links.
 fn deliver(routes: &Routes, message: &RecvMeta, mut bytes: &[u8]) {
     let stride = message.stride.max(1);
     if stride.min(bytes.len()) > PACKET_BYTES_MAX.into() {
@@ -117,7 +147,10 @@ fn deliver(routes: &Routes, message: &RecvMeta, mut bytes: &[u8]) {
     }
     while !bytes.is_empty() {
         let route = route_of(&bytes[..stride.min(bytes.len())]);
-        let count = bytes.chunks(stride).take_while(|packet| route_of(packet) == route).count();
+        let count = bytes
+            .chunks(stride)
+            .take_while(|packet| route_of(packet) == route)
+            .count();
         let (run, rest) = bytes.split_at(bytes.len().min(count * stride));
         if let Some(queue) = route.and_then(|route| routes.lock().get(route).cloned()) {
             queue.push(message, run);
@@ -150,9 +183,14 @@ impl Queue {
         let mut run = Bytes::copy_from_slice(&run[..run.len().min(room_bytes)]);
         while !run.is_empty() {
             let packet = run.split_to(stride.min(run.len()));
-            waiting
-                .packets
-                .push_back((RecvMeta { len: packet.len(), stride: packet.len(), ..*message }, packet));
+            waiting.packets.push_back((
+                RecvMeta {
+                    len: packet.len(),
+                    stride: packet.len(),
+                    ..*message
+                },
+                packet,
+            ));
         }
         drop(waiting);
         self.reader.wake();
@@ -171,7 +209,8 @@ pub struct Inbox {
     port: Arc<Port>,
     route: Route,
     queue: Arc<Queue>,
-    /// The link's places among those that a listener takes. They are free once its last connection's memory is.
+    /// The link's places among those that a listener takes. They are free once its last
+    /// connection's memory is.
     _permits: Vec<OwnedSemaphorePermit>,
 }
 
@@ -184,7 +223,8 @@ impl Inbox {
         self.queue.waiting.lock().packets.clear();
     }
 
-    /// Starts the link's endpoint. The inbox then has room for all that an honest peer can have in flight.
+    /// Starts the link's endpoint. The inbox then has room for all that an honest peer can have in
+    /// flight.
     pub fn open(
         mut self,
         server: Option<ServerConfig>,
@@ -195,20 +235,27 @@ impl Inbox {
         self.queue.waiting.lock().packets_max = window_bytes / FULL_PACKET_BYTES_MIN;
         let route = self.route;
         let mut config = EndpointConfig::default();
-        config.max_udp_payload_size(PACKET_BYTES_MAX).map_err(io::Error::other)?;
+        config
+            .max_udp_payload_size(PACKET_BYTES_MAX)
+            .map_err(io::Error::other)?;
         config.cid_generator(move || Box::new(Ids(route)));
 
         let (spawner, spawned) = mpsc::unbounded_channel();
         let runtime = Arc::new(OneTask(spawner));
         let endpoint = Endpoint::new_with_abstract_socket(config, server, Arc::new(self), runtime)?;
-        // Tokio would otherwise end a connection's turn after 128 packets, with its queue not empty.
+        // Tokio would otherwise end a connection's turn after 128 packets, with its queue not
+        // empty.
         tokio::spawn(tokio::task::unconstrained(take_turns(spawned)));
         Ok(endpoint)
     }
 
     fn poll_waiting(&self, context: &mut Context) -> Poll<()> {
         self.queue.reader.register(context.waker());
-        if self.queue.waiting.lock().packets.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        if self.queue.waiting.lock().packets.is_empty() {
+            Poll::Pending
+        } else {
+            Poll::Ready(())
+        }
     }
 }
 
@@ -219,8 +266,8 @@ impl Drop for Inbox {
 }
 
 impl AsyncUdpSocket for Inbox {
-    /// Gives one packet for each buffer. `quinn` makes one allocation of each, and a byte that waits to be read keeps
-    /// the whole of its allocation.
+    /// Gives one packet for each buffer. `quinn` makes one allocation of each, and a byte that
+    /// waits to be read keeps the whole of its allocation.
     fn poll_recv(
         &self,
         context: &mut Context,
@@ -295,8 +342,9 @@ impl Runtime for OneTask {
     }
 }
 
-/// In its turn the endpoint takes a few dozen packets from the inbox, and then the connection works through all of
-/// them. So the queue between the two never grows, and other tasks get the thread between turns.
+/// In its turn the endpoint takes a few dozen packets from the inbox, and then the connection works
+/// through all of them. So the queue between the two never grows, and other tasks get the thread
+/// between turns.
 async fn take_turns(mut spawned: mpsc::UnboundedReceiver<Task>) {
     let mut tasks = Vec::new();
     poll_fn(|context| {
@@ -304,7 +352,11 @@ async fn take_turns(mut spawned: mpsc::UnboundedReceiver<Task>) {
             tasks.push(task);
         }
         tasks.retain_mut(|task| task.as_mut().poll(context).is_pending());
-        if tasks.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+        if tasks.is_empty() {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
+        }
     })
     .await;
 }
@@ -329,10 +381,27 @@ mod tests {
         let mut bytes = packet_for(1).repeat(50);
         bytes.extend([packet_for(3), packet_for(2), packet_for(1)].concat());
         bytes.push(0x80);
-        deliver(&port.routes, &RecvMeta { stride: 100, ..RecvMeta::default() }, &bytes);
+        deliver(
+            &port.routes,
+            &RecvMeta {
+                stride: 100,
+                ..RecvMeta::default()
+            },
+            &bytes,
+        );
         let too_long = packet_for(2).repeat(15);
-        deliver(&port.routes, &RecvMeta { stride: too_long.len(), ..RecvMeta::default() }, &too_long);
-        assert_eq!(flooded.queue.waiting.lock().packets.len(), FIRST_PACKETS_MAX);
+        deliver(
+            &port.routes,
+            &RecvMeta {
+                stride: too_long.len(),
+                ..RecvMeta::default()
+            },
+            &too_long,
+        );
+        assert_eq!(
+            flooded.queue.waiting.lock().packets.len(),
+            FIRST_PACKETS_MAX
+        );
         assert_eq!(quiet.queue.waiting.lock().packets.len(), 1);
 
         drop((flooded, quiet));

@@ -11,8 +11,8 @@ use std::{
 };
 use tokio::sync::mpsc;
 
-/// Repairs get one part in so many of a thread. A peer can call for one with each packet, and it costs far more than
-/// a packet does. Beyond this, gaps wait for their retransmission.
+/// Repairs get one part in so many of a thread. A peer can call for one with each packet, and it
+/// costs far more than a packet does. Beyond this, gaps wait for their retransmission.
 const REPAIR_TIME_PARTS: u32 = 8;
 /// A link may save up its part for so long.
 const REPAIR_CREDIT: Duration = Duration::from_secs(1);
@@ -30,7 +30,12 @@ pub struct Sending {
 impl Sending {
     pub async fn open(connection: Connection) -> io::Result<Self> {
         let stream = connection.open_uni().await?;
-        Ok(Self { connection, stream, offset: 0, loss: LossRate::default() })
+        Ok(Self {
+            connection,
+            stream,
+            offset: 0,
+            loss: LossRate::default(),
+        })
     }
 
     /// Writes each frame behind its length, as on TCP.
@@ -38,12 +43,18 @@ impl Sending {
         let path = self.connection.stats().path;
         self.loss.update(path.sent_packets, path.lost_packets);
 
-        // Blocks of equal length, since a short one at the end would need nearly as much parity as a full one.
-        let total_bytes: usize = frames.iter().map(|frame| size_of::<u32>() + frame.len()).sum();
+        // Blocks of equal length, since a short one at the end would need nearly as much parity as
+        // a full one.
+        let total_bytes: usize = frames
+            .iter()
+            .map(|frame| size_of::<u32>() + frame.len())
+            .sum();
         let block_bytes = total_bytes.div_ceil(total_bytes.div_ceil(BLOCK_BYTES_MAX).max(1));
         let mut block = Vec::with_capacity(block_bytes);
         for frame in frames {
-            let length = u32::try_from(frame.len()).map_err(io::Error::other)?.to_le_bytes();
+            let length = u32::try_from(frame.len())
+                .map_err(io::Error::other)?
+                .to_le_bytes();
             for mut rest in [&length[..], frame] {
                 while !rest.is_empty() {
                     if block.len() == block_bytes {
@@ -111,21 +122,25 @@ pub async fn receive(
 
         let mut start = Instant::now();
         while repairs_paid_until <= start + REPAIR_CREDIT && reassembly.repair() {
-            repairs_paid_until = repairs_paid_until.max(start) + start.elapsed() * REPAIR_TIME_PARTS;
+            repairs_paid_until =
+                repairs_paid_until.max(start) + start.elapsed() * REPAIR_TIME_PARTS;
             start = Instant::now();
         }
         while reassembly.has_ready() {
             let passing_on = to_reader.send(reassembly.take());
             // If the reader is gone, the writer may still need the connection for its last frames.
-            taking_parity(connection, &mut reassembly, passing_on).await.ok();
+            taking_parity(connection, &mut reassembly, passing_on)
+                .await
+                .ok();
         }
         tokio::task::consume_budget().await;
     }
     Ok(())
 }
 
-/// Waits for `event`, and leaves no datagram with QUIC meanwhile. QUIC counts a waiting datagram by its length, but one
-/// of a single byte keeps all that the kernel handed over with it, which may be 64 KiB.
+/// Waits for `event`, and leaves no datagram with QUIC meanwhile. QUIC counts a waiting datagram by
+/// its length, but one of a single byte keeps all that the kernel handed over with it, which may be
+/// 64 KiB.
 async fn taking_parity<T>(
     connection: &Connection,
     reassembly: &mut Reassembly,
@@ -144,7 +159,11 @@ async fn taking_parity<T>(
 
 /// Returns whether the stream has ended. Cancelling this loses nothing.
 async fn read_piece(stream: &mut RecvStream, reassembly: &mut Reassembly) -> io::Result<bool> {
-    let Some(piece) = stream.read_chunk(PIECE_BYTES_MAX, false).await? else { return Ok(true) };
-    reassembly.add_piece(piece.offset, &piece.bytes).map_err(io::Error::other)?;
+    let Some(piece) = stream.read_chunk(PIECE_BYTES_MAX, false).await? else {
+        return Ok(true);
+    };
+    reassembly
+        .add_piece(piece.offset, &piece.bytes)
+        .map_err(io::Error::other)?;
     Ok(false)
 }

@@ -1,12 +1,19 @@
 //! Seals one thing and commits to another. Such a bid must count for nothing, and name its bidder.
 
-use super::{Line, Rogue};
-use bulkhead_client::Filled;
+use super::{ForgedBid, Rogue};
+use bulkhead_client::SheetWithValues;
 use bulkhead_primitives::OperatorId;
 
-pub fn play(rogue: &mut Rogue, mut lines: Vec<Line>) -> Vec<(Filled, Vec<OperatorId>)> {
+pub fn play(
+    rogue: &mut Rogue,
+    mut lines: Vec<ForgedBid>,
+) -> Vec<(SheetWithValues, Vec<OperatorId>)> {
     for line in lines.iter_mut().filter(|line| line.is_committed) {
-        if let Some(last) = line.prepared.as_mut().and_then(|prepared| prepared.clear.last_mut()) {
+        if let Some(last) = line
+            .prepared
+            .as_mut()
+            .and_then(|prepared| prepared.clear.last_mut())
+        {
             tracing::info!(path = "cheated: committed falsely");
             (*last, line.value) = (!*last, None);
         }

@@ -1,12 +1,13 @@
-//! Follows its sheet with many that are badly signed, are in another party's name, or are for no auction.
+//! Follows its sheet with many that are badly signed, are in another party's name, or are for no
+//! auction.
 
-use super::{Line, Rogue};
-use bulkhead_client::Filled;
+use super::{ForgedBid, Rogue};
+use bulkhead_client::SheetWithValues;
 use bulkhead_primitives::OperatorId;
 
 const SHEETS: u64 = 30;
 
-pub fn play(rogue: &mut Rogue, lines: Vec<Line>) -> Vec<(Filled, Vec<OperatorId>)> {
+pub fn play(rogue: &mut Rogue, lines: Vec<ForgedBid>) -> Vec<(SheetWithValues, Vec<OperatorId>)> {
     let mut sheets = vec![(rogue.sheet(&lines), rogue.everyone())];
     for number in 0..SHEETS {
         let mut bad = rogue.sheet(&lines);
@@ -14,7 +15,10 @@ pub fn play(rogue: &mut Rogue, lines: Vec<Line>) -> Vec<(Filled, Vec<OperatorId>
         match number % 3 {
             0 => header.bids.iter_mut().for_each(|bid| bid.version += 1),
             1 => header.party.number ^= 1,
-            _ => header.bids.iter_mut().for_each(|bid| bid.auction += 1 << 20),
+            _ => header
+                .bids
+                .iter_mut()
+                .for_each(|bid| bid.auction += 1 << 20),
         }
         sheets.push((bad, rogue.everyone()));
     }

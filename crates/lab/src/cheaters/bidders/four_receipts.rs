@@ -1,16 +1,20 @@
 //! Stops one receipt short of being saved, or tells only its accomplices, and never asks again.
 //!
-//! Whether the sheet counts is then up to the first five seals. Either way, all must compute on the same set.
+//! Whether the sheet counts is then up to the first five seals. Either way, all must compute on the
+//! same set.
 
-use super::{Line, Rogue};
-use bulkhead_client::Filled;
+use super::{ForgedBid, Rogue};
+use bulkhead_client::SheetWithValues;
 use bulkhead_primitives::OperatorId;
 use rand::{RngExt, seq::IteratorRandom};
 
-pub fn play(rogue: &mut Rogue, lines: Vec<Line>) -> Vec<(Filled, Vec<OperatorId>)> {
+pub fn play(rogue: &mut Rogue, lines: Vec<ForgedBid>) -> Vec<(SheetWithValues, Vec<OperatorId>)> {
     let operators = match rogue.random.random() {
         true => rogue.accomplices.clone(),
-        false => rogue.committee.operators().sample(&mut rogue.random, rogue.committee.quorum() - 1),
+        false => rogue
+            .committee
+            .operators()
+            .sample(&mut rogue.random, rogue.committee.quorum() - 1),
     };
     tracing::info!(path = "cheated: stopped short of five receipts");
     vec![(rogue.sheet(&lines), operators)]

@@ -1,4 +1,5 @@
-//! Ways for a bidder to cheat, one file each. The client would do none of these, so a [`Rogue`] makes its own sheets.
+//! Ways for a bidder to cheat, one file each. The client would do none of these, so a [`Rogue`]
+//! makes its own sheets.
 
 mod equivocate;
 mod false_commitment;
@@ -6,12 +7,12 @@ mod flood;
 mod four_receipts;
 pub mod own_words;
 
-use bulkhead_client::Filled;
-use bulkhead_engine::Prepared;
+use bulkhead_client::SheetWithValues;
+use bulkhead_engine::PreparedBid;
 use bulkhead_host::Rng;
+use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{Committee, Digest, OperatorId, SecretKey};
 use bulkhead_protocol::sheet::{Bid, Header, Sheet};
-use bulkhead_sharing::PadKeys;
 use rand::RngExt;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -20,17 +21,27 @@ pub enum Trick {
     FalseCommitment,
     Flood,
     FourReceipts,
-    /// Sends these in place of the first values of each bid. They are chosen for one program, so no seed draws it.
+    /// Sends these in place of the first values of each bid. They are chosen for one program, so no
+    /// seed draws it.
     OwnWords(&'static [u64]),
 }
 
 impl Trick {
-    pub const ALL: [Self; 4] = [Self::Equivocate, Self::FalseCommitment, Self::Flood, Self::FourReceipts];
+    pub const ALL: [Self; 4] = [
+        Self::Equivocate,
+        Self::FalseCommitment,
+        Self::Flood,
+        Self::FourReceipts,
+    ];
     /// No simulation with a lower seed draws one.
     pub const FIRST_SEED: u64 = 100_000;
 
     /// What the rogue sends to which operators, in place of one sheet with these lines to all.
-    pub fn play(self, rogue: &mut Rogue, lines: Vec<Line>) -> Vec<(Filled, Vec<OperatorId>)> {
+    pub fn play(
+        self,
+        rogue: &mut Rogue,
+        lines: Vec<ForgedBid>,
+    ) -> Vec<(SheetWithValues, Vec<OperatorId>)> {
         match self {
             Self::Equivocate => equivocate::play(rogue, lines),
             Self::FalseCommitment => false_commitment::play(rogue, lines),
@@ -57,17 +68,17 @@ pub struct Rogue {
 
 /// One bid or withdrawal.
 #[derive(Clone)]
-pub struct Line {
+pub struct ForgedBid {
     pub bid: Bid,
     /// What it must count as, in JSON. `None` if as no bid.
     pub value: Option<String>,
-    pub prepared: Option<Prepared>,
-    /// Whether the clear part ends in a commitment.
+    pub prepared: Option<PreparedBid>,
+    /// Whether the plaintext part ends in a commitment.
     pub is_committed: bool,
 }
 
 impl Rogue {
-    fn sheet(&mut self, lines: &[Line]) -> Filled {
+    fn sheet(&mut self, lines: &[ForgedBid]) -> SheetWithValues {
         let prepared = || lines.iter().filter_map(|line| line.prepared.as_ref());
         let header = Header {
             salt: self.random.random(),
@@ -76,9 +87,10 @@ impl Rogue {
             ..self.header.clone()
         };
         let mut sealed: Vec<_> = prepared().flat_map(|it| it.sealed.clone()).collect();
-        self.pad_keys.seal(&header.digest(&self.genesis), &mut sealed);
+        self.pad_keys
+            .encrypt(&header.digest(&self.genesis), &mut sealed);
         let sheet = Sheet::sign(header, sealed.into(), &self.genesis, &self.key);
-        Filled {
+        SheetWithValues {
             id: sheet.id(&self.genesis),
             sheet,
             values: lines.iter().map(|line| line.value.clone()).collect(),

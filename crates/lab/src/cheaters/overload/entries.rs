@@ -1,6 +1,7 @@
-//! The dearest entries of each kind: those that pass every cheap check, and fail the last one or take effect.
+//! The dearest entries of each kind: those that pass every cheap check, and fail the last one or
+//! take effect.
 
-use super::ENTRIES_A_PULSE;
+use super::ENTRIES_A_HEARTBEAT;
 use crate::intercept::Insider;
 use bulkhead_primitives::{
     Certificate, Digest, OperatorId, Signature, Signed, Statement, Time, Window, codec,
@@ -9,10 +10,10 @@ use bulkhead_protocol::{
     close::{MoveClose, OutageReport},
     folder::Folder,
     genesis::{NewEpoch, Unanimous},
-    incarnation::{Incarnation, Scope},
+    incarnation::{NewIncarnation, Scope},
     ledger::{Entry, Ledger},
     motion::{Change, Motion},
-    seal::{Extent, HeldSeal, Hold, Seal},
+    seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
 };
 use bytes::Bytes;
 
@@ -30,7 +31,11 @@ pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes
         // Each byte becomes an empty list of 24.
         _ => unsigned_listing(ledger, vec![Vec::new(); 1_000_000])?,
     };
-    let count = if kind == 6 { 1 } else { 6 * ENTRIES_A_PULSE as u64 };
+    let count = if kind == 6 {
+        1
+    } else {
+        6 * ENTRIES_A_HEARTBEAT as u64
+    };
     let mut entries = Vec::new();
     for serial in first_serial..first_serial + count {
         vary(&mut entry, serial);
@@ -47,8 +52,11 @@ fn vary(entry: &mut Entry, serial: u64) {
             return announcement.statement.nonce = u128::from(serial).to_le_bytes();
         }
         Entry::Epoch(epoch) => epoch.signatures.last_mut(),
-        Entry::Seal(held) => held.holds.last_mut().map(|hold| &mut hold.signature),
-        Entry::MoveClose(wanted) => wanted.reports.last_mut().map(|report| &mut report.signature),
+        Entry::Seal(certified) => certified.acks.last_mut().map(|ack| &mut ack.signature),
+        Entry::MoveClose(wanted) => wanted
+            .reports
+            .last_mut()
+            .map(|report| &mut report.signature),
         Entry::Evidence(_) | Entry::Seat(_) | Entry::Continuation(_) => None,
     };
     if let Some(Signature(bytes)) = last_signature {
@@ -63,34 +71,78 @@ pub fn forgery(insider: &Insider) -> Signature {
 
 /// Our own signature if we are the signer, and otherwise a forgery.
 fn sign_as<T: Statement>(insider: &Insider, signer: OperatorId, statement: T) -> Option<Signed<T>> {
-    Some(Signed { signer, ..insider.sign(statement)? })
+    Some(Signed {
+        signer,
+        ..insider.sign(statement)?
+    })
 }
 
 /// To judge it, the ledger compares the keys of all the auctions that the round has.
 fn unsigned_listing(ledger: &Ledger, parameters: Vec<Vec<u64>>) -> Option<Entry> {
-    let largest = ledger.deployments().iter().max_by_key(|it| it.auctions(it.first_open().round).len())?;
+    let largest = ledger
+        .deployments()
+        .iter()
+        .max_by_key(|it| it.auctions(it.first_open().round).len())?;
     let round = largest.first_open().round;
     let first = largest.auctions(round).len() as u32;
-    let change = Change::List { deployment: largest.id, round, first, parameters };
-    Some(Entry::Motion(Certificate { statement: Motion { serial: 0, change }, signatures: Vec::new() }))
+    let change = Change::List {
+        deployment: largest.id,
+        round,
+        first,
+        parameters,
+    };
+    Some(Entry::Motion(Certificate {
+        statement: Motion { serial: 0, change },
+        signatures: Vec::new(),
+    }))
 }
 
 fn forged_epoch(insider: &Insider, ledger: &Ledger) -> Entry {
-    let statement = NewEpoch { epoch: ledger.epoch() + 1, lives: ledger.control_lives(), seeds: Vec::new() };
-    let ours = insider.identity.key.sign(&statement.digest(ledger.roster().genesis()));
-    Entry::Epoch(Unanimous { statement, signatures: vec![ours; ledger.roster().committee().size()] })
+    let statement = NewEpoch {
+        epoch: ledger.epoch() + 1,
+        incarnations: ledger.control_incarnations(),
+        seeds: Vec::new(),
+    };
+    let ours = insider
+        .identity
+        .key
+        .sign(&statement.digest(ledger.roster().genesis()));
+    Entry::Epoch(Unanimous {
+        statement,
+        signatures: vec![ours; ledger.roster().committee().size()],
+    })
 }
 
 fn forged_seal(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
     let shard = ledger.deployment(window.deployment)?.first_open().shard(0);
-    let life = |operator| ledger.life(Scope::of(shard), operator);
+    let incarnation = |operator| ledger.incarnation(Scope::of(shard), operator);
     let moves = ledger.deployment(window.deployment)?.moves().count(shard);
-    let seal = Seal { shard, life: life(insider.me), moves, book: Extent::of(&[]) };
-    let mut holds = Vec::new();
-    for holder in insider.peers().into_iter().take(ledger.roster().committee().quorum() - 1) {
-        holds.push(sign_as(insider, holder, Hold { author: insider.me, seal, life: life(holder) })?);
+    let seal = Seal {
+        shard,
+        incarnation: incarnation(insider.me),
+        moves,
+        book: BookPrefix::of(&[]),
+    };
+    let mut acks = Vec::new();
+    for holder in insider
+        .peers()
+        .into_iter()
+        .take(ledger.roster().committee().quorum() - 1)
+    {
+        acks.push(sign_as(
+            insider,
+            holder,
+            AvailabilityAck {
+                author: insider.me,
+                seal,
+                incarnation: incarnation(holder),
+            },
+        )?);
     }
-    Some(Entry::Seal(HeldSeal { seal: insider.sign(seal)?, holds }))
+    Some(Entry::Seal(CertifiedSeal {
+        seal: insider.sign(seal)?,
+        acks,
+    }))
 }
 
 fn forged_move(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
@@ -98,33 +150,52 @@ fn forged_move(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Ent
     let shard = deployment.after(window).shard(0);
     let close = deployment.close_of(shard);
     let moves = deployment.moves().count(shard);
-    let report = OutageReport { shard, close, moves, proposed: Time::NEVER };
+    let report = OutageReport {
+        shard,
+        close,
+        moves,
+        proposed: Time::NEVER,
+    };
     let committee = ledger.roster().committee();
     let signers = committee.operators().take(committee.quorum());
-    let reports = signers.map(|signer| sign_as(insider, signer, report)).collect::<Option<_>>()?;
+    let reports = signers
+        .map(|signer| sign_as(insider, signer, report))
+        .collect::<Option<_>>()?;
     Some(Entry::MoveClose(MoveClose { shard, reports }))
 }
 
 /// The log checks these too, to see whether its consensus epoch ends.
 fn forged_announcement(insider: &Insider, ledger: &Ledger) -> Option<Entry> {
     let victim = *insider.peers().first()?;
-    let life = ledger.life(Scope::Control, victim) + 1;
-    let latest = ledger.incarnation(Scope::Control, victim).and_then(|it| it.statement.folder);
+    let incarnation = ledger.incarnation(Scope::Control, victim) + 1;
+    let latest = ledger
+        .announcement(Scope::Control, victim)
+        .and_then(|it| it.statement.folder);
     let folder = Some(latest.unwrap_or(Folder::FOUNDER));
     Some(Entry::Incarnation(sign_as(
         insider,
         victim,
-        Incarnation { scope: Scope::Control, life, nonce: [0; 16], folder },
+        NewIncarnation {
+            scope: Scope::Control,
+            incarnation,
+            nonce: [0; 16],
+            folder,
+        },
     )?))
 }
 
 /// True ones, of our own worker. Each takes effect, and so goes to every honest worker.
 fn restarts(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Vec<Bytes>> {
     let scope = Scope::of(window.shard(0));
-    let next = ledger.life(scope, insider.me) + 1;
+    let next = ledger.incarnation(scope, insider.me) + 1;
     let mut entries = Vec::new();
-    for life in next..next + ENTRIES_A_PULSE as u32 {
-        let announcement = insider.sign(Incarnation { scope, life, nonce: [0; 16], folder: None })?;
+    for incarnation in next..next + ENTRIES_A_HEARTBEAT as u32 {
+        let announcement = insider.sign(NewIncarnation {
+            scope,
+            incarnation,
+            nonce: [0; 16],
+            folder: None,
+        })?;
         entries.push(codec::encode(&Entry::Incarnation(announcement)));
     }
     Some(entries)

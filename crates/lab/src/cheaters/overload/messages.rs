@@ -1,16 +1,17 @@
-//! The dearest messages of each kind, for each link between operators. Each function gives one volley.
+//! The dearest messages of each kind, for each link between operators. Each function gives one
+//! volley.
 
 use super::{Aim, entries::forgery};
 use crate::intercept::{Insider, Message};
+use bulkhead_consensus::{Block, BlockRef, Final, Message as Log};
 use bulkhead_control::message::{Message as Control, Published};
 use bulkhead_intake::{BookName, Message as Intake};
-use bulkhead_joint::wire::{Message as Joint, Part, Want};
-use bulkhead_log::{Block, Final, Message as Log, Place};
+use bulkhead_mpc_net::wire::{Message as Mpc, Part, Want};
 use bulkhead_primitives::{Certificate, Digest, Window, merkle};
 use bulkhead_protocol::{
     incarnation::Scope,
-    results::{Cleared, Head},
-    seal::{Extent, Hold, Seal},
+    results::{Head, ShardResult},
+    seal::{AvailabilityAck, BookPrefix, Seal},
     sheet::Sheet,
 };
 use bulkhead_worker::wire::Note;
@@ -29,7 +30,7 @@ const BYTES_A_VOLLEY: usize = 600 << 10;
 pub struct Seen {
     sheets: Vec<Sheet>,
     engine_frame: Option<Message>,
-    pulse: Option<Message>,
+    log_heartbeat: Option<Message>,
     standing: Option<Message>,
     published: Option<Published>,
     sealed: Option<Message>,
@@ -41,19 +42,28 @@ pub struct Seen {
 impl Seen {
     pub fn keep_sheets(&mut self, sheets: &[Sheet]) {
         self.sheets.extend_from_slice(sheets);
-        self.sheets.drain(..self.sheets.len().saturating_sub(SHEETS_KEPT));
+        self.sheets
+            .drain(..self.sheets.len().saturating_sub(SHEETS_KEPT));
     }
 
     pub fn keep(&mut self, message: &Message) {
         let latest = match message {
             Message::Log(Log::Engine(..)) => &mut self.engine_frame,
-            Message::Log(Log::Pulse(_)) => &mut self.pulse,
+            Message::Log(Log::Heartbeat(_)) => &mut self.log_heartbeat,
             Message::Control(Control::Standing(_)) => &mut self.standing,
-            Message::Control(Control::Published(windows)) => return self.published = windows.last().cloned(),
+            Message::Control(Control::Published(windows)) => {
+                return self.published = windows.last().cloned();
+            }
             Message::Note(Note::Intake(_, Intake::Sealed(_))) => &mut self.sealed,
             Message::Note(Note::Intake(_, Intake::Heartbeat(_))) => &mut self.heartbeat,
-            Message::Joint(_, Joint::Block { part: Part::Products { .. }, .. }) => &mut self.products,
-            Message::Joint(_, Joint::Vector { .. }) => &mut self.vector,
+            Message::Mpc(
+                _,
+                Mpc::Block {
+                    part: Part::Products { .. },
+                    ..
+                },
+            ) => &mut self.products,
+            Message::Mpc(_, Mpc::Vector { .. }) => &mut self.vector,
             _ => return,
         };
         *latest = Some(message.clone());
@@ -68,21 +78,43 @@ fn copies(message: &Message, count: usize) -> Vec<Bytes> {
 }
 
 pub fn for_log(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
-    let parent = Place { view: 0, digest: Digest::ZERO };
+    let parent = BlockRef {
+        view: 0,
+        digest: Digest::ZERO,
+    };
     // Each of its bytes becomes an entry of 32, and the whole is hashed.
-    let swelling = || Block { view: u64::from(insider.me.0), parent, entries: vec![Bytes::new(); 100_000] };
+    let swelling = || Block {
+        view: u64::from(insider.me.0),
+        parent,
+        entries: vec![Bytes::new(); 100_000],
+    };
     let (message, count) = match aim.kind {
         0 => (seen.engine_frame.clone()?, 300),
-        1 => (seen.pulse.clone()?, 40),
+        1 => (seen.log_heartbeat.clone()?, 40),
         2 => (Message::Log(Log::Since(0)), 4),
-        3 => (Message::Log(Log::Want { place: Place { view: 1, ..parent }, tip: 0 }), 4),
+        3 => (
+            Message::Log(Log::Want {
+                block_ref: BlockRef { view: 1, ..parent },
+                tip: 0,
+            }),
+            4,
+        ),
         4 => (Message::Log(Log::Block(swelling())), 6),
         5 => {
-            let stale =
-                Final { blocks: vec![swelling()], descendants: Vec::new(), certificate: Bytes::new() };
+            let stale = Final {
+                blocks: vec![swelling()],
+                descendants: Vec::new(),
+                certificate: Bytes::new(),
+            };
             (Message::Log(Log::Finals(vec![stale])), 6)
         }
-        _ => (Message::Log(Log::Entry { tip: 0, entry: vec![0; BYTES_A_VOLLEY].into() }), 1),
+        _ => (
+            Message::Log(Log::Entry {
+                tip: 0,
+                entry: vec![0; BYTES_A_VOLLEY].into(),
+            }),
+            1,
+        ),
     };
     Some(copies(&message, count))
 }
@@ -91,25 +123,43 @@ pub fn for_control(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes
     let window = aim.shard.window;
     let (message, count) = match aim.kind {
         0 => (Control::WantPublished(Window::first(window.deployment)), 2),
-        1 => (Control::Published(vec![forged_publication(insider, seen, window)?; 16]), 25),
+        1 => (
+            Control::Published(vec![forged_publication(insider, seen, window)?; 16]),
+            25,
+        ),
         2 => {
             let certificate = forged_publication(insider, seen, window)?;
             let statement = certificate.shards.first()?.clone();
-            (Control::Cleared(Certificate { statement, signatures: certificate.head.signatures }), 200)
+            (
+                Control::Cleared(Certificate {
+                    statement,
+                    signatures: certificate.head.signatures,
+                }),
+                200,
+            )
         }
         3 => {
             // A head is checked unless it is the one that we signed last.
             let mut frames = Vec::new();
             for auctions in 0..24 {
-                let head = Head { window, previous: Digest::ZERO, auctions, shards: Digest::ZERO };
+                let head = Head {
+                    window,
+                    previous: Digest::ZERO,
+                    auctions,
+                    shards: Digest::ZERO,
+                };
                 frames.push(Message::Control(Control::Head(insider.sign(head)?)).encode());
             }
             return Some(frames);
         }
-        4 => (Control::Approvals(vec![(Digest::ZERO, forgery(insider)); 1024]), 50),
+        4 => (
+            Control::Approvals(vec![(Digest::ZERO, forgery(insider)); 1024]),
+            50,
+        ),
         5 => (Control::WantSeeds(0), 6),
         _ => {
-            let Some(Message::Control(Control::Standing(mut standings))) = seen.standing.clone() else {
+            let Some(Message::Control(Control::Standing(mut standings))) = seen.standing.clone()
+            else {
                 return None;
             };
             standings.first_mut()?.routes = vec![String::new(); 300_000];
@@ -121,12 +171,16 @@ pub fn for_control(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes
 
 /// The last window that was published, passed off as this one.
 fn forged_publication(insider: &Insider, seen: &Seen, window: Window) -> Option<Published> {
-    let Published { mut head, mut shards } = seen.published.clone()?;
+    let Published {
+        mut head,
+        mut shards,
+    } = seen.published.clone()?;
     for cleared in &mut shards {
         cleared.shard.window = window;
     }
     head.statement.window = window;
-    head.statement.shards = merkle::Tree::new(shards.iter().map(Cleared::leaf).collect()).root();
+    head.statement.shards =
+        merkle::Tree::new(shards.iter().map(ShardResult::leaf).collect()).root();
     let ours = insider.sign(head.statement.clone())?.signature;
     for (_, signature) in &mut head.signatures {
         *signature = ours;
@@ -137,51 +191,105 @@ fn forged_publication(insider: &Insider, seen: &Seen, window: Window) -> Option<
 pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
     let Aim { shard, peer, kind } = aim;
     let ledger = insider.ledger.as_ref()?;
-    let book_of = |author| BookName { author, life: ledger.life(Scope::of(shard), author) };
+    let book_of = |author| BookName {
+        author,
+        incarnation: ledger.incarnation(Scope::of(shard), author),
+    };
     let note = |message| Message::Note(Note::Intake(shard.window, message));
     let ours = book_of(insider.me);
     let message = match kind {
         0 => {
-            let moves = ledger.deployment(shard.window.deployment)?.moves().count(shard);
-            let seal = Seal { shard, life: book_of(peer).life, moves, book: Extent::of(&[]) };
-            let mut hold = insider.sign(Hold { author: peer, seal, life: ours.life })?;
-            hold.signature = forgery(insider);
-            note(Intake::Held(hold))
+            let moves = ledger
+                .deployment(shard.window.deployment)?
+                .moves()
+                .count(shard);
+            let seal = Seal {
+                shard,
+                incarnation: book_of(peer).incarnation,
+                moves,
+                book: BookPrefix::of(&[]),
+            };
+            let mut ack = insider.sign(AvailabilityAck {
+                author: peer,
+                seal,
+                incarnation: ours.incarnation,
+            })?;
+            ack.signature = forgery(insider);
+            note(Intake::Ack(ack))
         }
-        1 => note(Intake::WantPage { book: book_of(peer), start: 0 }),
+        1 => note(Intake::WantPage {
+            book: book_of(peer),
+            start: 0,
+        }),
         2 => {
-            let ids = seen.sheets.iter().map(|sheet| sheet.id(ledger.roster().genesis()));
-            note(Intake::WantSheets(ids.rev().cycle().take(SHEETS_KEPT).collect()))
+            let ids = seen
+                .sheets
+                .iter()
+                .map(|sheet| sheet.id(ledger.roster().genesis()));
+            note(Intake::WantSheets(
+                ids.rev().cycle().take(SHEETS_KEPT).collect(),
+            ))
         }
-        3 => note(Intake::Sheets(seen.sheets.iter().rev().cycle().take(SHEETS_KEPT).cloned().collect())),
+        3 => note(Intake::Sheets(
+            seen.sheets
+                .iter()
+                .rev()
+                .cycle()
+                .take(SHEETS_KEPT)
+                .cloned()
+                .collect(),
+        )),
         4 => seen.sealed.iter().chain(&seen.heartbeat).next()?.clone(),
-        5 => note(Intake::WantReport { life: ours.life, tick: 0 }),
+        5 => note(Intake::WantReport {
+            incarnation: ours.incarnation,
+            tick: 0,
+        }),
         _ => Message::Note(Note::WantPiece(Window::first(shard.window.deployment), 0)),
     };
-    // Beside each kind goes a book of sheets that nobody will ever get, which the peer keeps looking for.
+    // Beside each kind goes a book of sheets that nobody will ever get, which the peer keeps
+    // looking for.
     let start = PHANTOM_SHEETS / 8 * (insider.host.wall_clock().unix_micros / 200_000 % 2) as u32;
     let ids = vec![Digest::ZERO; PHANTOM_SHEETS as usize / 8];
-    let mut frames = vec![note(Intake::Page { book: ours, start, ids, sheets: PHANTOM_SHEETS }).encode()];
+    let mut frames = vec![
+        note(Intake::Page {
+            book: ours,
+            start,
+            ids,
+            sheets: PHANTOM_SHEETS,
+        })
+        .encode(),
+    ];
     frames.extend(copies(&message, NOTES_A_VOLLEY / 2));
     Some(frames)
 }
 
-pub fn for_joint(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
-    let Some(Message::Joint(mut address, Joint::Block { series, index, .. })) = seen.products else {
+pub fn for_mpc(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
+    let Some(Message::Mpc(mut address, Mpc::Block { series, index, .. })) = seen.products else {
         return None;
     };
     address.shard = aim.shard;
-    let deployment = insider.ledger.as_ref()?.deployment(aim.shard.window.deployment)?;
+    let deployment = insider
+        .ledger
+        .as_ref()?
+        .deployment(aim.shard.window.deployment)?;
     address.founder = deployment.stock_cursor(aim.shard, address.serial)?.founder;
-    let want = |want| Joint::Block { series, index, part: Part::Want(want) };
+    let want = |want| Mpc::Block {
+        series,
+        index,
+        part: Part::Want(want),
+    };
     let request = match aim.kind {
-        0 => Joint::Hello,
+        0 => Mpc::Hello,
         1 => want(Want::Products),
-        2 => want(Want::Claim),
+        2 => want(Want::TripleProof),
         3 => want(Want::Answers { stuck: true }),
-        4 => Joint::WantVectors { stream: series.stream, first: 0, count: u8::MAX },
+        4 => Mpc::WantVectors {
+            stream: series.stream,
+            first: 0,
+            count: u8::MAX,
+        },
         5 => return Some(copies(seen.products.as_ref()?, NOTES_A_VOLLEY)),
         _ => return Some(copies(seen.vector.as_ref()?, NOTES_A_VOLLEY)),
     };
-    Some(copies(&Message::Joint(address, request), NOTES_A_VOLLEY))
+    Some(copies(&Message::Mpc(address, request), NOTES_A_VOLLEY))
 }

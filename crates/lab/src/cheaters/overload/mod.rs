@@ -1,15 +1,17 @@
-//! Floods every link with one kind of message after another, each in the form that costs its receiver most.
+//! Floods every link with one kind of message after another, each in the form that costs its
+//! receiver most.
 //!
-//! It floods from shortly before each close until the window is published, at about the rate that the receiver's
-//! rate limits let through. Each window has the next kind on each link, so [`KINDS`] windows see them all. It also
-//! fills its own blocks and its account in every pool with dear entries. Apart from that the node is honest.
+//! It floods from shortly before each close until the window is published, at about the rate that
+//! the receiver's rate limits let through. Each window has the next kind on each link, so [`KINDS`]
+//! windows see them all. It also fills its own blocks and its account in every pool with dear
+//! entries. Apart from that the node is honest.
 
 mod entries;
 mod messages;
 
-use crate::intercept::{Insider, Line, Meddler, Message, Peer};
+use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
+use bulkhead_consensus::Message as Log;
 use bulkhead_intake::Message as Intake;
-use bulkhead_log::Message as Log;
 use bulkhead_primitives::{OperatorId, Shard, Time, Window};
 use bulkhead_protocol::{bidder::Request, feed::Feed};
 use bulkhead_worker::wire::Note;
@@ -25,8 +27,8 @@ use std::{
 pub const KINDS: u64 = 7;
 const LEAD: Duration = Duration::from_millis(500);
 const VOLLEY_PERIOD: Duration = Duration::from_millis(20);
-/// With each pulse to or from a peer. Six peers' worth fills a block.
-const ENTRIES_A_PULSE: usize = 400;
+/// With each heartbeat to or from a peer. Six peers' worth fills a block.
+const ENTRIES_A_HEARTBEAT: usize = 400;
 
 #[derive(Clone, Copy, PartialEq)]
 enum LinkType {
@@ -34,14 +36,14 @@ enum LinkType {
     Control,
     /// For the shard of this index.
     Notes(u16),
-    Joint(u16),
+    Mpc(u16),
 }
 
 /// What is sent on one line in every period.
 type Volley = Mutex<Vec<Bytes>>;
 
 struct Target {
-    line: Line,
+    line: TappedLink,
     link_type: LinkType,
     volley: Arc<Volley>,
 }
@@ -57,24 +59,34 @@ pub struct Overload {
 }
 
 impl Meddler for Overload {
-    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         let mut messages = Vec::new();
         match &message {
             Message::Feed(_, feed) => self.follow(insider, feed),
             Message::Request(Request::Submit(sheets)) => self.seen.keep_sheets(sheets),
             // Our node proposes what it takes its peers to have submitted.
-            Message::Log(Log::Pulse(_)) => messages = self.entries_for(line),
+            Message::Log(Log::Heartbeat(_)) => messages = self.entries_for(line),
             _ => {}
         }
         messages.push(message);
         messages
     }
 
-    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        line: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         let mut messages = Vec::new();
         match &message {
             Message::Feed(_, feed) => self.follow(insider, feed),
-            Message::Log(Log::Pulse(_)) => {
+            Message::Log(Log::Heartbeat(_)) => {
                 self.aim(insider, line, LinkType::Log);
                 messages = self.entries_for(line);
             }
@@ -88,7 +100,7 @@ impl Meddler for Overload {
                     return messages;
                 }
             }
-            Message::Joint(address, _) => self.aim(insider, line, LinkType::Joint(address.shard.index)),
+            Message::Mpc(address, _) => self.aim(insider, line, LinkType::Mpc(address.shard.index)),
             _ => {}
         }
         self.seen.keep(&message);
@@ -98,25 +110,53 @@ impl Meddler for Overload {
 }
 
 impl Overload {
-    fn aim(&mut self, insider: &Insider, line: &Line, link_type: LinkType) {
+    fn aim(&mut self, insider: &Insider, line: &TappedLink, link_type: LinkType) {
         if self.targets.iter().any(|target| target.line.is_same(line)) {
             return;
         }
-        self.targets.retain(|target| target.line.peer != line.peer || target.link_type != link_type);
+        self.targets
+            .retain(|target| target.line.peer != line.peer || target.link_type != link_type);
         let volley = Arc::default();
-        insider.host.spawn(fire(insider.host.clone(), line.clone(), Arc::downgrade(&volley))).detach();
-        self.targets.push(Target { line: line.clone(), link_type, volley });
+        insider
+            .host
+            .spawn(fire(
+                insider.host.clone(),
+                line.clone(),
+                Arc::downgrade(&volley),
+            ))
+            .detach();
+        self.targets.push(Target {
+            line: line.clone(),
+            link_type,
+            volley,
+        });
     }
 
-    fn entries_for(&self, line: &Line) -> Vec<Message> {
-        let Peer::Operator(peer) = line.peer else { return Vec::new() };
-        let shares: Vec<_> = self.entries.chunks(ENTRIES_A_PULSE).collect();
-        let Some(share) = shares.iter().cycle().nth(peer.index()) else { return Vec::new() };
-        share.iter().map(|entry| Message::Log(Log::Entry { tip: u64::MAX, entry: entry.clone() })).collect()
+    fn entries_for(&self, line: &TappedLink) -> Vec<Message> {
+        let Peer::Operator(peer) = line.peer else {
+            return Vec::new();
+        };
+        let shares: Vec<_> = self.entries.chunks(ENTRIES_A_HEARTBEAT).collect();
+        let Some(share) = shares.iter().cycle().nth(peer.index()) else {
+            return Vec::new();
+        };
+        share
+            .iter()
+            .map(|entry| {
+                Message::Log(Log::Entry {
+                    tip: u64::MAX,
+                    entry: entry.clone(),
+                })
+            })
+            .collect()
     }
 
     fn follow(&mut self, insider: &mut Insider, feed: &Feed) {
-        let Some(deployment) = insider.ledger.as_ref().and_then(|ledger| ledger.deployment(0)) else {
+        let Some(deployment) = insider
+            .ledger
+            .as_ref()
+            .and_then(|ledger| ledger.deployment(0))
+        else {
             return;
         };
         let window = self.window.get_or_insert(deployment.first_open());
@@ -136,7 +176,8 @@ impl Overload {
             }
             return;
         }
-        let index = window.round * u64::from(deployment.program.form.stages) + u64::from(window.stage);
+        let index =
+            window.round * u64::from(deployment.program.form.stages) + u64::from(window.stage);
         // The last kind has the largest frames. It comes first, so that a short run sees it.
         let kind = KINDS - 1 - index % KINDS;
         self.reload(insider, window, kind);
@@ -148,13 +189,19 @@ impl Overload {
             self.entries = entries::dearest(insider, window, kind).unwrap_or_default();
         }
         for target in &self.targets {
-            let Peer::Operator(peer) = target.line.peer else { continue };
-            let aim = |index| Aim { shard: window.shard(index), peer, kind };
+            let Peer::Operator(peer) = target.line.peer else {
+                continue;
+            };
+            let aim = |index| Aim {
+                shard: window.shard(index),
+                peer,
+                kind,
+            };
             let volley = match target.link_type {
                 LinkType::Log => messages::for_log(insider, &self.seen, aim(0)),
                 LinkType::Control => messages::for_control(insider, &self.seen, aim(0)),
                 LinkType::Notes(index) => messages::for_notes(insider, &self.seen, aim(index)),
-                LinkType::Joint(index) => messages::for_joint(insider, &self.seen, aim(index)),
+                LinkType::Mpc(index) => messages::for_mpc(insider, &self.seen, aim(index)),
             };
             *target.volley.lock() = volley.unwrap_or_default();
         }
@@ -170,7 +217,7 @@ struct Aim {
 }
 
 /// Ends with the line, or with the meddler.
-async fn fire(host: bulkhead_host::Host, line: Line, volley: Weak<Volley>) {
+async fn fire(host: bulkhead_host::Host, line: TappedLink, volley: Weak<Volley>) {
     while let Some(frames) = volley.upgrade().map(|volley| volley.lock().clone()) {
         let period = host.sleep(VOLLEY_PERIOD);
         if !frames.is_empty() && !line.write(frames).await {

@@ -7,23 +7,46 @@ use crate::{
 };
 use bulkhead_primitives::{OperatorId, Window};
 
-const SMALL: Quota = Quota { bids: 1, sheets: 1, slots: 1 };
+const SMALL: Quota = Quota {
+    bids: 1,
+    sheets: 1,
+    slots: 1,
+};
 
 fn enact(ledger: &mut Ledger, change: Change) -> Result<(), Rejection> {
     ledger.apply(&motion(ledger, change))
 }
 
 fn admit(number: u32, quota: Quota) -> Change {
-    let bidder = Bidder { party: party(number), key: bidder_key(party(number)).public().clone(), quota };
-    Change::Admit { deployment: 0, bidders: vec![bidder] }
+    let bidder = Bidder {
+        party: party(number),
+        key: bidder_key(party(number)).public().clone(),
+        quota,
+    };
+    Change::Admit {
+        deployment: 0,
+        bidders: vec![bidder],
+    }
 }
 
 fn limit(number: u32, quota: Quota, capacity: Option<Capacity>) -> Change {
-    Change::Limit { deployment: 0, capacity, quotas: vec![(party(number), quota)] }
+    Change::Limit {
+        deployment: 0,
+        capacity,
+        quotas: vec![(party(number), quota)],
+    }
 }
 
 fn refusal(ledger: &Ledger, number: u32, round: u64, slot: u8) -> Option<Refusal> {
-    let mut header = header(Window { round, ..Window::first(0) }.shard(0), party(number), 1);
+    let mut header = header(
+        Window {
+            round,
+            ..Window::first(0)
+        }
+        .shard(0),
+        party(number),
+        1,
+    );
     header.bids[0].slot = slot;
     sheet(ledger, header).inspect(ledger).err()
 }
@@ -31,22 +54,80 @@ fn refusal(ledger: &Ledger, number: u32, round: u64, slot: u8) -> Option<Refusal
 /// Agrees round 0, which opens round 2, and lists an auction there.
 fn open_round_2(ledger: &mut Ledger) {
     for signer in (0..5).map(OperatorId) {
-        ledger.apply(&Entry::Seal(held_seal(ledger, Window::first(0).shard(0), signer))).unwrap();
+        ledger
+            .apply(&Entry::Seal(held_seal(
+                ledger,
+                Window::first(0).shard(0),
+                signer,
+            )))
+            .unwrap();
     }
     let parameters = vec![vec![party(0).to_word()]];
-    enact(ledger, Change::List { deployment: 0, round: 2, first: 0, parameters }).unwrap();
+    enact(
+        ledger,
+        Change::List {
+            deployment: 0,
+            round: 2,
+            first: 0,
+            parameters,
+        },
+    )
+    .unwrap();
 }
 
 #[test]
 fn quotas_never_add_up_to_more_than_the_capacity() {
     let mut ledger = ledger(1);
-    let rest = Quota { bids: 2 * QUOTA.bids, sheets: 2 * QUOTA.sheets, slots: 1 };
-    assert!(enact(&mut ledger, admit(4, Quota { bids: rest.bids + 1, ..rest })).is_err());
-    assert!(enact(&mut ledger, admit(4, Quota { sheets: rest.sheets + 1, ..rest })).is_err());
-    assert!(enact(&mut ledger, admit(4, Quota { bids: u64::MAX, ..rest })).is_err());
+    let rest = Quota {
+        bids: 2 * QUOTA.bids,
+        sheets: 2 * QUOTA.sheets,
+        slots: 1,
+    };
+    assert!(
+        enact(
+            &mut ledger,
+            admit(
+                4,
+                Quota {
+                    bids: rest.bids + 1,
+                    ..rest
+                }
+            )
+        )
+        .is_err()
+    );
+    assert!(
+        enact(
+            &mut ledger,
+            admit(
+                4,
+                Quota {
+                    sheets: rest.sheets + 1,
+                    ..rest
+                }
+            )
+        )
+        .is_err()
+    );
+    assert!(
+        enact(
+            &mut ledger,
+            admit(
+                4,
+                Quota {
+                    bids: u64::MAX,
+                    ..rest
+                }
+            )
+        )
+        .is_err()
+    );
     enact(&mut ledger, admit(4, rest)).unwrap();
 
-    let more = Quota { bids: QUOTA.bids + 1, ..QUOTA };
+    let more = Quota {
+        bids: QUOTA.bids + 1,
+        ..QUOTA
+    };
     let capacity = |bids| Some(Capacity { bids, ..CAPACITY });
     assert!(enact(&mut ledger, limit(0, more, None)).is_err());
     assert!(enact(&mut ledger, limit(0, QUOTA, capacity(CAPACITY.bids - 1))).is_err());
@@ -58,7 +139,12 @@ fn a_round_lists_no_more_auctions_than_the_capacity_pays_for() {
     let mut ledger = ledger(2);
     let list = |first, count| {
         let parameters = vec![vec![party(0).to_word()]; count];
-        Change::List { deployment: 0, round: 5, first, parameters }
+        Change::List {
+            deployment: 0,
+            round: 5,
+            first,
+            parameters,
+        }
     };
     // The fixture has room for 10,000 in each shard.
     enact(&mut ledger, list(0, 19_999)).unwrap();
@@ -78,9 +164,18 @@ fn a_sheet_is_judged_by_the_slots_of_its_own_round() {
 
 #[test]
 fn room_that_is_freed_goes_to_a_newcomer_only_after_the_open_rounds() {
-    for freeing in [limit(0, SMALL, None), Change::Revoke { deployment: 0, party: party(0) }] {
+    for freeing in [
+        limit(0, SMALL, None),
+        Change::Revoke {
+            deployment: 0,
+            party: party(0),
+        },
+    ] {
         let mut ledger = ledger(1);
-        let large = Quota { bids: 2 * QUOTA.bids + 1, ..SMALL };
+        let large = Quota {
+            bids: 2 * QUOTA.bids + 1,
+            ..SMALL
+        };
         enact(&mut ledger, freeing).unwrap();
         enact(&mut ledger, admit(4, large)).unwrap();
         open_round_2(&mut ledger);

@@ -1,20 +1,21 @@
-//! One auction's bids, as shares. Those that the table has no room for wait in sorted runs in a scratch file.
+//! One auction's bids, as shares. Those that the table has no room for wait in sorted runs in a
+//! scratch file.
 
 use bulkhead_host::{DiskError, Spool, Spooled};
 use bulkhead_primitives::{Party, codec};
-use bulkhead_protocol::{form::InputForm, standing::Line};
+use bulkhead_protocol::{input_schema::InputSpec, standing::BidEntry};
 use bytes::Bytes;
 use std::ops::RangeInclusive;
 
 const RUN_LINES: usize = if cfg!(test) { 3 } else { 1 << 12 };
-/// Amendments can make an auction's lines far more than its bids. So they are read back for some parties at a time,
-/// which have about so many.
+/// Amendments can make an auction's lines far more than its bids. So they are read back for some
+/// parties at a time, which have about so many.
 const PART_LINES: usize = if cfg!(test) { 4 } else { 1 << 18 };
 
 #[derive(Clone, Default)]
-pub struct Lines {
-    pub lines: Vec<Line<Source>>,
-    /// For each bid, its clear bytes and then its three planes.
+pub struct BidRows {
+    pub lines: Vec<BidEntry<Source>>,
+    /// For each bid, its plaintext bytes and then its three planes.
     pub rows: Vec<u8>,
     pub sorted: usize,
     runs: Vec<Run>,
@@ -22,7 +23,7 @@ pub struct Lines {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Source {
-    /// The sheet's place among all that we hold.
+    /// The sheet's index among all that we hold.
     pub sheet: u32,
     pub row: usize,
 }
@@ -31,26 +32,35 @@ pub struct Source {
 struct Run {
     parties: RangeInclusive<Party>,
     lines: usize,
-    /// A list of [`RunLine`]s, and their rows one after another.
+    /// A list of [`RunRow`]s, and their rows one after another.
     bytes: Spooled,
 }
 
 /// Party, input, slot, version, whether it is withdrawn, and sheet.
-type RunLine = (Party, u8, u8, u64, bool, u32);
+type RunRow = (Party, u8, u8, u64, bool, u32);
 
-fn row_bytes<Content>(line: &Line<Content>, inputs: &[InputForm]) -> usize {
+fn row_bytes<Content>(line: &BidEntry<Content>, inputs: &[InputSpec]) -> usize {
     let form = &inputs[usize::from(line.input)];
-    if line.withdrawn { 0 } else { form.clear_bytes + 3 * form.sealed_bytes }
+    if line.withdrawn {
+        0
+    } else {
+        form.plaintext_bytes + 3 * form.ciphertext_bytes
+    }
 }
 
-impl Lines {
+impl BidRows {
     /// In memory and on disk.
     pub fn count(&self) -> usize {
         self.lines.len() + self.runs.iter().map(|run| run.lines).sum::<usize>()
     }
 
     pub fn in_memory(&self) -> Self {
-        Self { lines: self.lines.clone(), rows: self.rows.clone(), sorted: self.sorted, runs: Vec::new() }
+        Self {
+            lines: self.lines.clone(),
+            rows: self.rows.clone(),
+            sorted: self.sorted,
+            runs: Vec::new(),
+        }
     }
 
     pub fn is_sorted(&self) -> bool {
@@ -68,10 +78,10 @@ impl Lines {
     }
 
     /// Moves all that is in memory to the spool.
-    pub fn spill(&mut self, inputs: &[InputForm], spool: &Spool) {
+    pub fn spill(&mut self, inputs: &[InputSpec], spool: &Spool) {
         self.sort();
         for lines in self.lines.chunks(RUN_LINES) {
-            let mut run_lines: Vec<RunLine> = Vec::new();
+            let mut run_lines: Vec<RunRow> = Vec::new();
             let mut rows = Vec::new();
             for line in lines {
                 run_lines.push((
@@ -91,13 +101,17 @@ impl Lines {
                 bytes,
             });
         }
-        *self = Self { runs: std::mem::take(&mut self.runs), ..Self::default() };
+        *self = Self {
+            runs: std::mem::take(&mut self.runs),
+            ..Self::default()
+        };
     }
 
-    /// Gives the lines whose sheets count, in order, in parts that each have all the lines of their parties.
+    /// Gives the lines whose sheets count, in order, in parts that each have all the lines of their
+    /// parties.
     pub fn in_parts(
         mut self,
-        inputs: &[InputForm],
+        inputs: &[InputSpec],
         counts: impl Fn(u32) -> bool,
         mut take: impl FnMut(&Self),
     ) -> Result<(), DiskError> {
@@ -112,8 +126,10 @@ impl Lines {
             // `None` sorts first, so the first part has no lower bound.
             let end = starts.get(index + 1).copied().flatten();
             let is_before_end = |party: Party| end.is_none_or(|end| party < end);
-            let is_wanted = |line: &Line<Source>| {
-                Some(line.party) >= *start && is_before_end(line.party) && counts(line.content.sheet)
+            let is_wanted = |line: &BidEntry<Source>| {
+                Some(line.party) >= *start
+                    && is_before_end(line.party)
+                    && counts(line.content.sheet)
             };
             let mut part = Self::default();
             part.extend(&self, inputs, is_wanted);
@@ -143,25 +159,48 @@ impl Lines {
         starts
     }
 
-    fn extend(&mut self, other: &Self, inputs: &[InputForm], is_wanted: impl Fn(&Line<Source>) -> bool) {
+    fn extend(
+        &mut self,
+        other: &Self,
+        inputs: &[InputSpec],
+        is_wanted: impl Fn(&BidEntry<Source>) -> bool,
+    ) {
         for line in other.lines.iter().filter(|line| is_wanted(line)) {
-            self.lines.push(Line { content: Source { row: self.rows.len(), ..line.content }, ..*line });
-            self.rows.extend_from_slice(&other.rows[line.content.row..][..row_bytes(line, inputs)]);
+            self.lines.push(BidEntry {
+                content: Source {
+                    row: self.rows.len(),
+                    ..line.content
+                },
+                ..*line
+            });
+            self.rows
+                .extend_from_slice(&other.rows[line.content.row..][..row_bytes(line, inputs)]);
         }
     }
 }
 
 impl Run {
-    fn read(&self, inputs: &[InputForm]) -> Result<Lines, DiskError> {
-        let (run_lines, rows): (Vec<RunLine>, Bytes) =
+    fn read(&self, inputs: &[InputSpec]) -> Result<BidRows, DiskError> {
+        let (run_lines, rows): (Vec<RunRow>, Bytes) =
             codec::decode(&self.bytes.read()?).map_err(DiskError::of_scratch)?;
         let mut lines = Vec::new();
         let mut row = 0;
         for (party, input, slot, version, withdrawn, sheet) in run_lines {
-            let line = Line { party, input, slot, version, withdrawn, content: Source { sheet, row } };
+            let line = BidEntry {
+                party,
+                input,
+                slot,
+                version,
+                withdrawn,
+                content: Source { sheet, row },
+            };
             row += row_bytes(&line, inputs);
             lines.push(line);
         }
-        Ok(Lines { lines, rows: rows.into(), ..Lines::default() })
+        Ok(BidRows {
+            lines,
+            rows: rows.into(),
+            ..BidRows::default()
+        })
     }
 }

@@ -17,10 +17,21 @@ fn deployed(example: &str) -> (Ledger, Interface) {
     let path = format!("{}/../../examples/{example}.bh", env!("CARGO_MANIFEST_DIR"));
     let text = std::fs::read_to_string(&path).unwrap();
     let compilation = Defaults::parse_from(["deploy"]).compilation;
-    let rule = compilation.compile(Source { path: &path, text: &text }).unwrap();
+    let rule = compilation
+        .compile(Source {
+            path: &path,
+            text: &text,
+        })
+        .unwrap();
     let program = compilation.describe("rule", &rule, 1).into();
     let mut ledger = fixtures::ledger(1);
-    enact(&mut ledger, Change::Deploy { program, schedule: Schedule::BY_HAND });
+    enact(
+        &mut ledger,
+        Change::Deploy {
+            program,
+            schedule: Schedule::BY_HAND,
+        },
+    );
     (ledger, rule.interface().clone())
 }
 
@@ -31,18 +42,44 @@ fn enact(ledger: &mut Ledger, change: Change) {
 fn admit(ledger: &mut Ledger, parties: &[Party], options: QuotaOptions) {
     let Plan { lowered, newcomers } = plan(&ledger.deployments()[1], parties, options).unwrap();
     if !lowered.is_empty() {
-        enact(ledger, Change::Limit { deployment: 1, capacity: None, quotas: lowered });
+        enact(
+            ledger,
+            Change::Limit {
+                deployment: 1,
+                capacity: None,
+                quotas: lowered,
+            },
+        );
     }
-    let bidder = |(party, quota)| Bidder { party, key: fixtures::bidder_key(party).public().clone(), quota };
-    enact(ledger, Change::Admit { deployment: 1, bidders: newcomers.into_iter().map(bidder).collect() });
+    let bidder = |(party, quota)| Bidder {
+        party,
+        key: fixtures::bidder_key(party).public().clone(),
+        quota,
+    };
+    enact(
+        ledger,
+        Change::Admit {
+            deployment: 1,
+            bidders: newcomers.into_iter().map(bidder).collect(),
+        },
+    );
 }
 
 #[test]
 fn tidewater_at_five_times_its_load_fits_the_defaults() {
     for example in ["lane", "capacity", "market", "tender"] {
         let (mut ledger, interface) = deployed(example);
-        let workload = Tidewater { bids: 1000, ..Tidewater::default() }.generate(&interface).unwrap();
-        admit(&mut ledger, &Vec::from_iter(workload.parties()), QuotaOptions::default());
+        let workload = Tidewater {
+            bids: 1000,
+            ..Tidewater::default()
+        }
+        .generate(&interface)
+        .unwrap();
+        admit(
+            &mut ledger,
+            &Vec::from_iter(workload.parties()),
+            QuotaOptions::default(),
+        );
         let quotas = ledger.deployments()[1].quotas(0);
 
         let mut sent = BTreeMap::<Party, (u64, BTreeSet<u64>)>::new();
@@ -55,7 +92,10 @@ fn tidewater_at_five_times_its_load_fits_the_defaults() {
         for (party, (bids, moments)) in sent {
             let quota = quotas[&party];
             let sheets = moments.len() as u64;
-            assert!(bids <= quota.bids && sheets <= quota.sheets, "{example}: {bids} in {sheets}, {quota:?}");
+            assert!(
+                bids <= quota.bids && sheets <= quota.sheets,
+                "{example}: {bids} in {sheets}, {quota:?}"
+            );
         }
     }
 }
@@ -70,7 +110,10 @@ fn members_that_come_one_at_a_time_get_what_they_would_have_got_together() {
     for member in &members {
         admit(&mut singly, &[*member], QuotaOptions::default());
     }
-    assert_eq!(singly.deployments()[1].quotas(2), together.deployments()[1].quotas(2));
+    assert_eq!(
+        singly.deployments()[1].quotas(2),
+        together.deployments()[1].quotas(2)
+    );
     assert!(singly.deployments()[1].quotas(0).len() >= 64);
 }
 
@@ -79,19 +122,35 @@ fn a_quota_that_was_chosen_is_not_lowered_for_newcomers() {
     let (mut ledger, interface) = deployed("lane");
     let role = interface.role_named("carrier").unwrap();
     let carriers: Vec<_> = (0..200).map(|number| Party { role, number }).collect();
-    admit(&mut ledger, &carriers[..1], QuotaOptions { bids: Some(900_000), ..QuotaOptions::default() });
+    admit(
+        &mut ledger,
+        &carriers[..1],
+        QuotaOptions {
+            bids: Some(900_000),
+            ..QuotaOptions::default()
+        },
+    );
     let chosen = ledger.deployments()[1].quotas(2)[&carriers[0]];
     admit(&mut ledger, &carriers[1..], QuotaOptions::default());
     assert_eq!(ledger.deployments()[1].quotas(2)[&carriers[0]], chosen);
 }
 
-/// A ledger whose deployment 1 is this rule, for operators who are 60 ms apart, with windows of so many seconds.
+/// A ledger whose deployment 1 is this rule, for operators who are 60 ms apart, with windows of so
+/// many seconds.
 fn deployed_far(text: &str, period_s: u64) -> (Ledger, Rule) {
     let arguments = ["deploy", "--for-rtt-ms", "60", "--for-mbit", "1000"];
     let compilation = Defaults::parse_from(arguments).compilation;
-    let rule = compilation.compile(Source { path: "rule.bh", text }).unwrap();
+    let rule = compilation
+        .compile(Source {
+            path: "rule.bh",
+            text,
+        })
+        .unwrap();
     let program = compilation.describe("rule", &rule, 1).into();
-    let schedule = Schedule { period: Duration::from_secs(period_s), ..Schedule::BY_HAND };
+    let schedule = Schedule {
+        period: Duration::from_secs(period_s),
+        ..Schedule::BY_HAND
+    };
     let mut ledger = fixtures::ledger(1);
     enact(&mut ledger, Change::Deploy { program, schedule });
     (ledger, rule)
@@ -104,8 +163,14 @@ fn first_carriers(count: u32) -> Vec<Party> {
 /// With 70 slots, one carrier took a round of this rule from 4 s to 175.
 #[test]
 fn no_party_gets_the_slots_to_keep_an_auction_going_beyond_its_time() {
-    let (mut ledger, rule) = deployed_far(include_str!("../../../../../engine/tests/loops/pairs.bh"), 600);
-    let stuffing = QuotaOptions { slots: Some(70), ..QuotaOptions::default() };
+    let (mut ledger, rule) = deployed_far(
+        include_str!("../../../../../engine/tests/loops/pairs.bh"),
+        600,
+    );
+    let stuffing = QuotaOptions {
+        slots: Some(70),
+        ..QuotaOptions::default()
+    };
     assert!(plan(&ledger.deployments()[1], &first_carriers(1), stuffing).is_err());
 
     admit(&mut ledger, &first_carriers(10), QuotaOptions::default());
@@ -116,10 +181,22 @@ fn no_party_gets_the_slots_to_keep_an_auction_going_beyond_its_time() {
 #[test]
 fn quotas_that_could_overrun_the_window_get_a_warning() {
     let overrun = |bids: u64| {
-        let (mut ledger, rule) = deployed_far(include_str!("../../../../../../examples/capacity.bh"), 60);
-        admit(&mut ledger, &first_carriers(40), QuotaOptions { bids: Some(bids), ..QuotaOptions::default() });
+        let (mut ledger, rule) =
+            deployed_far(include_str!("../../../../../../examples/capacity.bh"), 60);
+        admit(
+            &mut ledger,
+            &first_carriers(40),
+            QuotaOptions {
+                bids: Some(bids),
+                ..QuotaOptions::default()
+            },
+        );
         crate::cost::overrun(&rule.engine, &ledger.deployments()[1])
     };
     assert_eq!(overrun(10_000), None);
-    assert!(overrun(400_000).unwrap().contains("may not fit its window of 60 s"));
+    assert!(
+        overrun(400_000)
+            .unwrap()
+            .contains("may not fit its window of 60 s")
+    );
 }

@@ -13,18 +13,39 @@ use tokio::{
 #[tokio::test]
 async fn a_stolen_ticket_gets_no_other_key_and_no_other_kind_of_link_in() {
     let [own, peer, thief] = [0, 1, 2].map(|number| SecretKey::from_seed(&[number; 32]));
-    for (caller, kind, is_let_in) in
-        [(&thief, LinkKind::Joint, false), (&peer, LinkKind::Log, false), (&peer, LinkKind::Joint, true)]
-    {
-        let address = UdpSocket::bind("127.0.0.2:0").unwrap().local_addr().unwrap();
-        let listener =
-            Listener::bind(address, tls::server(&own).unwrap(), Arc::new(Semaphore::new(0))).unwrap();
-        let expected = listener.expect([7; 16], peer.public().clone(), LinkKind::Joint, Profile::Operator);
+    for (caller, kind, is_let_in) in [
+        (&thief, LinkKind::Mpc, false),
+        (&peer, LinkKind::Log, false),
+        (&peer, LinkKind::Mpc, true),
+    ] {
+        let address = UdpSocket::bind("127.0.0.2:0")
+            .unwrap()
+            .local_addr()
+            .unwrap();
+        let listener = Listener::bind(
+            address,
+            tls::server(&own).unwrap(),
+            Arc::new(Semaphore::new(0)),
+        )
+        .unwrap();
+        let expected = listener.expect(
+            [7; 16],
+            peer.public().clone(),
+            LinkKind::Mpc,
+            Profile::Operator,
+        );
         let call = async {
             let tls = tls::client(caller, own.public(), kind).unwrap();
             let dialler = Dialler::default();
-            let called =
-                dialler.call(address, tls, [7; 16], Profile::Operator, Duration::from_millis(10)).await;
+            let called = dialler
+                .call(
+                    address,
+                    tls,
+                    [7; 16],
+                    Profile::Operator,
+                    Duration::from_millis(10),
+                )
+                .await;
             called.unwrap().connection.closed().await
         };
         tokio::select! {
@@ -39,17 +60,39 @@ fn key(number: u8) -> SecretKey {
 }
 
 fn listener_with_room_for(bidders: usize) -> (Listener, SocketAddr) {
-    let address = UdpSocket::bind("127.0.0.2:0").unwrap().local_addr().unwrap();
+    let address = UdpSocket::bind("127.0.0.2:0")
+        .unwrap()
+        .local_addr()
+        .unwrap();
     let room = Arc::new(Semaphore::new(bidders));
-    (Listener::bind(address, tls::server(&key(0)).unwrap(), room).unwrap(), address)
+    (
+        Listener::bind(address, tls::server(&key(0)).unwrap(), room).unwrap(),
+        address,
+    )
 }
 
 /// The bidder's end and the listener's.
-async fn call(listener: &Listener, address: SocketAddr, bidder: u8, ticket: Ticket) -> (Accepted, Accepted) {
-    let expected = listener.expect(ticket, key(bidder).public().clone(), LinkKind::Bidder, Profile::Bidder);
+async fn call(
+    listener: &Listener,
+    address: SocketAddr,
+    bidder: u8,
+    ticket: Ticket,
+) -> (Accepted, Accepted) {
+    let expected = listener.expect(
+        ticket,
+        key(bidder).public().clone(),
+        LinkKind::Bidder,
+        Profile::Bidder,
+    );
     let tls = tls::client(&key(bidder), key(0).public(), LinkKind::Bidder).unwrap();
     let dialler = Dialler::default();
-    let called = dialler.call(address, tls, ticket, Profile::Bidder, Duration::from_millis(10));
+    let called = dialler.call(
+        address,
+        tls,
+        ticket,
+        Profile::Bidder,
+        Duration::from_millis(10),
+    );
     let (near, far) = tokio::join!(called, expected);
     (near.unwrap(), far.unwrap())
 }
@@ -58,7 +101,11 @@ async fn call(listener: &Listener, address: SocketAddr, bidder: u8, ticket: Tick
 async fn one_bidder_cannot_take_the_room_of_all() {
     let (listener, address) = listener_with_room_for(2);
     let _first = call(&listener, address, 1, [1; 16]).await;
-    let second = timeout(Duration::from_millis(500), call(&listener, address, 1, [2; 16])).await;
+    let second = timeout(
+        Duration::from_millis(500),
+        call(&listener, address, 1, [2; 16]),
+    )
+    .await;
     assert!(second.is_err(), "one key has two connections");
     call(&listener, address, 2, [3; 16]).await;
 }
@@ -67,12 +114,17 @@ async fn one_bidder_cannot_take_the_room_of_all() {
 async fn a_connection_that_has_ended_gives_its_room_back() {
     let (listener, address) = listener_with_room_for(1);
     for number in 1..=3 {
-        let called = timeout(Duration::from_secs(60), call(&listener, address, 1, [number; 16])).await;
+        let called = timeout(
+            Duration::from_secs(60),
+            call(&listener, address, 1, [number; 16]),
+        )
+        .await;
         assert!(called.is_ok(), "an earlier connection still has the room");
     }
 }
 
-/// A waiting datagram of one byte keeps all that the kernel handed over with it, which may be 64 KiB.
+/// A waiting datagram of one byte keeps all that the kernel handed over with it, which may be 64
+/// KiB.
 #[tokio::test]
 async fn datagrams_do_not_pile_up_before_the_stream_begins_or_while_nobody_reads_it() {
     for stream_bytes in [0, 400_000] {
@@ -86,7 +138,9 @@ async fn datagrams_do_not_pile_up_before_the_stream_begins_or_while_nobody_reads
                 sleep(Duration::from_millis(20)).await;
             }
             while far.connection.stats().frame_rx.datagram < 50 {
-                near.connection.send_datagram(Bytes::from_static(&[0])).unwrap();
+                near.connection
+                    .send_datagram(Bytes::from_static(&[0]))
+                    .unwrap();
                 sleep(Duration::from_millis(1)).await;
             }
             std::iter::from_fn(|| far.connection.read_datagram().now_or_never()).count()
@@ -99,7 +153,8 @@ async fn datagrams_do_not_pile_up_before_the_stream_begins_or_while_nobody_reads
     }
 }
 
-/// The kernel hands over up to 64 KiB of packets at once, and a peer can fill all but one of them with junk.
+/// The kernel hands over up to 64 KiB of packets at once, and a peer can fill all but one of them
+/// with junk.
 #[tokio::test]
 async fn data_that_waits_to_be_read_keeps_no_other_packet_in_memory() {
     let (listener, address) = listener_with_room_for(1);
@@ -114,23 +169,42 @@ async fn data_that_waits_to_be_read_keeps_no_other_packet_in_memory() {
         pieces.push(piece.bytes);
     }
     let sharing = pieces.iter().filter(|piece| !piece.is_unique()).count();
-    assert!(sharing < pieces.len() / 2, "{sharing} of {} pieces share their memory", pieces.len());
+    assert!(
+        sharing < pieces.len() / 2,
+        "{sharing} of {} pieces share their memory",
+        pieces.len()
+    );
 }
 
-/// A peer decides how long its connection's task takes over a packet. Here that task never gets any further.
+/// A peer decides how long its connection's task takes over a packet. Here that task never gets any
+/// further.
 #[test]
 fn a_connection_that_is_far_behind_does_not_stop_the_others_on_its_port() {
     const SENT_BYTES: usize = 24 << 20;
-    let new_runtime = || runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let new_runtime = || {
+        runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .unwrap()
+    };
     let running = new_runtime();
     let stalled = new_runtime();
     let (listener, address) = running.block_on(async { listener_with_room_for(2) });
     let slow = running.spawn({
         let tls = tls::client(&key(1), key(0).public(), LinkKind::Bidder).unwrap();
         let round_trip = Duration::from_millis(10);
-        async move { Dialler::default().call(address, tls, [1; 16], Profile::Bidder, round_trip).await }
+        async move {
+            Dialler::default()
+                .call(address, tls, [1; 16], Profile::Bidder, round_trip)
+                .await
+        }
     });
-    let expected = listener.expect([1; 16], key(1).public().clone(), LinkKind::Bidder, Profile::Bidder);
+    let expected = listener.expect(
+        [1; 16],
+        key(1).public().clone(),
+        LinkKind::Bidder,
+        Profile::Bidder,
+    );
     let (slow, _behind) = std::thread::scope(|scope| {
         let accepting = scope.spawn(|| stalled.block_on(expected));
         let slow = running.block_on(slow).unwrap().unwrap();
@@ -143,15 +217,23 @@ fn a_connection_that_is_far_behind_does_not_stop_the_others_on_its_port() {
     });
 
     running.block_on(async {
-        slow.connection.send_datagram(Bytes::from_static(&[0])).unwrap();
+        slow.connection
+            .send_datagram(Bytes::from_static(&[0]))
+            .unwrap();
         let (near, far) = call(&listener, address, 2, [2; 16]).await;
         let send = async {
             let mut stream = near.connection.open_uni().await?;
-            stream.write_all(&vec![0; SENT_BYTES]).await.map_err(io::Error::from)
+            stream
+                .write_all(&vec![0; SENT_BYTES])
+                .await
+                .map_err(io::Error::from)
         };
         let receive = async {
             let mut stream = far.connection.accept_uni().await?;
-            stream.read_exact(&mut vec![0; SENT_BYTES]).await.map_err(io::Error::other)
+            stream
+                .read_exact(&mut vec![0; SENT_BYTES])
+                .await
+                .map_err(io::Error::other)
         };
         tokio::try_join!(send, receive).unwrap();
     });

@@ -22,7 +22,10 @@ fn send(loss_share: f64, random: &mut StdRng) -> (Vec<u8>, Vec<Packet>) {
         let parity = encode(stream.len() as u64, &block, DATAGRAM_BYTES, loss_share);
         packets.extend(parity.into_iter().map(Packet::Parity));
         for piece in block.chunks(PACKET_BYTES) {
-            packets.push(Packet::Piece(stream.len() as u64, Bytes::copy_from_slice(piece)));
+            packets.push(Packet::Piece(
+                stream.len() as u64,
+                Bytes::copy_from_slice(piece),
+            ));
             stream.extend_from_slice(piece);
         }
     }
@@ -50,11 +53,19 @@ fn a_stream_that_loses_one_packet_in_a_hundred_needs_no_retransmission() {
     for seed in 0..5 {
         let random = &mut StdRng::seed_from_u64(seed);
         let (stream, packets) = send(0.01, random);
-        let arriving: Vec<_> = packets.iter().filter(|_| !random.random_bool(0.01)).collect();
+        let arriving: Vec<_> = packets
+            .iter()
+            .filter(|_| !random.random_bool(0.01))
+            .collect();
         assert!(receive(arriving.iter().copied()) == stream, "seed {seed}");
 
-        let without_parity = arriving.into_iter().filter(|packet| matches!(packet, Packet::Piece(..)));
-        assert!(receive(without_parity).len() < stream.len(), "seed {seed} lost nothing");
+        let without_parity = arriving
+            .into_iter()
+            .filter(|packet| matches!(packet, Packet::Piece(..)));
+        assert!(
+            receive(without_parity).len() < stream.len(),
+            "seed {seed} lost nothing"
+        );
     }
 }
 
@@ -83,7 +94,11 @@ fn parity_follows_the_losses() {
 
 #[test]
 fn a_hostile_peer_can_neither_fill_memory_nor_cause_a_panic() {
-    assert!(Reassembly::new(WINDOW_BYTES).add_piece(3 * WINDOW_BYTES as u64, &[0]).is_err());
+    assert!(
+        Reassembly::new(WINDOW_BYTES)
+            .add_piece(3 * WINDOW_BYTES as u64, &[0])
+            .is_err()
+    );
     let mut reassembly = Reassembly::new(WINDOW_BYTES);
     assert!((1..).any(|gap| reassembly.add_piece(2 * gap, &[0]).is_err()));
     assert!(reassembly.bytes.len() < 4 * GAPS_MAX);
@@ -92,12 +107,19 @@ fn a_hostile_peer_can_neither_fill_memory_nor_cause_a_panic() {
     let mut reassembly = Reassembly::new(WINDOW_BYTES);
     for _ in 0..20_000 {
         let distance = 1 << random.random_range(0..21);
-        let offset = (reassembly.complete + random.random_range(0..distance)).saturating_sub(distance / 2);
+        let offset =
+            (reassembly.complete + random.random_range(0..distance)).saturating_sub(distance / 2);
         if random.random_bool(0.2) {
-            reassembly.add_piece(offset, &vec![1; random.random_range(0..3000)]).ok();
+            reassembly
+                .add_piece(offset, &vec![1; random.random_range(0..3000)])
+                .ok();
         } else {
             let mut datagram = Vec::new();
-            datagram.put_u64_le(if random.random_bool(0.01) { u64::MAX } else { offset });
+            datagram.put_u64_le(if random.random_bool(0.01) {
+                u64::MAX
+            } else {
+                offset
+            });
             datagram.put_u32_le(random.random_range(0..distance as u32));
             datagram.put_u8(random.random_range(0..4));
             datagram.put_u8(random.random());

@@ -1,0 +1,336 @@
+//! The bidder's one connection to one operator, through whichever of its gateways works.
+//!
+//! A line is patient, unless the prober finds its operator silent while a quorum is lacking. It
+//! then does not wait for TCP, which backs off for many seconds after an outage, but dials afresh
+//! every second, or less often if a handshake takes longer than that.
+
+use crate::{
+    probe::Unresponsive, quorum_rpc::QuorumRpc, submitter::News, subscription::Subscription,
+};
+use bulkhead_host::{Host, Limits, Link, LinkKind};
+use bulkhead_primitives::{OperatorId, SecretKey, codec};
+use bulkhead_protocol::{
+    bidder::{REPLY_LIST_BYTES_MAX, Reply, Request},
+    genesis::Contact,
+    timing,
+};
+use bytes::Bytes;
+use rand::RngExt;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Bidder,
+    frame_bytes: 64 << 20,
+    queue_bytes: 16 << 20,
+};
+/// A receipt for some 7,000 sheets.
+const LARGE_NEWS_BYTES: usize = 256 << 10;
+/// A gateway that owes an answer and has been silent for this long is asked for a sign of life.
+const SILENCE: Duration = Duration::from_secs(4);
+/// One that owes nothing is left alone for so many silences. Thousands of bidders may share it.
+const IDLE_SILENCES: u32 = 12;
+/// After so many silences in a row that are not idle, it is given up for the next.
+const SILENCES_MAX: u32 = 3;
+
+pub(crate) struct Connection {
+    pub host: Host,
+    pub operator: OperatorId,
+    pub contact: Contact,
+    pub key: SecretKey,
+    pub hello: Bytes,
+    pub board: Arc<QuorumRpc<Reply>>,
+    pub submitter: mpsc::Sender<(OperatorId, News)>,
+    pub silence: Arc<Unresponsive>,
+    pub subscription: Arc<Subscription>,
+}
+
+impl Connection {
+    pub async fn run(self) {
+        let mut random = self.host.rng();
+        let gateways = &self.contact.gateways;
+        // Bidders start at different gateways, which spreads them over the operator's workers.
+        let first = random.random_range(0..gateways.len().max(1));
+        let mut pause = timing::BACKOFF_MIN;
+        let mut addresses = gateways.iter().map(String::as_str).cycle().skip(first);
+        loop {
+            let start = self.host.now();
+            if let Some((address, link)) = self.connect(&mut addresses).await {
+                self.stay_with(address, link).await;
+                tracing::debug!(operator = %self.operator, address, "lost a gateway");
+                if self.host.now().since(start) > timing::BACKOFF_MAX {
+                    pause = timing::BACKOFF_MIN;
+                }
+            }
+            self.host
+                .sleep(self.shortened(random.random_range(pause / 2..=pause)))
+                .await;
+            pause = timing::BACKOFF_MAX.min(pause * 3 / 2);
+        }
+    }
+
+    /// The longest that an eager line waits before it tries again.
+    fn eager_pause(&self) -> Duration {
+        self.board.timeout(timing::HEARTBEAT)
+    }
+
+    fn shortened(&self, pause: Duration) -> Duration {
+        if self.silence.includes(self.operator) {
+            pause.min(self.eager_pause())
+        } else {
+            pause
+        }
+    }
+
+    /// Tries the next address. While the line is eager, it tries later ones beside it, each for a
+    /// moment. The first attempt is not cut short, since a slow handshake may be all that the
+    /// network allows.
+    async fn connect<'a>(
+        &self,
+        addresses: &mut (impl Iterator<Item = &'a str> + Send),
+    ) -> Option<(&'a str, Link)> {
+        let dial = |address: &'a str, timeout| async move {
+            let dialled = self.host.now();
+            let connecting = self
+                .host
+                .connect(address, &self.key, &self.contact.key, LIMITS);
+            let link = self.host.timeout(timeout, connecting).await?.ok()?;
+            // One round trip is TCP's, and one is TLS's.
+            self.board
+                .note_round_trip(self.operator, self.host.now().since(dialled) / 2);
+            Some((address, link))
+        };
+        let patient = dial(addresses.next()?, timing::STEP_TIMEOUT);
+        let eager = async {
+            let mut pause = self.host.sleep(self.eager_pause());
+            loop {
+                pause.await;
+                self.silence.of(self.operator).await;
+                pause = self.host.sleep(self.eager_pause());
+                if let Some(connected) = dial(addresses.next()?, self.eager_pause()).await {
+                    return Some(connected);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            connected = patient => connected,
+            connected = eager => connected,
+        }
+    }
+
+    /// Talks to one gateway until it is lost, on a new link whenever the old one turns out to be
+    /// dead.
+    async fn stay_with(&self, address: &str, mut link: Link) {
+        loop {
+            let replacement = tokio::select! {
+                biased;
+                _ = self.converse(link) => None,
+                replacement = self.replacement(address) => Some(replacement),
+            };
+            self.board.disconnected(self.operator);
+            let Some(replacement) = replacement else {
+                return;
+            };
+            tracing::info!(path = "dead-link-replaced", operator = %self.operator, "a gateway has forgotten our link");
+            link = replacement;
+        }
+    }
+
+    /// Waits for a new link on which the gateway says that it has no other. A link that is only
+    /// slow is thus never given up here, nor is the work that is queued on it.
+    async fn replacement(&self, address: &str) -> Link {
+        // The present link is new, and needs time to answer. Meanwhile we may learn that it needs
+        // more.
+        let connected = self.host.now();
+        while self.host.now() < connected + self.eager_pause() {
+            self.host.sleep_until(connected + self.eager_pause()).await;
+        }
+        loop {
+            self.silence.of(self.operator).await;
+            let pause = self.host.sleep(self.eager_pause());
+            if let Some((_, mut link)) = self.connect(&mut std::iter::repeat(address)).await {
+                match self
+                    .host
+                    .timeout(timing::STEP_TIMEOUT, self.count_links(&mut link))
+                    .await
+                    .flatten()
+                {
+                    Some(1) => return link,
+                    Some(_) => {
+                        // The gateway is there, and busy. More handshakes would not help it.
+                        drop(link);
+                        self.host.sleep(SILENCE).await;
+                    }
+                    None => {}
+                }
+            }
+            pause.await;
+        }
+    }
+
+    async fn count_links(&self, link: &mut Link) -> Option<u32> {
+        self.greet(link).await?;
+        link.sender.send(codec::encode(&Request::Links));
+        loop {
+            let frame = link.receiver.recv().await?;
+            match decode(&frame)? {
+                Reply::Links(count) => return Some(count),
+                reply => self.dispatch(reply, frame.len()).await?,
+            }
+        }
+    }
+
+    /// Ends when the link breaks, falls silent or carries nonsense.
+    async fn converse(&self, mut link: Link) -> Option<()> {
+        self.greet(&mut link).await?;
+        self.board.connected(self.operator, link.sender.clone());
+        self.tell_submitter(News::Connected, 0).await?;
+        // Looking is not free for a gateway with hundreds of bidders, and gains little if it is the
+        // only one.
+        let silence = if self.contact.gateways.len() > 1 {
+            SILENCE
+        } else {
+            SILENCE * 4
+        };
+        let mut check = self
+            .host
+            .sleep(self.host.rng().random_range(Duration::ZERO..silence));
+        let (mut silences, mut idle, mut heard_at_business) = (0, 0, self.board.business());
+        loop {
+            tokio::select! {
+                biased;
+                frame = link.receiver.recv() => {
+                    (silences, idle, heard_at_business) = (0, 0, self.board.business());
+                    let frame = frame?;
+                    self.dispatch(decode(&frame)?, frame.len()).await?;
+                }
+                () = &mut check => {
+                    match silences {
+                        0 => {}
+                        SILENCES_MAX => return None,
+                        _ if idle < IDLE_SILENCES && heard_at_business == self.board.business() => {
+                            (idle, check) = (idle + 1, self.host.sleep(SILENCE));
+                            continue;
+                        }
+                        _ => drop(link.sender.send(codec::encode(&Request::Calendar))),
+                    }
+                    silences += 1;
+                    check = self.host.sleep(if silences == 1 { silence } else { SILENCE });
+                }
+            }
+        }
+    }
+
+    /// Says hello until the gateway knows us. One that is behind in the log may not at first.
+    async fn greet(&self, link: &mut Link) -> Option<()> {
+        let give_up = self.host.now() + SILENCE * SILENCES_MAX;
+        let mut pause = timing::BACKOFF_MIN * 4;
+        let mut unanswered_since = Some(self.host.now());
+        while self.host.now() < give_up {
+            link.sender.send(self.hello.clone());
+            let welcomed = async {
+                loop {
+                    let reply = decode(&link.receiver.recv().await?)?;
+                    if let Some(asked) = unanswered_since.take() {
+                        self.board
+                            .note_round_trip(self.operator, self.host.now().since(asked));
+                    }
+                    let is_welcome = matches!(reply, Reply::Welcome(_));
+                    self.board.deliver(self.operator, reply);
+                    if is_welcome {
+                        return Some(());
+                    }
+                }
+            };
+            if let Some(outcome) = self.host.timeout(self.shortened(pause), welcomed).await {
+                return outcome;
+            }
+            pause = timing::BACKOFF_MAX.min(pause * 2);
+        }
+        None
+    }
+
+    async fn dispatch(&self, reply: Reply, frame_bytes: usize) -> Option<()> {
+        match reply {
+            Reply::Receipt(receipt) => {
+                self.tell_submitter(News::Receipt(receipt), frame_bytes)
+                    .await
+            }
+            Reply::Refused { sheets, reason } => {
+                self.tell_submitter(News::Refused { sheets, reason }, frame_bytes)
+                    .await
+            }
+            Reply::Calendar(calendar) => {
+                self.subscription.hear(self.operator, calendar.clone());
+                self.board.deliver(self.operator, Reply::Calendar(calendar));
+                Some(())
+            }
+            reply => {
+                self.board.deliver(self.operator, reply);
+                Some(())
+            }
+        }
+    }
+
+    async fn tell_submitter(&self, news: News, frame_bytes: usize) -> Option<()> {
+        enqueue(&self.submitter, (self.operator, news), frame_bytes).await
+    }
+}
+
+/// The queue counts messages, not bytes. So a large one waits until it is empty, and a cheater
+/// cannot fill it with those.
+async fn enqueue<T>(queue: &mpsc::Sender<T>, message: T, frame_bytes: usize) -> Option<()> {
+    let places = if frame_bytes > LARGE_NEWS_BYTES {
+        queue.max_capacity()
+    } else {
+        1
+    };
+    queue.reserve_many(places).await.ok()?.next()?.send(message);
+    Some(())
+}
+
+/// Nothing in the frame has been checked yet, and its sender may be a cheater.
+fn decode(frame: &[u8]) -> Option<Reply> {
+    codec::decode_within(frame, REPLY_LIST_BYTES_MAX).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    /// A list of so many auctions without parameters, which take two bytes each on the wire and 32
+    /// in memory.
+    fn listing(auctions: usize) -> Vec<u8> {
+        let empty = Reply::Auctions {
+            round: 0,
+            wanted: Vec::new(),
+            epoch: 0,
+            listed: 0,
+            auctions: Vec::new(),
+        };
+        let mut frame = codec::encode(&empty).to_vec();
+        frame.pop();
+        frame.extend(codec::encode(&auctions));
+        frame.resize(frame.len() + 2 * auctions, 0);
+        frame
+    }
+
+    #[test]
+    fn the_couriers_queue_holds_one_large_message_at_a_time() {
+        let (queue, mut submitter) = mpsc::channel(64);
+        let is_taken = |frame_bytes| enqueue(&queue, (), frame_bytes).now_or_never().is_some();
+        assert!(is_taken(LIMITS.frame_bytes));
+        assert!(!is_taken(LIMITS.frame_bytes));
+        assert!(is_taken(200));
+        while submitter.try_recv().is_ok() {}
+        assert!(is_taken(LIMITS.frame_bytes));
+    }
+
+    #[test]
+    fn a_reply_that_would_swell_to_many_times_the_largest_frame_is_refused() {
+        assert!(decode(&listing(100_000)).is_some());
+        assert!(decode(&listing(5_000_000)).is_none());
+    }
+}

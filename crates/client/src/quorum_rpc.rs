@@ -1,0 +1,382 @@
+//! Putting one question to every operator, and hearing the answers as they come.
+//!
+//! A question is asked again on every new connection, and at growing intervals, until its asker
+//! drops it. Each operator has room for one unread answer of each kind, so no operator can crowd
+//! out another.
+
+use bulkhead_host::{Host, Rng, Sender, backend::Sleep};
+use bulkhead_primitives::{Committee, OperatorId, Window, codec};
+use bulkhead_protocol::timing;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::RngExt;
+use serde::Serialize;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::discriminant,
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::Notify;
+
+const PAUSES: RangeInclusive<Duration> = timing::RETRY..=Duration::from_secs(4);
+
+pub(crate) struct QuorumRpc<Reply> {
+    host: Host,
+    committee: Committee,
+    state: Mutex<State<Reply>>,
+}
+
+struct State<Reply> {
+    lines: BTreeMap<OperatorId, Sender>,
+    questions: BTreeMap<u64, Question<Reply>>,
+    asked: u64,
+    /// How many frames have been sent that are not questions.
+    sent: u64,
+    /// How many of the questions were probes.
+    probes: u64,
+    round_trips: timing::RoundTrips,
+    random: Rng,
+}
+
+struct Question<Reply> {
+    frame: Bytes,
+    is_answer: Box<dyn Fn(&Reply) -> bool + Send>,
+    /// Who is asked.
+    awaited: BTreeSet<OperatorId>,
+    /// Oldest first.
+    unread: Vec<(OperatorId, Arc<Reply>)>,
+    has_reconnected: bool,
+    /// An answer is due once this window has closed.
+    due_after: Option<Window>,
+    answered: Arc<Notify>,
+}
+
+impl<Reply> QuorumRpc<Reply> {
+    pub fn new(host: Host, committee: Committee) -> Arc<Self> {
+        let state = State {
+            lines: BTreeMap::new(),
+            questions: BTreeMap::new(),
+            asked: 0,
+            sent: 0,
+            probes: 0,
+            round_trips: Default::default(),
+            random: host.rng(),
+        };
+        Arc::new(Self {
+            host,
+            committee,
+            state: Mutex::new(state),
+        })
+    }
+
+    pub fn connected(&self, operator: OperatorId, line: Sender) {
+        let mut state = self.state.lock();
+        for question in state
+            .questions
+            .values_mut()
+            .filter(|question| question.awaited.contains(&operator))
+        {
+            line.send(question.frame.clone());
+            question.has_reconnected = true;
+            question.answered.notify_one();
+        }
+        state.lines.insert(operator, line);
+    }
+
+    pub fn disconnected(&self, operator: OperatorId) {
+        self.state.lock().lines.remove(&operator);
+    }
+
+    pub fn note_round_trip(&self, operator: OperatorId, round_trip: Duration) {
+        self.state.lock().round_trips.add(operator, round_trip);
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.state
+            .lock()
+            .round_trips
+            .to_nearest(self.committee.quorum())
+    }
+
+    /// Lengthens a pause, so that no question is repeated before its answer can be back.
+    fn after_answer(&self, pause: Duration) -> Duration {
+        pause.max(self.round_trip() * 5 / 4)
+    }
+
+    /// How long to wait for an answer or a handshake: `least`, or longer if the operators are far
+    /// away.
+    pub fn timeout(&self, least: Duration) -> Duration {
+        least.max(3 * self.round_trip())
+    }
+
+    pub fn reachable(&self) -> Vec<OperatorId> {
+        self.state.lock().lines.keys().copied().collect()
+    }
+
+    /// False if the frame was dropped at once.
+    pub fn send(&self, operator: OperatorId, frame: Bytes) -> bool {
+        let mut state = self.state.lock();
+        state.sent += 1;
+        state
+            .lines
+            .get(&operator)
+            .is_some_and(|line| line.send(frame))
+    }
+
+    /// Grows with everything new that is asked or sent, except probes.
+    pub fn business(&self) -> u64 {
+        let state = self.state.lock();
+        state.asked + state.sent - state.probes
+    }
+
+    /// The present link to an operator.
+    pub fn line(&self, operator: OperatorId) -> Option<Sender> {
+        self.state.lock().lines.get(&operator).cloned()
+    }
+
+    /// Whether some question could be answered before any window closes.
+    pub fn expects_answers(&self) -> bool {
+        self.state
+            .lock()
+            .questions
+            .values()
+            .any(|question| question.due_after.is_none())
+    }
+
+    /// The earliest window that some question is waiting for.
+    pub fn first_awaited(&self) -> Option<Window> {
+        self.state
+            .lock()
+            .questions
+            .values()
+            .filter_map(|question| question.due_after)
+            .min()
+    }
+
+    /// Asks again whatever was due when the windows before `open` closed.
+    pub fn repeat_overdue(&self, open: Window) {
+        let state = self.state.lock();
+        for (number, question) in &state.questions {
+            if question.due_after.is_some_and(|window| window < open) {
+                state.repeat(*number);
+            }
+        }
+    }
+
+    /// Asks only to see who answers. That is no [business](Self::business), or one probe would set
+    /// off others.
+    pub fn probe(
+        self: &Arc<Self>,
+        operators: impl IntoIterator<Item = OperatorId>,
+        request: &impl Serialize,
+        is_answer: impl Fn(&Reply) -> bool + Send + 'static,
+    ) -> Inquiry<Reply> {
+        let inquiry = self.ask(operators, request, is_answer);
+        self.state.lock().probes += 1;
+        inquiry
+    }
+
+    /// Hands a reply to those who wait for it. If nobody does, it is dropped.
+    pub fn deliver(&self, from: OperatorId, reply: Reply) {
+        let reply = Arc::new(reply);
+        for question in self.state.lock().questions.values_mut() {
+            if question.awaited.contains(&from) && (question.is_answer)(&reply) {
+                let kind = discriminant(&*reply);
+                question.unread.retain(|(operator, older)| {
+                    *operator != from || discriminant(&**older) != kind
+                });
+                question.unread.push((from, reply.clone()));
+                question.answered.notify_one();
+            }
+        }
+    }
+
+    pub fn ask_all(
+        self: &Arc<Self>,
+        request: &impl Serialize,
+        is_answer: impl Fn(&Reply) -> bool + Send + 'static,
+    ) -> Inquiry<Reply> {
+        self.ask(self.committee.operators(), request, is_answer)
+    }
+
+    pub fn ask(
+        self: &Arc<Self>,
+        operators: impl IntoIterator<Item = OperatorId>,
+        request: &impl Serialize,
+        is_answer: impl Fn(&Reply) -> bool + Send + 'static,
+    ) -> Inquiry<Reply> {
+        let answered = Arc::new(Notify::new());
+        let question = Question {
+            frame: codec::encode(request),
+            is_answer: Box::new(is_answer),
+            awaited: operators.into_iter().collect(),
+            unread: Vec::new(),
+            has_reconnected: false,
+            due_after: None,
+            answered: answered.clone(),
+        };
+        let mut state = self.state.lock();
+        state.asked += 1;
+        let number = state.asked;
+        state.questions.insert(number, question);
+        state.repeat(number);
+        drop(state);
+        let pause = *PAUSES.start();
+        let reminder = self.host.sleep(self.after_answer(pause));
+        Inquiry {
+            board: self.clone(),
+            number,
+            answered,
+            pauses: PAUSES,
+            pause,
+            reminder,
+        }
+    }
+}
+
+impl<Reply> State<Reply> {
+    fn repeat(&self, number: u64) {
+        let Some(question) = self.questions.get(&number) else {
+            return;
+        };
+        for line in question
+            .awaited
+            .iter()
+            .filter_map(|operator| self.lines.get(operator))
+        {
+            line.send(question.frame.clone());
+        }
+    }
+}
+
+/// A question that stands.
+pub(crate) struct Inquiry<Reply> {
+    board: Arc<QuorumRpc<Reply>>,
+    number: u64,
+    answered: Arc<Notify>,
+    pauses: RangeInclusive<Duration>,
+    pause: Duration,
+    reminder: Sleep,
+}
+
+impl<Reply> Inquiry<Reply> {
+    /// The next answer. An operator may give many, since it is asked until it is excused.
+    /// Cancelling this loses nothing.
+    pub async fn next(&mut self) -> (OperatorId, Arc<Reply>) {
+        loop {
+            let (answer, has_reconnected) = self.take_news();
+            if has_reconnected {
+                // An operator that has just come back may not be able to answer yet.
+                self.hurry();
+            }
+            if let Some(answer) = answer {
+                return answer;
+            }
+            tokio::select! {
+                biased;
+                () = self.answered.notified() => {}
+                () = &mut self.reminder => {
+                    self.repeat();
+                    self.remind_in(self.pause * 2);
+                }
+            }
+        }
+    }
+
+    /// Sets the first and the longest interval between repeats.
+    pub fn pausing(mut self, pauses: RangeInclusive<Duration>) -> Self {
+        self.pauses = pauses;
+        self.remind_in(Duration::ZERO);
+        self
+    }
+
+    /// Says that no answer can come until this window has closed, and that one is due then.
+    pub fn due_after(self, window: Window) -> Self {
+        if let Some(question) = self.board.state.lock().questions.get_mut(&self.number) {
+            question.due_after = Some(window);
+        }
+        self
+    }
+
+    /// Goes back to the shortest interval.
+    pub fn hurry(&mut self) {
+        if self.pause > *self.pauses.start() {
+            self.remind_in(Duration::ZERO);
+        }
+    }
+
+    /// The interval is blurred, so that bidders that started together do not go on asking together.
+    fn remind_in(&mut self, pause: Duration) {
+        self.pause = pause.clamp(*self.pauses.start(), *self.pauses.end());
+        let blurred = self
+            .board
+            .state
+            .lock()
+            .random
+            .random_range(self.pause * 3 / 4..=self.pause * 5 / 4);
+        self.reminder = self.board.host.sleep(self.board.after_answer(blurred));
+    }
+
+    /// Asks again now.
+    pub fn repeat(&self) {
+        self.board.state.lock().repeat(self.number);
+    }
+
+    /// Stops asking this operator, and listening to it.
+    pub fn excuse(&mut self, operator: OperatorId) {
+        if let Some(question) = self.board.state.lock().questions.get_mut(&self.number) {
+            question.awaited.remove(&operator);
+            question.unread.retain(|(from, _)| *from != operator);
+        }
+    }
+
+    /// Shows `judge` each operator's latest answer, whenever there is a new one, until it comes to
+    /// a verdict.
+    pub async fn until<T>(mut self, mut judge: impl FnMut(&Answers<Reply>) -> Option<T>) -> T {
+        let mut answers = Answers::new();
+        loop {
+            let (operator, reply) = self.next().await;
+            answers.insert(operator, reply);
+            if let Some(verdict) = judge(&answers) {
+                return verdict;
+            }
+        }
+    }
+
+    fn take_news(&mut self) -> (Option<(OperatorId, Arc<Reply>)>, bool) {
+        let mut state = self.board.state.lock();
+        let Some(Question {
+            unread,
+            has_reconnected,
+            ..
+        }) = state.questions.get_mut(&self.number)
+        else {
+            return (None, false);
+        };
+        (
+            (!unread.is_empty()).then(|| unread.remove(0)),
+            std::mem::take(has_reconnected),
+        )
+    }
+}
+
+impl<Reply> Drop for Inquiry<Reply> {
+    fn drop(&mut self) {
+        self.board.state.lock().questions.remove(&self.number);
+    }
+}
+
+pub(crate) type Answers<Reply> = BTreeMap<OperatorId, Arc<Reply>>;
+
+/// A claim that is made at least `times` times.
+pub(crate) fn repeated<T: PartialEq>(
+    claims: impl IntoIterator<Item = T>,
+    times: usize,
+) -> Option<T> {
+    let mut claims: Vec<T> = claims.into_iter().collect();
+    let is_repeated = |claim: &T| claims.iter().filter(|other| *other == claim).count() >= times;
+    let place = claims.iter().position(is_repeated)?;
+    Some(claims.swap_remove(place))
+}

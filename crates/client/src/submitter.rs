@@ -1,0 +1,549 @@
+//! Getting sheets saved.
+//!
+//! A sheet goes to every operator, and the same bytes go again to each whose receipt does not
+//! stand, until its fate is known. It is *saved* once five receipts stand together. It is *refused*
+//! once t + 1 operators give a reason that can never pass, so that one of them is honest. No
+//! timeout decides either.
+
+use crate::{
+    journal::{JournalCommand, JournalRecord, SheetWithValues},
+    observer::{Event, Reporter},
+    quorum_rpc::QuorumRpc,
+    subscription::Subscription,
+};
+use bulkhead_host::Host;
+use bulkhead_primitives::{Instant, OperatorId, Roster, Shard, Time, Window, codec};
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    motion::Program,
+    receipt::{Receipt, ReceiptTally},
+    sheet::{Refusal, SHEET_BYTES_MAX, SheetId},
+    timing,
+};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::{mpsc, oneshot};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// It will count.
+    Saved,
+    /// It will never count.
+    Refused(Refusal),
+    /// The operators had forgotten its window before they were asked. The public record has the
+    /// answer.
+    Forgotten,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Verdict {
+    pub fate: Fate,
+    /// When this process learned it.
+    pub at: Time,
+}
+
+/// How far one sheet has come.
+#[derive(Clone)]
+pub struct Progress {
+    pub sheet: Arc<SheetWithValues>,
+    pub receipts: usize,
+    /// What t + 1 operators hold against it. Until there is a fate, it may be saved all the same.
+    pub objection: Option<Refusal>,
+    pub fate: Option<Fate>,
+}
+
+/// From an operator.
+pub(crate) enum News {
+    Connected,
+    Receipt(Box<Receipt>),
+    Refused {
+        sheets: Vec<SheetId>,
+        reason: Refusal,
+    },
+}
+
+/// From the rest of the client.
+pub(crate) enum Command {
+    /// These sheets are durable, and may be sent.
+    Post(Vec<Arc<SheetWithValues>>),
+    /// Comes after the sheet's `Post`.
+    Await(SheetId, oneshot::Sender<Verdict>),
+    Report(u64, oneshot::Sender<Vec<Progress>>),
+    /// The window's results are out, so every sheet of it has a fate that can be asked for.
+    Published(Window),
+    MovedClose(Window, oneshot::Sender<Option<Time>>),
+    ForgetBefore(u64),
+}
+
+/// How far an operator has got with what it was sent.
+#[derive(Default)]
+struct Headway {
+    heard: Instant,
+    /// The latest place of a sheet that it has answered.
+    answered: u64,
+}
+
+struct Pending {
+    sheet: Arc<SheetWithValues>,
+    /// In the order of first sending, from 1.
+    position: u64,
+    tally: ReceiptTally,
+    refusals: BTreeMap<OperatorId, Refusal>,
+    /// Why t + 1 operators would not receipt it while its window was open.
+    objected: Option<Refusal>,
+    due: Instant,
+    pause: Duration,
+    hurried: u32,
+    waiters: Vec<oneshot::Sender<Verdict>>,
+}
+
+impl Pending {
+    fn window(&self) -> Window {
+        self.sheet.sheet.header.shard.window
+    }
+
+    fn objection(&self, witnesses: usize, counts: impl Fn(Refusal) -> bool) -> Option<Refusal> {
+        let reasons = self
+            .refusals
+            .values()
+            .copied()
+            .filter(|reason| counts(*reason));
+        crate::quorum_rpc::repeated(reasons, witnesses)
+    }
+}
+
+pub(crate) struct Submitter {
+    host: Host,
+    roster: Roster,
+    board: Arc<QuorumRpc<Reply>>,
+    journal_writer: mpsc::UnboundedSender<JournalCommand>,
+    reporter: Reporter,
+    pending: BTreeMap<SheetId, Pending>,
+    settled: BTreeMap<SheetId, (Arc<SheetWithValues>, Verdict)>,
+    tracked: u64,
+    headway: BTreeMap<OperatorId, Headway>,
+    /// The moved closes that the observer has been told of.
+    moved_closes: BTreeMap<Shard, Time>,
+    /// No pending sheet is due before this.
+    next_due: Instant,
+}
+
+impl Submitter {
+    pub fn new(
+        host: Host,
+        roster: Roster,
+        board: Arc<QuorumRpc<Reply>>,
+        journal_writer: mpsc::UnboundedSender<JournalCommand>,
+        reporter: Reporter,
+    ) -> Self {
+        let (pending, settled, tracked, headway) = Default::default();
+        Self {
+            host,
+            roster,
+            board,
+            journal_writer,
+            reporter,
+            pending,
+            settled,
+            tracked,
+            headway,
+            moved_closes: BTreeMap::new(),
+            next_due: Instant::NEVER,
+        }
+    }
+
+    /// Takes up a note from before a restart.
+    pub fn recall(&mut self, note: &JournalRecord) {
+        match note {
+            JournalRecord::Sheet(sheet) => drop(self.track(sheet.clone(), self.host.now())),
+            JournalRecord::Fate(id, fate) => {
+                if let Some(pending) = self.pending.remove(id) {
+                    self.settled.insert(
+                        *id,
+                        (
+                            pending.sheet,
+                            Verdict {
+                                fate: *fate,
+                                at: self.host.wall_clock(),
+                            },
+                        ),
+                    );
+                }
+            }
+            JournalRecord::Objection(id, reason) => {
+                if let Some(pending) = self.pending.get_mut(id) {
+                    pending.objected = Some(*reason);
+                }
+            }
+            JournalRecord::Receipt(_) | JournalRecord::Read(_) => {}
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        mut commands: mpsc::UnboundedReceiver<Command>,
+        mut news: mpsc::Receiver<(OperatorId, News)>,
+        subscription: Arc<Subscription>,
+        program: Program,
+    ) {
+        let mut calendar = None;
+        let (mut alarm_at, mut alarm) = (Instant::NEVER, self.host.sleep_until(Instant::NEVER));
+        loop {
+            if self.next_due != alarm_at {
+                (alarm_at, alarm) = (self.next_due, self.host.sleep_until(self.next_due));
+            }
+            tokio::select! {
+                biased;
+                Some(command) = commands.recv() => {
+                    let mut fresh = Vec::new();
+                    let waiting = std::iter::from_fn(|| commands.try_recv().ok());
+                    [command].into_iter().chain(waiting).for_each(|command| self.obey(command, &mut fresh));
+                    self.send(self.roster.committee().operators(), &fresh);
+                }
+                () = &mut alarm => {
+                    (alarm_at, alarm) = (Instant::NEVER, self.host.sleep_until(Instant::NEVER));
+                    self.resend_due();
+                }
+                changed = subscription.until(|believed| calendar.as_ref() != Some(believed)) => {
+                    self.note_moved_closes(changed.moved_closes(&program));
+                    calendar = Some(changed);
+                }
+                Some((operator, news)) = news.recv() => self.hear(operator, news),
+            }
+        }
+    }
+
+    fn obey(&mut self, command: Command, fresh: &mut Vec<Arc<SheetWithValues>>) {
+        match command {
+            Command::Post(mut sheets) => {
+                let due = self.host.now() + self.board.timeout(timing::RESEND_MIN);
+                sheets.retain(|sheet| self.track(sheet.clone(), due));
+                sheets
+                    .iter()
+                    .for_each(|sheet| self.reporter.report(|| Event::Sent(sheet.clone())));
+                fresh.extend(sheets);
+            }
+            Command::Await(id, waiter) => {
+                match (self.settled.get(&id), self.pending.get_mut(&id)) {
+                    (Some((_, verdict)), _) => drop(waiter.send(*verdict)),
+                    (None, Some(pending)) => pending.waiters.push(waiter),
+                    (None, None) => {}
+                }
+            }
+            Command::Report(round, answer) => drop(answer.send(self.progress(round))),
+            Command::Published(window) => {
+                for pending in self
+                    .pending
+                    .values_mut()
+                    .filter(|pending| pending.window() <= window)
+                {
+                    (pending.due, pending.pause) = (Instant::default(), timing::BACKOFF_MIN);
+                    self.next_due = Instant::default();
+                }
+            }
+            Command::MovedClose(window, answer) => {
+                let closes = self
+                    .moved_closes
+                    .range(window.shard(0)..=window.shard(u16::MAX));
+                answer.send(closes.map(|(_, close)| *close).max()).ok();
+            }
+            Command::ForgetBefore(round) => {
+                self.moved_closes
+                    .retain(|shard, _| shard.window.round >= round);
+                self.settled
+                    .retain(|_, (filled, _)| filled.sheet.header.shard.window.round >= round);
+            }
+        }
+    }
+
+    /// False if the sheet is known already.
+    fn track(&mut self, sheet: Arc<SheetWithValues>, due: Instant) -> bool {
+        let id = sheet.id;
+        if self.pending.contains_key(&id) || self.settled.contains_key(&id) {
+            return false;
+        }
+        self.tracked += 1;
+        let (tally, refusals, waiters) = Default::default();
+        self.pending.insert(
+            id,
+            Pending {
+                sheet,
+                position: self.tracked,
+                tally,
+                refusals,
+                objected: None,
+                due,
+                pause: timing::RESEND_MIN,
+                hurried: 0,
+                waiters,
+            },
+        );
+        self.next_due = self.next_due.min(due);
+        true
+    }
+
+    fn hear(&mut self, operator: OperatorId, news: News) {
+        match news {
+            News::Connected => self.resend_to(operator, |_| true),
+            News::Receipt(receipt) => {
+                self.note_headway(operator, receipt.sheets.iter().map(|(_, id)| id));
+                self.count(operator, receipt.into());
+            }
+            News::Refused { sheets, reason } => {
+                self.note_headway(operator, sheets.iter());
+                sheets
+                    .iter()
+                    .for_each(|id| self.note_refusal(operator, id, reason));
+                self.reporter.report(|| Event::Refusal {
+                    operator,
+                    sheets,
+                    reason,
+                });
+            }
+        }
+    }
+
+    fn note_moved_closes(&mut self, closes: Vec<(Shard, Time)>) {
+        for (shard, close) in closes {
+            if self.moved_closes.insert(shard, close) != Some(close) {
+                self.start_afresh(shard);
+                self.reporter.report(|| Event::CloseMoved { shard, close });
+            }
+        }
+    }
+
+    /// The pauses have grown during the outage, and may now be longer than what is left of the
+    /// window.
+    fn start_afresh(&mut self, shard: Shard) {
+        for pending in self
+            .pending
+            .values_mut()
+            .filter(|pending| pending.sheet.sheet.header.shard == shard)
+        {
+            pending.due = Instant::default();
+            pending.pause = timing::RESEND_MIN / 2;
+            pending.hurried = 0;
+            self.next_due = Instant::default();
+        }
+    }
+
+    fn note_headway<'a>(
+        &mut self,
+        operator: OperatorId,
+        sheets: impl Iterator<Item = &'a SheetId>,
+    ) {
+        let headway = self.headway.entry(operator).or_default();
+        let places = sheets.filter_map(|id| Some(self.pending.get(id)?.position));
+        *headway = Headway {
+            heard: self.host.now(),
+            answered: places.fold(headway.answered, u64::max),
+        };
+    }
+
+    /// A signature is checked only if it would add to some sheet's count, so most sheets cost five
+    /// checks.
+    fn count(&mut self, operator: OperatorId, receipt: Arc<Receipt>) {
+        let shard = receipt.promise.statement.shard;
+        let needs_it = |id: &SheetId| {
+            let pending = self.pending.get(id);
+            pending.is_some_and(|it| {
+                it.sheet.sheet.header.shard == shard && !it.tally.counts(operator)
+            })
+        };
+        let needy: Vec<SheetId> = receipt
+            .sheets
+            .iter()
+            .map(|(_, id)| *id)
+            .filter(needs_it)
+            .collect();
+        let valid = (!needy.is_empty())
+            .then(|| receipt.promise.signer == operator && receipt.verify(&self.roster));
+        self.reporter.report(|| Event::Receipt {
+            operator,
+            receipt: receipt.clone(),
+            valid,
+        });
+        if valid != Some(true) {
+            return;
+        }
+        self.journal_writer
+            .send(JournalCommand::Note(
+                shard.window.round,
+                JournalRecord::Receipt(receipt.clone()),
+            ))
+            .ok();
+        for id in needy {
+            let Some(pending) = self.pending.get_mut(&id) else {
+                continue;
+            };
+            let before = pending.tally.count();
+            pending.tally.add(&receipt.promise, &self.roster);
+            pending.refusals.remove(&operator);
+            if pending.tally.is_saved(&self.roster) {
+                self.settle(id, Fate::Saved);
+            } else if pending.tally.count() <= before {
+                tracing::debug!(
+                    path = "receipt-superseded",
+                    "asking again for a receipt of an earlier incarnation"
+                );
+                self.hurry(&id);
+            }
+        }
+    }
+
+    fn note_refusal(&mut self, operator: OperatorId, id: &SheetId, reason: Refusal) {
+        let Some(pending) = self.pending.get_mut(id) else {
+            return;
+        };
+        pending.refusals.insert(operator, reason);
+        if pending.objected.is_none()
+            && let Some(objection) =
+                pending.objection(self.roster.committee().one_honest(), Refusal::is_objection)
+        {
+            pending.objected = Some(objection);
+            self.journal_writer
+                .send(JournalCommand::Note(
+                    pending.window().round,
+                    JournalRecord::Objection(*id, objection),
+                ))
+                .ok();
+        }
+        match pending.objection(self.roster.committee().one_honest(), Refusal::is_final) {
+            Some(Refusal::Forgotten) => self.settle(*id, Fate::Forgotten),
+            Some(reason) => self.settle(*id, Fate::Refused(reason)),
+            None if reason.may_pass() => self.hurry(id),
+            None => {}
+        }
+    }
+
+    /// Brings a sheet's next sending forward, but less each time, since a cheater can ask for ever.
+    fn hurry(&mut self, id: &SheetId) {
+        let Some(pending) = self.pending.get_mut(id) else {
+            return;
+        };
+        let soon = self.host.now() + timing::BACKOFF_MIN * (1 << pending.hurried.min(8));
+        if soon < pending.due {
+            (pending.due, pending.hurried) = (soon, pending.hurried + 1);
+            self.next_due = self.next_due.min(soon);
+        }
+    }
+
+    fn settle(&mut self, id: SheetId, fate: Fate) {
+        let Some(pending) = self.pending.remove(&id) else {
+            return;
+        };
+        // After the close, operators say only that a sheet is not in the agreed set. This one came
+        // in time.
+        let fate = match (fate, pending.objected) {
+            (Fate::Refused(Refusal::Late), Some(objection)) => Fate::Refused(objection),
+            _ => fate,
+        };
+        self.reporter.report(|| Event::Settled {
+            sheet: pending.sheet.clone(),
+            fate,
+        });
+        // Read after the observer has been told, so that no wait is reported as shorter than it
+        // saw.
+        let verdict = Verdict {
+            fate,
+            at: self.host.wall_clock(),
+        };
+        self.journal_writer
+            .send(JournalCommand::Note(
+                pending.window().round,
+                JournalRecord::Fate(id, fate),
+            ))
+            .ok();
+        self.settled.insert(id, (pending.sheet, verdict));
+        for waiter in pending.waiters {
+            waiter.send(verdict).ok();
+        }
+    }
+
+    fn resend_due(&mut self) {
+        let now = self.host.now();
+        for operator in self.board.reachable() {
+            // One that is working through earlier sheets has not lost this one, and a copy would
+            // only delay it.
+            let busy = self
+                .headway
+                .get(&operator)
+                .filter(|headway| now.since(headway.heard) < timing::RESEND_MIN);
+            let reached = busy.map_or(u64::MAX, |headway| headway.answered);
+            self.resend_to(operator, |pending| {
+                pending.due <= now && pending.position <= reached
+            });
+        }
+        for pending in self
+            .pending
+            .values_mut()
+            .filter(|pending| pending.due <= now)
+        {
+            pending.pause = timing::RESEND_MAX.min(pending.pause * 2);
+            pending.due = now + pending.pause;
+        }
+        // Looking through every pending sheet is worth it only so often.
+        let earliest = self.pending.values().map(|pending| pending.due).min();
+        self.next_due = earliest.map_or(Instant::NEVER, |due| due.max(now + timing::BACKOFF_MIN));
+    }
+
+    fn resend_to(&self, operator: OperatorId, choose: impl Fn(&Pending) -> bool) {
+        let lacking = self
+            .pending
+            .values()
+            .filter(|it| choose(it) && !it.tally.counts(operator));
+        let sheets: Vec<_> = lacking.map(|pending| pending.sheet.clone()).collect();
+        if !sheets.is_empty() {
+            self.reporter.report(|| Event::Resent {
+                operator,
+                sheets: sheets.iter().map(|it| it.id).collect(),
+            });
+            self.send([operator].into_iter(), &sheets);
+        }
+    }
+
+    fn send(
+        &self,
+        operators: impl Iterator<Item = OperatorId> + Clone,
+        sheets: &[Arc<SheetWithValues>],
+    ) {
+        let mut sheets = sheets.iter().map(|filled| &filled.sheet).peekable();
+        while sheets.peek().is_some() {
+            let (mut batch, mut weight) = (Vec::new(), 0);
+            while let Some(sheet) = sheets.next_if(|_| weight < SHEET_BYTES_MAX / 4) {
+                weight += sheet.weight_bytes();
+                batch.push(sheet.clone());
+            }
+            let frame = codec::encode(&Request::Submit(batch));
+            for operator in operators.clone() {
+                self.board.send(operator, frame.clone());
+            }
+        }
+    }
+
+    fn progress(&self, round: u64) -> Vec<Progress> {
+        let committee = self.roster.committee();
+        let settled = self.settled.values().map(|(sheet, verdict)| Progress {
+            sheet: sheet.clone(),
+            receipts: if verdict.fate == Fate::Saved {
+                committee.quorum()
+            } else {
+                0
+            },
+            objection: None,
+            fate: Some(verdict.fate),
+        });
+        let pending = self.pending.values().map(|pending| Progress {
+            sheet: pending.sheet.clone(),
+            receipts: pending.tally.count(),
+            objection: pending
+                .objected
+                .or(pending.objection(committee.one_honest(), |_| true)),
+            fate: None,
+        });
+        settled
+            .chain(pending)
+            .filter(|it| it.sheet.sheet.header.shard.window.round == round)
+            .collect()
+    }
+}

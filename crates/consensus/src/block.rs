@@ -1,0 +1,191 @@
+//! Blocks, and the proof that they are final.
+
+use crate::epoch::Current;
+use bulkhead_primitives::{Committee, Digest, OperatorId, Roster};
+use bulkhead_protocol::ledger::price_bytes;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub const ENTRY_BYTES_MAX: usize = 1 << 20;
+/// A bound on a block's length and on its work at once, since each entry counts with its price.
+pub const BLOCK_BYTES_MAX: usize = 2 << 20;
+
+/// One leader's turn. Views count from 1, and a view makes one block or none. A consensus epoch
+/// counts on from the last block before it, or a cheater could lead first in every epoch and end it
+/// at once.
+pub type View = u64;
+
+pub fn leader(committee: Committee, view: View) -> OperatorId {
+    OperatorId((view % committee.size() as u64) as u8)
+}
+
+/// Names a block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlockRef {
+    pub view: View,
+    pub digest: Digest,
+}
+
+impl BlockRef {
+    pub(crate) fn genesis(roster: &Roster) -> Self {
+        Self {
+            view: 0,
+            digest: Digest::of("log genesis", roster.genesis()),
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    pub view: View,
+    pub parent: BlockRef,
+    pub entries: Vec<Bytes>,
+}
+
+impl Block {
+    pub fn block_ref(&self) -> BlockRef {
+        BlockRef {
+            view: self.view,
+            digest: Digest::of("log block", self),
+        }
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        self.entries.iter().map(|entry| weight(entry)).sum()
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.parent.view < self.view && self.weight() <= BLOCK_BYTES_MAX
+    }
+}
+
+/// What an entry counts for in a block: its length, and the price of judging one of its kind.
+/// Voters work it out without the ledger, and vote for no block that is too heavy.
+pub(crate) fn weight(entry: &[u8]) -> usize {
+    entry.len() + price_bytes(entry)
+}
+
+/// Blocks that became final together: nearly always just one. Operators may group them differently.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Final {
+    /// Each is the parent of the next.
+    pub blocks: Vec<Block>,
+    /// Empty unless the last of `blocks` ended its consensus epoch, and became final through these.
+    /// They are no part of the log, and their entries do not count.
+    pub descendants: Vec<Block>,
+    /// Simplex's finalization of the last block, or of the last descendant if there are any.
+    pub certificate: Bytes,
+}
+
+impl Final {
+    pub fn entries(&self) -> impl Iterator<Item = &Bytes> {
+        self.blocks.iter().flat_map(|block| &block.entries)
+    }
+
+    /// The blocks and their descendants, oldest first.
+    pub(crate) fn chain(&self) -> impl DoubleEndedIterator<Item = &Block> {
+        self.blocks.iter().chain(&self.descendants)
+    }
+
+    /// The block that the certificate is for.
+    pub(crate) fn certified(&self) -> Option<&Block> {
+        self.descendants.last().or(self.blocks.last())
+    }
+
+    /// The last block's view.
+    pub fn view(&self) -> View {
+        self.blocks.last().map_or(0, |block| block.view)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Unproven {
+    #[error("the log's block of view {0} does not follow from the one before it")]
+    Gap(View),
+    #[error("the log's block of view {0} is not signed by a quorum")]
+    Certificate(View),
+    #[error("the log's blocks up to view {0} are not cut where their consensus epoch ends")]
+    EpochEnd(View),
+}
+
+/// Checks a copy of the log from genesis on, trusting nothing but the roster.
+pub struct Verifier {
+    epoch: Current,
+    tip: BlockRef,
+}
+
+impl Verifier {
+    pub fn new(roster: &Roster) -> Self {
+        Self {
+            epoch: Current::first(roster),
+            tip: BlockRef::genesis(roster),
+        }
+    }
+
+    /// Accepts the next blocks of the log, or changes nothing.
+    pub fn extend(&mut self, next: &Final) -> Result<(), Unproven> {
+        let Some(last) = next.blocks.last() else {
+            return Err(Unproven::Gap(self.tip.view));
+        };
+        let mut certified = self.tip;
+        for block in next.chain() {
+            if block.parent != certified {
+                return Err(Unproven::Gap(block.view));
+            }
+            certified = block.block_ref();
+        }
+        let proof = self.epoch.rules.check(&next.certificate);
+        if proof.is_none_or(|proof| proof.block_ref != certified) {
+            return Err(Unproven::Certificate(last.view));
+        }
+        // No signature covers where the sender cut the blocks.
+        let chain = next.chain().cloned().collect();
+        if Final::cut(chain, next.certificate.clone(), &self.epoch.succession) != *next {
+            return Err(Unproven::EpochEnd(last.view));
+        }
+        self.tip = last.block_ref();
+        self.epoch.follow(next);
+        Ok(())
+    }
+
+    pub fn tip(&self) -> BlockRef {
+        self.tip
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::{Window, codec};
+    use bulkhead_protocol::{fixtures, ledger::Entry, motion::Change};
+
+    fn is_voted_for(entry: &Entry, copies: usize) -> bool {
+        let parent = BlockRef {
+            view: 0,
+            digest: Digest::ZERO,
+        };
+        Block {
+            view: 1,
+            parent,
+            entries: vec![codec::encode(entry); copies],
+        }
+        .is_well_formed()
+    }
+
+    #[test]
+    fn a_block_has_room_for_the_seals_of_64_shards_and_for_few_dear_entries() {
+        let ledger = fixtures::ledger(1);
+        let shard = Window::first(0).shard(0);
+        let seal = Entry::Seal(fixtures::held_seal(&ledger, shard, OperatorId(0)));
+        assert!(is_voted_for(&seal, 5 * 64));
+        assert!(!is_voted_for(&seal, 400));
+        assert!(!is_voted_for(
+            &fixtures::motion(&ledger, Change::Retire { deployment: 0 }),
+            32
+        ));
+        assert!(!is_voted_for(
+            &fixtures::restart(&ledger, shard, OperatorId(0)),
+            128
+        ));
+    }
+}

@@ -1,0 +1,213 @@
+//! The last final block, and the blocks above it that may become final.
+
+use crate::{Block, BlockRef, Error, Final, View, engine::Proof, mempool::entry_digest};
+use bulkhead_primitives::Digest;
+use bulkhead_protocol::ledger::EpochBoundary;
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
+
+const PROOFS_MAX: usize = 64;
+
+pub(crate) struct Chain {
+    tip: BlockRef,
+    /// The tip's finalization; `None` at the start of a consensus epoch.
+    certificate: Option<Bytes>,
+    candidates: BTreeMap<BlockRef, Block>,
+    /// Finalizations above the tip, whose blocks we may still lack.
+    proofs: BTreeMap<BlockRef, Bytes>,
+}
+
+pub(crate) enum Step {
+    Final(Final),
+    Missing(BlockRef),
+    Done,
+}
+
+impl Chain {
+    pub fn new(genesis: BlockRef) -> Self {
+        Self {
+            tip: genesis,
+            certificate: None,
+            candidates: BTreeMap::new(),
+            proofs: BTreeMap::new(),
+        }
+    }
+
+    /// Begins the consensus epoch after the tip. Nothing above the tip counts in it.
+    pub fn begin_epoch(&mut self) {
+        *self = Self::new(self.tip);
+    }
+
+    pub fn tip(&self) -> BlockRef {
+        self.tip
+    }
+
+    pub fn certificate(&self) -> Option<&Bytes> {
+        self.certificate.as_ref()
+    }
+
+    /// Takes blocks from our own archive.
+    pub fn restore(&mut self, stored: &Final) -> Result<(), Error> {
+        for block in &stored.blocks {
+            if block.parent != self.tip {
+                return Err(Error::Damaged(format!("a gap before view {}", block.view)));
+            }
+            self.tip = block.block_ref();
+        }
+        self.certificate = Some(stored.certificate.clone());
+        Ok(())
+    }
+
+    pub fn candidate(&self, block_ref: &BlockRef) -> Option<&Block> {
+        self.candidates.get(block_ref)
+    }
+
+    pub fn has_candidate_for(&self, view: View) -> bool {
+        let mut from_view_on = self.candidates.range(
+            BlockRef {
+                view,
+                digest: Digest::ZERO,
+            }..,
+        );
+        from_view_on
+            .next()
+            .is_some_and(|(block_ref, _)| block_ref.view == view)
+    }
+
+    pub fn add_candidate(&mut self, block_ref: BlockRef, block: Block) {
+        if block_ref.view > self.tip.view {
+            self.candidates.insert(block_ref, block);
+        }
+    }
+
+    pub fn add_proof(&mut self, proof: Proof) {
+        if proof.block_ref.view > self.tip.view {
+            self.proofs.insert(proof.block_ref, proof.certificate);
+        }
+        if self.proofs.len() > PROOFS_MAX {
+            self.proofs.pop_last();
+        }
+    }
+
+    /// Whether what a peer offers would be of use. A proof below all of ours always is: ours may be
+    /// for blocks past the end of the epoch, which nobody has kept.
+    pub fn would_take(&self, offered: &Final) -> bool {
+        let Some(certified) = offered.certified() else {
+            return false;
+        };
+        let is_lowest = self
+            .proofs
+            .keys()
+            .all(|block_ref| certified.view < block_ref.view);
+        certified.view > self.tip.view && (is_lowest || self.is_reached_by(offered))
+    }
+
+    fn is_reached_by(&self, offered: &Final) -> bool {
+        offered
+            .chain()
+            .next()
+            .is_some_and(|block| block.parent.view <= self.tip.view)
+    }
+
+    /// Takes a proof, and as many of the offered blocks as hang from it.
+    pub fn take(&mut self, proof: Proof, offered: &Final) {
+        // We hold only one lot that does not reach down to our tip, or a cheater could have us hold
+        // the whole log in memory.
+        let has_room = self.proofs.is_empty() || self.is_reached_by(offered);
+        let mut expected = proof.block_ref;
+        self.add_proof(proof);
+        if !has_room {
+            return;
+        }
+        for block in offered.chain().rev() {
+            if block.block_ref() != expected {
+                return;
+            }
+            let block_ref = std::mem::replace(&mut expected, block.parent);
+            self.add_candidate(block_ref, block.clone());
+        }
+    }
+
+    /// `block_ref` and those of its ancestors that are not final, newest first, as far as we have
+    /// them.
+    fn ancestry(&self, block_ref: BlockRef) -> impl Iterator<Item = &Block> {
+        std::iter::successors(self.candidates.get(&block_ref), |block| {
+            self.candidates.get(&block.parent)
+        })
+    }
+
+    /// The entries that would become final along with a child of `parent`.
+    pub fn in_flight(&self, parent: BlockRef) -> BTreeSet<Digest> {
+        self.ancestry(parent)
+            .flat_map(|block| &block.entries)
+            .map(|entry| entry_digest(entry))
+            .collect()
+    }
+
+    /// Moves the tip up to the lowest proof, or to the epoch's last block if that comes first, once
+    /// all the blocks up to the proof are here.
+    pub fn advance(&mut self, succession: &EpochBoundary) -> Result<Step, Error> {
+        let Some((&block_ref, certificate)) = self.proofs.first_key_value() else {
+            return Ok(Step::Done);
+        };
+        let root = self
+            .ancestry(block_ref)
+            .last()
+            .map_or(block_ref, |oldest| oldest.parent);
+        if root.view > self.tip.view {
+            return Ok(Step::Missing(root));
+        }
+        if root != self.tip {
+            return Err(Error::Fork(block_ref.view));
+        }
+        let mut blocks: Vec<_> = self.ancestry(block_ref).cloned().collect();
+        blocks.reverse();
+        let delivered = Final::cut(blocks, certificate.clone(), succession);
+        self.tip = delivered
+            .descendants
+            .first()
+            .map_or(block_ref, |child| child.parent);
+        self.certificate = Some(delivered.certificate.clone());
+        let above = BlockRef {
+            view: block_ref.view + 1,
+            digest: Digest::ZERO,
+        };
+        self.candidates = self.candidates.split_off(&above);
+        self.proofs = self.proofs.split_off(&above);
+        Ok(Step::Final(delivered))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn block_ref(view: View) -> BlockRef {
+        BlockRef {
+            view,
+            digest: Digest::ZERO,
+        }
+    }
+
+    /// One block, whose parent we lack.
+    fn far_lot(view: View) -> Final {
+        let block = Block {
+            view,
+            parent: block_ref(view - 1),
+            entries: Vec::new(),
+        };
+        Final {
+            blocks: vec![block],
+            descendants: Vec::new(),
+            certificate: Bytes::new(),
+        }
+    }
+
+    #[test]
+    fn a_proof_that_cannot_be_completed_does_not_keep_out_a_lower_one() {
+        let mut chain = Chain::new(block_ref(0));
+        chain.proofs.insert(block_ref(14), Bytes::new());
+        assert!(chain.would_take(&far_lot(11)));
+        assert!(!chain.would_take(&far_lot(15)));
+    }
+}

@@ -1,0 +1,72 @@
+//! Consensus epochs: where one ends, and what follows from that. No I/O.
+
+use crate::{Block, Final, View, engine::Rules};
+use bulkhead_primitives::Roster;
+use bulkhead_protocol::ledger::EpochBoundary;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// A stretch of the log in which one process votes for each operator. It is named by the view of
+/// the block that it follows. It has nothing to do with the epochs of the seeds.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ConsensusEpoch {
+    pub follows: View,
+}
+
+impl ConsensusEpoch {
+    pub const FIRST: Self = Self { follows: 0 };
+}
+
+impl Final {
+    /// Makes a lot of blocks that a certificate proves, which are the next in the log after
+    /// `succession`.
+    ///
+    /// Operators see different certificates, so the end of an epoch must not depend on which block
+    /// has one. It is the first block that *holds* an announcement. Any later ones are kept only to
+    /// prove it.
+    pub fn cut(mut blocks: Vec<Block>, certificate: Bytes, succession: &EpochBoundary) -> Self {
+        let descendants = match blocks
+            .iter()
+            .position(|block| succession.ends_epoch(&block.entries))
+        {
+            Some(last) => blocks.split_off(last + 1),
+            None => Vec::new(),
+        };
+        Self {
+            blocks,
+            descendants,
+            certificate,
+        }
+    }
+}
+
+/// The epoch that the next block belongs to.
+pub(crate) struct Current {
+    pub rules: Rules,
+    pub succession: EpochBoundary,
+}
+
+impl Current {
+    pub fn first(roster: &Roster) -> Self {
+        Self {
+            rules: Rules::new(roster),
+            succession: EpochBoundary::new(roster),
+        }
+    }
+
+    /// Takes the next lot of the log, which was [cut](Final::cut). Returns whether it ended the
+    /// epoch.
+    pub fn follow(&mut self, next: &Final) -> bool {
+        let Some(last) = next.blocks.last() else {
+            return false;
+        };
+        if !self.succession.ends_epoch(&last.entries) {
+            return false;
+        }
+        self.succession.apply(&last.entries);
+        self.rules = self.rules.in_epoch(ConsensusEpoch { follows: last.view });
+        true
+    }
+}

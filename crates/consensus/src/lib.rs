@@ -1,0 +1,223 @@
+//! The operators' ordered log.
+//!
+//! With at most t operators faulty:
+//!
+//! - Every operator delivers the same blocks in the same order, from genesis, whatever its disk
+//!   held.
+//! - An entry that is submitted is delivered **at least once**, provided that its submitter stays
+//!   up and a quorum can talk for long enough. A cheater can add any entry, so whoever applies the
+//!   log must ignore entries that are invalid or repeated. Entries do not keep the order of their
+//!   submission.
+//! - What is delivered carries a quorum's signatures, which a [`Verifier`] checks offline.
+//!
+//! Agreement is Commonware's Simplex, which orders digests. Around it, this crate holds the entries
+//! that wait (`mempool`), the blocks (`chain`, `archive`, `pending_blocks`), and the engine's clock
+//! (`pacemaker`).
+//!
+//! # Consensus epochs
+//!
+//! Simplex is safe only if an honest operator never contradicts its own votes. A restarted process
+//! may have an old disk that has forgotten some, and the process before it may even be running
+//! still. So no two processes of an operator vote in the same *consensus epoch*, and every vote
+//! signs its epoch.
+//!
+//! 1. A new process announces itself in the log. The first block that holds a valid announcement is
+//!    the last of its epoch, and the genesis of the next. The ledger's [`EpochBoundary`] says which
+//!    are valid. That is the only meaning that any entry has here.
+//! 2. That block may become final only through later blocks of its epoch. They are kept as its
+//!    proof ([`Final::descendants`]). Their entries do not count, and wait for another block.
+//! 3. Each epoch has an engine and a journal of its own. Views count on from one epoch to the next.
+//!
+//! # Following and voting
+//!
+//! A log begins every epoch as a follower. It submits and delivers, but runs no engine and signs
+//! nothing. [`Log::vote`] starts the engine for one epoch, above the last block delivered, once
+//! that block is on the disk. That is safe in two cases, and telling them apart is the caller's
+//! job:
+//!
+//! 1. The ledger names this very process in that epoch.
+//! 2. The disk is current, and no other process of this operator runs. Nobody can know that, though
+//!    [`Status::forgot_votes`] can refute it.
+//!
+//! [`EpochBoundary`]: bulkhead_protocol::ledger::EpochBoundary
+
+mod archive;
+mod block;
+mod chain;
+mod engine;
+mod epoch;
+mod mempool;
+mod message;
+mod node;
+mod pacemaker;
+mod peers;
+mod pending_blocks;
+
+pub use block::{
+    BLOCK_BYTES_MAX, Block, BlockRef, ENTRY_BYTES_MAX, Final, Unproven, Verifier, View, leader,
+};
+pub use epoch::ConsensusEpoch;
+pub use message::{Channel, Heartbeat, LIMITS, Message};
+
+use bulkhead_host::{DiskError, Host, Inbox, Mesh, Task};
+use bulkhead_primitives::{OperatorId, Roster, SecretKey, Time};
+use bytes::Bytes;
+use node::{Command, Node};
+use serde::{Deserialize, Serialize};
+use std::{convert::Infallible, time::Duration};
+use tokio::sync::{mpsc, watch};
+
+pub struct Config {
+    pub roster: Roster,
+    pub me: OperatorId,
+    pub key: SecretKey,
+    pub timing: Timing,
+}
+
+/// These decide how soon things happen, never what is agreed. Operators may differ in them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Timing {
+    /// How long a leader may take, on top of the round trips that are measured.
+    pub slack: Duration,
+    /// How often peers compare notes, and how often what was lost is sent again.
+    pub heartbeat: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            slack: Duration::from_millis(12),
+            heartbeat: Duration::from_millis(200),
+        }
+    }
+}
+
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error("the log's files are damaged ({0}); start this operator again on an empty disk")]
+    Damaged(String),
+    #[error(
+        "two final blocks conflict at view {0}: more operators are faulty than the cluster can bear"
+    )]
+    Fork(View),
+    #[error("the consensus engine stopped")]
+    Stopped,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The view of the last final block.
+    pub tip: View,
+    /// The view in which the next block is expected. See [`leader`].
+    pub view: View,
+    pub epoch: ConsensusEpoch,
+    /// Whether we vote in that epoch.
+    pub voting: bool,
+    pub pending_entries: usize,
+    /// A peer has shown a vote of ours that our disk does not have.
+    pub forgot_votes: bool,
+    pub peers: Vec<PeerStatus>,
+    /// To the slowest of the nearest quorum, with passing delays left out. `None` until so many
+    /// have answered.
+    pub round_trip: Option<Duration>,
+}
+
+/// What a peer says of itself, and how quickly.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub operator: OperatorId,
+    /// `None` if it has not been heard since we started.
+    pub tip: Option<View>,
+    pub voting: bool,
+    /// `None` while it does not answer.
+    pub round_trip: Option<Duration>,
+}
+
+/// One operator's end of the log. Dropping it stops it.
+pub struct Log {
+    commands: mpsc::UnboundedSender<Command>,
+    finals: mpsc::Receiver<Final>,
+    status: watch::Receiver<Status>,
+    task: Task<Result<Infallible, Error>>,
+}
+
+impl Log {
+    /// Hands all that the disk holds to `replay`, then starts to follow. The mesh is for the log
+    /// alone, and has its [`LIMITS`].
+    pub async fn open(
+        host: &Host,
+        config: Config,
+        links: (Mesh, Inbox),
+        replay: impl FnMut(&Final) + Send,
+    ) -> Result<Self, Error> {
+        let (commands, orders) = mpsc::unbounded_channel();
+        let (deliveries, finals) = mpsc::channel(64);
+        let node = Node::open(host, config, links.0, deliveries, replay).await?;
+        let status = node.watch();
+        Ok(Self {
+            commands,
+            finals,
+            status,
+            task: host.spawn(node.run(links.1, orders)),
+        })
+    }
+
+    /// Says that no urgent entry is expected before this time. Until then an idle node heartbeats
+    /// less often, and may be up to a second slower to notice a leader that has fallen silent.
+    pub fn expect_quiet_until(&self, time: Time) {
+        self.commands.send(Command::QuietUntil(time)).ok();
+    }
+
+    /// Sends an entry to all, again and again, until it is final. One that is over
+    /// [`ENTRY_BYTES_MAX`], or that finds many megabytes of ours already waiting, is dropped with a
+    /// warning.
+    pub fn submit(&self, entry: Bytes) {
+        self.commands.send(Command::Submit(entry)).ok();
+    }
+
+    /// Proposes these entries at once if we lead, or come to lead within a hop. Otherwise they are
+    /// dropped. It is for entries that others are submitting at this moment, and saves their way to
+    /// us.
+    pub fn offer(&self, entries: Vec<Bytes>) {
+        self.commands.send(Command::Offer(entries)).ok();
+    }
+
+    /// Votes in this epoch, unless it has ended, and in no other. See the crate's documentation for
+    /// when that is safe.
+    pub fn vote(&self, epoch: ConsensusEpoch) {
+        self.commands.send(Command::Vote(epoch)).ok();
+    }
+
+    /// The next final blocks, which may not be on our own disk yet. Cancelling this loses nothing.
+    /// After an error the log is dead.
+    pub async fn next(&mut self) -> Result<Final, Error> {
+        tokio::select! {
+            biased;
+            Some(delivered) = self.finals.recv() => Ok(delivered),
+            Err(error) = &mut self.task => Err(error),
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        self.status.borrow().clone()
+    }
+
+    /// Reads the log's past, for whoever wants the public record.
+    pub fn history(&self) -> History {
+        History(self.commands.clone())
+    }
+}
+
+#[derive(Clone)]
+pub struct History(mpsc::UnboundedSender<Command>);
+
+impl History {
+    /// The next megabyte or so of what became final after `view`. Empty if there is none.
+    pub async fn after(&self, view: View) -> Vec<Final> {
+        let (answer, finals) = tokio::sync::oneshot::channel();
+        self.0.send(Command::Read(view, answer)).ok();
+        finals.await.unwrap_or_default()
+    }
+}

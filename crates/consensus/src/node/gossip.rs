@@ -1,0 +1,386 @@
+//! What a node says to its peers and makes of what they say: entries, blocks, heartbeats and
+//! catching up.
+
+use super::{Node, Question};
+use crate::{
+    BLOCK_BYTES_MAX, Block, BlockRef, Channel, ConsensusEpoch, Error, Final, Heartbeat, Message,
+    View,
+    archive::Job,
+    engine::{FRAME_BYTES_MAX, Vote},
+    leader,
+    message::RATE_LIMITER_BYTES,
+};
+use bulkhead_host::Event;
+use bulkhead_primitives::{OperatorId, codec};
+use bytes::Bytes;
+use std::time::Duration;
+
+/// How far ahead of our own view a leader's block is kept without our having asked for it.
+const VIEWS_AHEAD_MAX: View = 8;
+const SMALL_FRAME_BYTES: usize = 4096;
+const VOTE_BYTES_MAX: usize = 256;
+
+/// An idle node waits so many times as long between its heartbeats.
+const IDLE_SLOWDOWN: u32 = 5;
+
+impl Node {
+    pub(super) async fn hear(&mut self, from: OperatorId, event: Event) -> Result<(), Error> {
+        let now = self.host.now();
+        let Some(peer) = self.peers.get(from) else {
+            return Ok(());
+        };
+        match event {
+            Event::Connected => self.greet(from),
+            Event::Disconnected => peer.disconnected(),
+            Event::Frame(_) if peer.is_shunned(now) => {}
+            Event::Frame(frame) => {
+                if let Some(message) = self.admit(from, &frame) {
+                    self.consider(from, message).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn admit(&mut self, from: OperatorId, frame: &Bytes) -> Option<Message> {
+        let now = self.host.now();
+        if frame.len() > SMALL_FRAME_BYTES
+            && !self
+                .rate_limiter
+                .take(now, (from, "bytes"), frame.len(), RATE_LIMITER_BYTES)
+        {
+            return None;
+        }
+        let message: Message = crate::LIMITS.decode(frame).ok()?;
+        let (kind, limit) = message.rate_limiter();
+        self.rate_limiter
+            .take(now, (from, kind), 1, limit)
+            .then_some(message)
+    }
+
+    async fn consider(&mut self, from: OperatorId, message: Message) -> Result<(), Error> {
+        let now = self.host.now();
+        match message {
+            Message::Engine(epoch, channel, frame) => {
+                self.pass_to_engine(from, epoch, channel, frame)
+            }
+            Message::Entry { tip, entry } => drop(self.pool.add(from, tip, entry, now)),
+            Message::Block(block) => self.consider_block(from, block),
+            Message::Want { block_ref, tip } => self.supply_block(from, block_ref, tip),
+            Message::Since(view) => self.read_for(from, view, |finals| {
+                Some(Message::Finals(fit_in_frame(finals)))
+            }),
+            Message::Finals(finals) => self.catch_up(from, finals).await?,
+            Message::Heartbeat(heartbeat) => self.consider_heartbeat(from, heartbeat),
+            Message::Echo(sent) => self
+                .peers
+                .get(from)
+                .into_iter()
+                .for_each(|peer| peer.echoed(sent, now)),
+        }
+        Ok(())
+    }
+
+    pub(super) fn shun(&mut self, operator: OperatorId) {
+        let now = self.host.now();
+        if let Some(peer) = self
+            .peers
+            .get(operator)
+            .filter(|peer| !peer.is_shunned(now))
+        {
+            tracing::warn!(%operator, "ignoring a peer for a while: it sent the log something invalid");
+            peer.shun(now);
+        }
+    }
+
+    fn pass_to_engine(
+        &mut self,
+        from: OperatorId,
+        epoch: ConsensusEpoch,
+        channel: Channel,
+        frame: Bytes,
+    ) {
+        let ours = self.epoch.rules.epoch();
+        let Some(peer) = self.peers.get(from) else {
+            return;
+        };
+        // A peer that is in an epoch which has ended learns that from our heartbeats.
+        if epoch < ours || frame.len() > FRAME_BYTES_MAX {
+            return;
+        }
+        if channel == Channel::Votes && frame.len() <= VOTE_BYTES_MAX {
+            peer.last_vote = Some(frame.clone());
+            peer.last_voted = self.host.now();
+        }
+        match &self.engine {
+            Some(engine) if epoch == ours => engine.hear(from, channel, frame),
+            _ => peer.keep_early(epoch, channel, frame),
+        }
+    }
+
+    fn consider_block(&mut self, from: OperatorId, block: Block) {
+        let block_ref = block.block_ref();
+        let proposed = from == leader(self.config.roster.committee(), block.view)
+            && block.view <= self.pace.view() + VIEWS_AHEAD_MAX
+            && !self.chain.has_candidate_for(block.view);
+        let wanted = self.gap == Some(block_ref) || self.questions.contains_key(&block_ref);
+        if block.is_well_formed() && (proposed || wanted) {
+            self.add_candidate(block_ref, block);
+        }
+    }
+
+    fn supply_block(&mut self, to: OperatorId, block_ref: BlockRef, their_tip: View) {
+        if let Some(block) = self.chain.candidate(&block_ref) {
+            self.send(to, &Message::Block(block.clone()));
+        } else if their_tip < self.chain.tip().view {
+            // We look above the peer's tip and not by view: a descendant's view is used again in
+            // the next epoch.
+            self.read_for(to, their_tip, move |finals| {
+                let mut blocks = finals.iter().flat_map(Final::chain);
+                let wanted = blocks
+                    .find(|block| block.view == block_ref.view && block.block_ref() == block_ref)?;
+                Some(Message::Block(wanted.clone()))
+            });
+        }
+    }
+
+    /// Answers a peer out of the archive, unless it is busy with that peer already.
+    fn read_for(
+        &self,
+        to: OperatorId,
+        after: View,
+        answer: impl FnOnce(Vec<Final>) -> Option<Message> + Send + 'static,
+    ) {
+        let Some(turn) = self
+            .disk
+            .readers
+            .get(&to)
+            .and_then(|turns| turns.clone().try_acquire_owned().ok())
+        else {
+            return;
+        };
+        let mesh = self.mesh.clone();
+        let reply = move |finals| {
+            if let Some(message) = answer(finals) {
+                mesh.send(to, codec::encode(&message));
+            }
+            drop(turn);
+        };
+        self.disk
+            .archive
+            .try_send(Job::Read(after, Box::new(reply)))
+            .ok();
+    }
+
+    async fn catch_up(&mut self, from: OperatorId, finals: Vec<Final>) -> Result<(), Error> {
+        let before = self.chain.tip();
+        for offered in finals {
+            if !self.chain.would_take(&offered)
+                || self.epoch.rules.is_of_another_epoch(&offered.certificate)
+            {
+                continue;
+            }
+            let certified = offered.certified().map(|block| block.view);
+            let proof = self.epoch.rules.check(&offered.certificate);
+            let Some(proof) = proof.filter(|proof| Some(proof.block_ref.view) == certified) else {
+                self.shun(from);
+                break;
+            };
+            self.recall(self.epoch.rules.vote_in(&proof, self.config.me));
+            let tip = self.chain.tip();
+            self.chain.take(proof, &offered);
+            self.deliver().await?;
+            // An honest peer's lots follow one another, so the rest are of no use either. A
+            // cheater's may be thousands of copies of one true certificate.
+            if self.chain.tip() == tip {
+                break;
+            }
+            self.host.yield_now().await;
+        }
+        let tip = self.chain.tip();
+        if tip == before {
+            return Ok(());
+        }
+        if let (Some(engine), Some(certificate)) = (&self.engine, self.chain.certificate()) {
+            engine.hear_of_final(from, certificate);
+        }
+        if self
+            .peers
+            .get(from)
+            .is_some_and(|peer| peer.tip > Some(tip.view))
+        {
+            self.send(from, &Message::Since(tip.view));
+        }
+        Ok(())
+    }
+
+    /// Compares a vote of ours that a peer has shown with what our disk held when we started.
+    fn recall(&mut self, shown: Option<Vote>) {
+        self.forgot_votes |=
+            self.engine.is_none() && shown.is_some_and(|vote| self.memory.has_forgotten(vote));
+    }
+
+    /// Followers run no engine, and would otherwise hear of a block only with the next heartbeat.
+    pub(super) fn tell_followers(&self, delivered: &Final) {
+        for follower in self.peers.followers().filter(|_| self.engine.is_some()) {
+            self.send(
+                follower,
+                &Message::Finals(fit_in_frame(vec![delivered.clone()])),
+            );
+        }
+    }
+
+    fn consider_heartbeat(&mut self, from: OperatorId, heartbeat: Heartbeat) {
+        self.send(from, &Message::Echo(heartbeat.sent));
+        if let Some(vote) = heartbeat
+            .your_vote
+            .filter(|_| self.engine.is_none() && !self.forgot_votes)
+        {
+            self.recall(self.epoch.rules.check_vote(&vote, self.config.me));
+        }
+        if let Some(peer) = self.peers.get(from) {
+            (peer.tip, peer.voting) = (Some(heartbeat.tip), heartbeat.view.is_some());
+        }
+        let tip = self.chain.tip().view;
+        if heartbeat.tip > tip {
+            self.send(from, &Message::Since(tip));
+        }
+        if let Some(ticket) = self
+            .ticket
+            .clone()
+            .filter(|_| heartbeat.view.is_some_and(|view| view < self.pace.view()))
+        {
+            self.send(
+                from,
+                &Message::Engine(self.epoch.rules.epoch(), Channel::Certificates, ticket),
+            );
+        }
+    }
+
+    fn greet(&mut self, peer: OperatorId) {
+        self.send_heartbeat(peer);
+        let tip = self.chain.tip().view;
+        self.pool.ours().for_each(|entry| {
+            self.send(
+                peer,
+                &Message::Entry {
+                    tip,
+                    entry: entry.clone(),
+                },
+            )
+        });
+    }
+
+    /// Compares notes with every peer, and repeats whatever may have been lost.
+    pub(super) fn heartbeat(&mut self) {
+        for peer in self.config.roster.committee().peers(self.config.me) {
+            self.send_heartbeat(peer);
+        }
+        let tip = self.chain.tip().view;
+        self.pool
+            .overdue()
+            .into_iter()
+            .for_each(|entry| self.broadcast(&Message::Entry { tip, entry }));
+        self.questions.retain(|_, questions| {
+            questions.retain(
+                |(Question::Verify { answer, .. } | Question::Certify { answer })| {
+                    !answer.is_closed()
+                },
+            );
+            !questions.is_empty()
+        });
+        for &block_ref in self.questions.keys().chain(&self.gap) {
+            self.want(block_ref);
+        }
+        if self.pace.has_missed() && self.pool.len() > 0 {
+            self.repeat_for_engine();
+        }
+        if let Some(engine) = &self.engine {
+            // A full gate may have dropped the news, and then no tick would count.
+            self.pace.enter(engine.view());
+            if self.pace.tidy() {
+                engine.tick(self.pace.view());
+            }
+        }
+    }
+
+    /// From one heartbeat to the next, as things stand.
+    pub(super) fn heartbeat_period(&self) -> Duration {
+        if self.is_idle() {
+            IDLE_SLOWDOWN * self.config.timing.heartbeat
+        } else {
+            self.config.timing.heartbeat
+        }
+    }
+
+    /// Any sign of trouble brings back every heartbeat, so a peer that is away or behind is helped
+    /// as soon as ever.
+    fn is_idle(&self) -> bool {
+        self.host.wall_clock() < self.quiet_until
+            && self.engine.is_some()
+            && self.pool.len() == 0
+            && self.questions.is_empty()
+            && self.gap.is_none()
+            && !self.pace.is_spoiled()
+            && self.peers.are_all_in_step(self.chain.tip().view)
+    }
+
+    /// Five voters can spare nobody, and the engine is slow to make up for a lost frame: its
+    /// retries wait for ticks, which grow rarer with each view that fails.
+    fn repeat_for_engine(&self) {
+        // A peer that has skipped a view cannot vote without its certificate, and may ask a dead
+        // peer for it.
+        for (_, certificate) in &self.trail {
+            self.broadcast(&Message::Engine(
+                self.epoch.rules.epoch(),
+                Channel::Certificates,
+                certificate.clone(),
+            ));
+        }
+        // A proposal, or a vote for one, the engine never repeats at all.
+        self.votes
+            .iter()
+            .flatten()
+            .for_each(|frame| self.mesh.broadcast(frame.clone()));
+    }
+
+    fn send_heartbeat(&mut self, to: OperatorId) {
+        let (sent, tip) = (self.host.now(), self.chain.tip().view);
+        let view = self.engine.is_some().then_some(self.pace.view());
+        let Some(peer) = self.peers.get(to) else {
+            return;
+        };
+        peer.pulsed(sent);
+        let your_vote = peer.last_vote.clone();
+        self.send(
+            to,
+            &Message::Heartbeat(Heartbeat {
+                sent,
+                tip,
+                view,
+                your_vote,
+            }),
+        );
+    }
+}
+
+/// As many as a frame has room for. If that is not even one, the block that it certifies, from
+/// which the receiver works its way back.
+fn fit_in_frame(mut finals: Vec<Final>) -> Vec<Final> {
+    const OVERHEAD_BYTES: usize = 1024;
+    let mut room = BLOCK_BYTES_MAX + OVERHEAD_BYTES;
+    let fits = |next: &&Final| {
+        let weight = next
+            .chain()
+            .map(|block| block.weight() + OVERHEAD_BYTES)
+            .sum();
+        room.checked_sub(weight).map(|left| room = left).is_some()
+    };
+    let count = finals.iter().take_while(fits).count();
+    finals.truncate(count.max(1));
+    if let Some(first) = finals.first_mut().filter(|_| count == 0) {
+        first.blocks = first.certified().cloned().into_iter().collect();
+        first.descendants.clear();
+    }
+    finals
+}

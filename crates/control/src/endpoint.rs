@@ -1,0 +1,292 @@
+//! The node's one listener. A caller's key says what it is: a peer, one of our workers, or our
+//! administrator.
+
+use crate::{
+    Error, NodeContext,
+    message::{self, Greeting, Message, RATE_LIMITER_BYTES, RATE_LIMITER_PERIOD},
+};
+use bulkhead_host::{
+    Event, Host, Inbox, Incoming, Limits, Link, LinkKind, Listener, Mesh, RateLimiter, Sender, Task,
+};
+use bulkhead_primitives::{Digest, Instant, OperatorId, PublicKey, codec};
+use bulkhead_protocol::{admin, feed::Report, folder::FolderId};
+use std::collections::{BTreeMap, VecDeque};
+use tokio::sync::mpsc;
+
+/// A worker's first frame is the whole ledger.
+const WORKER_LIMITS: Limits = Limits {
+    kind: LinkKind::Feed,
+    frame_bytes: 4 << 20,
+    queue_bytes: 256 << 20,
+};
+const ADMIN_LIMITS: Limits = Limits {
+    kind: LinkKind::Admin,
+    frame_bytes: admin::FRAME_BYTES_MAX,
+    queue_bytes: 16 << 20,
+};
+const GREETING_BYTES: usize = 16;
+const UNGREETED_PER_PEER_MAX: usize = 4;
+const ADMIN_LINKS_MAX: usize = 256;
+const WORKER_LINKS_MAX: usize = 4096;
+
+pub(crate) enum Inbound {
+    Peer(OperatorId, Box<Message>),
+    /// What we sent this peer before may have been lost.
+    Connected(OperatorId),
+    Admin(admin::Request, Sender),
+    Worker(WorkerLink),
+    /// From the worker link of this number; `None` once it has closed.
+    Report(u64, Option<Report>),
+}
+
+pub(crate) struct WorkerLink {
+    pub number: u64,
+    pub address: String,
+    pub folder: FolderId,
+    pub process: Digest,
+    pub sender: Sender,
+}
+
+pub(crate) struct Endpoint {
+    mesh: Mesh,
+    inbox: Inbox,
+    host: Host,
+    rate_limiter: RateLimiter<(OperatorId, &'static str)>,
+    visits: mpsc::Receiver<Inbound>,
+    _acceptor: Task,
+}
+
+struct Acceptor {
+    host: Host,
+    me: OperatorId,
+    keys: Vec<PublicKey>,
+    admin: PublicKey,
+    control: Mesh,
+    log: Mesh,
+    visits: mpsc::Sender<Inbound>,
+}
+
+impl Endpoint {
+    /// Also gives the links for the log.
+    pub async fn open(seat: &NodeContext) -> Result<(Self, (Mesh, Inbox)), Error> {
+        let NodeContext {
+            host,
+            config,
+            key,
+            me,
+            ..
+        } = seat;
+        let listener = host.listen(&config.listen, key).await;
+        let listener = listener.map_err(|source| Error::Listen {
+            address: config.listen.clone(),
+            source,
+        })?;
+        let connect = |greeting: Greeting, limits| {
+            let (mesh, mut inbox) = Mesh::new(host, key, limits, Some(codec::encode(&greeting)));
+            // An honest peer asks little of a control node, and each vote passes through several
+            // tasks that need a core.
+            inbox.cap_peers();
+            for peer in seat.peers() {
+                let contact = &config.cluster.operators[peer.index()];
+                mesh.route(peer, &contact.control, &contact.key);
+            }
+            (mesh, inbox)
+        };
+        let (mesh, inbox) = connect(Greeting::Control, message::LIMITS);
+        let log = connect(Greeting::Log, bulkhead_consensus::LIMITS);
+        let (sender, visits) = mpsc::channel(64);
+        let acceptor = Acceptor {
+            host: host.clone(),
+            me: *me,
+            keys: config.cluster.keys(),
+            admin: config.admin.clone(),
+            control: mesh.clone(),
+            log: log.0.clone(),
+            visits: sender,
+        };
+        let rate_limiter = RateLimiter::new(RATE_LIMITER_PERIOD);
+        Ok((
+            Self {
+                mesh,
+                inbox,
+                host: host.clone(),
+                rate_limiter,
+                visits,
+                _acceptor: host.spawn(acceptor.run(listener)),
+            },
+            log,
+        ))
+    }
+
+    /// Cancelling this loses nothing.
+    ///
+    /// Our own workers and administrator come first, and the peers share the rest of the time.
+    pub fn next(&mut self) -> impl Future<Output = Inbound> {
+        // Whatever the node does before it polls us is not the last peer's doing.
+        self.inbox.end_turn();
+        async move {
+            loop {
+                let (from, event) = tokio::select! {
+                    biased;
+                    Some(visit) = self.visits.recv() => return visit,
+                    heard = self.inbox.recv() => heard,
+                };
+                if let Some(visit) = self.visit_of(from, event) {
+                    return visit;
+                }
+            }
+        }
+    }
+
+    /// A visit that is waiting already, unless the deadline has come.
+    pub fn waiting_before(&mut self, deadline: Instant) -> Option<Inbound> {
+        self.inbox.end_turn();
+        while self.host.now() < deadline {
+            if let Ok(visit) = self.visits.try_recv() {
+                return Some(visit);
+            }
+            let (from, event) = self.inbox.try_recv()?;
+            if let Some(visit) = self.visit_of(from, event) {
+                return Some(visit);
+            }
+        }
+        None
+    }
+
+    fn visit_of(&mut self, from: OperatorId, event: Event) -> Option<Inbound> {
+        match event {
+            Event::Connected => Some(Inbound::Connected(from)),
+            Event::Disconnected => None,
+            Event::Frame(frame) => Some(Inbound::Peer(from, self.admit(from, &frame)?)),
+        }
+    }
+
+    fn admit(&mut self, from: OperatorId, frame: &[u8]) -> Option<Box<Message>> {
+        let now = self.host.now();
+        let frame = self
+            .rate_limiter
+            .take(now, (from, "bytes"), frame.len(), RATE_LIMITER_BYTES)
+            .then_some(frame)?;
+        let message: Box<Message> = message::LIMITS.decode(frame).ok()?;
+        let (kind, limit) = message.rate_limiter();
+        self.rate_limiter
+            .take(now, (from, kind), 1, limit)
+            .then_some(message)
+    }
+
+    pub fn send(&self, to: OperatorId, message: &Message) {
+        self.mesh.send(to, codec::encode(message));
+    }
+
+    pub fn broadcast(&self, message: &Message) {
+        self.mesh.broadcast(codec::encode(message));
+    }
+}
+
+impl Acceptor {
+    async fn run(self, mut listener: Listener) {
+        let mut links: BTreeMap<PublicKey, VecDeque<Task>> = BTreeMap::new();
+        for number in 0.. {
+            let incoming = listener.accept().await;
+            let caller = incoming.peer().clone();
+            let Some((task, links_max)) = self.admit(incoming, number) else {
+                continue;
+            };
+            let tasks = links.entry(caller).or_default();
+            tasks.retain(|task| !task.is_finished());
+            if tasks.len() == links_max {
+                tasks.pop_front();
+            }
+            tasks.push_back(task);
+        }
+    }
+
+    /// The task that serves a caller, and how many such that caller may have.
+    fn admit(&self, incoming: Incoming, number: u64) -> Option<(Task, usize)> {
+        let visits = self.visits.clone();
+        if *incoming.peer() == self.admin {
+            incoming.recognise();
+            return Some((
+                self.host
+                    .spawn(hear_admin(incoming.admit(ADMIN_LIMITS), visits)),
+                ADMIN_LINKS_MAX,
+            ));
+        }
+        let operator = OperatorId(self.keys.iter().position(|key| key == incoming.peer())? as u8);
+        incoming.recognise();
+        if operator == self.me {
+            let task = self
+                .host
+                .spawn(hear_worker(incoming.admit(WORKER_LIMITS), number, visits));
+            return Some((task, WORKER_LINKS_MAX));
+        }
+        let kind = incoming.kind();
+        let (greeting, mesh) = match kind {
+            LinkKind::Control => (Greeting::Control, self.control.clone()),
+            LinkKind::Log => (Greeting::Log, self.log.clone()),
+            _ => return None,
+        };
+        let mut link = incoming.admit(Limits {
+            kind,
+            frame_bytes: GREETING_BYTES,
+            queue_bytes: 0,
+        });
+        let task = self.host.spawn(async move {
+            if link.receiver.recv().await == Some(codec::encode(&greeting)) {
+                mesh.adopt(operator, link);
+            }
+        });
+        Some((task, UNGREETED_PER_PEER_MAX))
+    }
+}
+
+async fn hear_admin(mut link: Link, visits: mpsc::Sender<Inbound>) {
+    while let Some(Ok(request)) = link
+        .receiver
+        .recv()
+        .await
+        .map(|frame| codec::decode(&frame))
+    {
+        visits
+            .send(Inbound::Admin(request, link.sender.clone()))
+            .await
+            .ok();
+    }
+}
+
+async fn hear_worker(
+    Link {
+        sender,
+        mut receiver,
+        ..
+    }: Link,
+    number: u64,
+    visits: mpsc::Sender<Inbound>,
+) {
+    let hello = receiver.recv().await.map(|frame| codec::decode(&frame));
+    let Some(Ok(Report::Hello {
+        address,
+        folder,
+        process,
+    })) = hello
+    else {
+        return;
+    };
+    visits
+        .send(Inbound::Worker(WorkerLink {
+            number,
+            address,
+            folder,
+            process,
+            sender,
+        }))
+        .await
+        .ok();
+    while let Some(Ok(report)) = receiver.recv().await.map(|frame| codec::decode(&frame)) {
+        visits
+            .send(Inbound::Report(number, Some(report)))
+            .await
+            .ok();
+    }
+    visits.send(Inbound::Report(number, None)).await.ok();
+}

@@ -1,0 +1,293 @@
+//! `history.jsonl`: all that each client sent and got. docs/history.md describes the lines.
+//!
+//! A client only notes the time and hands over what it already holds. A thread of its own does the
+//! rest.
+
+use crate::play::Happening;
+use anyhow::{Context, Result};
+use bulkhead_client::{Ending, Event, Fate, Published, SheetWithValues};
+use bulkhead_engine::Engine;
+use bulkhead_language::interface::Interface;
+use bulkhead_primitives::{Digest, Party, Time};
+use bulkhead_protocol::{receipt::Basis, sheet::Refusal};
+use parking_lot::Mutex;
+use serde_json::{Value as Json, json};
+use std::{
+    fs::File,
+    io::{BufWriter, Write},
+    path::Path,
+    sync::{Arc, mpsc},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+const WRITE_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Default)]
+pub struct History(Arc<Mutex<Vec<(Time, Happening)>>>);
+
+/// Writes a history to a file as it grows.
+pub struct Writer {
+    stop: mpsc::Sender<()>,
+    thread: JoinHandle<Result<()>>,
+}
+
+impl History {
+    pub fn note(&self, at: Time, happening: Happening) {
+        self.0.lock().push((at, happening));
+    }
+
+    /// Writes what has been noted since the last call.
+    pub fn drain(&self, engine: &Engine, to: &mut impl Write) -> Result<()> {
+        let happenings = std::mem::take(&mut *self.0.lock());
+        let mut page = Page {
+            engine,
+            interface: engine.interface(),
+            to,
+            at: Time::default(),
+        };
+        happenings.into_iter().try_for_each(|(at, happening)| {
+            page.at = at;
+            page.write(happening)
+        })
+    }
+
+    pub fn write_to(&self, path: &Path, engine: Engine) -> Result<Writer> {
+        let file =
+            File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+        let (history, mut file, (stop, stopped)) =
+            (self.clone(), BufWriter::new(file), mpsc::channel());
+        let thread = thread::spawn(move || {
+            while stopped.recv_timeout(WRITE_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+                history.drain(&engine, &mut file)?;
+                file.flush()?;
+            }
+            history.drain(&engine, &mut file)?;
+            Ok(file.flush()?)
+        });
+        Ok(Writer { stop, thread })
+    }
+}
+
+impl Writer {
+    pub fn finish(self) -> Result<()> {
+        drop(self.stop);
+        self.thread
+            .join()
+            .ok()
+            .context("the history's writer failed")?
+            .context("cannot write the history")
+    }
+}
+
+/// The first 64 bits, which is how the history names a sheet.
+fn short(digest: &Digest) -> String {
+    hex::encode(&digest.0[..8])
+}
+
+fn shorts<'a>(digests: impl IntoIterator<Item = &'a Digest>) -> Json {
+    digests.into_iter().map(short).collect()
+}
+
+fn reason(refusal: Refusal) -> String {
+    format!("{refusal:?}")
+        .chars()
+        .take_while(char::is_ascii_alphabetic)
+        .collect()
+}
+
+struct Page<'a, W> {
+    engine: &'a Engine,
+    interface: &'a Interface,
+    to: &'a mut W,
+    at: Time,
+}
+
+impl<W: Write> Page<'_, W> {
+    fn write(&mut self, happening: Happening) -> Result<()> {
+        let interface = self.interface;
+        match happening {
+            Happening::Step(what) => self.line("step", None, json!({"what": what})),
+            Happening::Listed(auctions) => auctions.iter().try_for_each(|it| {
+                let parameters =
+                    interface.words_to_json(&interface.parameter_shape(), &it.parameters);
+                self.line(
+                    "listed",
+                    None,
+                    json!({"round": it.round, "auction": it.auction, "parameters": parameters}),
+                )
+            }),
+            Happening::Closes { window, at } => self.line(
+                "closes",
+                None,
+                json!({"round": window.round, "stage": window.stage, "close_us": at}),
+            ),
+            Happening::Placed { party, sheet, due } => self.line(
+                "placed",
+                Some(party),
+                json!({"sheet": short(&sheet), "due_us": due}),
+            ),
+            Happening::Rejected { row, reason } => {
+                let input = &interface.inputs[row.input].name;
+                let fields = json!({"round": row.round, "auction": row.auction, "input": input,
+                    "slot": row.slot, "version": row.version, "reason": reason});
+                self.line("rejected", Some(row.party), fields)
+            }
+            Happening::Client { party, event } => self.event(party, event),
+            Happening::Results { party, published } => self.results(party, &published),
+        }
+    }
+
+    fn event(&mut self, party: Party, event: Event) -> Result<()> {
+        let (kind, fields) = match event {
+            Event::Sent(sheet) => return self.sent(party, &sheet),
+            Event::Resent { operator, sheets } => (
+                "resent",
+                json!({"operator": operator, "sheets": shorts(&sheets)}),
+            ),
+            Event::Receipt {
+                operator,
+                receipt,
+                valid,
+            } => {
+                let (incarnation, seen) = match &receipt.promise.statement.basis {
+                    Basis::Book { incarnation, seen } => (Some(incarnation), &seen[..]),
+                    Basis::AgreedSet => (None, &[][..]),
+                };
+                let seen: Vec<_> = seen
+                    .iter()
+                    .map(|it| (it.signer, it.statement.incarnation))
+                    .collect();
+                let sheets = shorts(receipt.sheets.iter().map(|(_, id)| id));
+                (
+                    "receipt",
+                    json!({"operator": operator, "sheets": sheets, "valid": valid, "life": incarnation, "seen": seen}),
+                )
+            }
+            Event::Refusal {
+                operator,
+                sheets,
+                reason: why,
+            } => (
+                "refusal",
+                json!({"operator": operator, "sheets": shorts(&sheets), "reason": reason(why)}),
+            ),
+            Event::Settled { sheet, fate } => match fate {
+                Fate::Saved => ("saved", json!({"sheet": short(&sheet.id)})),
+                Fate::Refused(why) => (
+                    "refused",
+                    json!({"sheet": short(&sheet.id), "reason": reason(why)}),
+                ),
+                Fate::Forgotten => ("forgotten", json!({"sheet": short(&sheet.id)})),
+            },
+            Event::CloseMoved { shard, close } => (
+                "moved",
+                json!({"round": shard.window.round, "stage": shard.window.stage, "shard": shard.index,
+                    "moved_to_us": close}),
+            ),
+            Event::Excerpt {
+                operator,
+                shard,
+                head,
+                results,
+                valid,
+            } => {
+                let fields = json!({"operator": operator, "round": shard.window.round, "stage": shard.window.stage,
+                    "shard": shard.index, "head": short(&head), "results": results, "valid": valid});
+                ("excerpt", fields)
+            }
+        };
+        self.line(kind, Some(party), fields)
+    }
+
+    /// Most of a history is bids, so they are written without a detour through JSON values.
+    fn sent(&mut self, party: Party, filled: &SheetWithValues) -> Result<()> {
+        self.begin("sent", Some(party))?;
+        let (header, sheet) = (&filled.sheet.header, short(&filled.id));
+        let (round, stage, shard) = (
+            header.shard.window.round,
+            header.shard.window.stage,
+            header.shard.index,
+        );
+        write!(
+            self.to,
+            r#","sheet":"{sheet}","round":{round},"stage":{stage},"shard":{shard},"bids":["#
+        )?;
+        for (place, (bid, value)) in header.bids.iter().zip(&filled.values).enumerate() {
+            let (comma, input) = (
+                if place == 0 { "" } else { "," },
+                &self.interface.inputs[usize::from(bid.input)].name,
+            );
+            write!(
+                self.to,
+                r#"{comma}{{"auction":{},"input":"{input}","slot":{},"#,
+                bid.auction, bid.slot
+            )?;
+            match value {
+                Some(value) => write!(self.to, r#""version":{},"value":{value}}}"#, bid.version)?,
+                None => write!(
+                    self.to,
+                    r#""version":{},"withdrawn":{}}}"#,
+                    bid.version, bid.withdrawn
+                )?,
+            }
+        }
+        Ok(writeln!(self.to, "]}}")?)
+    }
+
+    fn results(&mut self, party: Party, published: &Published) -> Result<()> {
+        let (head, interface) = (&published.head.statement, self.interface);
+        let signers: Vec<_> = published
+            .head
+            .signatures
+            .iter()
+            .map(|(signer, _)| signer)
+            .collect();
+        let (round, stage) = (head.window.round, head.window.stage);
+        let fields = json!({"round": round, "stage": stage, "head": short(&head.link()),
+            "previous": short(&head.previous), "auctions": head.auctions, "signers": signers});
+        self.line("published", Some(party), fields)?;
+        for result in &published.results {
+            let mut fields = json!({"round": round, "stage": stage, "auction": result.auction});
+            match &result.ending {
+                Ending::Abort { guilty } => {
+                    (fields["outcome"], fields["guilty"]) =
+                        ("abort".into(), interface.party_name(*guilty).into());
+                }
+                Ending::Result { public, private } => {
+                    (fields["outcome"], fields["public"]) =
+                        ("result".into(), self.engine.public(public)?.into());
+                    fields["private"] = private.clone().into();
+                }
+            }
+            fields["named"] = result
+                .blamed
+                .iter()
+                .map(|party| interface.party_name(*party))
+                .collect();
+            self.line("result", Some(party), fields)?;
+        }
+        Ok(())
+    }
+
+    fn line(&mut self, kind: &str, party: Option<Party>, fields: Json) -> Result<()> {
+        self.begin(kind, party)?;
+        Ok(writeln!(self.to, ",{}", &fields.to_string()[1..])?)
+    }
+
+    fn begin(&mut self, kind: &str, party: Option<Party>) -> Result<()> {
+        write!(
+            self.to,
+            r#"{{"at_us":{},"event":"{kind}""#,
+            self.at.unix_micros
+        )?;
+        if let Some(party) = party {
+            write!(
+                self.to,
+                r#","party":"{}""#,
+                self.interface.party_name(party)
+            )?;
+        }
+        Ok(())
+    }
+}

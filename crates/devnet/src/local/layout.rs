@@ -1,0 +1,108 @@
+//! The files that describe a cluster: the same on one machine as on a thousand.
+//!
+//! ```text
+//! cluster.toml                 every operator's key and addresses
+//! operator-0/operator.toml     one operator's own configuration
+//! operator-0/identity.key      made by that operator alone
+//! operator-0/control/          each process's data
+//! operator-0/worker-0/
+//! ```
+
+use super::Node;
+use anyhow::{Context, Result};
+use bulkhead_primitives::{OperatorId, PublicKey};
+use bulkhead_protocol::{
+    genesis::{Cluster, Contact},
+    operator::{Operator, Policy, Process},
+};
+use serde::Serialize;
+use std::path::{Path, PathBuf};
+
+const CLUSTER: &str = "cluster.toml";
+const KEY: &str = "identity.key";
+
+#[derive(Debug, Clone)]
+pub struct Layout(pub PathBuf);
+
+/// One operator. Addresses are `host:port`.
+pub struct Site {
+    pub key: PublicKey,
+    pub admin: PublicKey,
+    pub control: String,
+    pub workers: Vec<String>,
+}
+
+impl Layout {
+    pub fn cluster_file(&self) -> PathBuf {
+        self.0.join(CLUSTER)
+    }
+
+    pub fn operator_file(&self, operator: OperatorId) -> PathBuf {
+        self.home(operator).join("operator.toml")
+    }
+
+    pub fn key_file(&self, operator: OperatorId) -> PathBuf {
+        self.home(operator).join(KEY)
+    }
+
+    /// All that a node keeps on disk.
+    pub fn folder(&self, node: Node) -> PathBuf {
+        self.home(node.operator).join(node.part())
+    }
+
+    pub fn log_file(&self, node: Node) -> PathBuf {
+        self.folder(node).with_extension("log")
+    }
+
+    fn home(&self, operator: OperatorId) -> PathBuf {
+        self.0.join(operator.to_string())
+    }
+
+    /// Writes all but the keys. `listen` says what a process binds, if that is not its address.
+    pub fn write(
+        &self,
+        sites: &[Site],
+        policy: Policy,
+        listen: impl Fn(&str) -> Option<String>,
+    ) -> Result<Cluster> {
+        for (operator, site) in (0..).map(OperatorId).zip(sites) {
+            let process = |worker, address: &String| Process {
+                address: address.clone(),
+                listen: listen(address),
+                folder: Node { operator, worker }.part().into(),
+                ..Process::default()
+            };
+            let configuration = Operator {
+                key: KEY.into(),
+                cluster: Path::new("..").join(CLUSTER),
+                admin: site.admin.clone(),
+                policy,
+                control: process(None, &site.control),
+                workers: (0..)
+                    .zip(&site.workers)
+                    .map(|(index, address)| process(Some(index), address))
+                    .collect(),
+            };
+            write_toml(&self.operator_file(operator), &configuration)?;
+        }
+        let contact = |site: &Site| Contact {
+            key: site.key.clone(),
+            control: site.control.clone(),
+            gateways: site.workers.clone(),
+        };
+        let cluster = Cluster {
+            operators: sites.iter().map(contact).collect(),
+        };
+        write_toml(&self.cluster_file(), &cluster)?;
+        Ok(cluster)
+    }
+}
+
+fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    let text = toml::to_string(value)?;
+    let written = path
+        .parent()
+        .map_or(Ok(()), std::fs::create_dir_all)
+        .and_then(|()| std::fs::write(path, text));
+    written.with_context(|| format!("cannot write {}", path.display()))
+}

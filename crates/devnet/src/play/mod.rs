@@ -1,0 +1,290 @@
+//! Deploys a program on a cluster, and plays a workload through one real client for each party.
+//!
+//! By the clock, each bid is prepared and signed when it is due and not before, whatever became of
+//! those ahead of it, and its wait counts from then. At full speed each party sends as fast as it
+//! can, and a window is closed once every sheet of it is settled.
+
+mod collate;
+mod crowd;
+mod member;
+mod organiser;
+mod script;
+
+pub use member::clients_max;
+pub use script::{Company, Round, Script};
+
+use crate::report::Figures;
+use anyhow::{Context, Result};
+use bulkhead_client::{Admin, Event, Published};
+use bulkhead_engine::Engine;
+use bulkhead_host::Host;
+use bulkhead_language::interface::Interface;
+use bulkhead_primitives::{AuctionId, DeploymentId, Party, SecretKey, Time, Window};
+use bulkhead_protocol::{
+    admin::Request,
+    circuits::Cost,
+    genesis::Cluster,
+    motion::{Program, Schedule},
+    sheet::SheetId,
+};
+use bulkhead_workload::{Listing, ResultRow, Row, Workload};
+use crowd::Crowd;
+use futures::{StreamExt, stream};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+/// How many rounds may be under way at once by the clock. Only a cluster that has stalled falls
+/// this far back.
+const ROUNDS_IN_FLIGHT: usize = 8;
+
+/// How long to wait for operators to say how they are doing.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Play {
+    pub host: Host,
+    /// Where each party's client runs. Parties may share a host, and its disk.
+    pub host_of: Box<dyn Fn(Party) -> Host + Send + Sync>,
+    pub cluster: Cluster,
+    /// For a quorum of the operators, or more.
+    pub admin: Admin,
+    /// From [`bulkhead_deployment::describe`].
+    pub program: Program,
+    pub engine: Engine,
+    /// How long each window takes bids; `None` for full speed.
+    pub window: Option<Duration>,
+    /// Sends each bid as a sheet of its own.
+    pub singly: bool,
+    /// How many clients may run at once. If there are more parties, some take turns.
+    pub clients_max: usize,
+    /// How long any one step may be overdue before the play is given up.
+    pub timeout: Duration,
+    pub listener: Listener,
+}
+
+/// Is called on the clients' own tasks, so it must be quick.
+pub type Listener = Arc<dyn Fn(Happening) + Send + Sync>;
+
+pub enum Happening {
+    /// What is being done now, in words.
+    Step(&'static str),
+    Listed(Arc<[Listing]>),
+    /// By the clock this comes long ahead, and at full speed just before the operators are told.
+    Closes {
+        window: Window,
+        at: Time,
+    },
+    /// A party has made a sheet of bids that were due then.
+    Placed {
+        party: Party,
+        sheet: SheetId,
+        due: Time,
+    },
+    /// A party's own client would not send a row.
+    Rejected {
+        row: Row,
+        reason: String,
+    },
+    Client {
+        party: Party,
+        event: Event,
+    },
+    /// A party has verified and decrypted its results.
+    Results {
+        party: Party,
+        published: Arc<Published>,
+    },
+}
+
+pub struct PlayedRound {
+    pub round: u64,
+    pub auctions: Arc<[Listing]>,
+    /// The rows whose sheets were saved, which are those in the agreed sets.
+    pub saved: Vec<Row>,
+    /// What the clients received, put together.
+    pub lines: Vec<ResultRow>,
+    /// What they received of other slices' auctions.
+    pub lines_elsewhere: Vec<ResultRow>,
+    /// For each line of either kind, the wait of its slowest recipient.
+    pub waits: BTreeMap<AuctionId, Duration>,
+    pub blamed: BTreeSet<Party>,
+    pub figures: Figures,
+}
+
+/// What is left after a play. The crowd stays connected while it is held.
+pub struct Played {
+    pub deployment: DeploymentId,
+    crowd: Arc<Crowd>,
+    play: Arc<Play>,
+}
+
+/// Plays every round, and hands each to `keep` in order.
+pub async fn play(
+    play: Play,
+    script: Arc<dyn Script>,
+    mut keep: impl FnMut(PlayedRound),
+) -> Result<Played> {
+    let play = Arc::new(play);
+    let mut random = play.host.rng();
+    let keys: Vec<_> = script
+        .parties()
+        .into_iter()
+        .map(|it| (it, SecretKey::generate(&mut random)))
+        .collect();
+    anyhow::ensure!(!keys.is_empty(), "the workload has no parties");
+
+    let deployment = play
+        .step("deploying the program", play.deploy(&*script))
+        .await?;
+    play.step("admitting the bidders", play.admit(deployment, &keys))
+        .await?;
+    let connecting = Crowd::connect(play.clone(), script.clone(), deployment, keys);
+    let crowd = Arc::new(play.step("connecting the bidders", connecting).await?);
+    play.step("listing the auctions", play.list(deployment, &script))
+        .await?;
+    let mut first = Some(
+        play.step("fetching pad keys", async { Ok(crowd.prepare(0).await) })
+            .await?,
+    );
+    let scheduling = play.schedule(deployment, script.company(), crowd.first());
+    let schedule = play.step("setting the clock", scheduling).await?;
+
+    play.tell(Happening::Step("bidding"));
+    let _staying_ready = if schedule.is_some() {
+        crowd.stay_ready()
+    } else {
+        Vec::new()
+    };
+    let start = |round| {
+        play.host
+            .spawn(crowd.clone().play_round(round, first.take(), schedule))
+    };
+    let in_flight = if schedule.is_some() {
+        ROUNDS_IN_FLIGHT
+    } else {
+        1
+    };
+    let mut rounds = stream::iter(0..script.rounds())
+        .map(start)
+        .buffered(in_flight);
+    while let Some(round) = rounds.next().await {
+        keep(round?);
+    }
+    Ok(Played {
+        deployment,
+        crowd: crowd.clone(),
+        play: play.clone(),
+    })
+}
+
+/// A whole workload, once it has been played.
+pub struct Outcome {
+    pub played: Played,
+    /// The workload, cut down to the rows in the agreed sets.
+    pub agreed: Workload,
+    pub lines: Vec<ResultRow>,
+    pub blamed: BTreeSet<Party>,
+    /// For each round.
+    pub figures: Vec<Figures>,
+}
+
+pub async fn play_workload(setting: Play, workload: Arc<Workload>) -> Result<Outcome> {
+    let mut agreed = workload.keeping(|_| false);
+    let mut lines = Vec::new();
+    let mut blamed = BTreeSet::new();
+    let mut figures = Vec::new();
+    let keep = |round: PlayedRound| {
+        agreed.rows.extend(round.saved);
+        lines.extend(round.lines);
+        blamed.extend(round.blamed);
+        figures.push(round.figures);
+    };
+    let played = play(setting, workload, keep).await?;
+    Ok(Outcome {
+        played,
+        agreed,
+        lines,
+        blamed,
+        figures,
+    })
+}
+
+impl Played {
+    /// Ends the deployment, so that a cluster that goes on running does not clear its empty rounds
+    /// for ever.
+    pub async fn retire(&self) -> Result<()> {
+        self.play
+            .step("retiring the deployment", self.play.retire(self.deployment))
+            .await
+    }
+
+    /// What all the rounds took to compute, by the operators' own word. For each shard it is that
+    /// of the worker that has computed most, since one that restarted or adopted a record has seen
+    /// less.
+    pub async fn cost(&self) -> Cost {
+        let admin = &self.play.admin;
+        let statuses = admin
+            .survey(&Request::Status, admin.committee().quorum(), STATUS_TIMEOUT)
+            .await;
+        let mut shards = BTreeMap::<u16, Cost>::new();
+        for worker in statuses.values().flat_map(|status| &status.workers) {
+            for &(deployment, index, cost) in &worker.computing.costs {
+                let known = shards.entry(index).or_default();
+                if deployment == self.deployment && cost.and_gates >= known.and_gates {
+                    *known = cost;
+                }
+            }
+        }
+        let mut total = Cost::default();
+        for cost in shards.into_values() {
+            total.add(cost);
+        }
+        total
+    }
+
+    pub async fn record(&self) -> Result<crate::record::PublicRecord> {
+        let fetching = crate::record::fetch(&self.play.host, &self.play.admin, self.crowd.first());
+        self.play.step("fetching the public record", fetching).await
+    }
+}
+
+impl Play {
+    fn tell(&self, happening: Happening) {
+        (self.listener)(happening);
+    }
+
+    fn interface(&self) -> &Interface {
+        self.engine.interface()
+    }
+
+    async fn step<T>(
+        &self,
+        what: &'static str,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.tell(Happening::Step(what));
+        self.by(self.host.wall_clock(), work)
+            .await
+            .with_context(|| format!("while {what}"))
+    }
+
+    /// Waits for work that can be done from `due` on, until the timeout passes.
+    async fn by<T>(&self, due: Time, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let outcome = self
+            .host
+            .timeout(due.since(self.host.wall_clock()) + self.timeout, work)
+            .await;
+        let (seconds, quorum) = (self.timeout.as_secs(), self.admin.committee().quorum());
+        outcome.with_context(|| {
+            format!("gave up after {seconds} s; are {quorum} operators up and in touch?")
+        })?
+    }
+
+    /// When a window opens and closes.
+    fn span(&self, schedule: Schedule, window: Window) -> (Time, Time) {
+        let close = schedule.close_of(window, self.program.form.stages);
+        (close - schedule.period, close)
+    }
+}

@@ -1,0 +1,190 @@
+//! The administrators' part in a play.
+
+use super::{Company, Happening, Play, Script};
+use anyhow::{Context, Result};
+use bulkhead_client::Client;
+use bulkhead_language::interface::SLOTS_MAX;
+use bulkhead_primitives::{DeploymentId, Party, SecretKey};
+use bulkhead_protocol::{
+    admin::{Status, WorkerStatus},
+    limits::{Capacity, Quota},
+    motion::{Bidder, Change, Schedule},
+};
+use bulkhead_workload::Listing;
+use futures::{StreamExt, TryStreamExt, stream};
+use std::{sync::Arc, time::Duration};
+
+const BIDDERS_IN_A_MOTION: usize = 10_000;
+const ROUNDS_LISTED_AT_ONCE: usize = 8;
+/// From setting the clock to the first window's opening, besides the time that a motion takes.
+const LEAD: Duration = Duration::from_millis(300);
+/// The same when other machines must hear of it and get ready.
+const LEAD_IN_COMPANY: Duration = Duration::from_secs(10);
+/// How long to wait for a quorum of operators to say that they take bids, and then for the rest.
+const SERVING_TIMEOUT: [Duration; 2] = [Duration::from_secs(20), Duration::from_millis(200)];
+
+impl Play {
+    pub(super) async fn deploy(&self, script: &dyn Script) -> Result<DeploymentId> {
+        let mut program = Box::new(self.program.clone());
+        program.capacity = Capacity::UNLIMITED;
+        // A budget guards against bidders that fill all their slots. These send the workload and
+        // nothing more.
+        let parties: Vec<_> = script
+            .parties()
+            .into_iter()
+            .map(|party| (party, SLOTS_MAX))
+            .collect();
+        let largest_auction = program.form.largest_auction(&parties);
+        if script.company().is_some() || program.max_auction_bids < Some(largest_auction) {
+            program.max_auction_bids = None;
+        }
+        self.admin
+            .change(Change::Deploy {
+                program,
+                schedule: Schedule::BY_HAND,
+            })
+            .await?;
+        Ok(self.admin.deployment(&self.program.name).await)
+    }
+
+    pub(super) async fn admit(
+        &self,
+        deployment: DeploymentId,
+        keys: &[(Party, SecretKey)],
+    ) -> Result<()> {
+        let bidder = |(party, key): &(Party, SecretKey)| Bidder {
+            party: *party,
+            key: key.public().clone(),
+            // The player speaks for every bidder, so each gets whatever its workload needs.
+            quota: Quota::UNLIMITED,
+        };
+        for some in keys.chunks(BIDDERS_IN_A_MOTION) {
+            self.admin
+                .change(Change::Admit {
+                    deployment,
+                    bidders: some.iter().map(bidder).collect(),
+                })
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Lists every round before the first opens, so that none can close unlisted while the log is
+    /// stalled.
+    pub(super) async fn list(
+        &self,
+        deployment: DeploymentId,
+        script: &Arc<dyn Script>,
+    ) -> Result<()> {
+        let list_round = |round| async move {
+            let script = script.clone();
+            let auctions: Arc<[Listing]> = self
+                .host
+                .compute(move || script.auctions(round).into())
+                .await;
+            let first = auctions.first().map_or(0, |listing| listing.auction);
+            let parameters: Vec<_> = auctions
+                .iter()
+                .map(|listing| listing.parameters.clone())
+                .collect();
+            self.admin
+                .list(deployment, round, first, parameters)
+                .await?;
+            self.tell(Happening::Listed(auctions));
+            Ok(())
+        };
+        stream::iter(0..script.rounds())
+            .map(list_round)
+            .buffered(ROUNDS_LISTED_AT_ONCE)
+            .try_collect()
+            .await
+    }
+
+    /// Starts the clock, if there is to be one, once the operators take bids.
+    pub(super) async fn schedule(
+        &self,
+        deployment: DeploymentId,
+        company: Option<Company>,
+        client: &Client,
+    ) -> Result<Option<Schedule>> {
+        if company.is_some_and(|company| !company.conducts) {
+            return Ok(Some(self.await_schedule(client).await));
+        }
+        if let Some(Company { auctions, .. }) = company {
+            let listed =
+                |status: &Status| Some(status.deployments.get(deployment as usize)?.auctions);
+            self.admin
+                .agreed(|status| listed(status).filter(|listed| *listed == auctions))
+                .await;
+        }
+        self.await_serving(deployment).await;
+        let Some(period) = self.window else {
+            return Ok(None);
+        };
+
+        // A motion that changes nothing shows how long one takes now.
+        let start = self.host.wall_clock();
+        self.admin
+            .change(Change::Reschedule {
+                deployment,
+                schedule: Schedule::BY_HAND,
+            })
+            .await?;
+        let lead = self.host.wall_clock().since(start) * 2
+            + if company.is_some_and(|it| it.slices > 1) {
+                LEAD_IN_COMPANY
+            } else {
+                LEAD
+            };
+        let schedule = Schedule {
+            round: 0,
+            close: self.host.wall_clock() + lead + period,
+            period,
+        };
+        self.admin
+            .change(Change::Reschedule {
+                deployment,
+                schedule,
+            })
+            .await?;
+        Ok(Some(schedule))
+    }
+
+    async fn await_schedule(&self, client: &Client) -> Schedule {
+        let mut calendar = client.calendar().await;
+        while calendar.schedule == Schedule::BY_HAND {
+            calendar = client.calendar_after(&calendar).await;
+        }
+        calendar.schedule
+    }
+
+    /// Keeps start-up out of the first bids' waits. Nothing else depends on it.
+    async fn await_serving(&self, deployment: DeploymentId) {
+        let is_serving = |status: &Status| {
+            let working = |worker: &&WorkerStatus| worker.serving == worker.shards.len() as u64;
+            let shards = status
+                .workers
+                .iter()
+                .filter(working)
+                .flat_map(|worker| &worker.shards);
+            (shards.filter(|(of, _)| *of == deployment).count() == usize::from(self.program.shards))
+                .then_some(())
+        };
+        let committee = self.admin.committee();
+        for (times, timeout) in [committee.quorum(), committee.size()]
+            .into_iter()
+            .zip(SERVING_TIMEOUT)
+        {
+            self.host
+                .timeout(timeout, self.admin.until(times, is_serving))
+                .await;
+        }
+    }
+
+    pub(super) async fn retire(&self, deployment: DeploymentId) -> Result<()> {
+        self.admin
+            .change(Change::Retire { deployment })
+            .await
+            .context("cannot retire the deployment")
+    }
+}

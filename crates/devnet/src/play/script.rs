@@ -1,0 +1,72 @@
+//! A workload, one round at a time, so that a long one need never be in memory at once.
+
+use bulkhead_primitives::Party;
+use bulkhead_workload::{Listing, Row, Workload};
+
+/// The same round is always the same. The methods that give one may take long.
+pub trait Script: Send + Sync {
+    /// In bidder order.
+    fn parties(&self) -> Vec<Party>;
+
+    fn rounds(&self) -> u64;
+
+    /// Numbered without gaps.
+    fn auctions(&self, round: u64) -> Vec<Listing>;
+
+    fn round(&self, round: u64) -> Round;
+
+    /// `None` if this is the whole workload.
+    fn company(&self) -> Option<Company> {
+        None
+    }
+}
+
+pub struct Round {
+    pub auctions: Vec<Listing>,
+    pub rows: Vec<Row>,
+    /// For each stage, the span that the rows' `at_ms` are out of.
+    pub window_ms: Vec<u64>,
+}
+
+/// The other players, for a script that is one slice of a workload.
+///
+/// Each slice has parties and auctions of its own. Its parties may bid in any slice's auctions, and
+/// get outputs only where they bid or are named.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Company {
+    /// Whether this player starts the clock. Exactly one does.
+    pub conducts: bool,
+    pub slices: u32,
+    /// How many auctions all the slices have in the first round.
+    pub auctions: u64,
+}
+
+impl Script for Workload {
+    fn parties(&self) -> Vec<Party> {
+        let mut parties: Vec<_> = Workload::parties(self).collect();
+        parties.sort_unstable();
+        parties
+    }
+
+    fn rounds(&self) -> u64 {
+        self.rounds
+    }
+
+    fn auctions(&self, round: u64) -> Vec<Listing> {
+        self.listings(round).to_vec()
+    }
+
+    fn round(&self, round: u64) -> Round {
+        let rows = self
+            .rows
+            .iter()
+            .filter(|row| row.round == round)
+            .cloned()
+            .collect();
+        Round {
+            auctions: Script::auctions(self, round),
+            rows,
+            window_ms: self.window_ms.clone(),
+        }
+    }
+}

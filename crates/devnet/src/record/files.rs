@@ -1,0 +1,225 @@
+//! The record as a folder.
+//!
+//! ```text
+//! record.json                       the genesis, the deployment, and where the log ends
+//! log.jsonl                         one line for each lot of final blocks
+//! d0-r0-s0-0/certificate.json       one shard's head, seals and books
+//! d0-r0-s0-0/sheets.jsonl           its agreed set
+//! d0-r0-s0-0/results.jsonl          its results, in order of auction
+//! ```
+//!
+//! In each line, `encoded` is the thing itself, and the rest is for people. A record has one
+//! spelling only: a folder is checked by writing out again what was read from it, and comparing.
+
+use super::{PublicRecord, agreed_shards};
+use anyhow::{Context, Result, bail, ensure};
+use bulkhead_consensus::Final;
+use bulkhead_engine::Engine;
+use bulkhead_primitives::{DeploymentId, Digest, Outcome, Shard, codec};
+use bulkhead_protocol::{
+    genesis::{Genesis, Unanimous},
+    ledger::Ledger,
+    record::Record,
+    results::AuctionResult,
+    sheet::Sheet,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::{Value as Json, json};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+};
+
+#[derive(Serialize, Deserialize)]
+struct Cover {
+    deployment: DeploymentId,
+    log_ends: u64,
+    genesis: Unanimous<Genesis>,
+}
+
+fn line(mut gloss: Json, thing: &impl Serialize) -> String {
+    gloss["encoded"] = hex::encode(codec::encode(thing)).into();
+    format!("{gloss}\n")
+}
+
+fn read_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+    #[derive(Deserialize)]
+    struct Line<'a> {
+        encoded: &'a str,
+    }
+    let parse = |line| {
+        Ok(codec::decode(&hex::decode(
+            serde_json::from_str::<Line>(line)?.encoded,
+        )?)?)
+    };
+    let text = read(path)?;
+    let numbered = |(line, number)| {
+        Result::<T>::with_context(parse(line), || {
+            format!("{}, line {number}, is damaged", path.display())
+        })
+    };
+    text.lines().zip(1..).map(numbered).collect()
+}
+
+fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+impl PublicRecord {
+    pub fn write(&self, folder: &Path, engine: &Engine) -> Result<()> {
+        self.spell(engine, |name, text| {
+            let path = folder.join(name);
+            let written = fs::create_dir_all(path.parent().unwrap_or(folder))
+                .and_then(|()| fs::write(&path, text));
+            written.with_context(|| format!("cannot write {}", path.display()))
+        })
+    }
+
+    /// Reads the shards that the log calls for. Only the genesis and the log are checked.
+    pub(super) fn read(folder: &Path) -> Result<(Self, Ledger)> {
+        let path = folder.join("record.json");
+        let cover = serde_json::from_str(&read(&path)?)
+            .with_context(|| format!("{} is damaged", path.display()));
+        let Cover {
+            deployment,
+            genesis,
+            ..
+        } = cover?;
+        let mut record = Self {
+            genesis,
+            deployment,
+            log: read_lines(&folder.join("log.jsonl"))?,
+            shards: Vec::new(),
+        };
+        let ledger = record.ledger()?;
+        let shards =
+            agreed_shards(record.deployed(&ledger)?).map(|shard| read_shard(folder, shard));
+        record.shards = shards.collect::<Result<_>>()?;
+        Ok((record, ledger))
+    }
+
+    /// Fails unless the folder holds this record, byte for byte, and nothing else.
+    pub(super) fn compare(&self, folder: &Path, engine: &Engine) -> Result<()> {
+        let mut unclaimed = files_in(folder)?;
+        self.spell(engine, |name, text| {
+            let path = folder.join(name);
+            ensure!(read(&path)? == text, "{} has been altered", path.display());
+            unclaimed.remove(&path);
+            Ok(())
+        })?;
+        unclaimed.first().map_or(Ok(()), |path| {
+            bail!("{} is no part of the record", path.display())
+        })
+    }
+
+    fn spell(
+        &self,
+        engine: &Engine,
+        mut file: impl FnMut(PathBuf, String) -> Result<()>,
+    ) -> Result<()> {
+        let log_ends = self.log.last().map_or(0, Final::view);
+        let cover = Cover {
+            deployment: self.deployment,
+            log_ends,
+            genesis: self.genesis.clone(),
+        };
+        file(
+            "record.json".into(),
+            serde_json::to_string_pretty(&cover)? + "\n",
+        )?;
+        let log_line = |it: &Final| {
+            line(
+                json!({"view": it.view(), "entries": it.entries().count()}),
+                it,
+            )
+        };
+        file("log.jsonl".into(), self.log.iter().map(log_line).collect())?;
+
+        let genesis = self.genesis.statement.id();
+        for Record {
+            publication,
+            seals,
+            books,
+            sheets,
+            results,
+            carry,
+        } in &self.shards
+        {
+            let (folder, head) = (
+                PathBuf::from(publication.cleared.shard.to_string()),
+                &publication.head,
+            );
+            let gloss = json!({
+                "head": head.statement.link(),
+                "previous": head.statement.previous,
+                "certified_by": head.signatures.iter().map(|(signer, _)| signer).collect::<Vec<_>>(),
+                "sealed_by": seals.iter().map(|seal| seal.signer).collect::<Vec<_>>(),
+            });
+            file(
+                folder.join("certificate.json"),
+                line(gloss, &(publication, seals, books, carry)),
+            )?;
+            file(
+                folder.join("sheets.jsonl"),
+                sheets
+                    .iter()
+                    .map(|it| sheet_line(engine, &genesis, it))
+                    .collect(),
+            )?;
+            let lines = results.iter().map(|result| result_line(engine, result));
+            file(folder.join("results.jsonl"), lines.collect::<Result<_>>()?)?;
+        }
+        Ok(())
+    }
+}
+
+fn sheet_line(engine: &Engine, genesis: &Digest, sheet: &Sheet) -> String {
+    let party = engine.interface().party_name(sheet.header.party);
+    line(
+        json!({"sheet": sheet.id(genesis), "party": party, "bids": sheet.header.bids.len()}),
+        sheet,
+    )
+}
+
+fn result_line(engine: &Engine, result: &AuctionResult) -> Result<String> {
+    let gloss = match &result.outcome {
+        Outcome::Result { public, .. } => {
+            json!({"auction": result.auction, "public": engine.public(public)?})
+        }
+        Outcome::Abort { guilty } => {
+            json!({"auction": result.auction, "guilty": engine.interface().party_name(*guilty)})
+        }
+    };
+    Ok(line(gloss, result))
+}
+
+fn read_shard(record: &Path, shard: Shard) -> Result<Record> {
+    let folder = record.join(shard.to_string());
+    let certificate = read_lines(&folder.join("certificate.json"))?.pop();
+    let (publication, seals, books, carry) =
+        certificate.with_context(|| format!("{shard} has no certificate"))?;
+    let (sheets, results) = (
+        read_lines(&folder.join("sheets.jsonl"))?,
+        read_lines(&folder.join("results.jsonl"))?,
+    );
+    Ok(Record {
+        publication,
+        seals,
+        books,
+        sheets,
+        results,
+        carry,
+    })
+}
+
+fn files_in(folder: &Path) -> Result<BTreeSet<PathBuf>> {
+    let mut files = BTreeSet::new();
+    for entry in fs::read_dir(folder)? {
+        match entry? {
+            entry if entry.file_type()?.is_dir() => files.extend(files_in(&entry.path())?),
+            entry => drop(files.insert(entry.path())),
+        }
+    }
+    Ok(files)
+}

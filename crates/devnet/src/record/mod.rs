@@ -1,0 +1,119 @@
+//! One deployment's public record: the whole log, and every agreed window's sheets and results.
+//!
+//! All of it hangs from the operators' signatures, so it may come from anybody. It holds no secret.
+
+mod audit;
+mod files;
+mod state;
+
+pub use audit::{Findings, ThinlyHeld};
+
+use anyhow::{Context, Result, ensure};
+use bulkhead_client::{Admin, Client};
+use bulkhead_consensus::{Final, Verifier};
+use bulkhead_host::Host;
+use bulkhead_primitives::{DeploymentId, Shard, codec};
+use bulkhead_protocol::{
+    bidder::REPLY_LIST_BYTES_MAX,
+    genesis::{Genesis, Unanimous},
+    ledger::{Deployment, Ledger},
+    record::Record,
+    sheet::SheetId,
+};
+use futures::{StreamExt, stream};
+use std::{collections::BTreeSet, sync::Arc};
+
+const SHARDS_AT_ONCE: usize = 8;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PublicRecord {
+    pub genesis: Unanimous<Genesis>,
+    pub deployment: DeploymentId,
+    pub log: Vec<Final>,
+    /// Every shard of every window that this much of the log has agreed, in order.
+    pub shards: Vec<Record>,
+}
+
+/// Fetches the record of the client's deployment, trusting no operator.
+pub async fn fetch(host: &Host, admin: &Admin, client: &Client) -> Result<PublicRecord> {
+    let record = PublicRecord::fetch_log(admin, client.welcome().deployment).await?;
+    let (record, ledger) = host
+        .compute(move || record.ledger().map(|ledger| (record, Arc::new(ledger))))
+        .await?;
+    let shards: Vec<_> = agreed_shards(record.deployed(&ledger)?).collect();
+    let fetching = stream::iter(shards).map(|shard| client.record(shard, &ledger));
+    Ok(PublicRecord {
+        shards: fetching.buffered(SHARDS_AT_ONCE).collect().await,
+        ..record
+    })
+}
+
+impl PublicRecord {
+    /// A record without its shards.
+    pub async fn fetch_log(admin: &Admin, deployment: DeploymentId) -> Result<Self> {
+        let genesis = admin.genesis().await;
+        let roster = genesis
+            .statement
+            .roster()
+            .context("the genesis has no committee")?;
+        let (mut verifier, mut log) = (Verifier::new(&roster), Vec::new());
+        let take = |bytes: &[u8]| {
+            let mut next: Final = codec::decode_within(bytes, REPLY_LIST_BYTES_MAX).ok()?;
+            // Operators group blocks differently, so this one's next lot may begin with some that
+            // we have.
+            next.blocks.retain(|block| block.view > verifier.tip().view);
+            verifier.extend(&next).ok()?;
+            log.push(next);
+            Some(verifier.tip().view)
+        };
+        admin.read_log(take).await;
+        Ok(Self {
+            genesis,
+            deployment,
+            log,
+            shards: Vec::new(),
+        })
+    }
+
+    /// Checks the genesis and the log, and gives what they add up to.
+    pub fn ledger(&self) -> Result<Ledger> {
+        let mut ledger =
+            Ledger::new(self.genesis.statement.clone()).context("the genesis has no committee")?;
+        ensure!(
+            self.genesis.verify(ledger.roster()),
+            "the genesis is not signed by every operator"
+        );
+        let mut verifier = Verifier::new(ledger.roster());
+        for next in &self.log {
+            verifier.extend(next)?;
+            // A cheater can put anything in the log. What the ledger rejects has no effect, here as
+            // anywhere.
+            for entry in next.entries().filter_map(|entry| codec::decode(entry).ok()) {
+                ledger.apply(&entry).ok();
+            }
+        }
+        Ok(ledger)
+    }
+
+    pub fn sheet_ids(&self) -> BTreeSet<SheetId> {
+        let genesis = self.genesis.statement.id();
+        self.shards
+            .iter()
+            .flat_map(|shard| &shard.sheets)
+            .map(|sheet| sheet.id(&genesis))
+            .collect()
+    }
+
+    fn deployed<'a>(&self, ledger: &'a Ledger) -> Result<&'a Deployment> {
+        ledger
+            .deployment(self.deployment)
+            .with_context(|| format!("the log has no deployment {}", self.deployment))
+    }
+}
+
+fn agreed_shards(deployment: &Deployment) -> impl Iterator<Item = Shard> {
+    let windows = deployment
+        .windows()
+        .take_while(|window| *window < deployment.first_open());
+    windows.flat_map(|window| (0..deployment.program.shards).map(move |index| window.shard(index)))
+}

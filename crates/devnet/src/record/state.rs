@@ -1,0 +1,43 @@
+//! What an auditor can tell of persistent state without opening it: that no key's state is lost,
+//! doubled or given to another key's auction.
+
+use anyhow::{Result, ensure};
+use bulkhead_engine::Engine;
+use bulkhead_language::interface::StateKey;
+use bulkhead_protocol::record::Record;
+use std::collections::BTreeSet;
+
+/// Checks the shards of one window. `listed` are the keys of all windows before it, and gains those
+/// of this one.
+pub(super) fn check(
+    shards: &[Record],
+    engine: &Engine,
+    listed: &mut BTreeSet<StateKey>,
+) -> Result<()> {
+    if !engine.has_state() {
+        return Ok(());
+    }
+    let mut kept = BTreeSet::new();
+    for record in shards {
+        let mut keys = Vec::new();
+        for carry in &record.carry.0 {
+            let key = engine.key_of_carry(carry)?;
+            ensure!(kept.insert(key.clone()), "the key {key:?} has two states");
+            keys.push(key);
+        }
+        for (index, result) in record.results.iter().enumerate() {
+            let key = engine.interface().state_key_of(&result.parameters);
+            ensure!(
+                keys.get(index) == Some(&key),
+                "auction {} left no state for its own key",
+                result.auction
+            );
+            listed.insert(key);
+        }
+    }
+    ensure!(
+        kept == *listed,
+        "it does not keep exactly the keys that have been listed so far"
+    );
+    Ok(())
+}

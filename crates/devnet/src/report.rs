@@ -1,0 +1,261 @@
+//! What a run measured.
+
+use bulkhead_protocol::circuits::Cost;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, time::Duration};
+
+/// `report.json`. docs/running.md defines each figure.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub bids_sent: u64,
+    pub bids_saved: u64,
+    /// The operators against whom the log holds evidence.
+    #[serde(rename = "named")]
+    pub blamed: Vec<String>,
+    pub receipt_ms: Percentiles,
+    /// From the scheduled close, even if an outage moved it.
+    pub close_to_result_ms: Percentiles,
+    /// The furthest that an outage moved any close.
+    pub close_moved_ms: f64,
+    pub and_gates: u64,
+    /// The most that followed one another in any window.
+    pub exchanges: u64,
+    pub operator_cpu_s: f64,
+    pub operator_sent_bytes: u64,
+    pub operator_peak_rss_bytes: u64,
+    /// The bidders whom a result shows to have cheated.
+    pub named_bidders: Vec<String>,
+    pub sheets_sent: u64,
+    pub auctions: u64,
+    pub rounds: Vec<RoundReport>,
+    pub operators: Vec<Usage>,
+    /// The nodes that ended without being told to.
+    pub crashed: Vec<String>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct RoundReport {
+    pub bids_saved: u64,
+    pub receipt_ms: Percentiles,
+    pub close_to_result_ms: Percentiles,
+    pub close_moved_ms: f64,
+}
+
+/// What all of one operator's processes took, those that were killed among them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu_s: f64,
+    pub sent_bytes: u64,
+    pub peak_rss_bytes: u64,
+}
+
+/// What the clients measured in one round. Those of several rounds, or several machines, add up.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Figures {
+    pub bids_sent: u64,
+    pub bids_saved: u64,
+    pub sheets_sent: u64,
+    pub auctions: u64,
+    /// One sample for each saved bid.
+    pub receipt: Waits,
+    /// One sample for each auction, at its slowest recipient.
+    pub close_to_result: Waits,
+    /// The furthest that any client was told that a close had moved.
+    pub close_moved_us: u64,
+}
+
+impl Figures {
+    pub fn add(&mut self, other: &Self) {
+        self.bids_sent += other.bids_sent;
+        self.bids_saved += other.bids_saved;
+        self.sheets_sent += other.sheets_sent;
+        self.auctions += other.auctions;
+        self.receipt.add(&other.receipt);
+        self.close_to_result.add(&other.close_to_result);
+        self.close_moved_us = self.close_moved_us.max(other.close_moved_us);
+    }
+}
+
+impl Report {
+    /// A report with the clients' part filled in.
+    pub fn of(rounds: &[Figures]) -> Self {
+        let mut all = Figures::default();
+        rounds.iter().for_each(|round| all.add(round));
+        let summary = |round: &Figures| RoundReport {
+            bids_saved: round.bids_saved,
+            receipt_ms: round.receipt.percentiles(),
+            close_to_result_ms: round.close_to_result.percentiles(),
+            close_moved_ms: round.close_moved_us as f64 / 1000.0,
+        };
+        Self {
+            bids_sent: all.bids_sent,
+            bids_saved: all.bids_saved,
+            sheets_sent: all.sheets_sent,
+            auctions: all.auctions,
+            receipt_ms: all.receipt.percentiles(),
+            close_to_result_ms: all.close_to_result.percentiles(),
+            close_moved_ms: all.close_moved_us as f64 / 1000.0,
+            rounds: rounds.iter().map(summary).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn with_cost(
+        self,
+        Cost {
+            and_gates,
+            exchanges,
+        }: Cost,
+    ) -> Self {
+        Self {
+            and_gates,
+            exchanges,
+            ..self
+        }
+    }
+
+    pub fn with_operators(self, operators: Vec<Usage>) -> Self {
+        Self {
+            operator_cpu_s: operators.iter().fold(0.0, |sum, usage| sum + usage.cpu_s),
+            operator_sent_bytes: operators
+                .iter()
+                .map(|usage| usage.sent_bytes)
+                .max()
+                .unwrap_or(0),
+            operator_peak_rss_bytes: operators
+                .iter()
+                .map(|usage| usage.peak_rss_bytes)
+                .max()
+                .unwrap_or(0),
+            operators,
+            ..self
+        }
+    }
+}
+
+impl std::fmt::Display for Report {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self {
+            bids_saved,
+            bids_sent,
+            auctions,
+            and_gates,
+            ..
+        } = self;
+        writeln!(
+            f,
+            "bids saved        {bids_saved} of {bids_sent}, on {} sheets",
+            self.sheets_sent
+        )?;
+        writeln!(
+            f,
+            "auctions cleared  {auctions}, with {and_gates} AND gates in {} exchanges",
+            self.exchanges
+        )?;
+        writeln!(f, "five receipts     {}", self.receipt_ms)?;
+        write!(f, "close to result   {}", self.close_to_result_ms)?;
+        if self.close_moved_ms > 0.0 {
+            write!(
+                f,
+                "\nclose moved       by up to {:.0} ms after an outage, which the wait includes",
+                self.close_moved_ms
+            )?;
+        }
+        if self.operator_cpu_s > 0.0 {
+            let (sent, memory) = (
+                self.operator_sent_bytes >> 20,
+                self.operator_peak_rss_bytes >> 20,
+            );
+            write!(
+                f,
+                "\noperators         {:.1} CPU-seconds in all; ",
+                self.operator_cpu_s
+            )?;
+            write!(f, "the busiest sent {sent} MiB and held {memory} MiB")?;
+        }
+        for (heading, names) in [
+            ("named as cheats", &self.blamed),
+            ("crashed", &self.crashed),
+        ] {
+            if !names.is_empty() {
+                write!(f, "\n{heading:<18}{}", names.join(", "))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// In milliseconds, by the nearest rank.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Percentiles {
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+impl std::fmt::Display for Percentiles {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(
+            f,
+            "median {} ms, p99 {} ms, longest {} ms",
+            self.p50, self.p99, self.max
+        )
+    }
+}
+
+/// How often each wait occurred. Waits are in microseconds, rounded up to three digits.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits(BTreeMap<u64, u64>);
+
+impl Waits {
+    pub fn note(&mut self, wait: Duration, times: u64) {
+        let micros = wait.as_micros().min(1 << 60) as u64;
+        let step = 10u64.pow(micros.max(1).ilog10().saturating_sub(2));
+        *self.0.entry(micros.next_multiple_of(step)).or_default() += times;
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        other
+            .0
+            .iter()
+            .for_each(|(wait, times)| *self.0.entry(*wait).or_default() += times);
+    }
+
+    pub fn percentiles(&self) -> Percentiles {
+        let at = |percent: u64| {
+            let mut rank = (self.0.values().sum::<u64>() * percent).div_ceil(100);
+            let found = self.0.iter().find(|(_, times)| {
+                rank = rank.saturating_sub(**times);
+                rank == 0
+            });
+            found.map_or(0.0, |(micros, _)| *micros as f64 / 1000.0)
+        };
+        Percentiles {
+            p50: at(50),
+            p99: at(99),
+            max: at(100),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waits_from_two_machines_merge_into_the_percentiles_of_all() {
+        let (mut quick, mut slow) = (Waits::default(), Waits::default());
+        (1..=98).for_each(|millis| quick.note(Duration::from_millis(millis), 1));
+        slow.note(Duration::from_micros(123_401), 1);
+        slow.note(Duration::from_secs(5), 1);
+        quick.add(&slow);
+        assert_eq!(
+            quick.percentiles(),
+            Percentiles {
+                p50: 50.0,
+                p99: 124.0,
+                max: 5000.0
+            }
+        );
+    }
+}

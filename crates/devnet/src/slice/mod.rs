@@ -1,0 +1,324 @@
+//! One machine's share of a load that is too large for one, generated a round at a time.
+//!
+//! A slice plays its own parties, whose carriers bid across the [whole market](SlicedMarket). So no
+//! slice hears all of an auction's private outputs. Each hashes every output that it hears, and
+//! adds the hashes up by the slice of the auction. Each also works out the central program's
+//! results for its own auctions, and adds those up in the same way. [`SliceReport::merge`] checks
+//! that what was heard comes to what was expected.
+
+use crate::{
+    play::{Company, PlayedRound, Round, Script},
+    report::{Figures, Report, Waits},
+};
+use anyhow::{Context, Result, anyhow, ensure};
+use bulkhead_language::ir::Program;
+use bulkhead_primitives::{AuctionId, Digest, Party};
+use bulkhead_protocol::circuits::Cost;
+use bulkhead_workload::{Listing, ResultRow, Row, SlicedMarket, Tidewater, Workload, evaluate};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+use std::{collections::BTreeSet, thread, time::Duration};
+
+/// What all slices of a load have in common. The program must keep no state from round to round.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub deployment: String,
+    pub source: String,
+    pub whole: Tidewater,
+    /// At most the number of carriers, of shippers and of auctions.
+    pub slices: u32,
+}
+
+pub struct Slice {
+    load: Load,
+    central: Program,
+    market: SlicedMarket,
+    index: u32,
+}
+
+/// Tells a row from the others of its round: its auction, input, party, slot and version.
+type RowName = (AuctionId, usize, u64, u8, u64);
+
+fn name(row: &Row) -> RowName {
+    (
+        row.auction,
+        row.input,
+        row.party.to_word(),
+        row.slot,
+        row.version,
+    )
+}
+
+/// What one machine of a load generator measured.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct SliceReport {
+    pub load: Load,
+    pub index: u32,
+    pub rounds: Vec<SliceRound>,
+    /// Of the whole load, since the operators say it of every shard.
+    pub cost: Cost,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct SliceRound {
+    pub figures: Figures,
+    /// For each auction of the market, the wait of this slice's slowest recipient, or 0 if it has
+    /// none.
+    waits_us: Vec<u64>,
+    /// For each slice's auctions, the sum of the outputs that this slice heard.
+    heard: Vec<u64>,
+    /// The sum of the central program's outputs in this slice's auctions, if all rows of the other
+    /// slices were saved.
+    expected: u64,
+    /// This slice's rows that were not saved.
+    unsaved: BTreeSet<RowName>,
+}
+
+impl Slice {
+    pub fn new(load: Load, index: u32) -> Result<Self> {
+        let central = bulkhead_language::lower(&load.source)
+            .map_err(|_| anyhow!("the program does not compile"))?;
+        let market = SlicedMarket::new(load.whole, &central.interface, load.slices)?;
+        Ok(Self {
+            load,
+            central,
+            market,
+            index,
+        })
+    }
+
+    /// Sums up a round for the report, using every core.
+    pub fn sum_up(&self, played: PlayedRound) -> SliceRound {
+        let mut unsaved = BTreeSet::new();
+        if played.figures.bids_saved != played.figures.bids_sent {
+            unsaved.extend(
+                self.market
+                    .rows_from(played.round, self.index)
+                    .iter()
+                    .map(name),
+            );
+            for row in &played.saved {
+                unsaved.remove(&name(row));
+            }
+        }
+
+        let ends: Vec<AuctionId> = (0..self.load.slices)
+            .map(|slice| self.market.auction_numbers(slice).end)
+            .collect();
+        let mut heard = vec![0_u64; ends.len()];
+        heard[self.index as usize] = sum(played.lines.iter().map(hash_outputs));
+        for line in &played.lines_elsewhere {
+            if let Some(heard) = heard.get_mut(ends.partition_point(|end| *end <= line.auction)) {
+                *heard = heard.wrapping_add(hash_private_outputs(line));
+            }
+        }
+
+        let wait_us = |auction| {
+            played
+                .waits
+                .get(&auction)
+                .map_or(0, |wait| wait.as_micros() as u64)
+        };
+        SliceRound {
+            waits_us: (0..self.load.whole.auctions).map(wait_us).collect(),
+            expected: self.expect(played.round, self.index, &unsaved),
+            figures: played.figures,
+            heard,
+            unsaved,
+        }
+    }
+
+    /// The sum of the central program's outputs in a slice's auctions.
+    fn expect(&self, round: u64, slice: u32, unsaved: &BTreeSet<RowName>) -> u64 {
+        let auctions = self.market.auctions(round, slice);
+        let mut rows = self.market.rows_into(round, slice);
+        rows.retain(|row| !unsaved.contains(&name(row)));
+        rows.sort_by_key(|row| row.auction);
+        let expect_of = |some: &[Listing]| {
+            let start = |auction| rows.partition_point(|row| row.auction < auction);
+            let part = Workload {
+                interface: self.central.interface.clone(),
+                members: Vec::new(),
+                rounds: round + 1,
+                window_ms: Vec::new(),
+                auctions: some.to_vec(),
+                rows: rows[start(some[0].auction)..start(some[some.len() - 1].auction + 1)]
+                    .to_vec(),
+            };
+            sum(evaluate(&self.central, &part, 0).iter().map(hash_outputs))
+        };
+        let each = auctions
+            .len()
+            .div_ceil(thread::available_parallelism().map_or(1, usize::from))
+            .max(1);
+        thread::scope(|scope| {
+            let threads: Vec<_> = auctions
+                .chunks(each)
+                .map(|some| scope.spawn(move || expect_of(some)))
+                .collect();
+            sum(threads
+                .into_iter()
+                .map(|thread| thread.join().unwrap_or_default()))
+        })
+    }
+}
+
+fn sum(hashes: impl Iterator<Item = u64>) -> u64 {
+    hashes.fold(0, u64::wrapping_add)
+}
+
+fn hash(mut output: Json) -> u64 {
+    output.sort_all_objects();
+    let digest = Digest::of_bytes(output.to_string().as_bytes());
+    u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
+}
+
+fn hash_private_outputs(line: &ResultRow) -> u64 {
+    let outputs = line.private().into_iter().flatten();
+    sum(outputs.map(|(party, outputs)| hash(json!([line.auction, party, outputs]))))
+}
+
+/// The public outputs count once, at the auction's own slice.
+fn hash_outputs(line: &ResultRow) -> u64 {
+    let public = hash(json!([line.auction, line.public(), line.guilty()]));
+    public.wrapping_add(hash_private_outputs(line))
+}
+
+impl Script for Slice {
+    fn parties(&self) -> Vec<Party> {
+        self.market.parties(self.index)
+    }
+
+    fn rounds(&self) -> u64 {
+        self.load.whole.rounds
+    }
+
+    fn auctions(&self, round: u64) -> Vec<Listing> {
+        self.market.auctions(round, self.index)
+    }
+
+    fn round(&self, round: u64) -> Round {
+        let rows = self.market.rows_from(round, self.index);
+        Round {
+            auctions: self.auctions(round),
+            rows,
+            window_ms: self.market.window_ms(),
+        }
+    }
+
+    fn company(&self) -> Option<Company> {
+        let auctions = self.load.whole.auctions.into();
+        Some(Company {
+            conducts: self.index == 0,
+            slices: self.load.slices,
+            auctions,
+        })
+    }
+}
+
+impl SliceReport {
+    /// Fails if a slice is missing or any result was wrong.
+    pub fn merge(mut reports: Vec<Self>) -> Result<Report> {
+        reports.sort_by_key(|report| report.index);
+        let load = reports
+            .first()
+            .context("there are no reports")?
+            .load
+            .clone();
+        for pair in reports.windows(2) {
+            ensure!(
+                pair[0].load == pair[1].load,
+                "the reports are of different loads"
+            );
+            ensure!(
+                pair[0].index != pair[1].index,
+                "slice {} is there twice",
+                pair[0].index
+            );
+        }
+        for index in 0..load.slices {
+            let report = reports
+                .get(index as usize)
+                .filter(|report| report.index == index);
+            let report = report.with_context(|| format!("slice {index} is missing"))?;
+            let is_whole = report.rounds.len() as u64 == load.whole.rounds
+                && report.rounds.iter().all(|round| round.is_of(&load));
+            ensure!(is_whole, "the report of slice {index} is incomplete");
+        }
+        ensure!(
+            reports.len() == load.slices as usize,
+            "there are more reports than slices"
+        );
+
+        let judge = Slice::new(load, 0)?;
+        let mut rounds = Vec::new();
+        for round in 0..judge.rounds() {
+            let parts: Vec<&SliceRound> = reports
+                .iter()
+                .map(|report| &report.rounds[round as usize])
+                .collect();
+            judge.check(round, &parts)?;
+            rounds.push(add_figures(&parts));
+        }
+        Ok(Report::of(&rounds).with_cost(reports[0].cost))
+    }
+}
+
+impl SliceRound {
+    fn is_of(&self, load: &Load) -> bool {
+        self.heard.len() == load.slices as usize
+            && self.waits_us.len() == load.whole.auctions as usize
+    }
+}
+
+impl Slice {
+    fn check(&self, round: u64, parts: &[&SliceRound]) -> Result<()> {
+        let unsaved: BTreeSet<RowName> = parts
+            .iter()
+            .flat_map(|part| &part.unsaved)
+            .copied()
+            .collect();
+        for (slice, own) in (0..).zip(parts) {
+            let auctions = self.market.auction_numbers(slice);
+            // A slice cannot know which of the others' rows were refused. If any were, its auctions
+            // are done again.
+            let is_stale = unsaved
+                .iter()
+                .any(|row| auctions.contains(&row.0) && !own.unsaved.contains(row));
+            let expected = if is_stale {
+                self.expect(round, slice, &unsaved)
+            } else {
+                own.expected
+            };
+            let heard = sum(parts.iter().map(|part| part.heard[slice as usize]));
+            ensure!(
+                heard == expected,
+                "in round {round}, a result among auctions {auctions:?} is wrong"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn add_figures(parts: &[&SliceRound]) -> Figures {
+    let mut figures = Figures::default();
+    for part in parts {
+        figures.add(&part.figures);
+    }
+    // An auction has recipients in many slices, and counts once, at the slowest.
+    figures.close_to_result = Waits::default();
+    for auction in 0..parts[0].waits_us.len() {
+        let slowest = parts
+            .iter()
+            .map(|part| part.waits_us[auction])
+            .max()
+            .unwrap_or(0);
+        figures
+            .close_to_result
+            .note(Duration::from_micros(slowest), 1);
+    }
+    figures
+}
+
+#[cfg(test)]
+mod tests;

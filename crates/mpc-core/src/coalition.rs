@@ -1,0 +1,62 @@
+//! What some operators can work out by pooling their seeds. For tests of secrecy: no node has a use
+//! for it.
+//!
+//! Each method takes off all of a mask that those seeds give. With t operators one seed's part
+//! stays on, and what is left must look random. With one more, what is left is the secret.
+
+use crate::{
+    BlockName, Seeds,
+    gf8::Gf8,
+    prf::Streams,
+    prf_domain::{PadDomain, Part, PrfDomain},
+};
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, Window};
+use std::collections::BTreeMap;
+
+/// Its members' seeds, all of one epoch.
+pub struct Coalition(pub Vec<Seeds>);
+
+impl Coalition {
+    pub fn strip_sheet(
+        &self,
+        deployment: DeploymentId,
+        party: Party,
+        header: &Digest,
+        bytes: &mut [u8],
+    ) {
+        self.streams(&PrfDomain::PadKey { deployment, party })
+            .add_to(PadDomain::Sheet { header }.start(), [bytes]);
+    }
+
+    pub fn strip_output(&self, window: Window, auction: AuctionId, party: Party, bytes: &mut [u8]) {
+        let streams = self.streams(&PrfDomain::PadKey {
+            deployment: window.deployment,
+            party,
+        });
+        streams.add_to(PadDomain::Output { window, auction }.start(), [bytes]);
+    }
+
+    /// Takes the masks off the opened inputs of a block's gates, which lie as they did in the
+    /// vectors.
+    pub fn strip_inputs(&self, block: BlockName, opened: &mut [u8]) {
+        self.streams(&PrfDomain::Triples { block })
+            .add_to(Part::InputMask.start(), [opened]);
+    }
+
+    /// Takes the masks off a block's corrections.
+    pub fn strip_corrections(&self, block: BlockName, corrections: &mut [u8]) {
+        self.streams(&PrfDomain::Triples { block })
+            .add_to(Part::ProductMask.start(), [corrections]);
+    }
+
+    fn streams(&self, label: &PrfDomain) -> Streams {
+        let keys = self.0.iter().flat_map(|seeds| {
+            seeds
+                .iter()
+                .map(|(holders, _)| holders)
+                .zip(seeds.derive(label))
+        });
+        let keys: Vec<_> = keys.collect::<BTreeMap<_, _>>().into_values().collect();
+        Streams::new(&keys, keys.iter().map(|_| Gf8::ONE))
+    }
+}

@@ -1,0 +1,115 @@
+//! The kernels in plain Rust. They define what the others must compute.
+
+use super::{LANES, PLANE_PAIRS};
+use crate::{
+    Gf2p126,
+    bit_sliced::{Bits512, Gf8x512},
+    prf::Key,
+};
+use aes::{
+    Aes128Enc,
+    cipher::{Array, BlockCipherEncrypt, KeyInit},
+};
+use std::array::from_fn;
+
+#[inline(always)]
+pub fn vectorised<T>(work: impl FnOnce() -> T) -> T {
+    work()
+}
+
+#[inline(always)]
+pub fn slab_dot<'a>(pairs: impl Iterator<Item = (&'a Gf8x512, &'a Gf8x512)>) -> Gf8x512 {
+    // The coefficients of α⁰ to α⁴.
+    let mut sums = [Bits512::ZERO; 5];
+    for (a, b) in pairs {
+        for (i, j) in PLANE_PAIRS {
+            sums[i + j] = sums[i + j] ^ a.0[i] & b.0[j];
+        }
+    }
+    Gf8x512([
+        sums[0] ^ sums[3],
+        sums[1] ^ sums[3] ^ sums[4],
+        sums[2] ^ sums[4],
+    ])
+}
+
+pub fn expand(key: &Key) -> Aes128Enc {
+    Aes128Enc::new((&key.0).into())
+}
+
+pub fn encrypt(ciphers: &[Aes128Enc], counter: u128, out: &mut [[Bits512; 3]]) {
+    let counters: [[u8; 16]; 12] = from_fn(|index| (counter + index as u128).to_le_bytes());
+    for (cipher, lines) in ciphers.iter().zip(out) {
+        let blocks: &mut [[u8; 16]; 12] = bytemuck::cast_mut(lines);
+        *blocks = counters;
+        cipher.encrypt_blocks(Array::cast_slice_from_core_mut(blocks));
+    }
+}
+
+/// A carry-less product from ordinary ones: with every fifth bit taken, carries die in the gaps.
+fn carryless(a: u64, b: u64) -> u128 {
+    const FIFTHS: u128 = ((u128::MAX >> 3) / 31) << 5 | 1;
+    let part = |word: u64, phase: usize| u128::from(word & (FIFTHS as u64) << phase);
+    (0..5).fold(0, |product, phase| {
+        let sum = (0..5).fold(0, |sum, left| {
+            sum ^ (part(a, left) * part(b, (5 + phase - left) % 5))
+        });
+        product | sum & FIFTHS << phase
+    })
+}
+
+pub fn multiply(a: Gf2p126, b: Gf2p126) -> Gf2p126 {
+    let ([a_low, a_high], [b_low, b_high]): ([u64; 2], [u64; 2]) =
+        (bytemuck::cast(a), bytemuck::cast(b));
+    let (low, high) = (carryless(a_low, b_low), carryless(a_high, b_high));
+    let middle = carryless(a_low ^ a_high, b_low ^ b_high) ^ low ^ high;
+    let (low, high) = (low ^ middle << 64, high ^ middle >> 64);
+    // x¹²⁸ = x²³ + x²
+    let high = high ^ high >> 105 ^ high >> 126;
+    Gf2p126(low ^ high << 23 ^ high << 2)
+}
+
+pub fn dot(a: &[Gf2p126], b: &[Gf2p126]) -> Gf2p126 {
+    a.iter().zip(b).map(|(&a, &b)| multiply(a, b)).sum()
+}
+
+pub fn add_scaled(sums: &mut [Gf2p126], terms: &[Gf2p126], scale: Gf2p126) {
+    sums.iter_mut()
+        .zip(terms)
+        .for_each(|(sum, &term)| *sum = *sum + multiply(term, scale));
+}
+
+pub fn multiply_each(values: &mut [Gf2p126], factors: &[Gf2p126]) {
+    values
+        .iter_mut()
+        .zip(factors)
+        .for_each(|(value, &factor)| *value = multiply(*value, factor));
+}
+
+/// The images of a byte's low half, and of its high half.
+pub type Table = [[Gf2p126; 16]; 2];
+
+pub fn table(images: &[Gf2p126; 8]) -> Table {
+    from_fn(|half| {
+        let mut table = [Gf2p126::ZERO; 16];
+        for nibble in 1..16usize {
+            table[nibble] =
+                table[nibble & (nibble - 1)] + images[4 * half + nibble.trailing_zeros() as usize];
+        }
+        table
+    })
+}
+
+pub fn apply(tables: &[Table], lines: &[Bits512], out: &mut [Gf2p126; LANES]) {
+    assert_eq!(tables.len(), lines.len());
+    *out = [Gf2p126::ZERO; LANES];
+    for ([low, high], line) in tables.iter().zip(lines) {
+        for (index, byte) in bytemuck::cast_ref::<_, [u8; LANES]>(line)
+            .iter()
+            .enumerate()
+        {
+            let lane = &mut out[index % 16 * 4 + index / 16];
+            *lane = *lane + low[usize::from(byte & 15)] + high[usize::from(byte >> 4)];
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Secret sharing among 3t + 1 operators, of whom t may cheat. There is no I/O here: only what to
+//! compute, what to sign, and what to believe.
+//!
+//! Bits are shared by Shamir's scheme over GF(8), with polynomials of degree t. In the order of
+//! use:
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `prss` | shares of pseudorandom bits, with no message |
+//! | `pads` | ciphertexts that turn into shares, and back |
+//! | [`wrapped_keys`] | a party's pad keys, encrypted so that only it can read them |
+//! | [`Template`] | the kinds of gate: an AND, and wider ones that also take one exchange |
+//! | [`triples`] | the triples that a gate consumes, and the gate itself |
+//! | `stock` | how those products pass from one window to the next |
+//! | [`proof`] | how an operator shows that its part of a block of triples is right |
+//! | [`opening`] | revealing bits although some senders lie |
+//! | [`folding`] | the same from half the bytes |
+//! | `evidence` | signed lies that anyone can check |
+//!
+//! Two invariants hold throughout. Every share is a pure function of the seeds and of public
+//! values, so a retry or a restart sends the same bytes. And every pseudorandom value masks one
+//! thing only: `prf_domain` lists all uses of a seed, and in simulations [`mask_ledger`] checks
+//! each.
+//!
+//! Seeds and keys have no `Debug` and are zeroed when dropped. Shares have no `Debug`, and are not
+//! zeroed.
+
+#[cfg(target_endian = "big")]
+compile_error!(
+    "bit planes go on the wire as they lie in memory, which is taken to be little-endian"
+);
+
+mod backend;
+mod bit_sliced;
+mod coalition;
+mod evidence;
+#[cfg(test)]
+mod fixture;
+pub mod folding;
+mod gf2p126;
+mod gf8;
+mod kernel;
+pub mod mask_ledger;
+pub mod opening;
+mod pads;
+mod plaintext;
+mod prf;
+mod prf_domain;
+pub mod proof;
+mod prss;
+mod range_proof;
+mod shares;
+mod stock;
+mod template;
+#[cfg(test)]
+mod tests;
+mod triple_layout;
+pub mod triples;
+mod usage;
+pub mod wrapped_keys;
+
+pub use backend::{Gates, Layer, MpcBackend, Outcome, WhichCarry};
+pub use coalition::Coalition;
+pub use evidence::Evidence;
+pub use gf2p126::Gf2p126;
+pub use kernel::Cpu;
+pub use pads::{CarryPads, HeldPadKeys, PadCache, PadKeys, PadShares};
+pub use plaintext::PlaintextBackend;
+pub use prss::{Holders, RandomBits, Seed, Seeds, WrongSeeds};
+pub use shares::{Rows, Shares};
+pub use stock::{Positions, StockCursor, StockName};
+pub use template::Template;
+pub use triple_layout::{BlockName, CircuitsSerial, GROUP_BITS, GROUP_WORDS, TripleLayout};
+pub use usage::Usage;

@@ -1,0 +1,167 @@
+//! Ciphertexts that turn into shares.
+//!
+//! A party has one pad key for each seed, and its pad is the XOR of all their streams. An operator
+//! has the keys of its own seeds, which give it a *share* of that pad. So a ciphertext plus that
+//! share is a share of the plaintext, and a bidder has no way to deal inconsistent shares, or
+//! anything but bits.
+
+use crate::{
+    Holders, Rows, Seeds,
+    gf8::Gf8,
+    prf::{Key, Streams},
+    prf_domain::{PadDomain, PrfDomain},
+};
+use bulkhead_primitives::{AuctionId, Committee, DeploymentId, Digest, OperatorId, Party, Window};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, PoisonError},
+};
+
+/// The pad keys of one party that one operator holds, in rising order of holders. For that party
+/// alone.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldPadKeys(Vec<Key>);
+
+/// All of a party's pad keys, for one deployment and epoch.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<Key>")]
+pub struct PadKeys(Vec<Key>);
+
+impl TryFrom<Vec<Key>> for PadKeys {
+    type Error = &'static str;
+
+    fn try_from(keys: Vec<Key>) -> Result<Self, Self::Error> {
+        let whole =
+            [Committee::Four, Committee::Seven].map(|committee| Holders::all(committee).count());
+        whole
+            .contains(&keys.len())
+            .then_some(Self(keys))
+            .ok_or("there must be one pad key for each seed")
+    }
+}
+
+/// An operator's shares of one party's pads. Making one takes microseconds, so keep it for the
+/// epoch.
+pub struct PadShares(Streams);
+
+/// An operator's shares of the pads under which one window leaves its secrets. Nobody holds these
+/// pads.
+pub struct CarryPads(Streams);
+
+impl Seeds {
+    /// What to send to a party that has shown who it is, on an encrypted link. A party's number is
+    /// never given to a second identity.
+    pub fn pad_keys(&self, deployment: DeploymentId, party: Party) -> HeldPadKeys {
+        HeldPadKeys(self.derive(&PrfDomain::PadKey { deployment, party }))
+    }
+
+    pub fn pad_shares(&self, deployment: DeploymentId, party: Party) -> PadShares {
+        PadShares(self.streams(&PrfDomain::PadKey { deployment, party }))
+    }
+
+    /// These must be the seeds of the epoch of `written_in`, also when a later window reads.
+    pub fn carry_pads(&self, written_in: Window) -> CarryPads {
+        CarryPads(self.streams(&PrfDomain::Carry { written_in }))
+    }
+}
+
+impl PadKeys {
+    /// Takes each key once t + 1 of its holders agree on it; `None` until that is so for every key.
+    /// The honest operators' answers always suffice. An operator counts once, however often it is
+    /// listed.
+    pub fn agreed<'a>(
+        committee: Committee,
+        answers: impl IntoIterator<Item = (OperatorId, &'a HeldPadKeys)>,
+    ) -> Option<Self> {
+        let answers: BTreeMap<_, _> = answers.into_iter().collect();
+        let agreed = |holders: Holders| {
+            let claim = |operator| {
+                let index =
+                    Holders::including(committee, operator).position(|other| other == holders)?;
+                answers.get(&operator)?.0.get(index)
+            };
+            let claims: Vec<&Key> = holders.members().filter_map(claim).collect();
+            let support = |key: &Key| claims.iter().filter(|&&other| other == key).count();
+            claims
+                .iter()
+                .find(|key| support(key) >= committee.one_honest())
+                .map(|&key| key.clone())
+        };
+        Holders::all(committee)
+            .map(agreed)
+            .collect::<Option<_>>()
+            .map(Self)
+    }
+
+    /// Encrypts a sheet's secret bytes in place, or decrypts them. `header` is the hash of the
+    /// *whole* header, fresh salt included, and must never be used for other bytes.
+    pub fn encrypt(&self, header: &Digest, bytes: &mut [u8]) {
+        self.apply(&PadDomain::Sheet { header }, bytes);
+    }
+
+    /// Decrypts a private output in place.
+    pub fn open_output(&self, window: Window, auction: AuctionId, bytes: &mut [u8]) {
+        self.apply(&PadDomain::Output { window, auction }, bytes);
+    }
+
+    fn apply(&self, label: &PadDomain, bytes: &mut [u8]) {
+        Streams::new(&self.0, self.0.iter().map(|_| Gf8::ONE)).add_to(label.start(), [bytes]);
+    }
+}
+
+impl PadShares {
+    /// Appends shares of the bytes that [`PadKeys::encrypt`] turned into `ciphertext`.
+    pub fn share_sheet(&self, header: &Digest, ciphertext: &[u8], to: &mut Rows) {
+        let planes = to.grow(ciphertext.len());
+        planes[0].copy_from_slice(ciphertext);
+        self.0.add_to(PadDomain::Sheet { header }.start(), planes);
+    }
+
+    /// Puts on these shares the pad that [`PadKeys::open_output`] takes off.
+    pub fn mask_output(&self, window: Window, auction: AuctionId, secret: [&mut [u8]; 3]) {
+        self.0
+            .add_to(PadDomain::Output { window, auction }.start(), secret);
+    }
+}
+
+impl CarryPads {
+    /// Puts the window's pad with this number on these shares, or takes it off again.
+    pub fn mask(&self, number: u64, secret: [&mut [u8]; 3]) {
+        self.0.add_to(u128::from(number) << 64, secret);
+    }
+}
+
+/// An operator's shares of every party's pads for one deployment and epoch, each made on first use.
+pub struct PadCache {
+    seeds: Arc<Seeds>,
+    deployment: DeploymentId,
+    known: Mutex<BTreeMap<Party, Arc<PadShares>>>,
+}
+
+impl PadCache {
+    /// A few kilobytes each.
+    const PARTIES_MAX: usize = 1 << 13;
+
+    pub fn new(seeds: Arc<Seeds>, deployment: DeploymentId) -> Self {
+        Self {
+            seeds,
+            deployment,
+            known: Mutex::default(),
+        }
+    }
+
+    pub fn of(&self, party: Party) -> Arc<PadShares> {
+        let known = || self.known.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(shares) = known().get(&party) {
+            return shares.clone();
+        }
+        let shares = Arc::new(self.seeds.pad_shares(self.deployment, party));
+        let mut known = known();
+        if known.len() == Self::PARTIES_MAX {
+            known.pop_last();
+        }
+        known.insert(party, shares.clone());
+        shares
+    }
+}

@@ -1,0 +1,254 @@
+//! The seeds that every mask comes from.
+//!
+//! There is one seed for each set of t operators, held by all the others, so any t operators lack
+//! one. Let f be the polynomial of degree t that is 1 at 0, and 0 at the operators who lack a seed.
+//! An operator's share of a pseudorandom bit is the sum, over its seeds, of one PRF bit times f at
+//! its own point (Cramer, Damgård and Ishai, 2005). It takes no message.
+
+use crate::{
+    Shares,
+    gf8::Gf8,
+    prf::{Key, Streams},
+    prf_domain::{PrfDomain, start_of},
+};
+use bulkhead_primitives::{Committee, Digest, OperatorId, SeedEpoch, Window, codec};
+use rand_core::CryptoRng;
+use serde::{Deserialize, Serialize};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+/// The operators who hold one seed: 5 of 7, or 3 of 4. It is that seed's name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Holders(u8);
+
+impl Holders {
+    /// All 21 (or 4), in rising order.
+    pub fn all(committee: Committee) -> impl Iterator<Item = Self> + Clone {
+        (0..1u8 << committee.size())
+            .filter(move |set| set.count_ones() as usize == committee.quorum())
+            .map(Self)
+    }
+
+    /// The 15 (or 3) that include this operator, in rising order.
+    pub fn including(
+        committee: Committee,
+        operator: OperatorId,
+    ) -> impl Iterator<Item = Self> + Clone {
+        Self::all(committee).filter(move |holders| holders.contains(operator))
+    }
+
+    pub fn contains(self, operator: OperatorId) -> bool {
+        operator.0 < 8 && self.0 >> operator.0 & 1 == 1
+    }
+
+    pub fn members(self) -> impl Iterator<Item = OperatorId> + Clone {
+        (0..8)
+            .map(OperatorId)
+            .filter(move |&operator| self.contains(operator))
+    }
+
+    /// This seed's polynomial at an operator's point.
+    pub(crate) fn weight(self, committee: Committee, at: OperatorId) -> Gf8 {
+        let outside = committee
+            .operators()
+            .filter(|&operator| !self.contains(operator));
+        Gf8::point(at).lagrange(Gf8::ZERO, outside.map(Gf8::point))
+    }
+}
+
+/// A seed, or one holder's contribution to it. Serialise it only for a holder, or for its own disk.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ZeroizeOnDrop)]
+pub struct Seed(#[serde(with = "codec::array")] [u8; 32]);
+
+impl Seed {
+    pub fn generate(random: &mut impl CryptoRng) -> Self {
+        let mut seed = Self([0; 32]);
+        random.fill_bytes(&mut seed.0);
+        seed
+    }
+
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+
+    /// The seed that these contributions make. Give one from each holder, in rising order of
+    /// operator.
+    pub fn combine<'a>(contributions: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut hasher =
+            blake3::Hasher::new_derive_key("bulkhead: a seed from its holders' contributions");
+        for contribution in contributions {
+            hasher.update(&contribution.0);
+        }
+        Self(hasher.finalize().into())
+    }
+
+    /// Binds a seed to its place without revealing it. A plain hash, because a key would not be
+    /// bound.
+    pub fn commitment(&self, epoch: SeedEpoch, holders: Holders) -> Digest {
+        let mut hasher = blake3::Hasher::new_derive_key("bulkhead: a commitment to a seed");
+        Digest(
+            hasher
+                .update(&self.0)
+                .update(&codec::encode(&(epoch, holders)))
+                .finalize()
+                .into(),
+        )
+    }
+
+    fn derive(&self, label: &Digest, holders: Holders) -> Key {
+        let mut input = [holders.0; 33];
+        input[..32].copy_from_slice(&label.0);
+        let hash = Zeroizing::new(<[u8; 32]>::from(blake3::keyed_hash(&self.0, &input)));
+        Key(std::array::from_fn(|index| hash[index]))
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("these are not exactly the seeds that the operator holds")]
+pub struct WrongSeeds;
+
+/// All of one operator's seeds for one epoch. Serialise it only for that operator's own disk and
+/// workers.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "UncheckedSeeds")]
+pub struct Seeds {
+    genesis: Digest,
+    committee: Committee,
+    operator: OperatorId,
+    epoch: SeedEpoch,
+    seeds: Vec<(Holders, Seed)>,
+}
+
+#[derive(Deserialize)]
+struct UncheckedSeeds {
+    genesis: Digest,
+    committee: Committee,
+    operator: OperatorId,
+    epoch: SeedEpoch,
+    seeds: Vec<(Holders, Seed)>,
+}
+
+impl TryFrom<UncheckedSeeds> for Seeds {
+    type Error = WrongSeeds;
+
+    fn try_from(from: UncheckedSeeds) -> Result<Self, WrongSeeds> {
+        Self::new(
+            from.genesis,
+            from.committee,
+            from.operator,
+            from.epoch,
+            from.seeds,
+        )
+    }
+}
+
+impl Seeds {
+    pub fn new(
+        genesis: Digest,
+        committee: Committee,
+        operator: OperatorId,
+        epoch: SeedEpoch,
+        seeds: impl IntoIterator<Item = (Holders, Seed)>,
+    ) -> Result<Self, WrongSeeds> {
+        let mut seeds: Vec<_> = seeds.into_iter().collect();
+        seeds.sort_unstable_by_key(|(holders, _)| *holders);
+        let exact = seeds
+            .iter()
+            .map(|(holders, _)| *holders)
+            .eq(Holders::including(committee, operator));
+        (exact && committee.contains(operator))
+            .then_some(Self {
+                genesis,
+                committee,
+                operator,
+                epoch,
+                seeds,
+            })
+            .ok_or(WrongSeeds)
+    }
+
+    /// Every operator's seeds from one value, for tests. Whoever knows `master` knows every secret.
+    pub fn dealt(
+        genesis: Digest,
+        committee: Committee,
+        epoch: SeedEpoch,
+        master: u64,
+    ) -> Vec<Self> {
+        let seed = |holders| {
+            (
+                holders,
+                Seed(Digest::of("dealt seed", &(master, epoch, holders)).0),
+            )
+        };
+        let held = |operator| Holders::including(committee, operator).map(seed).collect();
+        committee
+            .operators()
+            .map(|operator| Self {
+                genesis,
+                committee,
+                operator,
+                epoch,
+                seeds: held(operator),
+            })
+            .collect()
+    }
+
+    pub fn committee(&self) -> Committee {
+        self.committee
+    }
+
+    pub fn operator(&self) -> OperatorId {
+        self.operator
+    }
+
+    pub fn epoch(&self) -> SeedEpoch {
+        self.epoch
+    }
+
+    /// In rising order of holders.
+    pub fn iter(&self) -> impl Iterator<Item = (Holders, &Seed)> {
+        self.seeds.iter().map(|(holders, seed)| (*holders, seed))
+    }
+
+    /// One key for each seed, in the order of [`Self::iter`].
+    pub(crate) fn derive(&self, label: &PrfDomain) -> Vec<Key> {
+        let label = Digest::of("mask label", &(self.genesis, self.epoch, label));
+        self.iter()
+            .map(|(holders, seed)| seed.derive(&label, holders))
+            .collect()
+    }
+
+    /// Each of our seeds' polynomials at an operator's point.
+    pub(crate) fn weights(&self, at: OperatorId) -> impl Iterator<Item = Gf8> + Clone + use<> {
+        let weights: Vec<_> = self
+            .iter()
+            .map(|(holders, _)| holders.weight(self.committee, at))
+            .collect();
+        weights.into_iter()
+    }
+
+    /// This operator's shares of the pseudorandom bits under a label.
+    pub(crate) fn streams(&self, label: &PrfDomain) -> Streams {
+        Streams::new(&self.derive(label), self.weights(self.operator))
+    }
+
+    /// The values of `random` in all of a window's auctions.
+    pub fn random_bits(&self, window: Window) -> RandomBits {
+        RandomBits(self.streams(&PrfDomain::Random { window }))
+    }
+}
+
+/// Shares of bits that no t operators can know or bias.
+pub struct RandomBits(Streams);
+
+impl RandomBits {
+    /// The first `words` of the random string with this name.
+    pub fn draw(&self, name: &Digest, words: usize) -> Shares {
+        let mut shares = Shares::zero(words);
+        let planes = shares
+            .planes
+            .each_mut()
+            .map(|plane| bytemuck::cast_slice_mut(plane));
+        self.0.add_to(start_of(name), planes);
+        shares
+    }
+}

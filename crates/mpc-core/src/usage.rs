@@ -1,0 +1,77 @@
+//! How much of each template's pool a computation takes.
+
+use crate::{GROUP_BITS, Layer, Template};
+use std::collections::BTreeMap;
+
+/// Groups of gates, by template. A layer takes whole groups, so each rounds up.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Usage(BTreeMap<Template, u64>);
+
+impl Usage {
+    /// So many plain ANDs.
+    pub fn of_ands(ands: u64) -> Self {
+        Self(BTreeMap::from([(
+            Template::AND,
+            ands.div_ceil(GROUP_BITS as u64),
+        )]))
+    }
+
+    pub fn add_layer(&mut self, layer: &Layer) {
+        for gates in &layer.gates {
+            *self.0.entry(gates.template).or_default() += gates.groups() as u64;
+        }
+    }
+
+    /// Raises each template's count to the other's, where that is higher.
+    pub fn cover(&mut self, other: &Self) {
+        for (&template, &groups) in &other.0 {
+            let own = self.0.entry(template).or_default();
+            *own = groups.max(*own);
+        }
+    }
+
+    /// Times a fraction, rounded up.
+    pub fn scaled(&self, numerator: u64, denominator: u64) -> Self {
+        let scale = |groups: u64| {
+            groups
+                .saturating_mul(numerator)
+                .div_ceil(denominator.max(1))
+        };
+        Self(
+            self.0
+                .iter()
+                .map(|(&template, &groups)| (template, scale(groups)))
+                .collect(),
+        )
+    }
+
+    /// The same mix of templates, with about so many products in all.
+    pub fn with_products(&self, products: u64) -> Self {
+        self.scaled(products, self.products())
+    }
+
+    /// How many products must be prepared.
+    pub fn products(&self) -> u64 {
+        let mut products = 0u64;
+        for (template, &groups) in &self.0 {
+            products = products
+                .saturating_add(groups.saturating_mul((template.products() * GROUP_BITS) as u64));
+        }
+        products
+    }
+
+    /// How many bits the gates open.
+    pub fn opened_bits(&self) -> u64 {
+        let mut bits = 0u64;
+        for (template, &groups) in &self.0 {
+            bits =
+                bits.saturating_add(groups.saturating_mul((template.inputs() * GROUP_BITS) as u64));
+        }
+        bits
+    }
+
+    /// For each template, how many groups of gates.
+    pub fn groups(&self) -> impl Iterator<Item = (Template, u64)> {
+        self.0.iter().map(|(&template, &groups)| (template, groups))
+    }
+}

@@ -1,0 +1,37 @@
+//! Whole committees in the simulator. A test that cannot finish fails at the simulator's time
+//! limit.
+
+#![expect(clippy::unwrap_used, reason = "the tests' helpers are tests too")]
+
+mod cheaters;
+mod cluster;
+mod faults;
+mod folded;
+mod limits;
+mod masks;
+mod queues;
+mod stock;
+
+use bulkhead_mpc_net::wire::{Message, Part};
+
+const NOBODY: [u8; 0] = [];
+
+fn is_triple_proof(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Block {
+            part: Part::TripleProof { .. },
+            ..
+        }
+    )
+}
+
+fn is_products(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Block {
+            part: Part::Products { .. },
+            ..
+        }
+    )
+}

@@ -1,0 +1,369 @@
+//! Driving one window's [`Intake`]: its journal, its timer, its mail and its effects.
+//!
+//! The intake driver waits for nothing but its next event. Signatures are checked elsewhere, and
+//! while one group commit is being synced the next one fills, so the groups grow with the load. Far
+//! from the close, sheets also gather for an interval before they are checked (`checks`). Nothing
+//! else does: what the intake wants committed is committed at once.
+
+use super::{checks::Checks, window::WindowTask};
+use crate::{
+    Error,
+    gateway::{Account, Room},
+    view::FeedState,
+    wire::Note,
+    worker::Worker,
+};
+use bulkhead_host::{DiskError, FairQueue, Journal, Rng, Spool, Spooled};
+use bulkhead_intake::{
+    AgreedSet, Commit, Effect, Intake, IntakeContext, KeptSheet, Message, Start,
+};
+use bulkhead_primitives::{OperatorId, Party, Shard};
+use bulkhead_protocol::{
+    bidder::Reply,
+    feed::Report,
+    ledger::Entry,
+    sheet::{CheckedSheet, InspectedSheet, Refusal, SheetId},
+};
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+
+/// How much mail is read before its effects are carried out.
+const EVENTS_AT_ONCE: usize = 64;
+
+pub enum IntakeEvent {
+    Sheets(Arc<Account>, Vec<InspectedSheet>, Room),
+    MySheets(Arc<Account>, Option<SheetId>, Room),
+    Peer(OperatorId, Message, Room),
+    /// The journals that siblings kept of this window, before the shard moved here, and the grace
+    /// period.
+    Inherit(Vec<Vec<Bytes>>, Option<Duration>),
+    /// The administrator has closed the window.
+    Close,
+    /// The clock has reached the window's close.
+    Due,
+    /// The window's record is stored, so its journal can go.
+    Finish,
+}
+
+/// Each of these has an equal share of the intake driver's time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sender {
+    Own,
+    Peer(OperatorId),
+    Bidder(Party),
+}
+
+impl IntakeEvent {
+    fn sender(&self) -> Sender {
+        match self {
+            Self::Sheets(account, ..) | Self::MySheets(account, ..) => {
+                Sender::Bidder(account.party)
+            }
+            Self::Peer(operator, ..) => Sender::Peer(*operator),
+            _ => Sender::Own,
+        }
+    }
+}
+
+/// What the intake driver has passed on for clearing. It stays, since a window may have to be
+/// cleared again.
+#[derive(Default)]
+pub struct ClearingInput {
+    /// All that we hold, in order, whether or not they will count.
+    pub sheets: Vec<KeptSheet>,
+    pub agreed: Option<Arc<AgreedSet>>,
+}
+
+/// What a window's journal held when it was opened.
+pub struct Records {
+    records: Vec<Spooled>,
+    _spool: Spool,
+}
+
+pub async fn open_journal(worker: &Worker, shard: Shard) -> Result<(Journal, Records), DiskError> {
+    let spool = worker.spool();
+    let mut records = Vec::new();
+    let name = super::archive::intake_journal(shard);
+    let journal = worker
+        .host
+        .replay_journal(&name, |record| records.push(spool.keep(record)))
+        .await?;
+    Ok((
+        journal,
+        Records {
+            records,
+            _spool: spool,
+        },
+    ))
+}
+
+enum JournalState {
+    Idle(Journal),
+    Syncing(BoxFuture<'static, Result<(Journal, Commit), DiskError>>),
+}
+
+struct IntakeDriver {
+    live: WindowTask,
+    intake: Intake,
+    view: Arc<FeedState>,
+    random: Rng,
+    checks: Checks,
+    /// Everyone who may be owed a reply.
+    accounts: BTreeMap<Party, Arc<Account>>,
+    handed_over: usize,
+    closed: bool,
+    finished: bool,
+}
+
+pub async fn run(
+    live: WindowTask,
+    seat: IntakeContext,
+    start: Start,
+    (journal, records): (Journal, Records),
+    events: mpsc::UnboundedReceiver<IntakeEvent>,
+) -> Result<(), Error> {
+    let worker = live.server.worker.clone();
+    let mut driver = IntakeDriver::open(live, seat, start, records).await?;
+    let mut events = FairQueue::new(&worker.host, events, IntakeEvent::sender);
+    let mut journal_state = JournalState::Idle(journal);
+    let mut tick_period = driver.intake.pace().tick();
+    let mut tick = worker.host.sleep(tick_period);
+    loop {
+        let pace = driver.intake.pace();
+        driver.checks.set_interval(pace.interval());
+        if pace.tick() < tick_period {
+            tick_period = pace.tick();
+            tick = worker.host.sleep(tick_period);
+        }
+        journal_state = match journal_state {
+            JournalState::Idle(journal) if driver.finished => return Ok(journal.destroy().await?),
+            JournalState::Idle(journal) => driver.commit(journal),
+            syncing => syncing,
+        };
+        driver.carry_out();
+        let synced = async {
+            match &mut journal_state {
+                JournalState::Syncing(syncing) => syncing.await,
+                JournalState::Idle(_) => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = worker.view_after(&driver.view) => driver.look_at_ledger(),
+            synced = synced => {
+                let (journal, commit) = synced?;
+                journal_state = JournalState::Idle(journal);
+                driver.intake.committed(commit, &driver.view.ledger);
+            }
+            () = &mut tick => {
+                tick_period = pace.tick();
+                tick = worker.host.sleep(tick_period);
+                driver.look_at_ledger();
+                if driver.checks.has_backlog() {
+                    driver.intake.note_backlog();
+                }
+                driver.intake.tick(&driver.view.ledger);
+                driver.hand_over_sheets();
+            }
+            checked = driver.checks.next() => driver.accept(checked.good, checked.forged),
+            first = events.recv() => {
+                // A sheet may have been inspected against a later ledger than ours.
+                driver.look_at_ledger();
+                driver.read(first);
+                for _ in 0..EVENTS_AT_ONCE {
+                    let Some(letter) = events.more() else { break };
+                    driver.read(letter);
+                }
+            }
+        }
+    }
+}
+
+impl IntakeDriver {
+    async fn open(
+        live: WindowTask,
+        seat: IntakeContext,
+        start: Start,
+        records: Records,
+    ) -> Result<Self, DiskError> {
+        let (host, view) = (live.server.worker.host.clone(), live.server.worker.view());
+        let (journal, known) = (super::archive::intake_journal(seat.shard), view.clone());
+        let spool = live.server.worker.spool();
+        let open = move || {
+            let Records { records, _spool } = records;
+            let records = records.into_iter().map(|record| record.read().ok());
+            Intake::open_with(spool, seat, start, records, &known.ledger)
+        };
+        let intake = host.compute(open).await;
+        let mut intake = intake.map_err(|error| DiskError {
+            journal,
+            reason: error.to_string(),
+        })?;
+        intake.set_time(host.now(), host.wall_clock(), &view.ledger);
+        Ok(Self {
+            live,
+            intake,
+            view,
+            random: host.rng(),
+            checks: Checks::new(host),
+            accounts: BTreeMap::new(),
+            handed_over: 0,
+            closed: false,
+            finished: false,
+        })
+    }
+
+    fn look_at_ledger(&mut self) {
+        let before = std::mem::replace(&mut self.view, self.live.server.worker.view());
+        let host = &self.live.server.worker.host;
+        self.intake
+            .set_time(host.now(), host.wall_clock(), &self.view.ledger);
+        if before.ledger.height() != self.view.ledger.height() {
+            self.intake.ledger_changed(&self.view.ledger);
+        }
+    }
+
+    fn read(&mut self, events: IntakeEvent) {
+        let ledger = &self.view.ledger;
+        match events {
+            IntakeEvent::Sheets(account, sheets, room) => {
+                self.checks
+                    .queue(account.party, self.intake.offer(sheets, ledger), room);
+                self.accounts.entry(account.party).or_insert(account);
+            }
+            IntakeEvent::MySheets(account, after, _room) if !self.intake.is_recovering() => {
+                account.charge(8 * self.intake.sheets().len());
+                let own = self
+                    .intake
+                    .sheets()
+                    .iter()
+                    .filter(|sheet| sheet.party() == account.party);
+                let shard = self.live.server.shard(self.live.window);
+                match super::record::page_of(own, after) {
+                    Ok((sheets, is_last)) => account.tell(&Reply::MySheets {
+                        shard,
+                        after,
+                        sheets,
+                        is_last,
+                    }),
+                    Err(error) => {
+                        tracing::error!(%error, "cannot read a sheet that its party has asked for")
+                    }
+                }
+            }
+            IntakeEvent::MySheets(..) => {}
+            IntakeEvent::Peer(from, message, _room) => {
+                let held = self.intake.sheets().len();
+                self.intake.receive(from, message, ledger, &mut self.random);
+                if self.intake.sheets().len() > held {
+                    let known = self.checks.take_known(|id| self.intake.has(id));
+                    self.intake.offer(known, ledger);
+                }
+            }
+            IntakeEvent::Inherit(journals, grace) => self.intake.inherit(&journals, grace, ledger),
+            IntakeEvent::Close => self.intake.close(ledger),
+            IntakeEvent::Due => self.intake.close_by_clock(ledger),
+            IntakeEvent::Finish => self.finished = true,
+        }
+    }
+
+    fn accept(&mut self, good: Vec<CheckedSheet>, forged: BTreeMap<Party, Vec<SheetId>>) {
+        self.live.server.worker.counters.lock().sheets_taken += good.len() as u64;
+        self.intake.accept(good, &self.view.ledger);
+        for (party, sheets) in forged {
+            self.tell(
+                party,
+                &Reply::Refused {
+                    sheets,
+                    reason: Refusal::BadSignature,
+                },
+            );
+        }
+    }
+
+    /// Starts the next group commit that has anything to write.
+    fn commit(&mut self, mut journal: Journal) -> JournalState {
+        while let Some(commit) = self.intake.commit() {
+            if !commit.records().is_empty() {
+                commit
+                    .records()
+                    .iter()
+                    .for_each(|record| journal.append(record.clone()));
+                return JournalState::Syncing(
+                    async move { journal.sync().await.map(|()| (journal, commit)) }.boxed(),
+                );
+            }
+            self.intake.committed(commit, &self.view.ledger);
+        }
+        JournalState::Idle(journal)
+    }
+
+    fn carry_out(&mut self) {
+        self.checks.start();
+        let WindowTask {
+            server,
+            window,
+            mailbox,
+        } = self.live.clone();
+        if self.intake.is_closed() {
+            self.hand_over_sheets();
+            if !std::mem::replace(&mut self.closed, true) {
+                tracing::debug!(shard = %server.shard(window), sheets = self.handed_over, "closed");
+                mailbox.progress.update(|progress| progress.closed = true);
+            }
+        }
+        for effect in self.intake.effects() {
+            match effect {
+                Effect::ToPeer(peer, message) => server.tell(peer, &Note::Intake(window, message)),
+                Effect::ToBidder(party, reply) => self.tell(party, &reply),
+                Effect::ToLog(seal) => {
+                    tracing::debug!(shard = %server.shard(window), "our seal is held");
+                    server.worker.report(&Report::Submit(Entry::Seal(seal)));
+                }
+                Effect::ToLeader(seals) => server.worker.report(&Report::Seals(seals)),
+                Effect::MoveClose(wanted) => server
+                    .worker
+                    .report(&Report::Submit(Entry::MoveClose(wanted))),
+                Effect::Recovered => {
+                    if self.intake.took_grace() {
+                        server.worker.counters.lock().grace_used =
+                            Some(server.worker.host.wall_clock().unix_micros);
+                    }
+                    mailbox
+                        .progress
+                        .update(|progress| progress.recovered = true);
+                }
+                Effect::Agreed(agreed) => {
+                    tracing::debug!(shard = %agreed.shard, sheets = agreed.sheets.len(), "agreed");
+                    self.hand_over_sheets();
+                    self.live
+                        .mailbox
+                        .handover
+                        .update(|handover| handover.agreed = Some(Arc::new(agreed)));
+                }
+            }
+        }
+    }
+
+    fn hand_over_sheets(&mut self) {
+        let new = &self.intake.sheets()[self.handed_over..];
+        if !new.is_empty() {
+            self.handed_over += new.len();
+            self.live
+                .mailbox
+                .handover
+                .update(|handover| handover.sheets.extend_from_slice(new));
+        }
+    }
+
+    fn tell(&self, party: Party, reply: &Reply) {
+        if let Reply::Refused { sheets, .. } = reply {
+            self.live.server.worker.counters.lock().sheets_refused += sheets.len() as u64;
+        }
+        if let Some(account) = self.accounts.get(&party) {
+            account.tell(reply);
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! Answering questions about stored windows.
+//!
+//! One task reads the records, and keeps only the one that it read last, so memory does not grow
+//! with the number of rounds. Whoever makes it read pays for that out of their own allowance.
+//! Operators go before bidders, since a round may be waiting for one to catch up.
+
+use super::{
+    ShardServer,
+    archive::{Announcement, record_journal},
+    record::{self, EncodedRecord, Unreadable},
+    results::Audience,
+};
+use crate::{
+    Error,
+    gateway::{Account, Room, TokenBucket},
+    wire::Note,
+};
+use bulkhead_host::{DiskError, Spooled};
+use bulkhead_intake::KeptSheet;
+use bulkhead_primitives::{OperatorId, Window};
+use bulkhead_protocol::{
+    bidder::{Interest, Reply},
+    page::PieceName,
+    receipt::{Basis, Receipt},
+    record::{PIECE_BYTES, Piece},
+    sheet::{CheckedSheet, Refusal, SheetId},
+};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::{mpsc, oneshot};
+
+const QUERIES_MAX: usize = 4096;
+/// How long the record that was read last stays in memory unused.
+const CACHE_TIME: Duration = Duration::from_secs(20);
+
+/// A question about a stored window.
+pub enum Query {
+    Watch(Arc<Account>, Interest),
+    Page(Arc<Account>, PieceName),
+    Verdicts(
+        Arc<Account>,
+        Vec<SheetId>,
+        #[expect(dead_code, reason = "held until answered")] Room,
+    ),
+    MySheets(Arc<Account>, Option<SheetId>),
+    Piece(Arc<Account>, u32),
+    PeerPiece(OperatorId, u32),
+    Announcement(oneshot::Sender<Arc<Announcement>>),
+}
+
+/// Where questions are handed in.
+pub struct QueryQueue {
+    operators: mpsc::Sender<(Window, Query)>,
+    bidders: mpsc::Sender<(Window, Query)>,
+}
+
+pub struct Queues {
+    operators: mpsc::Receiver<(Window, Query)>,
+    bidders: mpsc::Receiver<(Window, Query)>,
+}
+
+pub fn queues() -> (QueryQueue, Queues) {
+    let (operators, bidders) = (mpsc::channel(QUERIES_MAX), mpsc::channel(QUERIES_MAX));
+    (
+        QueryQueue {
+            operators: operators.0,
+            bidders: bidders.0,
+        },
+        Queues {
+            operators: operators.1,
+            bidders: bidders.1,
+        },
+    )
+}
+
+impl QueryQueue {
+    pub fn queue_for(&self, query: &Query) -> &mpsc::Sender<(Window, Query)> {
+        match query {
+            Query::PeerPiece(..) | Query::Announcement(_) => &self.operators,
+            _ => &self.bidders,
+        }
+    }
+}
+
+impl Queues {
+    async fn next(&mut self) -> Option<(Window, Query)> {
+        tokio::select! {
+            biased;
+            query = self.operators.recv() => query,
+            query = self.bidders.recv() => query,
+        }
+    }
+}
+
+/// A record that has been read back.
+struct LoadedRecord {
+    record: EncodedRecord,
+    sheets: BTreeMap<SheetId, KeptSheet>,
+    announcement: Arc<Announcement>,
+}
+
+impl LoadedRecord {
+    /// `None`, and the window is missing again, if its journal turns out to be damaged.
+    async fn read(server: &Arc<ShardServer>, window: Window) -> Result<Option<Arc<Self>>, Error> {
+        let (host, shard, archive, server) = (
+            &server.worker.host,
+            server.shard(window),
+            &server.archive,
+            server.clone(),
+        );
+        let spool = server.worker.spool();
+        let mut record = EncodedRecord::new(shard, spool.clone());
+        host.replay_journal(&record_journal(shard), |piece| record.push(piece))
+            .await?;
+        let decode = move || {
+            let mut sheets = BTreeMap::new();
+            let mut bidders = Audience::default();
+            let rest = record.read(|sheet| {
+                bidders.add_bidder(&sheet, server.program.shards);
+                let sheet = CheckedSheet::from_own_disk(sheet, server.worker.roster.genesis());
+                sheets.insert(sheet.id(), KeptSheet::new(sheet, &spool));
+            })?;
+            let announcement = Arc::new(Announcement::of(rest, bidders, &server));
+            Ok(Arc::new(Self {
+                record,
+                sheets,
+                announcement,
+            }))
+        };
+        let volume = match host.compute(decode).await {
+            Ok(volume) => Some(volume),
+            Err(Unreadable::Malformed) => None,
+            Err(Unreadable::Disk(error)) => return Err(error.into()),
+        };
+        if volume.is_none() {
+            tracing::warn!(path = "record-damaged", %shard, "a stored record cannot be read");
+            archive.lose(window);
+        }
+        Ok(volume)
+    }
+
+    fn piece(&self, number: u32) -> Result<Option<Piece>, DiskError> {
+        let EncodedRecord { shard, pieces, .. } = &self.record;
+        let Some(piece) = pieces.get(number as usize) else {
+            return Ok(None);
+        };
+        Ok(Some(Piece {
+            shard: *shard,
+            number,
+            of: pieces.len() as u32,
+            bytes: piece.read()?,
+        }))
+    }
+
+    fn answer(&self, server: &ShardServer, query: Query) -> Result<(), DiskError> {
+        match query {
+            Query::Watch(account, also) => self.announcement.attested().tell(&account, &also),
+            Query::Page(account, name) => self.announcement.attested().send_piece(&account, name),
+            Query::Verdicts(account, ids, _) => {
+                let (counted, late): (Vec<_>, Vec<_>) =
+                    ids.into_iter().partition(|id| self.sheets.contains_key(id));
+                if !late.is_empty() {
+                    account.tell(&Reply::Refused {
+                        sheets: late,
+                        reason: Refusal::Late,
+                    });
+                }
+                let (worker, counted) = (
+                    &server.worker,
+                    counted.into_iter().map(|id| ((), id)).collect(),
+                );
+                let signer = (&worker.roster, worker.me, &worker.key);
+                for ((), receipt) in
+                    Receipt::issue(counted, self.record.shard, Basis::AgreedSet, signer)
+                {
+                    account.tell(&Reply::Receipt(Box::new(receipt)));
+                }
+            }
+            Query::MySheets(account, after) => {
+                account.charge(8 * self.sheets.len());
+                let own = self
+                    .sheets
+                    .values()
+                    .filter(|sheet| sheet.party() == account.party);
+                let (sheets, is_last) = record::page_of(own, after)?;
+                account.tell(&Reply::MySheets {
+                    shard: self.record.shard,
+                    after,
+                    sheets,
+                    is_last,
+                });
+            }
+            Query::Piece(account, number) => {
+                if let Some(piece) = self.piece(number)? {
+                    account.tell(&Reply::Record(piece));
+                }
+            }
+            Query::PeerPiece(peer, number) => {
+                if let Some(piece) = self.piece(number)? {
+                    server.tell(peer, &Note::Piece(piece));
+                }
+            }
+            Query::Announcement(answer) => drop(answer.send(self.announcement.clone())),
+        }
+        Ok(())
+    }
+}
+
+/// Answers questions about stored windows, one after another.
+pub async fn answer(server: Arc<ShardServer>, mut queries: Queues) -> Result<(), Error> {
+    let (host, committee) = (&server.worker.host, server.worker.roster.committee());
+    let peers: Vec<_> = committee
+        .operators()
+        .map(|_| TokenBucket::default())
+        .collect();
+    let mut cached: Option<Arc<LoadedRecord>> = None;
+    loop {
+        let Some((window, query)) = host.timeout(CACHE_TIME, queries.next()).await.flatten() else {
+            cached = None;
+            continue;
+        };
+        let payer = match &query {
+            Query::Watch(account, ..)
+            | Query::Verdicts(account, ..)
+            | Query::MySheets(account, _)
+            | Query::Page(account, _)
+            | Query::Piece(account, _) => Some(&account.allowance),
+            Query::PeerPiece(peer, _) => peers.get(peer.index()),
+            Query::Announcement(_) => None,
+        };
+        if payer.is_some_and(|payer| !payer.debt(host.now()).is_zero())
+            || !server.archive.is_stored(window)
+        {
+            continue;
+        }
+        let mut cost_bytes = if matches!(query, Query::PeerPiece(..)) {
+            PIECE_BYTES / 4
+        } else {
+            0
+        };
+        cached.take_if(|volume| volume.record.shard.window != window);
+        if cached.is_none() {
+            cached = LoadedRecord::read(&server, window).await?;
+            cost_bytes += cached
+                .iter()
+                .flat_map(|volume| &volume.record.pieces)
+                .map(Spooled::size_bytes)
+                .sum::<usize>();
+        }
+        payer.inspect(|payer| payer.charge(cost_bytes, host.now()));
+        if let Some(volume) = &cached {
+            volume.answer(&server, query)?;
+        }
+    }
+}

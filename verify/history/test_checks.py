@@ -1,0 +1,442 @@
+"""The checks can fail: every rule of history.py fires on a doctored copy of a real run, and every plant matters.
+
+BULKHEAD_BIN=target/debug python3 -m unittest discover verify/history
+"""
+import contextlib
+import io
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import unittest
+from dataclasses import replace
+from datetime import datetime, timezone
+from pathlib import Path
+from unittest import mock
+
+import budget
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "mutants"))
+import mutants as bugs
+import faults
+import history
+import plant
+from history import oracle
+
+ROOT = Path(__file__).resolve().parents[2]
+BIN = Path(os.environ.get("BULKHEAD_BIN", ROOT / "target/release"))
+SIZE = "--rounds 2 --auctions 12 --bids 10 --carriers 5 --shippers 4 --sheets 4"
+
+
+def generate(folder, options):
+    subprocess.run([sys.executable, ROOT / "verify/oracle/generate.py", folder, *f"{SIZE} {options}".split()], check=True)
+
+
+class Doctor:
+    """A copy of a run, open to changes."""
+
+    def __init__(self, folder, conditions):
+        self.folder, self.conditions = folder, conditions
+        self.events = history.read_lines(folder / "history.jsonl")
+
+    def all(self, kind, **wanted):
+        return [event for event in self.events if event["event"] == kind and wanted.items() <= event.items()]
+
+    def last(self, kind, **wanted):
+        return self.all(kind, **wanted)[-1]
+
+    def drop(self, events):
+        self.events = [event for event in self.events if event not in events]
+
+    def add(self, kind, **fields):
+        self.events.append({"at_us": self.events[-1]["at_us"], "event": kind, **fields})
+
+    def assume(self, **conditions):
+        self.conditions = replace(self.conditions, **conditions)
+
+    def edit(self, pattern, change):
+        for path in self.folder.glob(pattern):
+            path.write_text("".join(change(path.read_text().splitlines(keepends=True))))
+
+    def report(self, **figures):
+        self.edit("report.json", lambda lines: json.dumps(json.loads("".join(lines)) | figures))
+
+    @property
+    def sheet(self):
+        """The sheet that the doctoring is about."""
+        return self.last("sent")["sheet"]
+
+    def receipts(self):
+        return [event for event in self.all("receipt", valid=True) if self.sheet in event["sheets"]]
+
+    def deal(self):
+        return next(event for event in reversed(self.all("result")) if event.get("private"))
+
+    def take_out_of_the_record(self):
+        self.edit("record/*/sheets.jsonl", lambda lines: [line for line in lines if self.sheet not in line])
+
+    def make_late(self, operators=range(3), reason="Late"):
+        self.take_out_of_the_record()
+        self.drop(self.all("saved", sheet=self.sheet) + self.receipts())
+        for operator in operators:
+            self.add("refusal", operator=operator, sheets=[self.sheet], reason=reason)
+        self.add("refused", sheet=self.sheet, reason=reason)
+
+    def breaches(self):
+        (self.folder / "history.jsonl").write_text("".join(json.dumps(event) + "\n" for event in self.events))
+        return history.breaches(history.Run(self.folder, self.conditions))
+
+
+def update(events, **fields):
+    for event in events:
+        event.update(fields)
+
+
+def superseded_receipts(doctor):
+    receipts = doctor.receipts()
+    update(receipts, life=0, seen=[[receipt["operator"], 1] for receipt in receipts[:3]])
+
+
+def lost_unannounced(doctor):
+    doctor.take_out_of_the_record()
+    doctor.drop(doctor.all("saved", sheet=doctor.sheet))
+
+
+def never_told(doctor):
+    doctor.make_late()
+    doctor.drop(doctor.all("refused"))
+
+
+def late_by(early_s):
+    """A sheet that was due so long before a close by the clock is out."""
+
+    def doctoring(doctor):
+        doctor.make_late()
+        doctor.assume(window_s=10, workload=None)
+        close_us = doctor.last("closes", round=doctor.last("sent")["round"])["close_us"]
+        update(doctor.all("placed", sheet=doctor.sheet), due_us=close_us - int(early_s * history.SECOND_US))
+
+    return doctoring
+
+
+def late_in_the_last_second(share):
+    """So much of the last round was due half a second before a close by the clock, and is out."""
+
+    def doctoring(doctor):
+        round_ = doctor.last("sent")["round"]
+        sheets = [event["sheet"] for event in doctor.all("sent", round=round_)]
+        due_us = doctor.last("closes", round=round_)["close_us"] - history.SECOND_US // 2
+        doctor.assume(window_s=10, workload=None)
+        for sheet in sheets[: int(share * len(sheets))]:
+            doctor.edit("record/*/sheets.jsonl", lambda lines: [line for line in lines if sheet not in line])
+            update(doctor.all("placed", sheet=sheet), due_us=due_us)
+
+    return doctoring
+
+
+def close_moved(doctor):
+    round_ = doctor.last("sent")["round"]
+    doctor.add("moved", at_us=0, round=round_, shard=0, moved_to_us=doctor.last("closes", round=round_)["close_us"] + 5_000)
+
+
+def late_despite_a_move(doctor):
+    late_by(1)(doctor)
+    close_moved(doctor)
+    doctor.assume(many_faulty=True)
+
+
+def move(doctor, round_, by_us):
+    """Bidders were told in good time that a close by the clock had moved."""
+    doctor.assume(window_s=10, workload=None, many_faulty=True)
+    close_us = doctor.last("closes", round=round_)["close_us"]
+    doctor.add("moved", at_us=close_us - 1, round=round_, shard=0, moved_to_us=close_us + by_us)
+
+
+def moved_too_little(doctor):
+    move(doctor, 0, 4_999_999)
+    doctor.assume(must_move=frozenset([0]), outage_us=(0, doctor.last("closes", round=0)["close_us"]))
+
+
+def next_round_cut_short(doctor):
+    move(doctor, 0, 1)
+    doctor.last("excerpt", round=1).update(at_us=doctor.last("closes", round=0)["close_us"] + 5_000_000)
+
+
+def one_shard_not_moved(doctor):
+    move(doctor, 0, 1)
+    doctor.assume(must_move=frozenset([0]))
+    doctor.last("sent", round=0)["shard"] = 1
+
+
+def one_shard_moved_too_little(doctor):
+    one_shard_not_moved(doctor)
+    moved_too_little(doctor)
+    doctor.events.append(doctor.last("moved") | {"shard": 1, "moved_to_us": doctor.last("moved")["moved_to_us"] + 1})
+
+
+def refused_before_the_told_close(doctor):
+    doctor.make_late()
+    move(doctor, 1, 2**40)
+
+
+def revive(doctor, start_us, end_us, crashed=("operator-2/control",)):
+    doctor.assume(revived_us=[("operator-2/control", start_us, end_us)])
+    doctor.report(crashed=crashed)
+
+
+def receipt_of_the_replaced(doctor):
+    update(doctor.receipts(), operator=2)
+    revive(doctor, 0, 2**60)
+
+
+def stocks_continued(founders):
+    """Each operator's worker logs that round 1 goes on with the stock of its round in `founders`."""
+
+    def doctoring(doctor):
+        doctor.assume(must_inherit=frozenset([1]))
+        for operator, round_ in enumerate(founders):
+            folder = doctor.folder / f"disks/operator-{operator}"
+            folder.mkdir(parents=True)
+            (folder / "worker-0.log").write_text(f'path="stock-continued" shard=d0-r1-s0-0 founder=d0-r{round_}-s0')
+
+    return doctoring
+
+
+def one_bidder_left_waiting(doctor):
+    doctor.assume(silent=True, outage_us=(0, 1))
+    doctor.last("published")["at_us"] += history.PROMPT_US + 1
+
+
+def all_bidders_left_waiting(doctor):
+    doctor.assume(silent=True, outage_us=(0, 1))
+    logged = datetime.fromtimestamp(doctor.last("published", round=0)["at_us"] / 1e6 - 4, timezone.utc)
+    for operator in range(history.QUORUM):
+        folder = doctor.folder / f"disks/operator-{operator}"
+        folder.mkdir(parents=True)
+        (folder / "control.log").write_text(f"{logged:%Y-%m-%dT%H:%M:%S.%f}Z  INFO node: published window=d0-r0-s0")
+
+
+def sealed_twice(doctor):
+    again = doctor.last("sent") | {"sheet": "f" * 16}
+    doctor.events += [again, doctor.last("saved") | {"sheet": again["sheet"]}]
+
+
+def abort_naming_nobody(doctor):
+    for event in doctor.all("result", auction=3):
+        event.pop("public", None)
+        event.update(outcome="abort", guilty="nobody-0", private=None)
+
+
+def panic_logged(doctor):
+    (doctor.folder / "disks/operator-0").mkdir(parents=True)
+    (doctor.folder / "disks/operator-0/control.log").write_text("thread 'main' panicked at")
+
+
+def other_winner(lines):
+    return [line.replace('"winner":"carrier-', '"winner":"carrier-1') for line in lines]
+
+
+# The rule, a part of the sentence that it must give, and what is done to the run.
+DOCTORINGS = [
+    ("workload_is_played", "never sent", lambda d: d.last("sent")["bids"][0].update(slot=99)),
+    ("workload_is_played", "not in the workload", lambda d: d.last("sent")["bids"][0].update(version=99)),
+    ("workload_is_played", "would not send", lambda d: d.add("rejected", party="carrier-0", reason="no")),
+    ("workload_is_played", "before it was due", lambda d: (d.assume(window_s=1), d.last("sent").update(at_us=0))),
+    ("saved_means_five_receipts", "called saved", lambda d: d.drop(d.receipts()[4:])),
+    ("saved_means_five_receipts", "called saved", lambda d: update(d.receipts()[4:], valid=False)),
+    ("saved_means_five_receipts", "called saved", lambda d: update(d.receipts()[3:], operator=0)),
+    ("saved_means_five_receipts", "called saved", superseded_receipts),
+    ("saved_is_never_lost", "not in the agreed set", Doctor.take_out_of_the_record),
+    ("saved_is_never_lost", "not in the agreed set", lost_unannounced),
+    ("every_sheet_is_settled", "not told just that", lambda d: d.drop([d.last("saved")])),
+    ("every_sheet_is_settled", "not told just that", lambda d: d.add("refused", sheet=d.sheet, reason="Late")),
+    ("every_sheet_is_settled", "nobody sent it", lambda d: d.drop([d.last("sent")])),
+    ("every_sheet_is_settled", "never told", never_told),
+    ("every_sheet_is_settled", "fewer than three", lambda d: d.make_late(operators=[1, 2, 2])),
+    ("every_sheet_is_settled", "well formed", lambda d: d.make_late(reason="OverQuota")),
+    ("agreed_is_saved", "not in agreed/", lambda d: d.edit("agreed/offers.csv", lambda lines: lines[:-1])),
+    ("agreed_is_saved", "never saved", Doctor.make_late),
+    ("agreed_is_saved", "not what was listed", lambda d: d.last("listed")["parameters"].update(miles=0)),
+    ("one_result", "has the heads", lambda d: d.last("published").update(head="1" * 16)),
+    ("one_result", "second result", lambda d: d.deal().update(public={"winner": None})),
+    ("one_result", "the record has another", lambda d: d.edit("record/*/results.jsonl", other_winner)),
+    ("everyone_gets_the_result", "has no result", lambda d: d.drop([d.deal()])),
+    ("everyone_gets_the_result", "nobody has", lambda d: d.drop(d.all("result", auction=3))),
+    ("results_are_central", "wrong result", lambda d: update(d.all("result"), public={"winner": "carrier-0"})),
+    ("results_are_central", "results.jsonl is wrong", lambda d: d.edit("results.jsonl", other_winner)),
+    ("private_outputs_are_exact", "learnt", lambda d: d.deal()["private"].update(price=0)),
+    ("private_outputs_are_exact", "learnt None", lambda d: d.deal().update(private=None)),
+    ("private_outputs_are_exact", "not None", lambda d: d.last("result", private=None).update(private={"price": 1})),
+    ("nothing_before_the_close", "before its close", lambda d: d.last("excerpt").update(at_us=0)),
+    ("nothing_before_the_close", "when results were out", lambda d: d.last("sent").update(at_us=2**60)),
+    ("only_the_guilty_are_named", "names", lambda d: d.last("result", named=[]).update(named=["carrier-0"])),
+    ("only_the_guilty_are_named", "names []", lambda d: update(d.all("result"), named=[])),
+    ("only_the_guilty_are_named", "names", lambda d: d.last("result").update(guilty="shipper-99")),
+    ("only_the_guilty_are_named", "nobody-0", abort_naming_nobody),
+    ("results_are_central", "wrong result", abort_naming_nobody),
+    ("only_the_guilty_are_named", "the report names", lambda d: d.report(named_bidders=[])),
+    ("only_the_guilty_are_named", "on two sheets", sealed_twice),
+    ("only_the_guilty_are_named", "honest, and named", lambda d: d.report(named=["operator-3"])),
+    ("only_the_guilty_are_named", "is not named", lambda d: d.assume(must_name=frozenset([3]))),
+    ("published_in_order", "does not follow", lambda d: update(d.all("published", round=1), previous="0" * 16)),
+    ("published_in_order", "signed by", lambda d: d.last("published").update(signers=[0, 1, 2, 3, 3])),
+    ("published_in_order", "is over 11", lambda d: d.last("published").update(auctions=11)),
+    ("published_in_order", "out of turn", lambda d: d.events.append(d.last("result"))),
+    ("published_in_order", "under no head", lambda d: d.drop(d.all("published", party=d.deal()["party"]))),
+    ("published_in_order", "auctions in order", lambda d: d.edit("results.jsonl", reversed)),
+    ("never_guessed", "saved without", lambda d: d.assume(outage_us=(0, 2**60))),
+    ("never_guessed", "published without", lambda d: d.assume(outage_us=(0, 2**60))),
+    ("never_guessed", "published without", lambda d: d.assume(outage_us=(0, 2**60), partitioned=True)),
+    ("an_outage_moves_the_close", "no bidder was told", lambda d: d.assume(must_move=frozenset([0]))),
+    ("an_outage_moves_the_close", "least time after the outage", moved_too_little),
+    ("an_outage_moves_the_close", "before the close that bidders were told", lambda d: move(d, 1, 2**40)),
+    ("an_outage_moves_the_close", "least time after the round before", next_round_cut_short),
+    ("each_shard_has_its_close", "new close for shard 1", one_shard_not_moved),
+    ("each_shard_has_its_close", "shard 0 of round 0 closed less", one_shard_moved_too_little),
+    ("each_shard_has_its_close", "moved too far", lambda d: move(d, 1, 15_000_000)),
+    ("a_told_close_is_true", "before the close of shard 0", refused_before_the_told_close),
+    ("replaced_stays_replaced", "stopped at only 0 of its 1", lambda d: revive(d, 0, 1, crashed=[])),
+    ("replaced_stays_replaced", "gave a receipt", receipt_of_the_replaced),
+    ("replaced_stays_replaced", "gave no receipt after", lambda d: revive(d, 2**60, 2**61)),
+    ("nothing_crashes", "crashed", lambda d: revive(d, 0, 1, crashed=["operator-2/control"] * 2)),
+    ("the_stock_outlives_restarts", "no five operators", stocks_continued([0, 0, 0, 0, 7, 7, 7])),
+    ("no_quota_is_shared", "OverBidQuota", lambda d: d.add("refusal", operator=1, sheets=[d.sheet], reason="OverBidQuota")),
+    ("prompt_after_a_power_cut", "after the cluster", one_bidder_left_waiting),
+    ("prompt_after_a_power_cut", "had round 0", all_bidders_left_waiting),
+    ("nothing_crashes", "crashed", lambda d: d.report(crashed=["operator-1"])),
+    ("nothing_crashes", "a panic", panic_logged),
+    ("report_is_true", "bids_saved", lambda d: d.report(bids_saved=1)),
+    ("report_is_true", "receipt_ms", lambda d: d.report(receipt_ms={"max": 0})),
+    ("report_is_true", "close_to_result_ms", lambda d: d.report(close_to_result_ms={"max": 0})),
+    ("report_is_true", "close_moved_ms", close_moved),
+    ("timely", "five operators were sound", close_moved),
+    ("timely", "due 1.00 s before", late_despite_a_move),
+    ("timely", "is not agreed", Doctor.make_late),
+    ("timely", "due 1.00 s before", late_by(1)),
+    ("timely", "of its sheets are late", late_in_the_last_second(0.37)),
+]
+
+
+def state_not_carried(doctor):
+    """Two auctions are given one new key, so the second should have begun with what the first left."""
+    told = doctor.all("result", party=budget.BUYER, round=0)
+    richest = max(told, key=lambda event: event["private"]["left"])
+    doctor.last("listed", round=0, auction=richest["auction"])["parameters"]["order"] = -1
+    doctor.last("listed", round=1)["parameters"]["order"] = -1
+
+
+STATE_DOCTORINGS = [
+    ("state_follows_its_key", "key -1 has", state_not_carried),
+    ("state_follows_its_key", "has None left", lambda d: d.drop([d.last("result", party=budget.BUYER)])),
+    ("private_outputs_are_exact", "learnt", lambda d: d.last("result", party=budget.BUYER)["private"].update(left=-1)),
+]
+
+
+class History(unittest.TestCase):
+    program = "lane"
+    doctorings = DOCTORINGS
+
+    @staticmethod
+    def write_workload(folder):
+        generate(folder, "--equivocate 0.03")
+
+    @classmethod
+    def setUpClass(cls):
+        cls.scratch = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.write_workload(cls.scratch / "workload")
+        run = [BIN / "bulkhead", "run", ROOT / f"examples/{cls.program}.bh", cls.scratch / "workload"]
+        subprocess.run([*run, "--out", cls.scratch / "run"], check=True, capture_output=True)
+
+    def breaches_after(self, doctoring):
+        copy = Path(tempfile.mkdtemp(dir=self.scratch))
+        shutil.copytree(self.scratch / "run", copy, ignore=shutil.ignore_patterns("disks"), dirs_exist_ok=True)
+        doctor = Doctor(copy, history.Conditions(workload=self.scratch / "workload"))
+        doctoring(doctor)
+        return doctor.breaches()
+
+    def test_a_sound_run_breaks_no_rule(self):
+        self.assertEqual(self.breaches_after(lambda _: None), {})
+
+    def test_each_doctoring_breaks_its_rule(self):
+        for name, words, doctoring in self.doctorings:
+            with self.subTest(rule=name, words=words):
+                self.assertIn(words, "\n".join(self.breaches_after(doctoring).get(name, [])[:1000]))
+
+    def test_a_sheet_of_the_last_second_may_be_late(self):
+        broken = self.breaches_after(late_by(0.999)).keys()
+        self.assertFalse(broken & {"timely", "every_sheet_is_settled", "saved_is_never_lost"})
+
+    def test_five_operators_are_enough_to_go_on_with_a_stock(self):
+        self.assertEqual(self.breaches_after(stocks_continued([0, 0, 0, 0, 0])), {})
+
+    def test_each_rule_is_doctored_and_documented(self):
+        self.assertEqual({name for name, _, _ in DOCTORINGS + STATE_DOCTORINGS}, set(history.RULES))
+        promises = (ROOT / "verify/history/PROMISES.md").read_text()
+        self.assertEqual([name for name in history.RULES if f"`{name}`" not in promises], [])
+
+
+class HistoryWithState(History):
+    program = "budget"
+    doctorings = STATE_DOCTORINGS
+
+    @staticmethod
+    def write_workload(folder):
+        generate(folder, "--rule tender --rounds 4 --equivocate 0.03")
+        budget.convert(folder)
+
+    def test_state_kept_by_number_would_change_results(self):
+        copy = Path(tempfile.mkdtemp(dir=self.scratch))
+        shutil.copytree(self.scratch / "workload", copy, dirs_exist_ok=True)
+        by_number = [[round_, auction, auction] for round_, auction in history.read_auctions(copy)]
+        budget.write_table(copy / "auctions.csv", [["round", "auction", "order"], *by_number])
+        self.assertNotEqual(list(budget.results(copy)), list(budget.results(self.scratch / "workload")))
+
+
+class Schedules(unittest.TestCase):
+    def test_no_run_of_lane_can_end_before_its_last_fault(self):
+        """Even at 60 ms, a quiet machine has the results of `lane` about a second after the close."""
+        for schedule in faults.SCHEDULES:
+            if schedule.rule == "lane" and schedule.window_s:
+                last_close_s = (schedule.rounds - 1) * schedule.window_s
+                starts_s = [start_s for _, _, start_s, _ in schedule.parsed() if start_s is not None]
+                with self.subTest(schedule.name):
+                    self.assertLess(max(starts_s, default=0), last_close_s + 1)
+
+
+class Bugs(unittest.TestCase):
+    def within_no_time(self, is_caught):
+        """What `bugs.py --within 0` prints and returns, if each bug takes a moment."""
+
+        def try_bug(copy, _name):
+            copy.run(["sleep", "0.1"])
+            return is_caught, "a test"
+
+        with (
+            tempfile.TemporaryDirectory() as scratch,
+            mock.patch.object(bugs.Copy, "try_bug", try_bug),
+            mock.patch.object(bugs, "borrow_libraries", lambda tree: tree.mkdir()),
+            mock.patch.object(sys, "argv", ["bugs.py", "--within", "0", "--copies", "2", "--tree", scratch]),
+            contextlib.redirect_stdout(io.StringIO()) as printed,
+        ):
+            code = bugs.main()
+        return printed.getvalue().splitlines()[-1], code
+
+    def test_one_bug_is_tried_however_short_the_time(self):
+        self.assertEqual(self.within_no_time(is_caught=True), ("1 of 1 bugs caught", 0))
+        self.assertEqual(self.within_no_time(is_caught=False), ("0 of 1 bugs caught", 1))
+
+
+class Plants(unittest.TestCase):
+    def test_losing_a_plant_changes_its_result(self):
+        for rule, (name, _, _) in plant.PLANTS.items():
+            with self.subTest(rule=rule), tempfile.TemporaryDirectory() as scratch:
+                folder = Path(scratch)
+                generate(folder, f"--rule {rule}")
+                plants = plant.plant(folder, 15, [-3])
+                planted = list(oracle.results(folder))
+                rows = (folder / f"{name}.csv").read_text().splitlines(keepends=True)
+                (folder / f"{name}.csv").write_text("".join(rows[: -len(plants)]))
+                changed = [history.place(a) for a, b in zip(planted, oracle.results(folder)) if a != b]
+                self.assertEqual(changed, [tuple(row[:2]) for row in plants])
+                self.assertEqual(len(plants), 12)

@@ -1,0 +1,517 @@
+//! Receipts, seals, recovery and moves: is a saved sheet always in the agreed set, and always on an
+//! honest disk?
+//!
+//! There is one sheet, three honest operators and a cheater. The search tries every order of the
+//! [`Action`]s, with up to [`RESTARTS_MAX`] restarts, lost disks, moves of the shard and moves of
+//! its close in all. The close moves once at most. At most one honest operator at a time has lost
+//! its disk and not yet recovered. Each process sees the log as late as it likes, and one whose
+//! shard has moved may go on giving receipts. What a process does is decided by the real `Intake`,
+//! what the log takes by the real `Ledger`, and what counts as saved by the real `Tally`.
+//!
+//! The cheater does the worst that it can: it gives a receipt that nothing voids, reports an empty
+//! book, and seals one.
+//!
+//! Left out:
+//! - Holds. Every seal gets those that it needs, which only gives the search more to try.
+//! - Seals that have the sheet. Once one is in the log, the sheet counts.
+//! - Time. A window closes, and its close moves, whenever the search likes.
+//! - Crashes between a write and its sync, quotas, and the worker's judgement of its disk, which is
+//!   a [`Belief`] here.
+#![allow(clippy::unwrap_used)]
+
+mod bidder;
+mod log;
+mod memo;
+mod process;
+
+use bidder::Receipt;
+use bulkhead_primitives::{Committee, OperatorId, Shard, Window};
+use log::Log;
+use process::{Belief, Input, OutageStatus, Process, Step};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+const COMMITTEE: Committee = Committee::Four;
+const OPERATORS: usize = 4;
+const HONEST: usize = 3;
+const CHEATER: OperatorId = OperatorId(3);
+const SHARD: Shard = Shard {
+    window: Window {
+        deployment: 0,
+        round: 0,
+        stage: 0,
+    },
+    index: 0,
+};
+const RESTARTS_MAX: u32 = 2;
+
+const COUNTS: &str = "a saved sheet is in the agreed set";
+const IS_KEPT: &str = "a saved sheet is on an honest disk";
+
+/// A safeguard that the model takes out, in its own wiring around the real code.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Bug {
+    /// Receipts do not show the incarnations that their signer knew of.
+    NoCrashVectors,
+    /// A peer that has said nothing counts as having reported an empty book.
+    RecoveryFromTooFew,
+    ReceiptAfterTheSeal,
+    /// A shard that has moved takes its empty disk for the one that it had.
+    MoveKeepsItsDisk,
+    /// The log takes a seal from before the close moved.
+    VoidSealCounts,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+struct State {
+    log: Log,
+    operators: [Operator; HONEST],
+    /// All that have been signed, until the sheet is saved.
+    receipts: Vec<Receipt>,
+    is_saved: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+struct Operator {
+    process: Process,
+    /// The process from which the shard has moved. It does not know that, until it hands its
+    /// journal over.
+    left_behind: Option<Process>,
+    /// Since it lost its disk and until it recovers: what it makes of the one that it has.
+    loss: Option<Belief>,
+}
+
+/// Honest operators are named by their index.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Action {
+    SendSheet(usize),
+    SendSheetToOldProcess(usize),
+    CatchUpWithLog(usize),
+    /// It closes, and its seal goes into the log. Closing any earlier would only keep it from
+    /// giving receipts.
+    Seal(usize),
+    /// It closes, and its seal stays on its way, so that a move of the close can overtake it.
+    SealIsDelayed(usize),
+    CloseMoves,
+    OldProcessSeals(usize),
+    CheaterSeals,
+    Report {
+        from: usize,
+        to: usize,
+    },
+    CheaterReports {
+        to: usize,
+    },
+    RestartOnSameDisk(usize),
+    /// On a copy from before the window, which looks whole. That is safe only without a grace
+    /// period.
+    RestartOnOldDisk(usize),
+    /// To an empty disk. If the old process does nothing more, this is a disk that is simply lost.
+    Move(usize),
+    Inherit(usize),
+    /// Only with [`Bug::RecoveryFromTooFew`].
+    SkipReport {
+        from: usize,
+        to: usize,
+    },
+}
+
+struct Intakes {
+    bug: Option<Bug>,
+}
+
+fn id(index: usize) -> OperatorId {
+    OperatorId(index as u8)
+}
+
+impl State {
+    fn give(&mut self, to: usize, input: Input) -> Step {
+        let operator = &mut self.operators[to];
+        let step = operator.process.step(input);
+        operator.process = step.process.clone();
+        if operator.process.summary.recovery.is_none() {
+            operator.loss = None;
+        }
+        step
+    }
+
+    fn hear_empty_book(&mut self, from: usize, to: usize) {
+        let incarnation = self.operators[to].process.summary.view.incarnations[from];
+        let outage_status = OutageStatus {
+            incarnation,
+            has_sheet: false,
+            is_rebuilding: false,
+        };
+        self.give(to, Input::Hears(id(from), outage_status));
+    }
+
+    fn restart(&mut self, index: usize, belief: Belief, keeps_disk: bool) {
+        self.log.incarnations[index] += 1;
+        let operator = &mut self.operators[index];
+        let before = if keeps_disk {
+            Some(&operator.process)
+        } else {
+            None
+        };
+        operator.process = Process::start(id(index), self.log, belief, before);
+        if !keeps_disk {
+            operator.loss = Some(belief);
+            operator.left_behind = None;
+        }
+        if operator.process.summary.recovery.is_none() {
+            operator.loss = None;
+        }
+    }
+
+    fn has_faults_left(&self) -> bool {
+        self.log.incarnations.iter().sum::<u32>() + u32::from(self.log.has_close_moved)
+            < RESTARTS_MAX
+    }
+
+    fn may_close_move(&self) -> bool {
+        self.has_faults_left() && !self.log.has_close_moved && self.log.with_moved_close().is_some()
+    }
+}
+
+impl Intakes {
+    /// Offers the log each empty seal that the process has made.
+    fn log_seal(&self, state: &mut State, process: &Process) -> Option<()> {
+        let summary = &process.summary;
+        let mut counts = summary.empty_seals?;
+        if self.bug == Some(Bug::VoidSealCounts) {
+            counts[0] = state.log.moves();
+        }
+        state.log = counts.iter().find_map(|moves| {
+            state
+                .log
+                .with_empty_seal(summary.me, summary.incarnation, *moves)
+        })?;
+        Some(())
+    }
+
+    fn take_receipt(&self, state: &mut State, step: &Step) {
+        let summary = &step.process.summary;
+        let mut receipt = step.receipt;
+        if self.bug == Some(Bug::ReceiptAfterTheSeal)
+            && summary.empty_seals.is_some()
+            && summary.is_closed
+        {
+            receipt = Some(Receipt {
+                signer: summary.me,
+                incarnation: Some(summary.incarnation),
+                seen: summary.view.incarnations,
+            });
+        }
+        let Some(mut receipt) = receipt else { return };
+        if self.bug == Some(Bug::NoCrashVectors) {
+            receipt.seen = [0; OPERATORS];
+        }
+        if let Err(index) = state.receipts.binary_search(&receipt) {
+            state.receipts.insert(index, receipt);
+        }
+        if state.is_saved || bidder::may_be_saved(&state.receipts) {
+            state.is_saved = true;
+            state.receipts.clear();
+        }
+    }
+
+    fn actions_of(&self, state: &State, index: usize, actions: &mut Vec<Action>) {
+        let Operator {
+            process,
+            left_behind,
+            ..
+        } = &state.operators[index];
+        actions.push(Action::SendSheet(index));
+        if state.log.empty_seals[index].is_none() {
+            actions.push(Action::Seal(index));
+        }
+        if state.may_close_move() {
+            actions.push(Action::SealIsDelayed(index));
+        }
+        if process.summary.view != state.log {
+            actions.push(Action::CatchUpWithLog(index));
+        }
+        if left_behind.is_some() {
+            actions.extend([
+                Action::SendSheetToOldProcess(index),
+                Action::OldProcessSeals(index),
+                Action::Inherit(index),
+            ]);
+        }
+
+        let peers = (0..HONEST).filter(|peer| *peer != index);
+        if let Some(recovery) = process.summary.recovery {
+            actions.push(Action::CheaterReports { to: index });
+            actions.extend(peers.clone().map(|from| Action::Report { from, to: index }));
+            let silent = (index + 1) % HONEST;
+            if self.bug == Some(Bug::RecoveryFromTooFew) && recovery.heard[silent].is_none() {
+                actions.push(Action::SkipReport {
+                    from: silent,
+                    to: index,
+                });
+            }
+        }
+
+        // The honest operators are alike, so the first to restart may as well be the first of them,
+        // and so on.
+        let is_next_in_order = index == 0 || state.log.incarnations[index - 1] > 0;
+        if state.has_faults_left() && is_next_in_order {
+            actions.push(Action::RestartOnSameDisk(index));
+            if peers
+                .clone()
+                .all(|peer| state.operators[peer].loss.is_none())
+            {
+                actions.extend([Action::RestartOnOldDisk(index), Action::Move(index)]);
+            }
+        }
+    }
+}
+
+impl Model for Intakes {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let log = Log::default();
+        let operator = |index| Operator {
+            process: Process::start(id(index), log, Belief::FirstIncarnation, None),
+            left_behind: None,
+            loss: None,
+        };
+        vec![State {
+            log,
+            operators: std::array::from_fn(operator),
+            receipts: Vec::new(),
+            is_saved: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        // Its seal needs the ack of an honest operator that has closed.
+        if state.log.empty_seals.iter().any(Option::is_some) {
+            actions.push(Action::CheaterSeals);
+        }
+        if state.may_close_move() {
+            actions.push(Action::CloseMoves);
+        }
+        for index in 0..HONEST {
+            self.actions_of(state, index, actions);
+        }
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut state = before.clone();
+        match action {
+            Action::SendSheet(index) => {
+                let step = state.give(index, Input::Sheet);
+                self.take_receipt(&mut state, &step);
+            }
+            Action::SendSheetToOldProcess(index) => {
+                let old = state.operators[index].left_behind.as_mut()?;
+                let step = old.step(Input::Sheet);
+                *old = step.process.clone();
+                self.take_receipt(&mut state, &step);
+            }
+            Action::CatchUpWithLog(index) => {
+                state.give(index, Input::Sees(before.log));
+            }
+            Action::Seal(index) => {
+                let step = state.give(index, Input::Close);
+                self.log_seal(&mut state, &step.process)?;
+            }
+            Action::SealIsDelayed(index) => {
+                state.give(index, Input::Close);
+            }
+            Action::CloseMoves => state.log = state.log.with_moved_close()?,
+            Action::OldProcessSeals(index) => {
+                let old = state.operators[index].left_behind.as_mut()?;
+                let step = old.step(Input::Close);
+                *old = step.process.clone();
+                self.log_seal(&mut state, &step.process)?;
+            }
+            Action::CheaterSeals => {
+                state.log = state.log.with_empty_seal(CHEATER, 0, state.log.moves())?
+            }
+            Action::Report { from, to } => {
+                let question = Input::AskedForReport(id(to), before.log.incarnations[to]);
+                let outage_status = state.give(from, question).outage_status?;
+                // It would ignore a report from an incarnation that it has not seen begin.
+                if outage_status.incarnation
+                    != before.operators[to].process.summary.view.incarnations[from]
+                {
+                    return None;
+                }
+                state.give(to, Input::Hears(id(from), outage_status));
+            }
+            Action::CheaterReports { to } => state.hear_empty_book(CHEATER.index(), to),
+            Action::SkipReport { from, to } => state.hear_empty_book(from, to),
+            Action::RestartOnSameDisk(index) => {
+                state.restart(
+                    index,
+                    before.operators[index]
+                        .loss
+                        .unwrap_or(Belief::WholeWithGrace),
+                    true,
+                );
+            }
+            Action::RestartOnOldDisk(index) => {
+                state.restart(index, Belief::WholeWithoutGrace, false)
+            }
+            Action::Move(index) => {
+                let is_deceived = self.bug == Some(Bug::MoveKeepsItsDisk);
+                state.restart(
+                    index,
+                    if is_deceived {
+                        Belief::WholeWithGrace
+                    } else {
+                        Belief::Lacking
+                    },
+                    false,
+                );
+                // A worker offers only a disk that is whole.
+                if before.operators[index].loss.is_none() {
+                    state.operators[index].left_behind =
+                        Some(before.operators[index].process.clone());
+                }
+            }
+            Action::Inherit(index) => {
+                let old = state.operators[index].left_behind.take()?;
+                state.give(index, Input::Inherits(old));
+            }
+        }
+        if state == *before { None } else { Some(state) }
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        fn has_rebuilt_sheet(operator: &Operator) -> bool {
+            let summary = &operator.process.summary;
+            let lacked_it = operator
+                .left_behind
+                .as_ref()
+                .is_some_and(|old| !old.summary.has_sheet_on_disk);
+            lacked_it
+                && summary.recovery.is_none()
+                && summary.is_closed
+                && summary.has_sheet_in_book
+        }
+        fn has_inherited_sheet(operator: &Operator) -> bool {
+            let summary = &operator.process.summary;
+            summary
+                .recovery
+                .is_some_and(|recovery| recovery.has_inherited)
+                && summary.has_sheet_in_book
+        }
+        fn has_reopened_for_sheet(operator: &Operator) -> bool {
+            let summary = &operator.process.summary;
+            summary.empty_seals.is_some() && !summary.is_closed && summary.has_sheet_in_book
+        }
+        vec![
+            Property::always(COUNTS, |_, state: &State| {
+                !(state.is_saved && state.log.is_agreed())
+            }),
+            Property::always(IS_KEPT, |_, state: &State| {
+                let mut processes = state
+                    .operators
+                    .iter()
+                    .flat_map(|it| it.left_behind.iter().chain([&it.process]));
+                !state.is_saved || processes.any(|process| process.summary.has_sheet_on_disk)
+            }),
+            // These show that the search gets to where it could fail.
+            Property::sometimes(
+                "a window is agreed after all the restarts",
+                |_, state: &State| {
+                    let has_sealed_last = state.log.empty_seals[0] == Some(RESTARTS_MAX);
+                    has_sealed_last && state.log.is_agreed()
+                },
+            ),
+            Property::sometimes(
+                "one that had sealed takes a sheet that is saved",
+                |_, state: &State| {
+                    state.is_saved && state.operators.iter().any(has_reopened_for_sheet)
+                },
+            ),
+            Property::sometimes("an empty disk gets a saved sheet", |_, state: &State| {
+                state.is_saved && state.operators.iter().any(has_rebuilt_sheet)
+            }),
+            Property::sometimes("an heir is handed a saved sheet", |_, state: &State| {
+                state.is_saved && state.operators.iter().any(has_inherited_sheet)
+            }),
+        ]
+    }
+}
+
+#[test]
+fn a_saved_sheet_is_never_lost() {
+    let search = Intakes { bug: None }
+        .checker()
+        .threads(4)
+        .finish_when(HasDiscoveries::AnyFailures);
+    let checker = search.spawn_dfs().join();
+    println!(
+        "{} states, to a depth of {}",
+        checker.unique_state_count(),
+        checker.max_depth()
+    );
+    checker.assert_no_discovery(COUNTS);
+    checker.assert_no_discovery(IS_KEPT);
+    checker.assert_properties();
+}
+
+/// A shortest way to lose a saved sheet with this bug.
+fn way_to_lose_a_sheet(bug: Bug) -> Vec<Action> {
+    let search = Intakes { bug: Some(bug) }
+        .checker()
+        .finish_when(HasDiscoveries::AnyOf([COUNTS].into()));
+    let actions = search
+        .spawn_bfs()
+        .join()
+        .assert_any_discovery(COUNTS)
+        .into_actions();
+    println!("{bug:?}: {actions:?}");
+    actions
+}
+
+#[test]
+fn without_crash_vectors_a_receipt_from_a_lost_disk_counts() {
+    let actions = way_to_lose_a_sheet(Bug::NoCrashVectors);
+    assert!(
+        actions
+            .iter()
+            .any(|action| matches!(action, Action::RestartOnOldDisk(_) | Action::Move(_)))
+    );
+}
+
+#[test]
+fn recovery_from_too_few_peers_loses_a_sheet() {
+    let actions = way_to_lose_a_sheet(Bug::RecoveryFromTooFew);
+    assert!(
+        actions
+            .iter()
+            .any(|action| matches!(action, Action::SkipReport { .. }))
+    );
+}
+
+#[test]
+fn a_receipt_after_the_seal_is_for_a_sheet_that_does_not_count() {
+    let actions = way_to_lose_a_sheet(Bug::ReceiptAfterTheSeal);
+    assert!(
+        actions
+            .iter()
+            .any(|action| matches!(action, Action::Seal(_)))
+    );
+}
+
+#[test]
+fn a_move_that_is_taken_to_keep_its_disk_loses_a_sheet() {
+    let actions = way_to_lose_a_sheet(Bug::MoveKeepsItsDisk);
+    assert!(
+        actions
+            .iter()
+            .any(|action| matches!(action, Action::Move(_)))
+    );
+}
+
+#[test]
+fn a_seal_from_before_the_close_moved_lacks_a_sheet_that_was_saved_since() {
+    let actions = way_to_lose_a_sheet(Bug::VoidSealCounts);
+    assert!(actions.contains(&Action::CloseMoves));
+}

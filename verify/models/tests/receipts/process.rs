@@ -1,0 +1,395 @@
+//! One worker process, whose every step is taken by the real [`Intake`].
+//!
+//! An `Intake` can be neither copied nor hashed, and should not be for a test's sake. So a
+//! [`Process`] is a summary of one, with a history of inputs that leads to it. A step replays that
+//! history on a new `Intake`, gives it the input, and reads off the next summary and what was sent.
+//! Processes with equal summaries are taken to be equal, and each step that is reached by a second
+//! history is run on that too, to check it.
+
+use crate::{CHEATER, COMMITTEE, OPERATORS, SHARD, bidder::Receipt, log::Log, memo::Memo};
+use bulkhead_intake::{Effect, Intake, IntakeContext, Message, Report, Start};
+use bulkhead_primitives::OperatorId;
+use bulkhead_protocol::{
+    bidder::Reply,
+    fixtures,
+    incarnation::Incarnation,
+    ledger::Ledger,
+    seal::{BookPrefix, Seal},
+    sheet::{InspectedSheet, Sheet},
+};
+use bytes::Bytes;
+use std::{
+    fmt,
+    hash::{Hash, Hasher},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+static SHEET: LazyLock<Sheet> = LazyLock::new(|| {
+    fixtures::sheet(
+        &Log::default().ledger(),
+        fixtures::header(SHARD, fixtures::party(0), 1),
+    )
+});
+
+/// What a worker makes of its disk when it starts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Belief {
+    FirstIncarnation,
+    /// It takes the disk for whole, and the grace period is over at once.
+    WholeWithGrace,
+    WholeWithoutGrace,
+    Lacking,
+}
+
+/// A peer's answer to a process that is recovering.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct OutageStatus {
+    pub incarnation: Incarnation,
+    pub has_sheet: bool,
+    pub is_rebuilding: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub enum Input {
+    /// The bidder sends its sheet.
+    Sheet,
+    /// Enough peers say that they have sealed. Unlike the administrator's word, a move of the close
+    /// overrides that.
+    Close,
+    Sees(Log),
+    AskedForReport(OperatorId, Incarnation),
+    /// A report, and then the book and the sheet, if the process asks for them.
+    Hears(OperatorId, OutageStatus),
+    /// The journal of this process, which served the shard before.
+    Inherits(Process),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Summary {
+    pub me: OperatorId,
+    pub view: Log,
+    pub incarnation: Incarnation,
+    pub recovery: Option<Recovery>,
+    pub has_sheet_in_book: bool,
+    pub has_sheet_on_disk: bool,
+    pub is_closed: bool,
+    /// The counts of moves under which it has first and last sealed a book without the sheet.
+    pub empty_seals: Option<[u64; 2]>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Recovery {
+    pub belief: Belief,
+    pub has_inherited: bool,
+    pub heard: [Option<OutageStatus>; OPERATORS],
+}
+
+#[derive(Clone)]
+pub struct Process {
+    pub summary: Summary,
+    history: Arc<History>,
+}
+
+#[derive(Clone)]
+struct History {
+    belief: Belief,
+    first_view: Log,
+    first_journal: Vec<Bytes>,
+    inputs: Vec<Input>,
+    journal: Vec<Bytes>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Step {
+    pub process: Process,
+    pub receipt: Option<Receipt>,
+    pub outage_status: Option<OutageStatus>,
+}
+
+impl Process {
+    /// Starts on the disk of `before`, or on an empty one, once the log has ordered its
+    /// incarnation.
+    pub fn start(me: OperatorId, view: Log, belief: Belief, before: Option<&Self>) -> Self {
+        type Key = (OperatorId, Log, Belief, Option<Summary>);
+        static STARTS: LazyLock<Memo<Key, Process>> = LazyLock::new(Memo::default);
+        STARTS.get(
+            (me, view, belief, before.map(|before| before.summary)),
+            || {
+                let journal = before.map_or(Vec::new(), |before| before.history.journal.clone());
+                let history = History {
+                    belief,
+                    first_view: view,
+                    first_journal: journal.clone(),
+                    inputs: Vec::new(),
+                    journal,
+                };
+                Driver::open(me, &history).finish(history).process
+            },
+        )
+    }
+
+    pub fn step(&self, input: Input) -> Step {
+        /// A step, the history that it was first run on, and whether it has been run on a second.
+        type Known = Arc<(Step, Arc<History>, AtomicBool)>;
+        static STEPS: LazyLock<Memo<(Summary, Input), Known>> = LazyLock::new(Memo::default);
+        let known = STEPS.get((self.summary, input.clone()), || {
+            Arc::new((
+                self.run(&input),
+                self.history.clone(),
+                AtomicBool::new(false),
+            ))
+        });
+        let (step, first_history, is_checked) = &*known;
+        if !Arc::ptr_eq(first_history, &self.history) && !is_checked.swap(true, Relaxed) {
+            assert_eq!(
+                &self.run(&input),
+                step,
+                "the summary {self:?} leaves out something that {input:?} shows"
+            );
+        }
+        step.clone()
+    }
+
+    fn run(&self, input: &Input) -> Step {
+        let mut driver = Driver::open(self.summary.me, &self.history);
+        for earlier in &self.history.inputs {
+            driver.give(earlier);
+        }
+        driver.receipt = None;
+        driver.outage_status = None;
+        driver.give(input);
+        let mut history = History::clone(&self.history);
+        history.inputs.push(input.clone());
+        driver.finish(history)
+    }
+}
+
+/// Does for an `Intake` what a worker does.
+struct Driver {
+    me: OperatorId,
+    incarnation: Incarnation,
+    intake: Intake,
+    view: Log,
+    ledger: Arc<Ledger>,
+    journal: Vec<Bytes>,
+    recovery: Recovery,
+    empty_seals: Option<[u64; 2]>,
+    receipt: Option<Receipt>,
+    outage_status: Option<OutageStatus>,
+}
+
+impl Driver {
+    fn open(me: OperatorId, history: &History) -> Self {
+        let view = history.first_view;
+        let incarnation = view.incarnations[me.index()];
+        let ledger = view.ledger();
+        let start = match history.belief {
+            Belief::FirstIncarnation => Start::Fresh,
+            Belief::WholeWithGrace => Start::Restarted {
+                grace: Some(Duration::ZERO),
+            },
+            Belief::WholeWithoutGrace => Start::Restarted { grace: None },
+            Belief::Lacking => Start::Rebuilding,
+        };
+        let seat = IntakeContext {
+            shard: SHARD,
+            me,
+            key: fixtures::operator_key(me),
+            incarnation,
+        };
+        let mut driver = Self {
+            me,
+            incarnation,
+            intake: Intake::open(seat, start, &history.first_journal, &ledger).unwrap(),
+            view,
+            ledger,
+            journal: history.first_journal.clone(),
+            recovery: Recovery {
+                belief: history.belief,
+                has_inherited: false,
+                heard: [None; OPERATORS],
+            },
+            empty_seals: None,
+            receipt: None,
+            outage_status: None,
+        };
+        driver.settle();
+        driver
+    }
+
+    fn give(&mut self, input: &Input) {
+        match input {
+            Input::Sheet => {
+                let unchecked = self.intake.offer(
+                    vec![SHEET.clone().inspect(&self.ledger).unwrap()],
+                    &self.ledger,
+                );
+                let checked = InspectedSheet::verify_all(unchecked, &mut rand::rng());
+                self.intake
+                    .accept(checked.into_iter().flatten(), &self.ledger);
+            }
+            Input::Close => {
+                for peer in COMMITTEE.peers(self.me) {
+                    let incarnation = self.view.incarnations[peer.index()];
+                    let seal = Seal {
+                        shard: SHARD,
+                        incarnation,
+                        moves: self.view.moves(),
+                        book: BookPrefix::of(&[]),
+                    };
+                    self.receive(
+                        peer,
+                        Message::Sealed(fixtures::sign(&self.ledger, peer, seal)),
+                    );
+                }
+            }
+            Input::Sees(view) => {
+                self.view = *view;
+                self.ledger = view.ledger();
+                self.intake.ledger_changed(&self.ledger);
+            }
+            Input::AskedForReport(peer, incarnation) => self.receive(
+                *peer,
+                Message::WantReport {
+                    incarnation: *incarnation,
+                    tick: 0,
+                },
+            ),
+            Input::Hears(peer, outage_status) => {
+                self.recovery.heard[peer.index()] = Some(*outage_status);
+                let report = Report {
+                    your_incarnation: self.incarnation,
+                    // Every report passes for a fresh one, which is the worst case.
+                    asked_tick: u64::MAX,
+                    my_incarnation: outage_status.incarnation,
+                    my_sheets: outage_status.has_sheet.into(),
+                    rebuilding: outage_status.is_rebuilding,
+                    // It matters only where a quorum is fewer than all peers.
+                    recovering: false,
+                    // Nobody warns it that its disk is old, which is the worst case.
+                    your_sheets: 0,
+                };
+                self.receive(*peer, Message::Report(report));
+            }
+            Input::Inherits(before) => {
+                self.recovery.has_inherited = true;
+                self.intake.inherit(
+                    std::slice::from_ref(&before.history.journal),
+                    Some(Duration::ZERO),
+                    &self.ledger,
+                );
+            }
+        }
+        self.settle();
+    }
+
+    fn receive(&mut self, from: OperatorId, message: Message) {
+        self.intake
+            .receive(from, message, &self.ledger, &mut rand::rng());
+    }
+
+    /// Syncs the journal and carries out the effects, until there are no more.
+    fn settle(&mut self) {
+        loop {
+            while let Some(commit) = self.intake.commit() {
+                self.journal.extend_from_slice(commit.records());
+                self.intake.committed(commit, &self.ledger);
+            }
+            let effects = self.intake.effects();
+            if effects.is_empty() {
+                return;
+            }
+            for effect in effects {
+                self.carry_out(effect);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::ToBidder(_, Reply::Receipt(receipt)) => {
+                self.receipt = Some(Receipt::of(&receipt.promise))
+            }
+            Effect::ToPeer(_, Message::Sealed(seal)) if seal.statement.book.sheets == 0 => {
+                let moves = seal.statement.moves;
+                let first = self.empty_seals.map_or(moves, |[first, _]| first);
+                self.empty_seals = Some([first, moves]);
+            }
+            Effect::ToPeer(_, Message::Report(report)) => {
+                let has_sheet = report.my_sheets > 0;
+                self.outage_status = Some(OutageStatus {
+                    incarnation: report.my_incarnation,
+                    has_sheet,
+                    is_rebuilding: report.rebuilding,
+                });
+            }
+            // It asks only a peer that has reported the sheet.
+            Effect::ToPeer(peer, Message::WantPage { book, .. }) => {
+                let ids = vec![SHEET.id(self.ledger.roster().genesis())];
+                self.receive(
+                    peer,
+                    Message::Page {
+                        book,
+                        start: 0,
+                        ids,
+                        sheets: 1,
+                    },
+                );
+            }
+            Effect::ToPeer(peer, Message::WantSheets(_)) => {
+                self.receive(peer, Message::Sheets(vec![SHEET.clone()]))
+            }
+            _ => {}
+        }
+    }
+
+    fn finish(mut self, mut history: History) -> Step {
+        history.journal = self.journal.clone();
+        let outage_status = self.outage_status.take();
+        // A report is the one way to see the book from outside. This `Intake` is thrown away
+        // afterwards.
+        self.give(&Input::AskedForReport(CHEATER, 0));
+        let summary = Summary {
+            me: self.me,
+            view: self.view,
+            incarnation: self.incarnation,
+            recovery: self.intake.is_recovering().then_some(self.recovery),
+            has_sheet_in_book: self.outage_status.unwrap().has_sheet,
+            has_sheet_on_disk: !self.intake.sheets().is_empty(),
+            is_closed: self.intake.is_closed(),
+            empty_seals: self.empty_seals,
+        };
+        Step {
+            process: Process {
+                summary,
+                history: Arc::new(history),
+            },
+            receipt: self.receipt,
+            outage_status,
+        }
+    }
+}
+
+impl PartialEq for Process {
+    fn eq(&self, other: &Self) -> bool {
+        self.summary == other.summary
+    }
+}
+
+impl Eq for Process {}
+
+impl Hash for Process {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.summary.hash(hasher);
+    }
+}
+
+impl fmt::Debug for Process {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.summary.fmt(f)
+    }
+}

@@ -1,0 +1,170 @@
+#!/usr/bin/env python3
+"""Plants the bugs of the patches beside it one at a time in a copy of the tree, and names the tests that catch each.
+
+A patch starts with a `Bug:` line and a `Check:` line, which is the cheapest command that should fail. A bug counts
+as caught only if that command passes without it, and with it builds and then fails a test.
+
+Every run first checks that all the patches still apply. With --within, it then plants as many as it has time for, but
+at least one, however long that takes. It starts at a place that depends on the commit, so that a slow machine does not skip
+the same bugs every time.
+"""
+import argparse
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+PATCHES = {path.stem: path for path in sorted((ROOT / "verify/mutants").glob("*.patch"))}
+# With fuzz, a patch whose context has changed "applies" at its old line number, wherever that now is.
+PATCH = ["patch", "--force", "--fuzz=0", "--no-backup-if-mismatch", "-p1", "-i"]
+CORES_FOR_A_COPY = 8
+
+
+def copy_tree(tree):
+    """Writes only the files that differ, so that Cargo builds no more than it must."""
+    files = subprocess.check_output(["git", "ls-files", "-co", "--exclude-standard", "-z"], cwd=ROOT, text=True)
+    for name in filter(lambda name: (ROOT / name).is_file(), files.split("\0")):
+        content, copy = (ROOT / name).read_bytes(), tree / name
+        if not copy.exists() or copy.read_bytes() != content:
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            copy.write_bytes(content)
+    for copy in [*tree.glob("crates/**/*.rs"), *tree.glob("verify/**/*.rs")]:
+        if not (ROOT / copy.relative_to(tree)).exists():
+            copy.unlink()
+
+
+def borrow_libraries(tree):
+    """A new copy starts with the libraries that the project has built. Its own crates it must build itself."""
+    built, copy = ROOT / "target/debug", tree / "target/debug"
+    if built.exists() and not copy.exists():
+        shutil.copytree(built, copy, ignore=shutil.ignore_patterns("incremental", "*bulkhead*", "*.o"))
+
+
+def check_of(name):
+    return re.search(r"^Check: (.*)", PATCHES[name].read_text(), re.MULTILINE)[1]
+
+
+def applies(name):
+    return subprocess.run([*PATCH, PATCHES[name], "--dry-run"], cwd=ROOT, capture_output=True).returncode == 0
+
+
+class Copy:
+    """One copy of the tree, with its own build."""
+
+    def __init__(self, tree, deadline, owes_a_verdict):
+        self.tree = tree
+        self.deadline = deadline
+        # The deadline does not hold until it has one. A slow machine would otherwise pass on no bug at all.
+        self.owes_a_verdict = owes_a_verdict
+        self.passes_unharmed = {}
+
+    def run(self, command):
+        """Raises TimeoutExpired at the deadline, once the command and all that it started have ended."""
+        timeout = None
+        if self.deadline is not None and not self.owes_a_verdict:
+            timeout = max(0, self.deadline - time.monotonic())
+        # A build folder that is shared would put a planted bug into somebody else's binaries.
+        environment = {**os.environ, "CARGO_TARGET_DIR": str(self.tree / "target")}
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        with subprocess.Popen(command, cwd=self.tree, env=environment, start_new_session=True, **pipes) as process:
+            try:
+                output, errors = process.communicate(timeout=timeout)
+            except subprocess.TimeoutExpired:
+                os.killpg(process.pid, signal.SIGKILL)
+                raise
+        return subprocess.CompletedProcess(command, process.returncode, output, errors)
+
+    def try_bug(self, name):
+        """Returns whether the bug was caught, and by which tests or why not."""
+        check = check_of(name)
+        copy_tree(self.tree)
+        if check not in self.passes_unharmed:
+            self.passes_unharmed[check] = self.run(check.split()).returncode == 0
+        if not self.passes_unharmed[check]:
+            return False, f"`{check}` fails without it"
+        if self.run([*PATCH, PATCHES[name]]).returncode:
+            return False, "the patch no longer applies"
+        outcome = self.run(check.split())
+        failed = re.findall(r"^test (\S+) \.\.\. FAILED", outcome.stdout, re.MULTILINE)
+        if failed:
+            return True, ", ".join(sorted(failed))
+        if outcome.returncode == 0:
+            return False, f"`{check}` passes"
+        return False, f"no test ran:\n{outcome.stderr[-1000:]}"
+
+    def work(self, group, groups, verdicts):
+        """Tries its own group of bugs, and then takes others until there are no more, or no more time."""
+        borrow_libraries(self.tree)
+        while True:
+            for name in group:
+                try:
+                    caught, how = self.try_bug(name)
+                except subprocess.TimeoutExpired:
+                    return
+                verdicts[name] = caught
+                self.owes_a_verdict = False
+                print(f"{'caught' if caught else 'MISSED'} {name}: {how}", flush=True)
+            try:
+                group = groups.popleft()
+            except IndexError:
+                return
+
+
+def grouped_by_check(names):
+    """Bugs with one check go to one copy, which then runs it unharmed only once."""
+    groups = {}
+    for name in names:
+        groups.setdefault(check_of(name), []).append(name)
+    return deque(groups.values())
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--only", nargs="+", choices=PATCHES, default=PATCHES, metavar="NAME", help=", ".join(PATCHES))
+    parser.add_argument("--tree", type=Path, default=ROOT / "target/bugs", help="where the copies are kept and built")
+    parser.add_argument("--copies", type=int, default=max(1, os.cpu_count() // CORES_FOR_A_COPY), help="bugs at once")
+    parser.add_argument("--within", type=int, metavar="SECONDS", help="stop then, and name the bugs that were not tried")
+    parser.add_argument("--apply-only", action="store_true", help="only check that every patch still applies")
+    arguments = parser.parse_args()
+
+    stale = [name for name in arguments.only if not applies(name)]
+    for name in stale:
+        print(f"STALE {name}: the patch no longer applies")
+    print(f"{len(arguments.only) - len(stale)} of {len(arguments.only)} patches apply", flush=True)
+    if stale or arguments.apply_only:
+        return 1 if stale else 0
+
+    groups = grouped_by_check(arguments.only)
+    deadline = None
+    if arguments.within is not None:
+        deadline = time.monotonic() + arguments.within
+        groups.rotate(int(subprocess.check_output(["git", "rev-parse", "--short", "HEAD"], cwd=ROOT), 16))
+    folder = arguments.tree.resolve()
+    numbers = range(min(arguments.copies, len(groups)))
+    copies = [Copy(folder / str(number), deadline, owes_a_verdict=number == 0) for number in numbers]
+    first_groups = [groups.popleft() for _ in copies]
+    verdicts = {}
+    with ThreadPoolExecutor(len(copies)) as pool:
+        try:
+            for work in [pool.submit(copy.work, group, groups, verdicts) for copy, group in zip(copies, first_groups)]:
+                work.result()
+        finally:
+            # After an error or an interrupt, the other copies start nothing new.
+            groups.clear()
+
+    untried = [name for name in arguments.only if name not in verdicts]
+    if untried:
+        print(f"no time for {len(untried)}: {', '.join(untried)}")
+    print(f"{sum(verdicts.values())} of {len(verdicts)} bugs caught")
+    return 0 if verdicts and all(verdicts.values()) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
