@@ -3,7 +3,22 @@
 One file for each decision: the problem, what was tried, the figures, and the wrong guesses. A figure is from the day that it was
 written. Those for the code as it stands are in [docs/performance.md](../docs/performance.md).
 
-If you read only five, read 01, 40, 71, 100 and 125.
+Entries up to 203 use some words that the code has since dropped. The [glossary](../docs/glossary.md) ends with a table of them.
+
+## Read these ten first
+
+1. [01](01-books-instead-of-chains.md): how a saved bid survives one lost disk after another.
+2. [16](16-three-cuts.md): how the compiler chooses what is secret-shared, with no solver.
+3. [33](33-triples-or-not.md): why we multiply with Beaver triples.
+4. [125](125-wide-gates.md): gates with many inputs, which halved the wait between distant operators.
+5. [132](132-five-hops-to-agree.md): five message delays from the close to the agreed bids.
+6. [195](195-links-that-bear-loss.md): from 45 s to under 2 s on links that lose packets.
+7. [100](100-consensus-epochs.md): a fork of the log, and why each restart now starts a new instance of consensus.
+8. [160](160-a-hash-of-the-circuits.md): how a retuned constant could leak the bids.
+9. [71](71-what-the-simulator-found.md): what the simulator found, and what it missed.
+10. [203](203-reports-that-went-stale.md): a lost bid that only a written argument found.
+
+## All entries
 
 | | the protocol |
 | --- | --- |
@@ -138,44 +153,49 @@ If you read only five, read 01, 40, 71, 100 and 125.
 
 | | mends after the second attack |
 | --- | --- |
-| [182](182-published-is-not-stored.md) | Published is not stored, and two more ways to lose a result or misplace a bid |
-| [177](177-a-close-that-is-true.md) | A close that is true |
-| [173](173-circuits-that-stopped-every-worker.md) | Circuits that stopped every worker |
-| [174](174-the-price-of-a-loop.md) | The price of a loop |
-| [175](175-an-estimate-that-we-can-afford.md) | An estimate that we can afford |
-| [170](170-each-release-as-data.md) | Each release as data |
-| [171](171-a-file-shows-what-it-is.md) | A file shows what it is |
-| [172](172-checks-that-did-not-check.md) | Checks that did not check |
-| [155](155-generations-of-folders.md) | Generations of folders |
-| [156](156-workers-lost-in-turn.md) | Workers lost in turn |
-| [178](178-two-clocks.md) | Two clocks |
-| [179](179-timers-in-one-place.md) | Timers in one place, and a bidder that is far away |
-| [160](160-a-hash-of-the-circuits.md) | A hash of the circuits |
-| [161](161-a-window-that-is-computed-twice.md) | A window that is computed twice |
-| [162](162-a-windows-failure-is-its-own.md) | A window's failure is its own |
 | [150](150-time-is-shared-by-the-clock.md) | Time is shared by the clock |
 | [151](151-a-price-for-each-entry.md) | A price for each entry |
 | [152](152-a-stalled-log-gives-no-time.md) | A stalled log gives late bids no more time |
 | [153](153-the-simulator-charges-for-work.md) | The simulator charges for work |
+| [155](155-generations-of-folders.md) | Generations of folders |
+| [156](156-workers-lost-in-turn.md) | Workers lost in turn |
+| [160](160-a-hash-of-the-circuits.md) | A hash of the circuits |
+| [161](161-a-window-that-is-computed-twice.md) | A window that is computed twice |
+| [162](162-a-windows-failure-is-its-own.md) | A window's failure is its own |
 | [165](165-a-quota-of-ones-own.md) | A quota of one's own |
 | [166](166-memory-is-a-ceiling.md) | Memory is a ceiling |
-| [183](183-one-price-for-a-product.md) | One price for a product |
-| [184](184-a-stock-that-outlives-the-window.md) | A stock that outlives the window |
-| [185](185-how-much-to-keep-in-stock.md) | How much to keep in stock |
-| [188](188-rest-when-idle.md) | Rest when idle |
-| [189](189-bidders-sockets-are-not-polled.md) | Bidders' sockets are not polled |
-| [186](186-a-network-that-is-measured.md) | A network that is measured |
-| [187](187-loss-on-one-machine.md) | Loss on one machine |
+| [170](170-each-release-as-data.md) | Each release as data |
+| [171](171-a-file-shows-what-it-is.md) | A file shows what it is |
+| [172](172-checks-that-did-not-check.md) | Checks that did not check |
+| [173](173-circuits-that-stopped-every-worker.md) | Circuits that stopped every worker |
+| [174](174-the-price-of-a-loop.md) | The price of a loop |
+| [175](175-an-estimate-that-we-can-afford.md) | An estimate that we can afford |
+| [177](177-a-close-that-is-true.md) | A close that is true |
+| [178](178-two-clocks.md) | Two clocks |
+| [179](179-timers-in-one-place.md) | Timers in one place, and a bidder that is far away |
+| [182](182-published-is-not-stored.md) | Published is not stored, and two more ways to lose a result or misplace a bid |
 | [190](190-an-attack-on-the-log-and-the-close.md) | An independent attack on the log and the close |
 | [191](191-attacking-the-stock-and-the-masks.md) | Attacking the stock and the masks |
 | [192](192-attacking-quic-quotas-and-the-report.md) | Attacking QUIC, the quotas and the report |
 | [194](194-an-independent-check-under-faults.md) | An independent check under faults |
+| [197](197-a-new-schedule-and-the-seals.md) | A new schedule and the seals |
+| [199](199-what-a-round-can-take.md) | What a round can take |
+| [203](203-reports-that-went-stale.md) | Reports that went stale |
+
+| | real networks |
+| --- | --- |
+| [183](183-one-price-for-a-product.md) | One price for a product |
+| [184](184-a-stock-that-outlives-the-window.md) | A stock that outlives the window |
+| [185](185-how-much-to-keep-in-stock.md) | How much to keep in stock |
+| [186](186-a-network-that-is-measured.md) | A network that is measured |
+| [187](187-loss-on-one-machine.md) | Loss on one machine |
+| [188](188-rest-when-idle.md) | Rest when idle |
+| [189](189-bidders-sockets-are-not-polled.md) | Bidders' sockets are not polled |
 | [195](195-links-that-bear-loss.md) | Links that bear loss |
 | [198](198-an-inbox-for-each-link.md) | An inbox for each link |
-| [199](199-what-a-round-can-take.md) | What a round can take |
+| [200](200-small-rounds-take-fewer-streams.md) | Small rounds take fewer streams |
+
+| | words, and what came after |
+| --- | --- |
 | [201](201-one-word-one-meaning.md) | One word, one meaning |
 | [202](202-the-cost-of-a-cold-build.md) | The cost of a cold build |
-| [203](203-reports-that-went-stale.md) | Reports that went stale |
-| [200](200-small-rounds-take-fewer-streams.md) | Small rounds take fewer streams |
-| [201](201-one-word-one-meaning.md) | One word, one meaning |
-| [197](197-a-new-schedule-and-the-seals.md) | A new schedule and the seals |
