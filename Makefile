@@ -12,7 +12,7 @@ SHELL := bash
 .SHELLFLAGS := -euo pipefail -c
 # The tasks share one build folder, and several start whole clusters.
 .NOTPARALLEL:
-.PHONY: help demo format lint doc deny advisories test binaries faults drill browser seeds bugs ci
+.PHONY: help demo format lint doc deny advisories test golden binaries faults drill browser seeds bugs ci
 
 help: ## List the tasks
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -39,6 +39,9 @@ advisories: $(CARGO_DENY) ## Look the dependencies up in the RustSec database, w
 
 test: ## Run the README's tests
 	cargo test --workspace --locked
+
+golden: ## Pin the golden vectors anew, after a change that is meant to alter them
+	PIN_GOLDEN=1 cargo test --workspace --lib --locked golden_vectors
 
 # `--tests` selects the features that the tests do, so after `make test` this compiles next to nothing.
 binaries:

@@ -16,6 +16,8 @@ mod bidding;
 mod connection;
 mod download;
 mod facts;
+#[cfg(test)]
+mod golden;
 mod head_votes;
 mod journal;
 mod listing;

@@ -9,6 +9,8 @@
 pub mod choreography;
 mod compiled;
 pub mod explain;
+#[cfg(test)]
+mod golden;
 mod labels;
 mod mechanisms;
 mod projection;

@@ -19,6 +19,8 @@
 mod ceremony;
 mod endpoint;
 mod founding;
+#[cfg(test)]
+mod golden;
 pub mod message;
 mod node;
 mod placement;

@@ -8,6 +8,9 @@
 //!
 //! Only the operator undoes either, with [`admit`].
 
+#[cfg(test)]
+mod golden;
+
 use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::codec;
 use bulkhead_protocol::folder::{Folder, FolderId, Generation, Identity, Role};

@@ -39,6 +39,8 @@ mod fixture;
 pub mod folding;
 mod gf2p126;
 mod gf8;
+#[cfg(test)]
+mod golden;
 mod kernel;
 pub mod mask_ledger;
 pub mod opening;

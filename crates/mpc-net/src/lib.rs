@@ -33,6 +33,8 @@
 mod audit;
 mod context;
 mod exchange;
+#[cfg(test)]
+mod golden;
 mod jobs;
 mod leftovers;
 mod per_operator;

@@ -6,6 +6,8 @@
 pub mod codec;
 mod digest;
 pub mod encryption;
+#[cfg(any(test, feature = "golden"))]
+pub mod golden;
 mod keys;
 pub mod link;
 pub mod merkle;

@@ -23,6 +23,8 @@ pub mod feed;
 pub mod fixtures;
 pub mod folder;
 pub mod genesis;
+#[cfg(test)]
+mod golden;
 pub mod incarnation;
 pub mod input_schema;
 pub mod ledger;

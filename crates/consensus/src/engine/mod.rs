@@ -4,6 +4,8 @@ mod calls;
 mod clock;
 mod gate;
 #[cfg(test)]
+mod golden;
+#[cfg(test)]
 mod order;
 mod rules;
 mod store;

@@ -26,7 +26,7 @@ const JOURNAL_BYTES_MAX: usize = 1 << 20;
 type Files = BTreeMap<String, Vec<u8>>;
 
 #[derive(Serialize, Deserialize)]
-enum Change {
+pub(super) enum Change {
     /// A journal's first record.
     Start(Files),
     Write {

@@ -11,6 +11,8 @@
 //! [`Engine::footprint`].
 
 mod carry;
+#[cfg(test)]
+mod golden;
 mod inputs;
 mod outputs;
 mod parties;

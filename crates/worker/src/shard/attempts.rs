@@ -28,7 +28,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// Only equal attempts count against each other. So more memory, or new circuits, are tried at
 /// once.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
-struct Attempt {
+pub(super) struct Attempt {
     is_agreed: bool,
     serial: CircuitsSerial,
     memory_bytes: u64,

@@ -48,7 +48,7 @@ type IntakeJournals = BTreeMap<Window, Vec<Bytes>>;
 
 /// One disk's answer to [`Need::DiskThatSaw`].
 #[derive(Serialize, Deserialize)]
-struct HandoverReply {
+pub(super) struct HandoverReply {
     intake_journals: IntakeJournals,
     gap: Gap,
     /// The disk cannot be an old copy.

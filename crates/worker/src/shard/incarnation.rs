@@ -24,7 +24,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
-enum Note {
+pub(super) enum Note {
     Whole,
     Announced([u8; 16]),
     Missed([u8; 16]),

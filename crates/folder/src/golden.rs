@@ -1,0 +1,11 @@
+//! The golden vectors of this crate. A change to one needs a new `FORMAT`: see CONTRIBUTING.md.
+
+use crate::Record;
+use bulkhead_primitives::golden::Vectors;
+
+#[test]
+fn golden_vectors_are_unchanged() {
+    let mut vectors = Vectors::default();
+    vectors.encodings::<Record>("record of a folder");
+    vectors.check(env!("CARGO_MANIFEST_DIR"));
+}

@@ -1,0 +1,87 @@
+//! The golden vectors of this crate. A change to one needs a new `FORMAT`: see CONTRIBUTING.md.
+
+use crate::{
+    admin,
+    bidder::{self, Selection, selection_digest},
+    close::OutageReport,
+    feed::{Feed, Report},
+    folder::{Folder, Identity, NewGeneration, worker_seat},
+    genesis::{FORMAT, Genesis, NewEpoch},
+    incarnation::NewIncarnation,
+    ledger::{Entry, Snapshot},
+    motion::Motion,
+    receipt::Promise,
+    record::{Carry, Record},
+    results::{AuctionResult, Head, ShardResult},
+    seal::{AvailabilityAck, BookPrefix, Seal, agreed_set_digest},
+    sheet::{Header, Sheet},
+    stock::Continuation,
+};
+use bulkhead_primitives::{
+    Digest, Outcome, Party,
+    golden::{GENESIS, Vectors, sample},
+};
+
+#[test]
+fn golden_vectors_are_unchanged() {
+    let mut vectors = Vectors::default();
+    vectors.value("FORMAT", &FORMAT);
+
+    vectors.encodings::<bidder::Request>("bidder's request");
+    vectors.encodings::<bidder::Reply>("reply to a bidder");
+    vectors.encodings::<admin::Request>("administrator's request");
+    vectors.encodings::<admin::Reply>("reply to an administrator");
+    vectors.encodings::<(u64, Feed)>("feed");
+    vectors.encodings::<Report>("worker's report");
+    vectors.encodings::<Entry>("log entry");
+    vectors.encodings::<Snapshot>("snapshot of the ledger");
+    vectors.encodings::<Record>("record of a shard");
+    vectors.encodings::<Folder>("data folder");
+    vectors.encodings::<Identity>("identity of a folder");
+
+    vectors.statement::<Genesis>();
+    vectors.statement::<NewEpoch>();
+    vectors.statement::<Motion>();
+    vectors.statement::<NewIncarnation>();
+    vectors.statement::<NewGeneration>();
+    vectors.statement::<OutageReport>();
+    vectors.statement::<Promise>();
+    vectors.statement::<Seal>();
+    vectors.statement::<AvailabilityAck>();
+    vectors.statement::<Continuation>();
+    vectors.statement::<ShardResult>();
+    vectors.statement::<Head>();
+
+    vectors.digest("id of a genesis", sample::<Genesis>().id());
+    vectors.digest("worker's seat", worker_seat("10.0.0.1:7000"));
+    vectors.digest("name of a selection", sample::<Selection>().name());
+    vectors.digest("selected auctions", selection_digest(&[sample()]));
+    vectors.digest("header of a sheet", sample::<Header>().digest(&GENESIS));
+    vectors.digest("id of a sheet", sample::<Sheet>().id(&GENESIS));
+    vectors.value(
+        "prefix of a book",
+        &BookPrefix::of(&sample::<[Digest; 2]>()),
+    );
+    vectors.digest("agreed set", agreed_set_digest(&[sample()]));
+    vectors.digest("carry", sample::<Carry>().digest());
+    vectors.digest("leaf of a shard result", sample::<ShardResult>().leaf());
+    vectors.digest("link to a head", sample::<Head>().link());
+
+    let mut result = sample::<AuctionResult>();
+    result.openings_bytes = 1;
+    // Up to four private outputs are hashed as they are, and more as a tree.
+    for recipients in [4, 5] {
+        let private = (0..recipients)
+            .map(|number| (Party { number, role: 7 }, vec![8]))
+            .collect();
+        result.outcome = Outcome::Result {
+            public: vec![1, 2, 3],
+            private,
+        };
+        vectors.digest(&format!("auction result for {recipients}"), result.digest());
+    }
+    result.outcome = Outcome::Abort { guilty: sample() };
+    result.openings_bytes = 0;
+    vectors.digest("aborted auction", result.digest());
+    vectors.check(env!("CARGO_MANIFEST_DIR"));
+}
