@@ -52,17 +52,16 @@ impl Admin {
         keys: BTreeMap<OperatorId, SecretKey>,
     ) -> Result<Self, Error> {
         let committee = Committee::of_size(cluster.operators.len()).ok_or(Error::Cluster)?;
-        let (board, operators) = (
-            QuorumRpc::new(host.clone(), committee),
-            keys.keys().copied().collect(),
-        );
+        let board = QuorumRpc::new(host.clone(), committee);
+        let operators = keys.keys().copied().collect();
         let mut lines = Vec::new();
         for (operator, key) in keys {
             let contact = cluster
                 .operators
                 .get(operator.index())
                 .ok_or(Error::Cluster)?;
-            let (address, peer) = (contact.control.clone(), contact.key.clone());
+            let address = contact.control.clone();
+            let peer = contact.key.clone();
             let dial = Dial {
                 address,
                 key,
@@ -72,7 +71,8 @@ impl Admin {
             };
             lines.push(host.spawn(keep_line(host.clone(), dial, operator, board.clone())));
         }
-        let (host, cluster) = (host.clone(), Arc::new(cluster.clone()));
+        let host = host.clone();
+        let cluster = Arc::new(cluster.clone());
         Ok(Self {
             host,
             cluster,
@@ -128,11 +128,13 @@ impl Admin {
                 return Some(Ok(()));
             }
             let reason = repeated(reasons.clone(), self.one_honest()).or(reasons.clone().next())?;
-            (declines >= self.one_honest()).then(|| {
-                Err(Declined {
-                    reason: reason.clone(),
-                })
-            })
+            // Fewer refusals could all be from cheaters.
+            if declines < self.one_honest() {
+                return None;
+            }
+            Some(Err(Declined {
+                reason: reason.clone(),
+            }))
         };
         self.board
             .ask(self.operators.clone(), &Request::Approve(motion), is_answer)

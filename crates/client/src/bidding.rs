@@ -187,9 +187,9 @@ impl Client {
         }
         let submitter = self.0.submitter.clone();
         let send = move || {
-            commands
-                .into_iter()
-                .for_each(|command| drop(submitter.send(command)))
+            for command in commands {
+                submitter.send(command).ok();
+            }
         };
         self.0
             .journal_writer
@@ -309,16 +309,14 @@ impl Setting {
     }
 
     fn draft(&self, index: usize, order: Order, random: &mut Rng) -> Result<Draft, String> {
-        let (
-            seat,
-            Order {
-                auction,
-                input,
-                slot,
-                version,
-                value,
-            },
-        ) = (self.seat(&order)?, order);
+        let seat = self.seat(&order)?;
+        let Order {
+            auction,
+            input,
+            slot,
+            version,
+            value,
+        } = order;
         let prepare = |value| {
             self.client
                 .engine()
@@ -370,7 +368,8 @@ impl Setting {
             // Two bids with one place and version cannot share a sheet, so the second goes on
             // another pile.
             neighbours.sort_by_key(|row| row.bid.version);
-            let (mut previous, mut pile) = (None, 0);
+            let mut previous = None;
+            let mut pile = 0;
             for row in neighbours.drain(..) {
                 pile = if previous.replace(row.bid.version) == Some(row.bid.version) {
                     pile + 1
@@ -473,7 +472,8 @@ impl Setting {
             ..
         }: &Order,
     ) -> Result<Participant<'_>, String> {
-        let (window, party) = (self.window, self.client.party());
+        let window = self.window;
+        let party = self.client.party();
         let Some(parameters) = self.listing.get(&auction) else {
             // Operators forget the listing of a round that is over, so the auction may well have
             // been in it.
@@ -506,7 +506,8 @@ impl Setting {
     }
 
     fn fill(&self, shard: Shard, rows: &mut [Row], random: &mut Rng) -> SheetWithValues {
-        let (mut clear, mut sealed) = (Vec::new(), Vec::new());
+        let mut clear = Vec::new();
+        let mut sealed = Vec::new();
         for prepared in rows.iter().filter_map(|row| row.prepared.as_ref()) {
             clear.extend_from_slice(&prepared.clear);
             sealed.extend_from_slice(&prepared.sealed);

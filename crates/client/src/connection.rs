@@ -196,7 +196,9 @@ impl Connection {
         let mut check = self
             .host
             .sleep(self.host.rng().random_range(Duration::ZERO..silence));
-        let (mut silences, mut idle, mut heard_at_business) = (0, 0, self.board.business());
+        let mut silences = 0;
+        let mut idle = 0;
+        let mut heard_at_business = self.board.business();
         loop {
             tokio::select! {
                 biased;

@@ -212,6 +212,7 @@ impl Attempt {
     async fn run(self) -> Fetched {
         loop {
             if let Some(excerpt) = self.fetch().await {
+                // A valid proof may be of other results than those that we asked for.
                 let shown = excerpt.results.iter().map(|result| &result.auction);
                 let is_as_asked = excerpt.attestation.cleared.shard == self.shard
                     && shown.eq(&self.page.auctions);

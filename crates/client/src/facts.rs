@@ -45,7 +45,8 @@ impl Client {
         if let Some(keys) = self.kept_pad_keys(epoch) {
             return Some(keys);
         }
-        let (committee, host) = (self.committee(), &self.0.host);
+        let committee = self.committee();
+        let host = &self.0.host;
         let give_up = host.now() + timing::SUSPECT_AFTER;
         let judge = |answers: &Answers<Reply>| {
             let held = |reply: &Reply| match reply {

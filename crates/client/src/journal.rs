@@ -183,7 +183,9 @@ impl JournalWriter {
             if !waiting.is_empty() || received.is_none() {
                 let spacing = host.sleep(SYNC_SPACING);
                 self.sync().await?;
-                waiting.into_iter().for_each(|then| then());
+                for on_durable in waiting {
+                    on_durable();
+                }
                 spacing.await;
             }
             if received == Some(0) {

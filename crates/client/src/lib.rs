@@ -157,15 +157,15 @@ impl Client {
         let greeting = board.ask_all(&hello, |reply| {
             matches!(reply, Reply::Welcome(_) | Reply::Unknown)
         });
-        let (newsdesk, news) = mpsc::channel(NEWS_QUEUE);
+        let (to_news, news) = mpsc::channel(NEWS_QUEUE);
         let silence = Arc::new(Unresponsive::default());
         let subscription = Arc::new(Subscription::new(committee));
-        let mut tasks = open_lines(
+        let mut tasks = open_connections(
             &host,
             &config,
             &hello,
             &board,
-            &newsdesk,
+            &to_news,
             &silence,
             &subscription,
         );
@@ -190,8 +190,8 @@ impl Client {
             party: welcome.party,
             observer: config.observer,
         };
-        let ((to_journal_writer, errands), (to_submitter, commands)) =
-            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (to_journal_writer, journal_commands) = mpsc::unbounded_channel();
+        let (to_submitter, commands) = mpsc::unbounded_channel();
         let mut submitter = Submitter::new(
             host.clone(),
             roster.clone(),
@@ -200,15 +200,15 @@ impl Client {
             reporter.clone(),
         );
         let mut register = Register::new(host.rng());
-        let shelf = JournalNames::new(
+        let journal_names = JournalNames::new(
             host.clone(),
             roster.genesis(),
             welcome.deployment,
             welcome.party,
         );
-        let pad_keys = shelf.pad_keys().await?;
+        let pad_keys = journal_names.pad_keys().await?;
         let (journal_writer, read) = recall(
-            shelf,
+            journal_names,
             welcome.program.form.stages,
             &mut register,
             &mut submitter,
@@ -226,7 +226,7 @@ impl Client {
             welcome.program.clone(),
         )));
         tasks.push(host.spawn(async move {
-            if let Err(error) = journal_writer.run(errands).await {
+            if let Err(error) = journal_writer.run(journal_commands).await {
                 tracing::error!(%error, "the bidder's disk has failed, so no more sheets can be sent");
             }
         }));
@@ -314,7 +314,7 @@ impl Client {
     }
 }
 
-fn open_lines(
+fn open_connections(
     host: &Host,
     config: &Config,
     hello: &Request,
@@ -324,7 +324,7 @@ fn open_lines(
     subscription: &Arc<Subscription>,
 ) -> Vec<Task> {
     let open = |(number, contact)| {
-        let line = Connection {
+        let connection = Connection {
             host: host.clone(),
             operator: OperatorId(number),
             contact,
@@ -335,7 +335,7 @@ fn open_lines(
             silence: silence.clone(),
             subscription: subscription.clone(),
         };
-        host.spawn(line.run())
+        host.spawn(connection.run())
     };
     (0..)
         .zip(config.cluster.operators.clone())
@@ -360,14 +360,15 @@ async fn engine_for(
 
 /// Reads the journals back to the last window that was marked as read.
 async fn recall(
-    shelf: JournalNames,
+    journal_names: JournalNames,
     stages: u8,
     register: &mut Register,
     submitter: &mut Submitter,
 ) -> Result<(JournalWriter, Option<Head>), DiskError> {
-    let (mut journals, mut read) = (BTreeMap::new(), None);
-    for round in shelf.rounds().await?.into_iter().rev() {
-        let (journal, notes) = shelf.open(round).await?;
+    let mut journals = BTreeMap::new();
+    let mut read = None;
+    for round in journal_names.rounds().await?.into_iter().rev() {
+        let (journal, notes) = journal_names.open(round).await?;
         read = notes.iter().rev().find_map(|note| match note {
             JournalRecord::Read(head) => Some(head.clone()),
             _ => None,
@@ -388,5 +389,5 @@ async fn recall(
             break;
         }
     }
-    Ok((JournalWriter::new(shelf, journals), read))
+    Ok((JournalWriter::new(journal_names, journals), read))
 }

@@ -221,7 +221,7 @@ impl Client {
                         && host.now() > *give_up.get_or_insert(host.now() + timing::SUSPECT_AFTER)
                 }
             };
-            is_done.then_some(agreed)
+            if is_done { Some(agreed) } else { None }
         };
         let question = (round, wanted.clone());
         let is_answer = move |reply: &Reply| match reply {
@@ -394,6 +394,7 @@ fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
     }
     let epoch = repeated(epochs, committee.one_honest())?;
     counts.sort_unstable();
+    // An honest operator has listed at least as many as the (t + 1)th highest count.
     let listed = counts[counts.len() - committee.one_honest()];
     claims.sort();
     let backed = claims

@@ -355,10 +355,12 @@ impl<Reply> Inquiry<Reply> {
         else {
             return (None, false);
         };
-        (
-            (!unread.is_empty()).then(|| unread.remove(0)),
-            std::mem::take(has_reconnected),
-        )
+        let oldest = if unread.is_empty() {
+            None
+        } else {
+            Some(unread.remove(0))
+        };
+        (oldest, std::mem::take(has_reconnected))
     }
 }
 

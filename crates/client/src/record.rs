@@ -30,11 +30,16 @@ impl Client {
                 let Some(bytes) = self.download(operator, shard, timeout).await else {
                     continue;
                 };
-                let (ledger, mut random) = (ledger.clone(), host.rng());
+                let ledger = ledger.clone();
+                let mut random = host.rng();
                 let check = move || {
                     let record = Record::decode(&bytes).ok()?;
-                    (record.shard() == shard && record.verify(&ledger, &mut random).is_ok())
-                        .then_some(record)
+                    // The record of another shard or window verifies too.
+                    if record.shard() != shard {
+                        return None;
+                    }
+                    record.verify(&ledger, &mut random).ok()?;
+                    Some(record)
                 };
                 match host.compute(check).await {
                     Some(record) => return record,

@@ -442,6 +442,7 @@ impl Gathering {
             .iter()
             .filter(|result| !self.opened.contains_key(&result.auction));
         let news: Vec<_> = news.cloned().collect();
+        // An excerpt that adds nothing to what is verified already needs no check of its own.
         let repeats = news.is_empty() && self.cleared.as_ref() == Some(cleared);
         let valid = repeats || self.opener.verify(excerpt);
         self.opener.report(operator, excerpt, valid);
@@ -465,7 +466,8 @@ impl Gathering {
         if !shown.is_sorted_by(|earlier, later| earlier.0 < later.0) {
             return false;
         }
-        let (program, index) = (self.opener.client.program(), self.shard.index);
+        let program = self.opener.client.program();
+        let index = self.shard.index;
         let has = |auction| {
             shown
                 .binary_search_by_key(&auction, |entry| entry.0)
@@ -495,8 +497,11 @@ fn head_of(reply: &Reply) -> Option<&SignedHead> {
 }
 
 /// The auctions that concern us, with their true sizes. `None` until the answers leave no doubt.
-fn agreed_contents(answers: &BTreeMap<OperatorId, Contents>, witnesses: usize) -> Option<Contents> {
-    if answers.len() < witnesses {
+fn agreed_contents(
+    answers: &BTreeMap<OperatorId, Contents>,
+    one_honest: usize,
+) -> Option<Contents> {
+    if answers.len() < one_honest {
         return None;
     }
     let mut claims: Vec<_> = answers.values().flatten().collect();
@@ -505,10 +510,10 @@ fn agreed_contents(answers: &BTreeMap<OperatorId, Contents>, witnesses: usize) -
     for same in claims.chunk_by(|one, other| one == other) {
         let listed_by = same.len();
         let omitted_by = answers.len() - listed_by;
-        if listed_by >= witnesses {
+        if listed_by >= one_honest {
             // An honest operator says that it is ours, and how large it is.
             contents.push(*same[0]);
-        } else if omitted_by < witnesses {
+        } else if omitted_by < one_honest {
             // The cheaters could be on either side, so wait for more answers.
             return None;
         }

@@ -187,7 +187,8 @@ impl Submitter {
         program: Program,
     ) {
         let mut calendar = None;
-        let (mut alarm_at, mut alarm) = (Instant::NEVER, self.host.sleep_until(Instant::NEVER));
+        let mut alarm_at = Instant::NEVER;
+        let mut alarm = self.host.sleep_until(Instant::NEVER);
         loop {
             if self.next_due != alarm_at {
                 (alarm_at, alarm) = (self.next_due, self.host.sleep_until(self.next_due));
@@ -196,12 +197,15 @@ impl Submitter {
                 biased;
                 Some(command) = commands.recv() => {
                     let mut fresh = Vec::new();
-                    let waiting = std::iter::from_fn(|| commands.try_recv().ok());
-                    [command].into_iter().chain(waiting).for_each(|command| self.obey(command, &mut fresh));
+                    self.obey(command, &mut fresh);
+                    while let Ok(command) = commands.try_recv() {
+                        self.obey(command, &mut fresh);
+                    }
                     self.send(self.roster.committee().operators(), &fresh);
                 }
                 () = &mut alarm => {
-                    (alarm_at, alarm) = (Instant::NEVER, self.host.sleep_until(Instant::NEVER));
+                    alarm_at = Instant::NEVER;
+                    alarm = self.host.sleep_until(Instant::NEVER);
                     self.resend_due();
                 }
                 changed = subscription.until(|believed| calendar.as_ref() != Some(believed)) => {
@@ -218,9 +222,9 @@ impl Submitter {
             Command::Post(mut sheets) => {
                 let due = self.host.now() + self.board.timeout(timing::RESEND_MIN);
                 sheets.retain(|sheet| self.track(sheet.clone(), due));
-                sheets
-                    .iter()
-                    .for_each(|sheet| self.reporter.report(|| Event::Sent(sheet.clone())));
+                for sheet in &sheets {
+                    self.reporter.report(|| Event::Sent(sheet.clone()));
+                }
                 fresh.extend(sheets);
             }
             Command::Await(id, waiter) => {
@@ -291,9 +295,9 @@ impl Submitter {
             }
             News::Refused { sheets, reason } => {
                 self.note_headway(operator, sheets.iter());
-                sheets
-                    .iter()
-                    .for_each(|id| self.note_refusal(operator, id, reason));
+                for id in &sheets {
+                    self.note_refusal(operator, id, reason);
+                }
                 self.reporter.report(|| Event::Refusal {
                     operator,
                     sheets,
@@ -356,8 +360,12 @@ impl Submitter {
             .map(|(_, id)| *id)
             .filter(needs_it)
             .collect();
-        let valid = (!needy.is_empty())
-            .then(|| receipt.promise.signer == operator && receipt.verify(&self.roster));
+        let valid = if needy.is_empty() {
+            None
+        } else {
+            // A receipt counts for its sender, so a cheater must not pass on another's as its own.
+            Some(receipt.promise.signer == operator && receipt.verify(&self.roster))
+        };
         self.reporter.report(|| Event::Receipt {
             operator,
             receipt: receipt.clone(),
@@ -509,7 +517,8 @@ impl Submitter {
     ) {
         let mut sheets = sheets.iter().map(|filled| &filled.sheet).peekable();
         while sheets.peek().is_some() {
-            let (mut batch, mut weight) = (Vec::new(), 0);
+            let mut batch = Vec::new();
+            let mut weight = 0;
             while let Some(sheet) = sheets.next_if(|_| weight < SHEET_BYTES_MAX / 4) {
                 weight += sheet.weight_bytes();
                 batch.push(sheet.clone());

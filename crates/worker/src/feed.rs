@@ -106,7 +106,8 @@ impl Subscription {
 
     /// Reads until the frame whose turn it is has come. `None` if the link is no good.
     async fn receive_in_order(&mut self) -> Option<()> {
-        let (link, mut deadline) = (self.link.as_mut()?, self.host.now() + timing::GIVE_UP_AFTER);
+        let link = self.link.as_mut()?;
+        let mut deadline = self.host.now() + timing::GIVE_UP_AFTER;
         while !self.early.contains_key(&self.sequence) {
             if !self.early.is_empty() {
                 deadline = deadline.min(self.host.now() + timing::RETRY);
@@ -179,7 +180,8 @@ impl Follower {
                 _ => {}
             }
         };
-        let ((failed, failures), height) = (mpsc::unbounded_channel(), ledger.height());
+        let (failed, failures) = mpsc::unbounded_channel();
+        let height = ledger.height();
         let worker = Arc::new(Worker {
             budgets: crate::memory::Budgets::new(config.memory_bytes),
             host,

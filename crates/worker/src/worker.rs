@@ -61,9 +61,13 @@ impl Worker {
     }
 
     pub async fn view_after(&self, seen: &Arc<FeedState>) -> Arc<FeedState> {
-        self.view
-            .find(|view| (!Arc::ptr_eq(view, seen)).then(|| view.clone()))
-            .await
+        let if_newer = |view: &Arc<FeedState>| {
+            if Arc::ptr_eq(view, seen) {
+                return None;
+            }
+            Some(view.clone())
+        };
+        self.view.find(if_newer).await
     }
 
     pub fn server(&self, deployment: DeploymentId, index: u16) -> Option<Arc<ShardServer>> {
@@ -215,7 +219,8 @@ impl Worker {
     }
 
     fn health(&self) -> Health {
-        let (posts, sent_bytes) = (self.posts(), self.host.sent_bytes());
+        let posts = self.posts();
+        let sent_bytes = self.host.sent_bytes();
         let triples_ready = posts.iter().map(|server| server.triples_ready()).sum();
         let is_fed = self
             .control

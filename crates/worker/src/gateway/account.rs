@@ -208,10 +208,8 @@ mod tests {
 
     #[test]
     fn an_allowance_permits_a_burst_and_then_its_rate() {
-        let (allowance, start) = (
-            TokenBucket::default(),
-            Instant::LONG_AGO + Duration::from_secs(1000),
-        );
+        let allowance = TokenBucket::default();
+        let start = Instant::LONG_AGO + Duration::from_secs(1000);
         allowance.charge(4 * BYTES_A_SECOND as usize, start);
         assert_eq!(allowance.debt(start), Duration::ZERO);
         allowance.charge(3 * BYTES_A_SECOND as usize, start);

@@ -24,13 +24,11 @@ const LIMITS: Limits = Limits {
 };
 
 pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
-    let (worker, mut link) = (
-        &gateway.worker,
-        incoming.admit(Limits {
-            frame_bytes: GREETING_BYTES,
-            ..LIMITS
-        }),
-    );
+    let worker = &gateway.worker;
+    let mut link = incoming.admit(Limits {
+        frame_bytes: GREETING_BYTES,
+        ..LIMITS
+    });
     let Some(welcome) = worker
         .host
         .timeout(timing::STEP_TIMEOUT, identify(worker, &mut link))
@@ -75,9 +73,11 @@ async fn serve(gateway: &Arc<Gateway>, mut link: Link, welcome: Welcome) {
             Ok(Request::Submit(sheets)) => submit(gateway, &account, &link.sender, sheets).await,
             Ok(request) => match shard_of(&request) {
                 Some(shard) => ask(gateway, &account, shard, request),
-                None => fact(&worker.view(), &account, request)
-                    .iter()
-                    .for_each(answer),
+                None => {
+                    if let Some(reply) = fact(&worker.view(), &account, request) {
+                        answer(&reply);
+                    }
+                }
             },
             Err(codec::Malformed) => return,
         }

@@ -53,7 +53,8 @@ impl Gateway {
         index: u16,
         request: &Request,
     ) -> bool {
-        let (worker, view) = (&self.worker, self.worker.view());
+        let worker = &self.worker;
+        let view = self.worker.view();
         let route = view.route(worker.me, account.deployment, index);
         let Some(address) = route.filter(|address| *address != worker.config.address) else {
             return false;
@@ -69,7 +70,8 @@ impl Gateway {
     }
 
     fn sibling(self: &Arc<Self>, address: &str) -> Sender {
-        let (worker, mut siblings) = (&self.worker, self.siblings.0.lock());
+        let worker = &self.worker;
+        let mut siblings = self.siblings.0.lock();
         if let Some((sender, _)) = siblings.get(address) {
             return sender.clone();
         }

@@ -56,10 +56,8 @@ pub fn shard_named(journal: &str, kind: &str) -> Option<Shard> {
     else {
         return None;
     };
-    let (round, stage) = (
-        round.strip_prefix('r')?.parse().ok()?,
-        stage.strip_prefix('s')?.parse().ok()?,
-    );
+    let round = round.strip_prefix('r')?.parse().ok()?;
+    let stage = stage.strip_prefix('s')?.parse().ok()?;
     Some(
         Window {
             deployment: deployment.parse().ok()?,

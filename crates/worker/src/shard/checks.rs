@@ -75,7 +75,8 @@ impl Checks {
         if sheets.is_empty() {
             return;
         }
-        let (queue, room) = (self.queues.entry(party).or_default(), Arc::new(room));
+        let queue = self.queues.entry(party).or_default();
+        let room = Arc::new(room);
         if queue.is_empty() {
             self.turns.push_back(party);
         }

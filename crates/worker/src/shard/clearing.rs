@@ -179,8 +179,10 @@ impl Clearing {
             if self.cursor_in(view).as_ref() != Some(cursor) {
                 return Some(false);
             }
-            (view.deployment(server.deployment).stand(*window) == WindowState::Agreed)
-                .then_some(true)
+            if view.deployment(server.deployment).stand(*window) == WindowState::Agreed {
+                return Some(true);
+            }
+            None
         };
         server.worker.view.find(verdict).await
     }
@@ -250,9 +252,9 @@ impl Clearing {
 async fn shun_the_blamed(worker: &Worker, computation: &Computation) {
     loop {
         let blamed = worker.view().ledger.blamed().clone();
-        blamed
-            .iter()
-            .for_each(|&operator| computation.name(operator));
+        for &operator in &blamed {
+            computation.name(operator);
+        }
         worker
             .view
             .until(|view| *view.ledger.blamed() != blamed)
@@ -488,11 +490,8 @@ fn check_memory(
         .unwrap_or(0)
         .min(most_bids);
     let memory_bytes = server.worker.config.memory_bytes;
-    if bids
-        .saturating_mul(2)
-        .saturating_mul(engine.bytes_a_bid(bids))
-        < memory_bytes
-    {
+    let estimate_bytes = bids.saturating_mul(engine.bytes_a_bid(bids));
+    if estimate_bytes.saturating_mul(2) < memory_bytes {
         return Ok(());
     }
     let needed_bytes = engine.footprint(bids).memory_bytes;
@@ -507,8 +506,10 @@ fn check_memory(
 /// The shard's auctions; `None` if we are so late that the ledger has forgotten them.
 fn listed(server: &ShardServer, window: Window) -> Option<Vec<Auction>> {
     let view = server.worker.view();
-    let is_agreed = view.deployment(server.deployment).stand(window) == WindowState::Agreed;
-    is_agreed.then(|| auctions_of(server, &view, window))
+    if view.deployment(server.deployment).stand(window) != WindowState::Agreed {
+        return None;
+    }
+    Some(auctions_of(server, &view, window))
 }
 
 fn auctions_of(server: &ShardServer, view: &FeedState, window: Window) -> Vec<Auction> {
@@ -604,14 +605,11 @@ async fn run_stream(
 /// The equivocators, and those whose commitments did not open.
 fn blamed(engine: &Engine, mut blamed: Vec<Party>, outcome: &Outcome) -> Vec<Party> {
     if let Outcome::Result { public, .. } = outcome {
-        blamed.extend(
-            engine
-                .openings(public)
-                .iter()
-                .flatten()
-                .filter(|opening| !opening.honest)
-                .map(|opening| opening.sender),
-        );
+        for opening in engine.openings(public).iter().flatten() {
+            if !opening.honest {
+                blamed.push(opening.sender);
+            }
+        }
         blamed.sort_unstable();
         blamed.dedup();
     }

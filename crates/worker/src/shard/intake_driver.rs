@@ -188,8 +188,10 @@ impl IntakeDriver {
         start: Start,
         records: Records,
     ) -> Result<Self, DiskError> {
-        let (host, view) = (live.server.worker.host.clone(), live.server.worker.view());
-        let (journal, known) = (super::archive::intake_journal(seat.shard), view.clone());
+        let host = live.server.worker.host.clone();
+        let view = live.server.worker.view();
+        let journal = super::archive::intake_journal(seat.shard);
+        let known = view.clone();
         let spool = live.server.worker.spool();
         let open = move || {
             let Records { records, _spool } = records;
@@ -287,10 +289,9 @@ impl IntakeDriver {
     fn commit(&mut self, mut journal: Journal) -> JournalState {
         while let Some(commit) = self.intake.commit() {
             if !commit.records().is_empty() {
-                commit
-                    .records()
-                    .iter()
-                    .for_each(|record| journal.append(record.clone()));
+                for record in commit.records() {
+                    journal.append(record.clone());
+                }
                 return JournalState::Syncing(
                     async move { journal.sync().await.map(|()| (journal, commit)) }.boxed(),
                 );

@@ -21,14 +21,13 @@ const NOTE_BYTES: usize = 2 << 10;
 const ROOM_BYTES: usize = 2 * COUNTERPART_LIMITS.frame_bytes;
 
 pub async fn follow_routes(server: Arc<ShardServer>) {
-    let (worker, mut view) = (&server.worker, server.worker.view());
-    let (scope, mut incarnations) = (
-        Scope::Shard {
-            deployment: server.deployment,
-            index: server.index,
-        },
-        BTreeMap::new(),
-    );
+    let worker = &server.worker;
+    let mut view = server.worker.view();
+    let scope = Scope::Shard {
+        deployment: server.deployment,
+        index: server.index,
+    };
+    let mut incarnations = BTreeMap::new();
     loop {
         for peer in worker.roster.committee().peers(worker.me) {
             // A link to a machine that has lost power looks alive for a long time.
@@ -53,14 +52,16 @@ pub async fn follow_routes(server: Arc<ShardServer>) {
 }
 
 pub async fn sort_notes(server: Arc<ShardServer>, mut inbox: Inbox) {
-    let (host, committee) = (&server.worker.host, server.worker.roster.committee());
+    let host = &server.worker.host;
+    let committee = server.worker.roster.committee();
     let limits = |_| (TokenBucket::default(), Arc::new(Semaphore::new(ROOM_BYTES)));
     let limits: Vec<_> = committee.operators().map(limits).collect();
     loop {
         let (from, Event::Frame(frame)) = inbox.recv().await else {
             continue;
         };
-        let ((allowance, room), now) = (&limits[from.index()], host.now());
+        let (allowance, room) = &limits[from.index()];
+        let now = host.now();
         if !allowance.debt(now).is_zero() {
             continue;
         }
@@ -80,9 +81,9 @@ pub async fn sort_notes(server: Arc<ShardServer>, mut inbox: Inbox) {
                 }
             }
             Ok(Note::Vote(vote)) => {
-                if let Some(mailbox) = server
-                    .mailbox(vote.statement.shard.window)
-                    .filter(|_| vote.signer == from)
+                // A peer speaks only for itself, or it could take the place of an honest vote.
+                if vote.signer == from
+                    && let Some(mailbox) = server.mailbox(vote.statement.shard.window)
                 {
                     mailbox.votes.update(|votes| votes.push_from(vote));
                 }

@@ -119,7 +119,8 @@ pub async fn fill(
 ) {
     let Clearing { live, engine, .. } = clearing;
     let memory_bytes = clearing.effort.memory_bytes;
-    let (server, worker) = (&live.server, &live.server.worker);
+    let server = &live.server;
+    let worker = &live.server.worker;
     let most_products = products_max(memory_bytes);
     let streams_for = |bids: usize| {
         busy_streams(

@@ -59,7 +59,8 @@ pub struct Queues {
 }
 
 pub fn queues() -> (QueryQueue, Queues) {
-    let (operators, bidders) = (mpsc::channel(QUERIES_MAX), mpsc::channel(QUERIES_MAX));
+    let operators = mpsc::channel(QUERIES_MAX);
+    let bidders = mpsc::channel(QUERIES_MAX);
     (
         QueryQueue {
             operators: operators.0,
@@ -101,12 +102,10 @@ struct LoadedRecord {
 impl LoadedRecord {
     /// `None`, and the window is missing again, if its journal turns out to be damaged.
     async fn read(server: &Arc<ShardServer>, window: Window) -> Result<Option<Arc<Self>>, Error> {
-        let (host, shard, archive, server) = (
-            &server.worker.host,
-            server.shard(window),
-            &server.archive,
-            server.clone(),
-        );
+        let host = &server.worker.host;
+        let shard = server.shard(window);
+        let archive = &server.archive;
+        let server = server.clone();
         let spool = server.worker.spool();
         let mut record = EncodedRecord::new(shard, spool.clone());
         host.replay_journal(&record_journal(shard), |piece| record.push(piece))
@@ -164,10 +163,8 @@ impl LoadedRecord {
                         reason: Refusal::Late,
                     });
                 }
-                let (worker, counted) = (
-                    &server.worker,
-                    counted.into_iter().map(|id| ((), id)).collect(),
-                );
+                let worker = &server.worker;
+                let counted = counted.into_iter().map(|id| ((), id)).collect();
                 let signer = (&worker.roster, worker.me, &worker.key);
                 for ((), receipt) in
                     Receipt::issue(counted, self.record.shard, Basis::AgreedSet, signer)
@@ -207,7 +204,8 @@ impl LoadedRecord {
 
 /// Answers questions about stored windows, one after another.
 pub async fn answer(server: Arc<ShardServer>, mut queries: Queues) -> Result<(), Error> {
-    let (host, committee) = (&server.worker.host, server.worker.roster.committee());
+    let host = &server.worker.host;
+    let committee = server.worker.roster.committee();
     let peers: Vec<_> = committee
         .operators()
         .map(|_| TokenBucket::default())

@@ -44,12 +44,11 @@ impl Downloads {
     }
 
     pub fn deliver(&self, from: OperatorId, piece: Piece) {
-        if let Some(download) = self
-            .0
-            .lock()
-            .get(&piece.shard.window)
-            .filter(|_| piece.bytes.len() <= PIECE_BYTES)
-        {
+        // A record's length is bounded in pieces, which bounds nothing unless a piece is bounded too.
+        if piece.bytes.len() > PIECE_BYTES {
+            return;
+        }
+        if let Some(download) = self.0.lock().get(&piece.shard.window) {
             download.try_send((from, piece)).ok();
         }
     }
@@ -76,7 +75,8 @@ pub async fn adopt(server: &Arc<ShardServer>, window: Window) -> EncodedRecord {
 /// Fetches the records that the archive lacks and no live window will bring. One that nobody has
 /// for now does not hold up the others.
 pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
-    let (host, mut laps) = (&server.worker.host, 1);
+    let host = &server.worker.host;
+    let mut laps = 1;
     loop {
         let mut is_stuck = true;
         for window in server.archive.missing().await {
@@ -113,12 +113,8 @@ impl<'a> Download<'a> {
     async fn lap(&mut self) -> Option<EncodedRecord> {
         while let Some((peer, first)) = self.choose().await {
             let time = PIECE_TIME.saturating_mul(first.of.saturating_mul(self.laps));
-            if let Some(encoded) = self
-                .server
-                .worker
-                .host
-                .timeout(time, self.fetch(peer, first))
-                .await
+            let host = &self.server.worker.host;
+            if let Some(encoded) = host.timeout(time, self.fetch(peer, first)).await
                 && let Some(record) = self.check(encoded).await
             {
                 return Some(record);
@@ -133,7 +129,8 @@ impl<'a> Download<'a> {
 
     /// Asks everyone for the first piece, and picks the shortest record on offer.
     async fn choose(&mut self) -> Option<(OperatorId, Piece)> {
-        let (worker, committee) = (&self.server.worker, self.server.worker.roster.committee());
+        let worker = &self.server.worker;
+        let committee = self.server.worker.roster.committee();
         for peer in committee
             .peers(worker.me)
             .filter(|peer| !self.passed_over.contains(peer))
@@ -155,8 +152,12 @@ impl<'a> Download<'a> {
             .timeout(timing::HEDGE * self.laps.min(8), gather)
             .await;
         let is_confirmed = offers.len() >= committee.one_honest();
-        let shortest = offers.into_iter().min_by_key(|(_, piece)| piece.of);
-        shortest.filter(|(_, piece)| is_confirmed || piece.of <= self.plausible_pieces())
+        let (peer, first) = offers.into_iter().min_by_key(|(_, piece)| piece.of)?;
+        // The shortest of t + 1 offers is no longer than an honest one. Fewer may all be lies.
+        if !is_confirmed && first.of > self.plausible_pieces() {
+            return None;
+        }
+        Some((peer, first))
     }
 
     /// Perhaps only one honest peer has the record, while the rest are too few to compute it again.
@@ -178,7 +179,9 @@ impl<'a> Download<'a> {
     }
 
     async fn fetch(&mut self, peer: OperatorId, first: Piece) -> EncodedRecord {
-        let (server, window, count) = (self.server, self.window, first.of);
+        let server = self.server;
+        let window = self.window;
+        let count = first.of;
         let mut record = EncodedRecord::new(server.shard(window), server.worker.spool());
         record.push(first.bytes);
         // Those that have overtaken an earlier one.
@@ -186,9 +189,9 @@ impl<'a> Download<'a> {
         while record.pieces.len() < count as usize {
             let next = (record.pieces.len() as u32..count).take(PIECES_AT_ONCE);
             let mut wanted: Vec<u32> = next.filter(|number| !pieces.contains_key(number)).collect();
-            wanted
-                .iter()
-                .for_each(|&number| server.tell(peer, &Note::WantPiece(window, number)));
+            for &number in &wanted {
+                server.tell(peer, &Note::WantPiece(window, number));
+            }
             let receive = async {
                 while !wanted.is_empty()
                     && let Some((from, piece)) = self.pieces.recv().await
@@ -208,7 +211,8 @@ impl<'a> Download<'a> {
     }
 
     async fn check(&self, encoded: EncodedRecord) -> Option<EncodedRecord> {
-        let (server, shard) = (self.server.clone(), self.server.shard(self.window));
+        let server = self.server.clone();
+        let shard = self.server.shard(self.window);
         let check = move || {
             let view = server.worker.view();
             let mut sheets = Vec::new();
@@ -219,6 +223,7 @@ impl<'a> Download<'a> {
             record
                 .verify_with(&sheets, &view.ledger, &mut server.worker.host.rng())
                 .ok()?;
+            // The record of another shard or window verifies too.
             if record.shard() != shard {
                 return None;
             }

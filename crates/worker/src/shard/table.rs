@@ -95,7 +95,8 @@ impl Sharer {
         self.pads
             .of(party)
             .share_sheet(sheet.header_digest(), &sheet.sealed, shares);
-        let (mut clear, mut sealed) = (0, 0);
+        let mut clear = 0;
+        let mut sealed = 0;
         for bid in &sheet.header.bids {
             let form = &self.inputs[usize::from(bid.input)];
             let (plaintext_bytes, ciphertext_bytes) = if bid.withdrawn {
@@ -271,7 +272,9 @@ impl Table {
     ) -> Result<Vec<Vec<UnresolvedBatch>>, DiskError> {
         self.auctions.resize_with(auctions.len(), BidRows::default);
         let mut counts = vec![false; self.sheets.len()];
-        agreed.for_each(|index| counts[index as usize] = true);
+        for index in agreed {
+            counts[index as usize] = true;
+        }
 
         // Only the lines that count may weigh: the rest differs from one operator to the next.
         let mut lines: Vec<_> = self.auctions.iter().map(BidRows::count).collect();
@@ -297,7 +300,12 @@ impl Table {
         let mut sizes = plan(&weights, busy_streams, batch_weight);
         sizes.resize(streams, Vec::new());
 
-        let counts = counts.contains(&false).then(|| Arc::<[bool]>::from(counts));
+        // If every sheet counts, no row needs to be looked up.
+        let counts = if counts.contains(&false) {
+            Some(Arc::<[bool]>::from(counts))
+        } else {
+            None
+        };
         let mut auctions = auctions.into_iter();
         let mut tables = self.auctions.into_iter();
         let mut next = 0;
@@ -438,7 +446,8 @@ mod tests {
 
     #[test]
     fn batches_depend_on_the_agreed_set_alone() {
-        let (ledger, window) = (ledger(1), Window::first(0));
+        let ledger = ledger(1);
+        let window = Window::first(0);
         let offer = |auction, number, version| {
             let mut header = header(window.shard(0), party(number), version);
             header.bids[0].auction = auction;

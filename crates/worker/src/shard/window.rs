@@ -133,11 +133,9 @@ impl WindowTask {
         start: Start,
         events: mpsc::UnboundedReceiver<IntakeEvent>,
     ) -> Result<(), Error> {
-        let (server, worker, shard) = (
-            &self.server,
-            &self.server.worker,
-            self.server.shard(self.window),
-        );
+        let server = &self.server;
+        let worker = &self.server.worker;
+        let shard = self.server.shard(self.window);
         let journal = intake_driver::open_journal(worker, shard).await?;
         let seat = IntakeContext {
             shard,
@@ -175,7 +173,8 @@ impl WindowTask {
     }
 
     async fn close_in_time(self) {
-        let (server, window) = (&self.server, self.window);
+        let server = &self.server;
+        let window = self.window;
         let ordered = server
             .worker
             .view
@@ -192,13 +191,13 @@ impl WindowTask {
     /// Wakes the intake driver when the close comes, and again whenever the log has moved it. The
     /// intake then decides.
     async fn follow_clock(&self) -> Infallible {
-        let (server, worker) = (&self.server, &self.server.worker);
+        let server = &self.server;
+        let worker = &self.server.worker;
         // A later stage's bids answer the results of the one before, however late those are. A
         // worker that restarts waits here again. So the wait is no longer than a rush, or a restart
         // before the rush would put off the close.
-        if let Some(previous) = server
-            .previous(self.window)
-            .filter(|_| self.window.stage > 0)
+        if self.window.stage > 0
+            && let Some(previous) = server.previous(self.window)
         {
             server.archive.published(previous).await;
             worker
@@ -249,7 +248,8 @@ impl WindowTask {
         &self,
         computed: oneshot::Receiver<Computed>,
     ) -> Result<EncodedRecord, DiskError> {
-        let (server, host) = (&self.server, &self.server.worker.host);
+        let server = &self.server;
+        let host = &self.server.worker.host;
         let Ok(computed) = computed.await else {
             return pending().await;
         };
@@ -336,7 +336,8 @@ impl WindowTask {
     /// Votes until there is a certificate, and then presses it on the control node. With that, an
     /// operator whose own worker for this shard is down can still sign the head.
     async fn certify(self, cleared: ShardResult) {
-        let (server, worker) = (&self.server, &self.server.worker);
+        let server = &self.server;
+        let worker = &self.server.worker;
         let mut votes = vec![worker.sign(cleared.clone())];
         let own = codec::encode(&Note::Vote(votes[0].clone()));
         let certificate = loop {
@@ -387,7 +388,8 @@ impl WindowTask {
 
     /// Never returns once our own results are announced.
     async fn adopt(&self) -> EncodedRecord {
-        let (server, worker) = (&self.server, &self.server.worker);
+        let server = &self.server;
+        let worker = &self.server.worker;
         let is_open = |view: &Arc<FeedState>| {
             view.deployment(server.deployment).stand(self.window) == WindowState::Open
         };
