@@ -27,13 +27,15 @@ const LIMITS: Limits = Limits {
 const WORDS_IN_A_MOTION: usize = 50_000;
 const POLL: Duration = Duration::from_millis(25);
 
+/// The operators would not enact a motion.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("the motion was declined: {reason}")]
 pub struct Declined {
+    /// The reason that t + 1 operators gave, or any one's if they differ.
     pub reason: String,
 }
 
-/// Clones share their connections.
+/// The administrator of one or more operators. Clones share their connections.
 #[derive(Clone)]
 pub struct Admin {
     host: Host,
@@ -95,6 +97,7 @@ impl Admin {
         )
     }
 
+    /// The operators' addresses and public keys.
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
     }
@@ -104,6 +107,7 @@ impl Admin {
         &self.operators
     }
 
+    /// The number of operators, and the thresholds that follow from it.
     pub fn committee(&self) -> Committee {
         self.committee
     }
@@ -175,6 +179,7 @@ impl Admin {
         Ok(())
     }
 
+    /// The serial number under which [`Self::change`] enacts this change.
     pub fn serial_of(change: &Change) -> u64 {
         Digest::of("motion serial", change).0[..6]
             .iter()

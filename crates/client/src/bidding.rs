@@ -31,9 +31,11 @@ const JUMP_MAX: u64 = 1 << 32;
 /// A bid, an amendment or a withdrawal.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Order {
+    /// The auction's number in its round.
     pub auction: AuctionId,
     /// The input's index among the program's.
     pub input: u8,
+    /// Which of the party's bids for this input it is. An amendment names the same slot again.
     pub slot: u8,
     /// `None` takes a version above any that this party can have used, which is always safe. A
     /// caller that gives versions answers for them: the same order again is a resend, and another
@@ -45,6 +47,7 @@ pub struct Order {
 
 /// One sheet on its way. The client goes on with it whether or not the ticket is kept.
 pub struct Ticket {
+    /// The sheet that this ticket follows.
     pub sheet: SheetId,
     /// The places, among the orders submitted, of those that this sheet carries.
     pub orders: Vec<usize>,
@@ -52,6 +55,7 @@ pub struct Ticket {
 }
 
 impl Ticket {
+    /// Waits until the sheet's fate is known.
     pub async fn verdict(self) -> Result<Verdict, Error> {
         self.verdict.await.map_err(|_| Error::Stopped)
     }

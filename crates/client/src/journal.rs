@@ -41,7 +41,9 @@ pub(crate) enum JournalRecord {
 /// A sheet, and what it says.
 #[derive(Serialize, Deserialize)]
 pub struct SheetWithValues {
+    /// The identity by which receipts and refusals name the sheet.
     pub id: SheetId,
+    /// The signed sheet, as the operators get it.
     pub sheet: Sheet,
     /// For each of the sheet's bids, its value as JSON. `None` for a withdrawal, and throughout a
     /// sheet that was recovered from the operators after a lost disk.

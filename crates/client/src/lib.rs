@@ -10,6 +10,47 @@
 //! with a deadline drops it. Dropping a call is always safe.
 //!
 //! All of it runs on a [`Host`], and so in the simulator too.
+//!
+//! # Example
+//!
+//! A bidder places one bid, learns whether it is saved, and reads the results of its window.
+//!
+//! ```no_run
+//! use bulkhead_client::{Client, Config, Ending, Error, Fate, Focus, Order};
+//! use bulkhead_host::Host;
+//! use bulkhead_primitives::Window;
+//!
+//! async fn bid(host: Host, config: Config, window: Window) -> Result<(), Error> {
+//!     let client = Client::start(host, config).await?;
+//!     let order = Order {
+//!         auction: 0,
+//!         input: 1,
+//!         slot: 0,
+//!         version: None,
+//!         // The program says what an input holds.
+//!         value: Some(serde_json::json!({ "price": 1200 })),
+//!     };
+//!     for ticket in client.submit(window, vec![order]).await? {
+//!         match ticket.verdict().await?.fate {
+//!             Fate::Saved => println!("a quorum of operators has signed for the bid"),
+//!             Fate::Refused(reason) => println!("the bid will not count: {reason:?}"),
+//!             Fate::Forgotten => println!("only the public record can tell"),
+//!         }
+//!     }
+//!
+//!     // What this returns is verified, and our private outputs are decrypted.
+//!     let published = client.results(window, &Focus::OWN).await?;
+//!     for result in &published.results {
+//!         if let Ending::Result { private: Some(outputs), .. } = &result.ending {
+//!             println!("auction {}: {outputs:?}", result.auction);
+//!         }
+//!     }
+//!     // After a restart, `first_unread` gives the window that follows this one.
+//!     client.mark_read(&published.head.statement).await
+//! }
+//! ```
+
+#![warn(missing_docs)]
 
 mod admin;
 mod bidding;
@@ -68,21 +109,26 @@ use tokio::sync::{mpsc, oneshot};
 /// unread.
 const NEWS_QUEUE: usize = 64;
 
+/// What a [`Client`] needs in order to start.
 #[derive(Clone)]
 pub struct Config {
+    /// The operators' addresses and public keys. All trust starts from these keys.
     pub cluster: Cluster,
     /// The deployment's name.
     pub deployment: String,
+    /// The party's signing key, which the operators must have admitted to the deployment.
     pub key: SecretKey,
     /// How many rounds of sheets and receipts stay on disk after their results have been read.
     pub keep_rounds: u64,
     /// The program, if the caller has compiled it already. It is used only if it is the deployed
     /// one.
     pub engine: Option<Engine>,
+    /// Is told of what the client sends and receives.
     pub observer: Option<Observer>,
 }
 
 impl Config {
+    /// A configuration that keeps 1,000 rounds on disk and has no observer.
     pub fn new(cluster: Cluster, deployment: String, key: SecretKey) -> Self {
         Self {
             cluster,
@@ -95,12 +141,16 @@ impl Config {
     }
 }
 
+/// Why a call failed. Operators that are silent cause no error: the call waits for them.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum Error {
+    /// The cluster has an unsupported size, or its keys are not those of the genesis.
     #[error("a cluster has 4 or 7 operators, each with its own key")]
     Cluster,
+    /// The operators do not know the deployment, or this key has no part in it.
     #[error("the operators know no such deployment, or have not admitted this key to it")]
     Unknown,
+    /// This release cannot load the deployed program, for the given reason.
     #[error("cannot run the deployed program: {0}")]
     Program(String),
     /// The place of each bad order, and what is wrong with it.
@@ -109,11 +159,15 @@ pub enum Error {
     #[error(
         "the operators have certified two histories at {0}; more of them cheat than the protocol allows"
     )]
+    /// This window's certified head conflicts with another certified head.
     Fork(Window),
+    /// The keys that this window needs are erased, and the client kept no copy.
     #[error("the operators have erased the keys to round {}, and this folder has no copy of them", .0.round)]
     Expired(Window),
+    /// The client's own disk failed.
     #[error(transparent)]
     Disk(#[from] DiskError),
+    /// The client's tasks have ended.
     #[error("the client has stopped, because its disk failed or it was dropped")]
     Stopped,
 }
@@ -253,26 +307,32 @@ impl Client {
         })))
     }
 
+    /// The party to which the operators have admitted our key.
     pub fn party(&self) -> Party {
         self.0.welcome.party
     }
 
+    /// The deployed program, as the log has it.
     pub fn program(&self) -> &Program {
         &self.0.welcome.program
     }
 
+    /// The compiled program, which can also turn public outputs into JSON.
     pub fn engine(&self) -> &Engine {
         &self.0.engine
     }
 
+    /// What t + 1 operators said of the deployment when the client started.
     pub fn welcome(&self) -> &Welcome {
         &self.0.welcome
     }
 
+    /// The operators' keys, against which signatures are checked.
     pub fn roster(&self) -> &Roster {
         &self.0.roster
     }
 
+    /// The number of operators, and the thresholds that follow from it.
     pub fn committee(&self) -> Committee {
         self.0.roster.committee()
     }

@@ -11,37 +11,61 @@ use std::sync::Arc;
 /// Is called from the client's own tasks, so it must be quick.
 pub type Observer = Arc<dyn Fn(Party, Event) + Send + Sync>;
 
+/// Something that a client has sent, received or concluded.
 pub enum Event {
     /// A new sheet is on the bidder's disk, and goes to every operator.
     Sent(Arc<SheetWithValues>),
+    /// Unsettled sheets were sent to one operator again.
     Resent {
+        /// The operator that they were sent to.
         operator: OperatorId,
+        /// The sheets that were sent.
         sheets: Vec<SheetId>,
     },
     /// `valid` is `None` for a receipt that was not needed, and so not checked.
     Receipt {
+        /// The operator that sent it.
         operator: OperatorId,
+        /// The receipt, as it arrived.
         receipt: Arc<Receipt>,
+        /// Whether its sender has signed it.
         valid: Option<bool>,
     },
+    /// One operator refused some sheets. That alone does not settle them.
     Refusal {
+        /// The operator that refused.
         operator: OperatorId,
+        /// The sheets that it refused.
         sheets: Vec<SheetId>,
+        /// The reason that it gave.
         reason: Refusal,
     },
+    /// A sheet's fate has become known.
     Settled {
+        /// The sheet that is settled.
         sheet: Arc<SheetWithValues>,
+        /// What became of it.
         fate: Fate,
     },
     /// After an outage the shard takes bids until this later time. Its unsettled sheets are sent
     /// again.
-    CloseMoved { shard: Shard, close: Time },
+    CloseMoved {
+        /// The shard whose close has moved.
+        shard: Shard,
+        /// Its new close.
+        close: Time,
+    },
     /// An operator's answer about a shard's results, and the link of the head that it showed.
     Excerpt {
+        /// The operator that answered.
         operator: OperatorId,
+        /// The shard that the answer is about.
         shard: Shard,
+        /// The digest by which the next head will name this one.
         head: Digest,
+        /// How many auctions' results the answer held.
         results: usize,
+        /// Whether the client accepted the answer.
         valid: bool,
     },
 }

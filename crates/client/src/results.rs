@@ -38,6 +38,7 @@ const WATCH_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Dura
 /// What to fetch besides the auctions in which this party bid, is a parameter or gets an output.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Focus {
+    /// The further auctions to fetch.
     pub also: Interest,
     /// `None` looks in every shard. A party that knows where its auctions are can spare the
     /// operators that.
@@ -45,10 +46,12 @@ pub struct Focus {
 }
 
 impl Focus {
+    /// Only the auctions that concern this party.
     pub const OWN: Self = Self {
         also: Interest::NamingMe,
         shards: None,
     };
+    /// Every auction of the window.
     pub const EVERYTHING: Self = Self {
         also: Interest::All,
         shards: None,
@@ -58,7 +61,9 @@ impl Focus {
 /// One window's results, as far as this party asked for them.
 #[derive(Clone)]
 pub struct Published {
+    /// The window's head, which a quorum has signed and which covers every result.
     pub head: Certificate<Head>,
+    /// The digests of each shard that was looked in.
     pub shards: Vec<ShardResult>,
     /// In order of auction.
     pub results: Vec<Opened>,
@@ -77,8 +82,11 @@ impl Published {
 /// One auction's result, verified and decrypted.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Opened {
+    /// The auction's number in its round.
     pub auction: AuctionId,
+    /// The public parameters with which the auction was listed.
     pub parameters: Vec<u64>,
+    /// What the auction came to.
     pub ending: Ending,
     /// The bidders who provably cheated in it.
     pub blamed: Vec<Party>,
@@ -87,14 +95,19 @@ pub struct Opened {
     pub is_unreadable: bool,
 }
 
+/// How an auction ended.
 #[derive(Clone, PartialEq, Eq)]
 pub enum Ending {
-    /// [`bulkhead_engine::Engine::public`] turns `public` into JSON.
+    /// The auction ran to its end. [`bulkhead_engine::Engine::public`] turns `public` into JSON.
     Result {
+        /// The public outputs, encoded.
         public: Vec<u8>,
+        /// This party's private outputs by name, if it has any.
         private: Option<Map<String, Json>>,
     },
+    /// The program aborted the auction, so it has no outputs.
     Abort {
+        /// The party that the abort blames.
         guilty: Party,
     },
 }

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
+/// What became of a sheet in the end.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     /// It will count.
@@ -35,8 +36,10 @@ pub enum Fate {
     Forgotten,
 }
 
+/// A sheet's fate, and when it became known.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Verdict {
+    /// Whether the sheet counts.
     pub fate: Fate,
     /// When this process learned it.
     pub at: Time,
@@ -45,10 +48,13 @@ pub struct Verdict {
 /// How far one sheet has come.
 #[derive(Clone)]
 pub struct Progress {
+    /// The sheet, with the values that it carries.
     pub sheet: Arc<SheetWithValues>,
+    /// How many operators have signed for it.
     pub receipts: usize,
     /// What t + 1 operators hold against it. Until there is a fate, it may be saved all the same.
     pub objection: Option<Refusal>,
+    /// `None` while the sheet is unsettled.
     pub fate: Option<Fate>,
 }
 
