@@ -142,13 +142,11 @@ pub(crate) fn senders_name(interface: &Interface, input: usize) -> String {
 impl fmt::Display for Choreography {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let remark = |var| format!(" @{}", self.mechanism(var));
-        let (printer, interface) = (
-            Printer {
-                program: &self.program,
-                remark: &remark,
-            },
-            &self.program.interface,
-        );
+        let printer = Printer {
+            program: &self.program,
+            remark: &remark,
+        };
+        let interface = &self.program.interface;
         let list = |vars: &[Var]| {
             vars.iter()
                 .map(|&var| printer.var(var))

@@ -56,13 +56,11 @@ pub fn project(choreography: &Choreography, options: Options) -> Compiled {
 impl fmt::Display for Compiled {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let remark = |var| format!(" @{}", self.mechanism(var));
-        let (printer, interface) = (
-            Printer {
-                program: &self.program,
-                remark: &remark,
-            },
-            self.interface(),
-        );
+        let printer = Printer {
+            program: &self.program,
+            remark: &remark,
+        };
+        let interface = self.interface();
         let list = |vars: &[Var]| {
             vars.iter()
                 .map(|&var| printer.var(var))

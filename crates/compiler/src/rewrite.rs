@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The variables from outside a statement that it or its body reads.
 pub fn reads(statement: &Statement) -> Vec<Var> {
-    let (mut read, mut defined) = (BTreeSet::new(), BTreeSet::<Var>::new());
+    let mut read = BTreeSet::new();
+    let mut defined = BTreeSet::<Var>::new();
     statement.visit(&mut |inner| {
         read.extend(inner.op.operands());
         defined.extend(&inner.results);
@@ -132,35 +133,30 @@ impl Aliases {
 /// Puts aliases into effect, drops labels and the copies that carried them, and then whatever
 /// nothing needs.
 pub fn simplify(program: &mut Program, aliases: &mut Aliases) {
-    program
-        .stages
-        .iter_mut()
-        .flatten()
-        .for_each(|statement| forward(statement, aliases));
+    for statement in program.stages.iter_mut().flatten() {
+        forward(statement, aliases);
+    }
     // The first sweep keeps the first list of each body for its length, which may turn out not to
     // be needed.
     for _ in 0..2 {
         let live = live_variables(program);
-        program
-            .stages
-            .iter_mut()
-            .for_each(|stage| sweep(stage, &live));
+        for stage in &mut program.stages {
+            sweep(stage, &live);
+        }
     }
 }
 
 fn forward(statement: &mut Statement, aliases: &mut Aliases) {
-    statement
-        .op
-        .operands_mut()
-        .into_iter()
-        .for_each(|operand| *operand = aliases.resolve(*operand));
+    for operand in statement.op.operands_mut() {
+        *operand = aliases.resolve(*operand);
+    }
     if let Some(body) = statement.op.body_mut() {
-        body.statements
-            .iter_mut()
-            .for_each(|inner| forward(inner, aliases));
-        body.yields
-            .iter_mut()
-            .for_each(|yielded| *yielded = aliases.resolve(*yielded));
+        for inner in &mut body.statements {
+            forward(inner, aliases);
+        }
+        for yielded in &mut body.yields {
+            *yielded = aliases.resolve(*yielded);
+        }
     }
     match &mut statement.op {
         Op::Annotate { value, .. } | Op::Endorse { value, .. } => {
@@ -185,14 +181,13 @@ fn live_variables(program: &Program) -> Vec<bool> {
     let mut needs = vec![Vec::new(); program.variables.len()];
     let mut found = Vec::new();
     program.visit(|statement| {
-        dependencies(statement)
-            .into_iter()
-            .for_each(|(from, to)| needs[to.index()].push(from));
+        for (from, to) in dependencies(statement) {
+            needs[to.index()].push(from);
+        }
         if let Some((first, _)) = rows(&statement.op).next() {
-            statement
-                .results
-                .iter()
-                .for_each(|result| needs[result.index()].push(first));
+            for result in &statement.results {
+                needs[result.index()].push(first);
+            }
         }
         if has_effect(&statement.op) {
             found.extend(statement.op.operands());

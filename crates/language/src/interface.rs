@@ -120,14 +120,20 @@ impl Shape {
                 });
                 value.list_columns(depth, columns);
             }
-            Self::Tuple(parts) => parts
-                .iter()
-                .for_each(|part| part.list_columns(depth, columns)),
-            Self::Record(fields) => fields
-                .iter()
-                .for_each(|field| field.shape.list_columns(depth, columns)),
+            Self::Tuple(parts) => {
+                for part in parts {
+                    part.list_columns(depth, columns);
+                }
+            }
+            Self::Record(fields) => {
+                for field in fields {
+                    field.shape.list_columns(depth, columns);
+                }
+            }
             Self::Array(item, length) => {
-                (0..*length).for_each(|_| item.list_columns(depth, columns))
+                for _ in 0..*length {
+                    item.list_columns(depth, columns);
+                }
             }
             Self::List(row) | Self::Table(row) => {
                 columns.push(Type {
@@ -225,16 +231,15 @@ impl Interface {
 
     /// The one party that may give an input that [`Self::is_single`].
     pub fn sole_sender(&self, input: &Input, parameters: &[u64]) -> Option<Party> {
-        input
-            .senders
-            .first()
-            .filter(|_| self.is_single(input))
-            .map(|sender| match *sender {
-                SenderRole::Role(role) => Party { role, number: 0 },
-                SenderRole::Parameter(word) => {
-                    Party::from_word(parameters.get(word).copied().unwrap_or(0))
-                }
-            })
+        if !self.is_single(input) {
+            return None;
+        }
+        input.senders.first().map(|sender| match *sender {
+            SenderRole::Role(role) => Party { role, number: 0 },
+            SenderRole::Parameter(word) => {
+                Party::from_word(parameters.get(word).copied().unwrap_or(0))
+            }
+        })
     }
 
     /// The equivocator, if any, whom the policy names in an abort.

@@ -361,9 +361,9 @@ impl Run<'_, '_> {
 
     fn run(&mut self, body: &Block, arguments: impl IntoIterator<Item = Value>) {
         self.assign(&body.parameters, arguments);
-        body.statements
-            .iter()
-            .for_each(|statement| self.execute(statement));
+        for statement in &body.statements {
+            self.execute(statement);
+        }
     }
 
     /// The rows' positions, stably sorted by key.
@@ -423,7 +423,8 @@ impl Run<'_, '_> {
 
     fn output(&mut self, output: usize, to: Option<Var>, when: Option<Var>, values: &[Var]) {
         let interface = &self.auction.program.interface;
-        let (output, values) = (&interface.outputs[output], self.values(values));
+        let output = &interface.outputs[output];
+        let values = self.values(values);
         let mut deliveries = Vec::new();
         match to.map(|to| self.auction.value(to)) {
             Some(Value::List(parties)) => {
@@ -445,9 +446,9 @@ impl Run<'_, '_> {
     }
 
     fn assign(&mut self, vars: &[Var], values: impl IntoIterator<Item = Value>) {
-        vars.iter()
-            .zip(values)
-            .for_each(|(var, value)| self.auction.values[var.index()] = value);
+        for (var, value) in vars.iter().zip(values) {
+            self.auction.values[var.index()] = value;
+        }
     }
 
     fn values(&self, vars: &[Var]) -> Vec<Value> {
@@ -478,8 +479,7 @@ fn cells(lists: &[Value], row: usize) -> impl Iterator<Item = Value> {
 }
 
 fn push_row(columns: &mut [Vec<Value>], row: impl Iterator<Item = Value>) {
-    columns
-        .iter_mut()
-        .zip(row)
-        .for_each(|(column, cell)| column.push(cell));
+    for (column, cell) in columns.iter_mut().zip(row) {
+        column.push(cell);
+    }
 }

@@ -178,7 +178,8 @@ impl Interface {
             Shape::Scalar(scalar @ Scalar::Signed(_)) => (scalar.number(word()) as i64).into(),
             Shape::Scalar(scalar) => (word() & scalar.mask()).into(),
             Shape::Optional(value) => {
-                let (present, value) = (word() != 0, self.write(value, columns));
+                let present = word() != 0;
+                let value = self.write(value, columns);
                 if present { value } else { Json::Null }
             }
             Shape::Tuple(parts) => parts.iter().map(|part| self.write(part, columns)).collect(),

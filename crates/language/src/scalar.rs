@@ -143,7 +143,8 @@ impl Binary {
 
     #[inline]
     pub fn apply(self, scalar: Scalar, left: u64, right: u64) -> u64 {
-        let (x, y) = (scalar.number(left), scalar.number(right));
+        let x = scalar.number(left);
+        let y = scalar.number(right);
         let clamp = |number: i128| number.clamp(scalar.lowest(), scalar.highest());
         scalar.wrap(match self {
             Self::Add => x + y,

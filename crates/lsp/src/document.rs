@@ -67,7 +67,8 @@ impl Document {
     /// A row for each scalar of the value that is named there. A program with errors has no
     /// mechanisms yet.
     pub fn hover(&self, position: Position) -> Option<Hover> {
-        let (variables, offset) = (self.verdict.as_ref().ok()?, self.offset(position)?);
+        let variables = self.verdict.as_ref().ok()?;
+        let offset = self.offset(position)?;
         let mentions = variables.iter().flat_map(|variable| &variable.mentions);
         let span = *mentions
             .filter(|span| span.range().contains(&offset))

@@ -154,12 +154,12 @@ fn coloured(source: &str, variables: &[Variable]) -> String {
     ];
     let mut marks: BTreeMap<Span, Vec<&Variable>> = BTreeMap::new();
     for variable in variables {
-        variable
-            .mentions
-            .iter()
-            .for_each(|&span| marks.entry(span).or_default().push(variable));
+        for &span in &variable.mentions {
+            marks.entry(span).or_default().push(variable);
+        }
     }
-    let (mut html, mut done) = (String::new(), 0);
+    let mut html = String::new();
+    let mut done = 0;
     for (span, named) in marks.into_iter().filter(|(span, _)| span.is_authored()) {
         let (Some(before), Some(text)) = (
             source.get(done..span.start as usize),
@@ -240,7 +240,9 @@ fn diagram(stages: &[Stage]) -> String {
         ],
         None,
     );
-    stages.iter().for_each(|stage| diagram.stage(stage));
+    for stage in stages {
+        diagram.stage(stage);
+    }
     let Diagram { body, height } = diagram;
     let lifelines = [SENDERS, COMMITTEE, RECIPIENTS]
         .map(|x| format!("<line x1=\"{x}\" x2=\"{x}\" y1=\"20\" y2=\"{height}\"/>"));
@@ -310,11 +312,9 @@ impl Diagram {
     fn boxes(&mut self, boxes: &[(u32, &str)], mechanism: Option<Mechanism>) {
         let tint = mechanism.map_or(String::new(), |mechanism| mechanism.to_string());
         for (x, text) in boxes {
-            let (left, top, words) = (
-                x - 140,
-                self.height + 6,
-                caption(*x, self.height + 26, text),
-            );
+            let left = x - 140;
+            let top = self.height + 6;
+            let words = caption(*x, self.height + 26, text);
             self.body += &format!(
                 "<g class=\"{tint}\"><rect x=\"{left}\" y=\"{top}\" width=\"280\" height=\"30\" rx=\"5\"/>{words}</g>\n"
             );
@@ -323,10 +323,8 @@ impl Diagram {
     }
 
     fn arrow(&mut self, from: u32, to: u32, text: &str, mechanism: Mechanism) {
-        let (y, words) = (
-            self.height + 30,
-            caption((from + to) / 2, self.height + 21, text),
-        );
+        let y = self.height + 30;
+        let words = caption((from + to) / 2, self.height + 21, text);
         let head = format!(
             "<polygon points=\"{to},{y} {0},{1} {0},{2}\"/>",
             to - 10,

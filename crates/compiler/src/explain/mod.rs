@@ -151,12 +151,14 @@ pub struct Wait {
 impl Split {
     /// `source` is what this was compiled from.
     pub fn explain(&self, source: Source) -> Explanation {
-        let (compiled, interface) = (self.project(), &self.central.interface);
+        let compiled = self.project();
+        let interface = &self.central.interface;
         let releases = releases::report(self, source);
         let stages: Vec<_> = (0..interface.stages.len())
             .map(|stage| summarise(&compiled, stage, &releases))
             .collect();
-        let (size, faults) = (interface.committee.size(), interface.committee.faults());
+        let size = interface.committee.size();
+        let faults = interface.committee.faults();
         Explanation {
             program: interface.name.clone(),
             hash: compiled.hash(),
@@ -176,7 +178,8 @@ impl Split {
 
     /// Each variable that the author named.
     pub fn variables(&self, source: Source) -> Vec<Variable> {
-        let (words, running) = (Words::new(&self.central, &self.labels), self.running());
+        let words = Words::new(&self.central, &self.labels);
+        let running = self.running();
         let lines = Lines::of(source);
         let described = self
             .central
@@ -256,7 +259,8 @@ impl Split {
 }
 
 fn summarise(compiled: &Compiled, stage: usize, releases: &[Release]) -> Stage {
-    let (program, interface) = (&compiled.program, compiled.interface());
+    let program = &compiled.program;
+    let interface = compiled.interface();
     let mut summary = Stage {
         name: interface.stages[stage].clone(),
         inputs: Vec::new(),

@@ -39,9 +39,9 @@ impl Explanation {
             }
         }
         report += "\nWhat is public in any case\n";
-        self.public_anyway
-            .iter()
-            .for_each(|fact| report += &format!("  {fact}\n"));
+        for fact in &self.public_anyway {
+            report += &format!("  {fact}\n");
+        }
         report
     }
 
@@ -83,10 +83,8 @@ impl fmt::Display for Explanation {
         writeln!(f, "\nVariables")?;
         let width =
             |of: fn(&Variable) -> usize| self.variables.iter().map(of).max().unwrap_or(0).min(40);
-        let (names, types) = (
-            width(|variable| variable.name.len()),
-            width(|variable| variable.ty.len()),
-        );
+        let names = width(|variable| variable.name.len());
+        let types = width(|variable| variable.ty.len());
         for Variable {
             name,
             line,

@@ -50,7 +50,8 @@ impl Chain {
                 break;
             }
             for flow in labels.incoming[node].clone() {
-                let (from, implicit) = (labels.flows[flow].from, labels.flows[flow].implicit);
+                let from = labels.flows[flow].from;
+                let implicit = labels.flows[flow].implicit;
                 if !onward.contains_key(&from) && violates(&labels.arriving(flow), half, &bound) {
                     onward.insert(from, Some((node, implicit)));
                     queue.push_back((from, bound_before(labels, flow, half, &bound)));
@@ -114,9 +115,11 @@ impl Chain {
 
     /// Marks where the chain starts and where it turns implicit, and lists the names along it.
     pub fn explain(&self, mut error: Diagnostic, program: &Program, labels: &Labels) -> Diagnostic {
-        let (words, source) = (Words::new(program, labels), self.steps[0].0);
+        let words = Words::new(program, labels);
+        let source = self.steps[0].0;
         if let Some(variable) = program.variables.get(source) {
-            let (subject, label) = (self.source(program), &labels.solution[source]);
+            let subject = self.source(program);
+            let label = &labels.solution[source];
             let text = match self.half {
                 Half::Read => match words.who(labels, &label.readers, "and").as_str() {
                     "nobody" => format!("nobody may read {subject}"),
@@ -156,11 +159,13 @@ impl Chain {
 
     /// Why a party may not read what seems to be its own.
     fn surprise(&self, program: &Program, labels: &Labels) -> Option<&'static str> {
+        if !self.for_bidder {
+            return None;
+        }
         let owner = labels.solution[self.steps[0].0]
             .readers
             .principals()
-            .next()
-            .filter(|_| self.for_bidder)?;
+            .next()?;
         if self
             .steps
             .iter()

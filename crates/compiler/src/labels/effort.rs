@@ -67,7 +67,8 @@ pub fn exhausted() -> Diagnostic {
 }
 
 pub fn check_sorts(program: &Program) -> Result<(), Vec<Diagnostic>> {
-    let (mut flows, mut last) = (0, None);
+    let mut flows = 0;
+    let mut last = None;
     program.visit(|statement| {
         if let Op::Sort { keys, lists } | Op::Group { keys, lists } = &statement.op {
             flows += keys.len() * lists.len();

@@ -210,17 +210,17 @@ impl Labels {
 
     fn solve(&mut self) {
         let mut outgoing = vec![Vec::new(); self.solution.len()];
-        self.flows
-            .iter()
-            .enumerate()
-            .for_each(|(index, flow)| outgoing[flow.from].push(index));
+        for (index, flow) in self.flows.iter().enumerate() {
+            outgoing[flow.from].push(index);
+        }
         let mut risen: BTreeSet<Node> = self.own.keys().copied().collect();
         while let Some(node) = risen.pop_first() {
             for &flow in &outgoing[node] {
                 if self.effort.is_exhausted() {
                     return;
                 }
-                let (arriving, to) = (self.arriving(flow), self.flows[flow].to);
+                let arriving = self.arriving(flow);
+                let to = self.flows[flow].to;
                 self.effort.compare(&arriving, &arriving);
                 if !arriving.flows_to(&self.solution[to]) {
                     self.effort.join(&arriving, &self.solution[to]);
@@ -267,9 +267,9 @@ impl Labels {
             Op::Constant(_) | Op::Parameter(_) | Op::Auction | Op::Length(_) | Op::Range(_) => {}
             Op::Output { .. } | Op::Abort { .. } => {}
             op @ (Op::Not(_) | Op::Binary(..) | Op::Cast(_) | Op::Equal(..) | Op::Less(_)) => {
-                op.operands()
-                    .into_iter()
-                    .for_each(|operand| self.flow(operand, results[0]));
+                for operand in op.operands() {
+                    self.flow(operand, results[0]);
+                }
             }
             Op::Claim(value) => self.flow(*value, results[0]),
             Op::Select {
@@ -281,9 +281,11 @@ impl Labels {
                 self.flow(*otherwise, results[0]);
                 self.decide(*condition, results[0]);
             }
-            Op::List(rows) => rows
-                .iter()
-                .for_each(|row| self.pass(&[*row], results, Crossing::Mix)),
+            Op::List(rows) => {
+                for row in rows {
+                    self.pass(&[*row], results, Crossing::Mix);
+                }
+            }
             Op::Flatten(list) => self.pass(&[*list], results, Crossing::Mix),
             Op::Index { list, index } => {
                 self.pass(&[*list], results, Crossing::Mix);
@@ -313,14 +315,12 @@ impl Labels {
                 let (carried, rows) = body.parameters.split_at(initial.len());
                 self.pass(lists, rows, Crossing::Enter(scope_of(body)));
                 self.pass(&body.yields, carried, Crossing::Carry(scope_of(body)));
-                initial
-                    .iter()
-                    .zip(carried)
-                    .for_each(|(&first, &carried)| self.flow(first, carried));
-                carried
-                    .iter()
-                    .zip(results)
-                    .for_each(|(&carried, &last)| self.flow(carried, last));
+                for (&first, &carried) in initial.iter().zip(carried) {
+                    self.flow(first, carried);
+                }
+                for (&carried, &last) in carried.iter().zip(results) {
+                    self.flow(carried, last);
+                }
             }
             Op::Sort { keys, lists } | Op::Group { keys, lists } => {
                 self.reorder(keys, lists, results)
@@ -333,7 +333,9 @@ impl Labels {
                     Half::Read
                 };
                 self.relabel(program, *value, results[0], to, Some(half));
-                when.iter().for_each(|&when| self.decide(when, results[0]));
+                if let Some(when) = *when {
+                    self.decide(when, results[0]);
+                }
             }
             Op::Random => {
                 let nobody = self.least.corrupters.clone();
@@ -366,25 +368,23 @@ impl Labels {
     fn combine(&mut self, lists: &[Var], body: &Block, results: &[Var]) {
         self.pass(lists, results, Crossing::Mix);
         self.pass(&body.yields, results, Crossing::Carry(scope_of(body)));
-        results
-            .iter()
-            .cycle()
-            .zip(&body.parameters)
-            .for_each(|(&result, &row)| self.flow(result, row));
+        for (&result, &row) in results.iter().cycle().zip(&body.parameters) {
+            self.flow(result, row);
+        }
     }
 
     /// Every row's key has a say in what ends up in each row.
     fn reorder(&mut self, keys: &[Var], lists: &[Var], results: &[Var]) {
         for (list, result) in lists.iter().zip(results) {
             self.pass(&[*list], &[*result], Crossing::Reorder(results[0]));
-            keys.iter().for_each(|key| {
+            for key in keys {
                 self.add(
                     key.index(),
                     result.index(),
                     Change::Cross(Crossing::Mix),
                     true,
                 )
-            });
+            }
         }
     }
 
@@ -437,8 +437,8 @@ impl Labels {
             readers: half(&written.read, Half::Read),
             corrupters: half(&written.trust, Half::Trust),
         };
-        results[2..]
-            .iter()
-            .for_each(|&column| self.set_own(column, label.clone()));
+        for &column in &results[2..] {
+            self.set_own(column, label.clone());
+        }
     }
 }

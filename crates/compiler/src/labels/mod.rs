@@ -48,10 +48,8 @@ impl Label {
 
     /// The label of something computed from both. If that is too long to keep, a stricter one.
     fn join(&self, other: &Self) -> Self {
-        let (readers, corrupters) = (
-            self.readers.and(&other.readers),
-            self.corrupters.or(&other.corrupters),
-        );
+        let readers = self.readers.and(&other.readers);
+        let corrupters = self.corrupters.or(&other.corrupters);
         Self {
             readers: if readers.is_too_large() {
                 readers.without_bidders()

@@ -108,11 +108,9 @@ impl Parties {
         };
         let zero = parties.constant(&program.interface, 0);
         parties.of_variable = vec![zero; program.variables.len()];
-        program
-            .stages
-            .iter()
-            .flatten()
-            .for_each(|statement| parties.statement(program, statement, None));
+        for statement in program.stages.iter().flatten() {
+            parties.statement(program, statement, None);
+        }
         parties
     }
 
@@ -154,10 +152,12 @@ impl Parties {
             self.principals.push((party, when));
             self.principals.len() as u32 - 1
         });
-        Principal {
-            id,
-            role: self.entry(party).role.filter(|_| when.is_none()),
-        }
+        let role = if when.is_none() {
+            self.entry(party).role
+        } else {
+            None
+        };
+        Principal { id, role }
     }
 
     /// The one member of a role that is no family.
@@ -394,7 +394,8 @@ impl Parties {
     }
 
     fn senders(&mut self, program: &Program, input: usize, senders: Var) -> Name {
-        let (interface, depth) = (&program.interface, program[senders].ty.depth);
+        let interface = &program.interface;
+        let depth = program[senders].ty.depth;
         match interface.inputs[input].senders[..] {
             [SenderRole::Parameter(word)] => self.parameter(interface, word),
             [SenderRole::Role(role)] => self
@@ -422,9 +423,9 @@ impl Parties {
                 self.groups.insert(row, 1);
             }
         }
-        body.statements
-            .iter()
-            .for_each(|statement| self.statement(program, statement, Some(scope)));
+        for statement in &body.statements {
+            self.statement(program, statement, Some(scope));
+        }
     }
 
     fn map(
@@ -474,12 +475,14 @@ impl Parties {
             self.successors.insert((results[0], name), moved);
             self.of_variable[result.index()] = moved;
         }
-        for (&list, &result) in lists.iter().zip(results).filter(|_| keys.is_empty()) {
-            self.pass_on_fact(
-                self.name(list),
-                self.name(result),
-                Crossing::Reorder(results[0]),
-            );
+        if keys.is_empty() {
+            for (&list, &result) in lists.iter().zip(results) {
+                self.pass_on_fact(
+                    self.name(list),
+                    self.name(result),
+                    Crossing::Reorder(results[0]),
+                );
+            }
         }
     }
 }

@@ -31,9 +31,9 @@ pub fn check(program: &Program, labels: &mut Labels) -> Vec<Diagnostic> {
     };
     for stage in &program.stages {
         rules.inputs_come_first(stage);
-        stage
-            .iter()
-            .for_each(|statement| statement.visit(&mut |statement| rules.statement(statement)));
+        for statement in stage {
+            statement.visit(&mut |statement| rules.statement(statement));
+        }
     }
     rules.errors.sort_by_key(|error| error.primary.span);
     // A wrong key comes first. It also causes leaks, whose advice to declassify would be the wrong
@@ -126,14 +126,15 @@ impl Rules<'_> {
     }
 
     fn input(&mut self, input: usize, label: &ir::Label, results: &[Var]) {
-        let (sender, columns) = (results[0], &results[2..]);
+        let sender = results[0];
+        let columns = &results[2..];
         self.columns.extend(columns);
         self.headers.extend(&results[..2]);
         self.well_formed(label, Some(sender));
         let Some(clause) = &label.trust else { return };
-        columns
-            .iter()
-            .for_each(|&column| self.harden(column, clause));
+        for &column in columns {
+            self.harden(column, clause);
+        }
         let admitted = self.labels.clause(self.program, clause, Half::Trust);
         if !self.labels.party(sender, None).implies(&admitted) {
             let name = &self.program.interface.inputs[input].name;
@@ -431,14 +432,12 @@ impl Rules<'_> {
     }
 
     fn well_formed(&mut self, label: &ir::Label, sender: Option<Var>) {
-        label
-            .read
-            .iter()
-            .for_each(|clause| self.clause_is_well_formed(clause, Half::Read, sender));
-        label
-            .trust
-            .iter()
-            .for_each(|clause| self.clause_is_well_formed(clause, Half::Trust, sender));
+        if let Some(clause) = &label.read {
+            self.clause_is_well_formed(clause, Half::Read, sender);
+        }
+        if let Some(clause) = &label.trust {
+            self.clause_is_well_formed(clause, Half::Trust, sender);
+        }
     }
 
     /// A label may name only a party that everyone knows and that nobody could have planted.

@@ -69,10 +69,8 @@ impl<'a> Words<'a> {
     /// `{read: shipper | winner, trust: all}`. `all of Carrier` is the whole family, and only
     /// together.
     pub fn label(&self, labels: &Labels, label: &Label) -> String {
-        let (read, trust) = (
-            self.read_clause(labels, &label.readers),
-            self.trust_clause(labels, &label.corrupters),
-        );
+        let read = self.read_clause(labels, &label.readers);
+        let trust = self.trust_clause(labels, &label.corrupters);
         format!("{{read: {read}, trust: {trust}}}")
     }
 

@@ -52,7 +52,8 @@ impl<K: Ord + Copy> Cut<K> {
 
     /// What it costs if `near` is near while `far` is far; `None` forbids that.
     pub fn cost_if_split(&mut self, near: K, far: K, cost: Option<Cost>) {
-        let (near, far) = (self.node(near), self.node(far));
+        let near = self.node(near);
+        let far = self.node(far);
         self.edge(near, far, cost);
     }
 
@@ -164,7 +165,9 @@ mod tests {
                 cut.cost_if_near(node, Some(near));
                 cut.cost_if_far(node, Some(far));
             }
-            splits.iter().for_each(|&(near, far, cost)| cut.cost_if_split(near, far, cost));
+            for &(near, far, cost) in &splits {
+                cut.cost_if_split(near, far, cost);
+            }
             let price = |side: u32| -> u64 {
                 let is_near = |node: usize| side >> node & 1 == 1;
                 let own = own.iter().enumerate().map(|(node, costs)| if is_near(node) { costs.0 } else { costs.1 });

@@ -213,13 +213,12 @@ impl Draft {
         });
         let copy = |var: Var| copies.get(&source(var)).copied().unwrap_or(var);
         rewrite::for_each(&mut statements, &mut |Statement { op, .. }| {
-            op.operands_mut()
-                .into_iter()
-                .for_each(|var| *var = copy(*var));
-            op.body_mut()
-                .into_iter()
-                .flat_map(|body| &mut body.yields)
-                .for_each(|var| *var = copy(*var));
+            for var in op.operands_mut() {
+                *var = copy(*var);
+            }
+            for var in op.body_mut().into_iter().flat_map(|body| &mut body.yields) {
+                *var = copy(*var);
+            }
         });
         Block {
             parameters,

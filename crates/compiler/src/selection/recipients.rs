@@ -38,7 +38,8 @@ struct Pure<'a> {
 }
 
 pub fn split(draft: &mut Draft, labels: &mut Labels) -> Vec<Block> {
-    let (stages, sizes) = (draft.program.stages.clone(), Sizes::of(&draft.program));
+    let stages = draft.program.stages.clone();
+    let sizes = Sizes::of(&draft.program);
     let pure = Pure::among(stages.iter().flatten());
     let mut replaced = BTreeMap::new();
     let mut recipients = Vec::new();
@@ -51,14 +52,18 @@ pub fn split(draft: &mut Draft, labels: &mut Labels) -> Vec<Block> {
         },
     ) in deliveries(draft, labels)
     {
-        let plan = values
-            .filter(|_| !draft.is_full())
-            .and_then(|values| Some((pure.cut(draft, &sizes, &audience, &values)?, values)));
+        let plan = match values {
+            Some(values) if !draft.is_full() => {
+                let cut = pure.cut(draft, &sizes, &audience, &values);
+                cut.map(|cut| (cut, values))
+            }
+            _ => None,
+        };
         let program = match plan {
             Some(((sent, statements), values)) => {
-                statements.iter().for_each(|top| {
+                for top in &statements {
                     top.visit(&mut |inner| draft.fates.local.extend(&inner.results))
-                });
+                }
                 let parameters: Vec<_> = sent
                     .iter()
                     .map(|&var| (var, draft.program[var].ty.depth))
@@ -160,12 +165,14 @@ impl<'a> Pure<'a> {
         let readable = |var: &Var| {
             Check::RecipientMayRead.passes(audience.implies(&draft.demand(*var).label.readers))
         };
-        let (mut cut, mut runnable) = (Cut::new(), BTreeMap::new());
-        let (mut seen, mut places, mut wanted) =
-            (BTreeSet::new(), BTreeSet::new(), values.to_vec());
-        values
-            .iter()
-            .for_each(|&value| cut.cost_if_near(End::Used(value), None));
+        let mut cut = Cut::new();
+        let mut runnable = BTreeMap::new();
+        let mut seen = BTreeSet::new();
+        let mut places = BTreeSet::new();
+        let mut wanted = values.to_vec();
+        for &value in values {
+            cut.cost_if_near(End::Used(value), None);
+        }
         while let Some(var) = wanted.pop() {
             if self.known.contains(&var) || !seen.insert(var) {
                 continue;
@@ -178,9 +185,12 @@ impl<'a> Pure<'a> {
                     .entry(place)
                     .or_insert_with(|| self.statements[place].1.iter().all(readable))
             });
-            let Some(&place) = place.filter(|_| draft.is_secret(var)) else {
-                cut.cost_if_far(End::Used(var), sending);
-                continue;
+            let place = match place {
+                Some(&place) if draft.is_secret(var) => place,
+                _ => {
+                    cut.cost_if_far(End::Used(var), sending);
+                    continue;
+                }
             };
             cut.cost_if_split(End::Made(place), End::Used(var), sending);
             if places.insert(place) {
@@ -193,9 +203,9 @@ impl<'a> Pure<'a> {
                     End::Made(place),
                     Some(draft.cost(Mechanism::Replicated, statement, sizes)),
                 );
-                reads
-                    .iter()
-                    .for_each(|&read| cut.cost_if_split(End::Used(read), End::Made(place), None));
+                for &read in reads {
+                    cut.cost_if_split(End::Used(read), End::Made(place), None);
+                }
                 wanted.extend(reads);
             }
         }
@@ -207,8 +217,9 @@ impl<'a> Pure<'a> {
     /// The statements among `chosen` that lead to `values`, with those that they need and anyone
     /// can run.
     fn slice(&self, values: &[Var], chosen: &BTreeSet<usize>) -> (Vec<Var>, Vec<Statement>) {
-        let (mut sent, mut places, mut wanted) =
-            (BTreeSet::new(), BTreeSet::new(), values.to_vec());
+        let mut sent = BTreeSet::new();
+        let mut places = BTreeSet::new();
+        let mut wanted = values.to_vec();
         while let Some(var) = wanted.pop() {
             match self
                 .place_of

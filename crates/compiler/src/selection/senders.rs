@@ -45,8 +45,9 @@ pub fn split(draft: &mut Draft, labels: &mut Labels) -> Result<Vec<Block>, Vec<D
                 "the bidders' programs are too large",
             )]);
         }
-        own.iter()
-            .for_each(|&var| rewiring.send(draft, &survey, input, var, &carriers[&var]));
+        for &var in &own {
+            rewiring.send(draft, &survey, input, var, &carriers[&var]);
+        }
     }
     rewiring.apply(draft, &survey);
     drop_claims(draft);
@@ -151,10 +152,12 @@ impl Survey {
                 && draft.may_hold(mechanism, &demand)
                 && (!mechanism.scheme().always_opens()
                     || Check::Released.passes(self.released.contains(&var)));
-            Some((
-                mechanism.scheme().enter(bits).filter(|_| allowed)?,
-                mechanism,
-            ))
+            // No saving in cost may buy a mechanism that is too weak for the label.
+            if !allowed {
+                return None;
+            }
+            let cost = mechanism.scheme().enter(bits)?;
+            Some((cost, mechanism))
         });
         let (cost, mechanism) = offers.min()?;
         Some(Carrier {
@@ -201,10 +204,9 @@ impl Survey {
                 cut.cost_if_split(End::Made(place), End::Used(var), sending);
             }
         }
-        self.needed
-            .iter()
-            .filter(|var| is_bid(var))
-            .for_each(|&var| cut.cost_if_near(End::Used(var), None));
+        for &var in self.needed.iter().filter(|var| is_bid(var)) {
+            cut.cost_if_near(End::Used(var), None);
+        }
         let near = cut.near_side();
         let is_sent = |var: &Var| {
             near.contains(&End::Made(self.piece_of[var])) && !near.contains(&End::Used(*var))
@@ -225,9 +227,9 @@ impl Survey {
             .iter()
             .filter_map(|&place| self.pieces[place].statement.clone())
             .collect();
-        statements
-            .iter()
-            .for_each(|top| top.visit(&mut |inner| draft.fates.local.extend(&inner.results)));
+        for top in &statements {
+            top.visit(&mut |inner| draft.fates.local.extend(&inner.results));
+        }
         let columns: Vec<_> = self.inputs[&input]
             .iter()
             .map(|&column| (column, 0))
@@ -261,22 +263,21 @@ fn demand(label: &Label, sender: &Formula, hardening: Option<&Clause>) -> Demand
 }
 
 fn unsendable(draft: &Draft, column: Var, hardening: Option<&Clause>) -> Diagnostic {
-    let (program, enough) = (
-        &draft.program,
-        draft.program.interface.committee.one_honest(),
-    );
+    let program = &draft.program;
+    let enough = draft.program.interface.committee.one_honest();
     let name = program[column]
         .name
         .as_ref()
         .map_or("this input".into(), |name| format!("`{name}`"));
     let message = format!("no mechanism is strong enough for {name}");
-    match hardening.filter(|_| draft.may_hold(Mechanism::Shared, draft.demand(column))) {
-        Some(clause) => Diagnostic::new("no-mechanism", clause.span, message)
+    let may_be_shared = draft.may_hold(Mechanism::Shared, draft.demand(column));
+    match hardening {
+        Some(clause) if may_be_shared => Diagnostic::new("no-mechanism", clause.span, message)
             .here(format!("{enough} operators could alter it in shares"))
             .note("only a commitment is stronger, and nothing can be computed on a commitment until it is opened")
             .help("drop `despite`; or `declassify` it to {read: all} for every bid, in this stage and before any abort. \
                  That lets everyone read every bid, the losing ones too"),
-        None => Diagnostic::new("no-mechanism", program.authored(program[column].site), message)
+        _ => Diagnostic::new("no-mechanism", program.authored(program[column].site), message)
             .here(format!("however it reaches the committee, {enough} operators could read it"))
             .help("drop `despite` from `read`"),
     }
@@ -338,7 +339,9 @@ impl Rewiring {
                     rewrite::add_rows(op, column, its_row);
                 }
                 let first_list = rewrite::rows(op).next().map_or(list, |(first, _)| first);
-                if let Some(senders) = senders_like(&list).filter(|_| first_list == list) {
+                if first_list == list
+                    && let Some(senders) = senders_like(&list)
+                {
                     rewrite::add_rows(op, senders, draft.fresh(senders, 0, Mechanism::Signed));
                 }
             }
@@ -346,17 +349,17 @@ impl Rewiring {
                 Op::Length(list) => *list = senders_like(list).unwrap_or(*list),
                 Op::Input { input, .. } => {
                     results.truncate(2);
-                    results
-                        .iter()
-                        .for_each(|header| draft.mechanisms[header.index()] = Mechanism::Signed);
+                    for header in results.iter() {
+                        draft.mechanisms[header.index()] = Mechanism::Signed;
+                    }
                     results.extend(self.columns.remove(input).unwrap_or_default());
                 }
                 _ => {}
             }
         };
-        stages
-            .iter_mut()
-            .for_each(|stage| rewrite::for_each(stage, &mut change));
+        for stage in &mut stages {
+            rewrite::for_each(stage, &mut change);
+        }
         draft.program.stages = stages;
     }
 }

@@ -33,13 +33,11 @@ struct Problem<'a> {
 /// Gives every variable of the committee's program its mechanism, and returns those of the
 /// persistent state.
 pub fn choose(draft: &mut Draft, labels: &Labels) -> Result<Vec<Mechanism>, Vec<Diagnostic>> {
-    let (program, carried) = (
-        &draft.program,
-        rewrite::carried(&draft.program)
-            .into_iter()
-            .flatten()
-            .collect(),
-    );
+    let program = &draft.program;
+    let carried = rewrite::carried(&draft.program)
+        .into_iter()
+        .flatten()
+        .collect();
     let mut problem = Problem {
         draft,
         sizes: Sizes::of(program),
@@ -73,8 +71,9 @@ pub fn choose(draft: &mut Draft, labels: &Labels) -> Result<Vec<Mechanism>, Vec<
         ..
     } = draft;
     program.visit(|statement| {
-        rewrite::rows(&statement.op)
-            .for_each(|(list, row)| mechanisms[row.index()] = mechanisms[list.index()]);
+        for (list, row) in rewrite::rows(&statement.op) {
+            mechanisms[row.index()] = mechanisms[list.index()];
+        }
     });
     let held = |state| {
         if shared.contains(&Node::State(state)) {
@@ -106,9 +105,9 @@ impl Problem<'_> {
                     Node::Variable(results[0]),
                     Some(cost),
                 );
-                when.iter().for_each(|&when| {
+                if let Some(when) = *when {
                     self.follows(Node::Variable(when), Node::Variable(results[0]))
-                });
+                }
                 return self.price(statement);
             }
             Op::Index { list, index } if self.draft.program[*list].ty.depth > 1 => {
@@ -168,7 +167,8 @@ impl Problem<'_> {
         let [shared, clear] = [Mechanism::Shared, Mechanism::Replicated]
             .map(|it| draft.cost(it, statement, &self.sizes));
         for &result in &statement.results {
-            let (node, demand) = (Node::Variable(result), draft.demand(result));
+            let node = Node::Variable(result);
+            let demand = draft.demand(result);
             if !draft.may_hold(Mechanism::Shared, demand) {
                 self.too_secret.get_or_insert(result);
             }

@@ -19,11 +19,9 @@ pub struct Sizes {
 impl Sizes {
     pub fn of(program: &Program) -> Self {
         let mut sizes = Self::default();
-        program
-            .stages
-            .iter()
-            .flatten()
-            .for_each(|statement| sizes.statement(statement, 1));
+        for statement in program.stages.iter().flatten() {
+            sizes.statement(statement, 1);
+        }
         sizes
     }
 

@@ -170,9 +170,9 @@ impl Survey {
                 None => self.need([list]),
             }
         }
-        body.statements
-            .iter()
-            .for_each(|inner| self.statement(draft, inner));
+        for inner in &body.statements {
+            self.statement(draft, inner);
+        }
         for (&yielded, &result) in body.yields.iter().zip(&statement.results) {
             let collects =
                 matches!(statement.op, Op::Map { .. }) && draft.program[yielded].ty.depth == 0;

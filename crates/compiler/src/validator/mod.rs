@@ -343,10 +343,8 @@ impl Validator<'_> {
     fn messages(&mut self, Statement { results, op, .. }: &Statement) -> Verdict {
         match op {
             Op::Input { input, .. } => {
-                let (from, rows) = (
-                    Location::Sender(*input),
-                    self.whole.program[results[0]].ty.depth,
-                );
+                let from = Location::Sender(*input);
+                let rows = self.whole.program[results[0]].ty.depth;
                 require(
                     self.in_flight.remove(&from) == Some(self.types(&results[2..], rows)),
                     Flaw::Unmatched(from),

@@ -376,21 +376,18 @@ impl Statement {
     /// Visits this statement and then those in its body, in order.
     pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Statement)) {
         visitor(self);
-        self.op
-            .body()
-            .into_iter()
-            .flat_map(|body| &body.statements)
-            .for_each(|inner| inner.visit(visitor));
+        for inner in self.op.body().into_iter().flat_map(|body| &body.statements) {
+            inner.visit(visitor);
+        }
     }
 }
 
 impl Program {
     /// Visits every statement, nested ones too, in order.
     pub fn visit<'a>(&'a self, mut visitor: impl FnMut(&'a Statement)) {
-        self.stages
-            .iter()
-            .flatten()
-            .for_each(|statement| statement.visit(&mut visitor));
+        for statement in self.stages.iter().flatten() {
+            statement.visit(&mut visitor);
+        }
     }
 
     /// Whether two runs on the same bids may differ.

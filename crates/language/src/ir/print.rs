@@ -43,7 +43,8 @@ impl Printer<'_> {
                     .iter()
                     .map(|inner| self.statement(inner, level + 1))
                     .collect();
-                let (parameters, yields) = (self.definitions(parameters), self.vars(yields));
+                let parameters = self.definitions(parameters);
+                let yields = self.vars(yields);
                 format!("{head} |{parameters}| {{\n{body}{indent}    yield {yields}\n{indent}}}\n")
             }
         }
@@ -51,7 +52,8 @@ impl Printer<'_> {
 
     /// An operation without its body.
     pub fn op(&self, op: &Op) -> String {
-        let (interface, operands) = (&self.program.interface, self.vars(&op.operands()));
+        let interface = &self.program.interface;
+        let operands = self.vars(&op.operands());
         match op {
             Op::Constant(word) => word.to_string(),
             Op::Not(_) => format!("!{operands}"),
@@ -140,10 +142,8 @@ impl Printer<'_> {
                 values,
                 trust,
             } => {
-                let (name, to) = (
-                    &interface.outputs[*output].name,
-                    to.map_or("all".into(), |to| self.var(to)),
-                );
+                let name = &interface.outputs[*output].name;
+                let to = to.map_or("all".into(), |to| self.var(to));
                 let trust = trust.as_ref().map_or(String::new(), |trust| {
                     format!(" {{trust: {}}}", self.clause(trust))
                 });

@@ -165,7 +165,8 @@ impl Builder {
         if is_pinned(&op) {
             return self.emit(op, [ty])[0];
         }
-        let (level, key) = (self.home(&op, self.level()), (op, ty));
+        let level = self.home(&op, self.level());
+        let key = (op, ty);
         if let Some(&known) = self.blocks[level].known.get(&key) {
             return known;
         }
@@ -335,12 +336,10 @@ impl Builder {
 
     /// `items` are not empty, and have one type.
     pub fn list(&mut self, items: Vec<Var>) -> Var {
-        let (first, alike) = (
-            items[0],
-            items
-                .iter()
-                .all(|&item| self.known(item) == self.known(items[0])),
-        );
+        let first = items[0];
+        let alike = items
+            .iter()
+            .all(|&item| self.known(item) == self.known(items[0]));
         let list = self.single(Op::List(items), self.ty(first).list());
         if alike {
             self.inherit(list, first);

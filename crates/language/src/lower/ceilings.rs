@@ -43,10 +43,9 @@ impl Ceilings {
     pub fn note(&mut self, op: &Op, results: &[Var], scalar: impl Fn(Var) -> Scalar) {
         match (op, results) {
             (Op::Map { body, .. }, _) => {
-                results
-                    .iter()
-                    .zip(&body.yields)
-                    .for_each(|(&list, &row)| self.lower(list, self.of(row)));
+                for (&list, &row) in results.iter().zip(&body.yields) {
+                    self.lower(list, self.of(row));
+                }
             }
             (Op::Less(pairs), &[result]) if let [(left, right)] = pairs[..] => {
                 self.comparisons.insert(result, [left, right]);

@@ -159,10 +159,9 @@ impl<'a> Lowerer<'a> {
                 let part = self
                     .field(&whole, name)
                     .and_then(|part| self.replace(part, rest, operator, value))?;
-                whole
-                    .field_mut(&name.node)
-                    .into_iter()
-                    .for_each(|field| *field = part.clone());
+                if let Some(field) = whole.field_mut(&name.node) {
+                    *field = part.clone();
+                }
                 Ok(whole)
             }
             [Access::Index(index), rest @ ..] => {
@@ -175,7 +174,8 @@ impl<'a> Lowerer<'a> {
 
     /// Gives a variable a new value, which is held to its label.
     fn assign(&mut self, local: LocalId, mut term: Term<'a>) -> Lowered<()> {
-        let (name, span) = (self.locals[local].name, self.locals[local].assigned_at);
+        let name = self.locals[local].name;
+        let span = self.locals[local].assigned_at;
         if let Some((label, frame)) = self.locals[local].label {
             term = self.in_frame(frame, |this| {
                 this.step(span, |this| this.annotate(term, label))
@@ -199,7 +199,8 @@ impl<'a> Lowerer<'a> {
 
     /// Runs `body`, and takes back what it assigns to the variables that exist already.
     fn tentatively<T>(&mut self, body: impl FnOnce(&mut Self) -> T) -> (T, Changes<'a>) {
-        let (earlier, existing) = (self.assignments.len(), self.locals.len());
+        let earlier = self.assignments.len();
+        let existing = self.locals.len();
         let result = self.scoped(body);
         let mut changes = Changes::new();
         for (local, old) in self
@@ -330,7 +331,8 @@ impl<'a> Lowerer<'a> {
     ) -> Lowered<()> {
         let mut carried = BTreeMap::new();
         for trial in 0.. {
-            let (mut rows, mut parameters) = (Rows::default(), Vec::new());
+            let mut rows = Rows::default();
+            let mut parameters = Vec::new();
             self.builder.open();
             let before: Changes = carried
                 .iter()
@@ -338,9 +340,9 @@ impl<'a> Lowerer<'a> {
                 .collect();
             let slot = self.row_of(&slots(list), &mut rows);
             let (lowered, after) = self.tentatively(|this| {
-                before
-                    .iter()
-                    .for_each(|(&local, term)| this.store(local, term.clone()));
+                for (&local, term) in &before {
+                    this.store(local, term.clone());
+                }
                 let Term::Optional(present, row) = slot else {
                     return Ok(());
                 };

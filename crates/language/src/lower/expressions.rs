@@ -61,7 +61,8 @@ impl<'a> Lowerer<'a> {
             ExpressionKind::Repeat { item, length } => self.repeat(item, length),
             ExpressionKind::Field(record, name) => self.member(record, name),
             ExpressionKind::Index { list, index } => {
-                let (list, index) = (self.expression(list), self.expression(index));
+                let list = self.expression(list);
+                let index = self.expression(index);
                 self.index(list?, index?)
             }
             ExpressionKind::Call {
@@ -96,7 +97,13 @@ impl<'a> Lowerer<'a> {
         if let Some(local) = self.local(name) {
             return self.read(local).inspect(|term| self.mention(term, span));
         }
-        match self.globals.item(name).filter(|_| span.is_authored()) {
+        // The standard library does not see the author's items, so they cannot change its meaning.
+        let item = if span.is_authored() {
+            self.globals.item(name)
+        } else {
+            None
+        };
+        match item {
             Some(Item::Constant { ty, value, .. }) => self.at_top_level(|this| {
                 let wanted = ty.as_ref().map_or(Ok(Type::Any), |ty| this.resolve(ty))?;
                 let term = this.expression(value)?;
@@ -187,7 +194,8 @@ impl<'a> Lowerer<'a> {
     }
 
     fn repeat(&mut self, item: &'a Expression, length: &'a Expression) -> Lowered<Term<'a>> {
-        let (item, length) = (self.expression(item)?, self.array_length(length)?);
+        let item = self.expression(item)?;
+        let length = self.array_length(length)?;
         self.admit(item.measure().0 * length, 0)?;
         self.array(vec![item; length])
     }
@@ -211,10 +219,8 @@ impl<'a> Lowerer<'a> {
             Term::Scalar(party)
                 if name.node == "number" && self.builder.scalar(party) == Scalar::Party =>
             {
-                let (word, role_bits) = (
-                    self.builder.cast(party, Scalar::COUNT),
-                    self.builder.constant(Scalar::SLOT, 8),
-                );
+                let word = self.builder.cast(party, Scalar::COUNT);
+                let role_bits = self.builder.constant(Scalar::SLOT, 8);
                 Ok(Term::Scalar(self.builder.binary(
                     Binary::ShiftRight,
                     word,
@@ -268,7 +274,8 @@ impl<'a> Lowerer<'a> {
                 .cloned()
                 .unwrap_or_else(|| self.zero(&self.type_of(&items[0]))));
         }
-        let (list, place) = (self.as_list(list)?, self.as_unsigned(index)?);
+        let list = self.as_list(list)?;
+        let place = self.as_unsigned(index)?;
         if list.is_untyped() {
             return self.fail_with(
                 "the type of this list's rows is not known",
@@ -291,10 +298,11 @@ impl<'a> Lowerer<'a> {
         let here = |this: &mut Self, place| this.equal(index.clone(), place);
         if let Term::Array(mut items) = list {
             match self.fixed_place(&index, items.len())? {
-                Some(place) => items
-                    .get_mut(place)
-                    .into_iter()
-                    .for_each(|old| *old = item.clone()),
+                Some(place) => {
+                    if let Some(old) = items.get_mut(place) {
+                        *old = item.clone();
+                    }
+                }
                 None => {
                     for (place, old) in (0..).zip(&mut items) {
                         let place = Term::Scalar(self.builder.constant(Scalar::COUNT, place));
@@ -329,11 +337,10 @@ impl<'a> Lowerer<'a> {
     }
 
     fn is_of_role(&mut self, party: &'a Expression, role: &'a Name) -> Lowered<Term<'a>> {
-        let (party, role) = (self.scalar(party, Scalar::Party)?, self.role(role)?);
-        let (found, wanted) = (
-            self.builder.cast(party, Scalar::SLOT),
-            self.builder.constant(Scalar::SLOT, role.into()),
-        );
+        let party = self.scalar(party, Scalar::Party)?;
+        let role = self.role(role)?;
+        let found = self.builder.cast(party, Scalar::SLOT);
+        let wanted = self.builder.constant(Scalar::SLOT, role.into());
         Ok(Term::Scalar(self.builder.equal(found, wanted)))
     }
 }

@@ -90,9 +90,10 @@ impl<'a> Lowerer<'a> {
                 };
                 if releases && self.builder.known(present) != Some(1) {
                     // A flag that was released already has `when` in it.
-                    let outer = how.when.filter(|_| present == flag);
-                    how.when =
-                        Some(outer.map_or(present, |outer| self.builder.and(outer, present)));
+                    how.when = match how.when {
+                        Some(outer) if present == flag => Some(self.builder.and(outer, present)),
+                        _ => Some(present),
+                    };
                 }
                 Ok(Term::optional(present, self.relabel(*value, how)?))
             }
@@ -100,12 +101,9 @@ impl<'a> Lowerer<'a> {
                 let list @ List { present, table, .. } =
                     if releases { self.compact(list)? } else { list };
                 let relabelled = self.map_slots(&list, |this, slot| {
-                    how.owners.each = slot
-                        .columns()
-                        .get(1)
-                        .copied()
-                        .filter(|_| table)
-                        .or(how.owners.each);
+                    if table && let Some(&party) = slot.columns().get(1) {
+                        how.owners.each = Some(party);
+                    }
                     this.relabel(slot, how)
                 })?;
                 if self.builder.fact(present) == Fact::Compact {

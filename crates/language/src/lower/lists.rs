@@ -400,13 +400,11 @@ impl<'a> Lowerer<'a> {
                 continue;
             }
             let pick = |vars: &[Var]| carried.iter().map(|&place| vars[place]).collect::<Vec<_>>();
-            let (lists, body) = (
-                pick(&columns),
-                Block {
-                    yields: pick(&body.yields),
-                    ..body
-                },
-            );
+            let lists = pick(&columns);
+            let body = Block {
+                yields: pick(&body.yields),
+                ..body
+            };
             let types: Vec<_> = lists.iter().map(|&list| self.builder.ty(list)).collect();
             let results = if running {
                 self.builder.emit(Op::Scan { lists, body }, types)
@@ -428,7 +426,8 @@ impl<'a> Lowerer<'a> {
         function: &Term<'a>,
         leaders: &[usize],
     ) -> Lowered<Block> {
-        let (columns, carried) = (list.row.columns(), distinct(leaders.iter().copied()));
+        let columns = list.row.columns();
+        let carried = distinct(leaders.iter().copied());
         self.builder.open();
         let types: Vec<_> = carried
             .iter()

@@ -33,8 +33,10 @@ impl<'a> Lowerer<'a> {
                 .0;
             return Ok(Term::Scalar(self.builder.binary(binary, left, right)));
         }
-        let (left, right) = (self.expression(left), self.expression(right));
-        let (left, right) = (left?, right?);
+        let left = self.expression(left);
+        let right = self.expression(right);
+        let left = left?;
+        let right = right?;
         let holds = match operator {
             Infix::Arithmetic(binary) => return self.arithmetic(binary, left, right),
             Infix::Range => return self.range(left, right),
@@ -113,7 +115,8 @@ impl<'a> Lowerer<'a> {
     }
 
     pub fn cast(&mut self, value: &'a Expression, to: &'a syntax::Type) -> Lowered<Term<'a>> {
-        let (value, to) = (self.expression(value)?, self.resolve(to)?);
+        let value = self.expression(value)?;
+        let to = self.resolve(to)?;
         match (self.type_of(&value).settled(), &to) {
             (Type::Scalar(from), Type::Scalar(scalar))
                 if from != Scalar::Party && scalar.is_integer() =>
@@ -142,7 +145,8 @@ impl<'a> Lowerer<'a> {
 
     fn key_pairs(&mut self, left: Term<'a>, right: Term<'a>) -> Lowered<Vec<(Var, Var)>> {
         let ty = self.common_type(&[&left, &right])?.settled();
-        let (left, right) = (self.coerce(left, &ty)?, self.coerce(right, &ty)?);
+        let left = self.coerce(left, &ty)?;
+        let right = self.coerce(right, &ty)?;
         Ok(self
             .key(left)?
             .columns()
@@ -176,7 +180,8 @@ impl<'a> Lowerer<'a> {
             self.coerce(bound, &ty)
                 .and_then(|bound| self.as_unsigned(bound))
         });
-        let (start, end) = (start?, end?);
+        let start = start?;
+        let end = end?;
         let count = self.builder.binary(Binary::SaturatingSubtract, end, start);
         if self
             .builder

@@ -43,7 +43,8 @@ pub fn blank_interface() -> Interface {
 
 impl<'a> Lowerer<'a> {
     pub fn program(&mut self, items: &'a [Item]) -> Lowered<()> {
-        let (mut programs, mut committees) = (Vec::new(), Vec::new());
+        let mut programs = Vec::new();
+        let mut committees = Vec::new();
         for item in items {
             match item {
                 Item::Program {
@@ -274,10 +275,12 @@ impl<'a> Lowerer<'a> {
         else {
             return self.fail("state has one name and a type, as in `state total: u32 = 0;`");
         };
-        let (ty, initial) = (self.resolve(written)?, self.expression(initial)?);
+        let ty = self.resolve(written)?;
+        let initial = self.expression(initial)?;
         self.fixed_shape("state", &ty)?;
         let initial = self.conform(initial, &ty, Meeting::Assigned)?;
-        let (first, mut constant) = (self.state.len(), true);
+        let first = self.state.len();
+        let mut constant = true;
         initial.paths(name, &mut |var, name| match self.builder.known(var) {
             Some(initial) => self.state.push(ir::State {
                 name,
@@ -301,12 +304,9 @@ impl<'a> Lowerer<'a> {
         for local in self.persistent.clone() {
             let columns = self.read(local)?.columns();
             self.step(self.locals[local].assigned_at, |this| {
-                columns
-                    .into_iter()
-                    .zip(&mut places)
-                    .for_each(|(value, state)| {
-                        drop(this.builder.emit(Op::Keep { state, value }, []))
-                    });
+                for (value, state) in columns.into_iter().zip(&mut places) {
+                    this.builder.emit(Op::Keep { state, value }, []);
+                }
                 Ok(())
             })?;
         }
@@ -358,11 +358,9 @@ impl<'a> Lowerer<'a> {
     ) -> Lowered<Term<'a>> {
         let taken = self.interface.inputs.iter().map(|input| input.name.clone());
         self.fresh("input", name, taken.chain(["auctions".into()]).collect())?;
-        let (senders, stage, written) = (
-            self.senders(senders)?,
-            self.current_stage(),
-            self.resolve(ty)?,
-        );
+        let senders = self.senders(senders)?;
+        let stage = self.current_stage();
+        let written = self.resolve(ty)?;
         let (bid, slots) = match &written {
             Type::List(bid) => (
                 bid,
@@ -443,9 +441,9 @@ impl<'a> Lowerer<'a> {
             results.clone(),
         );
         self.interface.inputs.push(input);
-        results[..2]
-            .iter()
-            .for_each(|&var| self.builder.learn(var, Fact::Header));
+        for &var in &results[..2] {
+            self.builder.learn(var, Fact::Header);
+        }
         let mut columns = results[2..].iter();
         let fields = self.build(bid, 0, &mut |_, _| {
             columns.next().copied().unwrap_or(results[0])
@@ -514,7 +512,8 @@ impl<'a> Lowerer<'a> {
             "an abort",
             "find the row first: `if let Some(bid) = bids.find(..) { abort bid.sender; }`",
         )?;
-        let (guilty, when) = (self.scalar(guilty, Scalar::Party)?, self.guard());
+        let guilty = self.scalar(guilty, Scalar::Party)?;
+        let when = self.guard();
         self.builder.emit(Op::Abort { guilty, when }, []);
         let always = self.builder.flag(true);
         let spared = self.builder.not(when.unwrap_or(always));
@@ -573,10 +572,8 @@ impl<'a> Lowerer<'a> {
             Some(label) => self.label(label, Owners::default())?.trust,
             None => None,
         };
-        let (output, public) = (
-            self.interface.outputs.len(),
-            deliveries.iter().all(|(to, _)| to.is_none()),
-        );
+        let output = self.interface.outputs.len();
+        let public = deliveries.iter().all(|(to, _)| to.is_none());
         self.interface.outputs.push(interface::Output {
             name: name.node.clone(),
             stage,
@@ -631,7 +628,8 @@ impl<'a> Lowerer<'a> {
         to: &'a syntax::Principal,
         value: Term<'a>,
     ) -> Lowered<(Vec<Delivery>, Term<'a>)> {
-        let (always, guard) = (self.builder.flag(true), self.guard());
+        let always = self.builder.flag(true);
+        let guard = self.guard();
         let recipients = match self.principal(to, Owners::default())? {
             Principal::All => return Ok((vec![(None, guard)], self.canonical(value, always)?)),
             Principal::Either(recipients) => recipients,

@@ -11,10 +11,9 @@ pub fn prune(program: &mut Program) {
     let mut needs = Needs::of(program);
     needs.spread();
     needs.keep_lengths(program);
-    program
-        .stages
-        .iter_mut()
-        .for_each(|stage| needs.sweep(stage));
+    for stage in &mut program.stages {
+        needs.sweep(stage);
+    }
     renumber(program);
 }
 
@@ -38,20 +37,18 @@ impl Needs {
             pending: Vec::new(),
             next_statement: variables,
         };
-        program
-            .stages
-            .iter()
-            .flatten()
-            .for_each(|statement| needs.add(statement, None));
+        for statement in program.stages.iter().flatten() {
+            needs.add(statement, None);
+        }
         needs
     }
 
     fn add(&mut self, Statement { results, op, .. }: &Statement, parent: Option<usize>) {
         let node = self.edges.len();
         self.edges.push(parent.into_iter().collect());
-        results
-            .iter()
-            .for_each(|result| self.edges[result.index()].push(node));
+        for result in results {
+            self.edges[result.index()].push(node);
+        }
         if is_pinned(op) && *op != Op::Random {
             self.pending.push(node);
         }
@@ -67,12 +64,12 @@ impl Needs {
             }
             Op::Reduce { lists, body } | Op::Scan { lists, body } => {
                 let (earlier, later) = body.parameters.split_at(lists.len());
-                [earlier, later]
-                    .iter()
-                    .for_each(|parameters| self.pair(parameters, results));
-                [lists, &body.yields]
-                    .iter()
-                    .for_each(|sources| self.pair(results, sources));
+                for parameters in [earlier, later] {
+                    self.pair(parameters, results);
+                }
+                for sources in [lists, &body.yields] {
+                    self.pair(results, sources);
+                }
                 Vec::new()
             }
             Op::Loop {
@@ -83,9 +80,9 @@ impl Needs {
                 let (carried, row) = body.parameters.split_at(initial.len());
                 self.pair(carried, results);
                 self.pair(row, lists);
-                [initial, &body.yields]
-                    .iter()
-                    .for_each(|sources| self.pair(results, sources));
+                for sources in [initial, &body.yields] {
+                    self.pair(results, sources);
+                }
                 Vec::new()
             }
             Op::Sort { keys, lists } | Op::Group { keys, lists } => {
@@ -99,17 +96,15 @@ impl Needs {
                 .collect(),
         };
         self.edges[node].extend(always.iter().map(|var| var.index()));
-        op.body()
-            .into_iter()
-            .flat_map(|body| &body.statements)
-            .for_each(|inner| self.add(inner, Some(node)));
+        for inner in op.body().into_iter().flat_map(|body| &body.statements) {
+            self.add(inner, Some(node));
+        }
     }
 
     fn pair(&mut self, users: &[Var], used: &[Var]) {
-        users
-            .iter()
-            .zip(used)
-            .for_each(|(user, used)| self.edges[user.index()].push(used.index()));
+        for (user, used) in users.iter().zip(used) {
+            self.edges[user.index()].push(used.index());
+        }
     }
 
     fn spread(&mut self) {
@@ -194,7 +189,8 @@ fn retain(vars: &mut Vec<Var>, kept: &[bool]) {
 /// Numbers variables in the order of their definitions, and drops the variables and sites that are
 /// not used.
 fn renumber(program: &mut Program) {
-    let (mut defined, mut used) = (Vec::new(), vec![false; program.sites.len()]);
+    let mut defined: Vec<Var> = Vec::new();
+    let mut used = vec![false; program.sites.len()];
     program.visit(|statement| {
         defined.extend(
             statement
@@ -205,22 +201,24 @@ fn renumber(program: &mut Program) {
         used[statement.site.0 as usize] = true;
     });
     let mut vars = vec![Var(0); program.variables.len()];
-    (0..)
-        .zip(&defined)
-        .for_each(|(new, old): (u32, &Var)| vars[old.index()] = Var(new));
+    for (new, old) in (0..).zip(&defined) {
+        vars[old.index()] = Var(new);
+    }
     program.variables = defined.iter().map(|&old| program[old].clone()).collect();
-    program
-        .variables
-        .iter()
-        .for_each(|variable| used[variable.site.0 as usize] = true);
+    for variable in &program.variables {
+        used[variable.site.0 as usize] = true;
+    }
 
     // A caller always has a lower number than the sites within its call.
     for site in (0..used.len()).rev() {
-        if let Some(caller) = program.sites[site].caller.filter(|_| used[site]) {
+        if used[site]
+            && let Some(caller) = program.sites[site].caller
+        {
             used[caller.0 as usize] = true;
         }
     }
-    let (mut sites, all) = (Vec::new(), std::mem::take(&mut program.sites));
+    let mut sites = Vec::new();
+    let all = std::mem::take(&mut program.sites);
     for (mut site, used) in all.into_iter().zip(used) {
         sites.push(SiteId(program.sites.len() as u32));
         site.caller = site.caller.map(|caller| sites[caller.0 as usize]);
@@ -231,27 +229,31 @@ fn renumber(program: &mut Program) {
         variable.mentions.sort_unstable();
         variable.mentions.dedup();
     }
-    program
-        .stages
-        .iter_mut()
-        .flatten()
-        .for_each(|statement| rename(statement, &vars, &sites));
+    for statement in program.stages.iter_mut().flatten() {
+        rename(statement, &vars, &sites);
+    }
 }
 
 fn rename(Statement { results, op, site }: &mut Statement, vars: &[Var], sites: &[SiteId]) {
     let update = |var: &mut Var| *var = vars[var.index()];
     *site = sites[site.0 as usize];
-    results.iter_mut().chain(op.operands_mut()).for_each(update);
-    op.named_in_labels_mut().into_iter().for_each(update);
+    for var in results.iter_mut().chain(op.operands_mut()) {
+        update(var);
+    }
+    for var in op.named_in_labels_mut() {
+        update(var);
+    }
     if let Some(Block {
         parameters,
         statements,
         yields,
     }) = op.body_mut()
     {
-        parameters.iter_mut().chain(yields).for_each(update);
-        statements
-            .iter_mut()
-            .for_each(|inner| rename(inner, vars, sites));
+        for var in parameters.iter_mut().chain(yields) {
+            update(var);
+        }
+        for inner in statements.iter_mut() {
+            rename(inner, vars, sites);
+        }
     }
 }

@@ -181,7 +181,8 @@ impl<'a> Lowerer<'a> {
         value: Lowered<Term<'a>>,
         from: Span,
     ) -> Lowered<()> {
-        let (first, frame) = (self.locals.len(), self.frame);
+        let first = self.locals.len();
+        let frame = self.frame;
         let wanted = declaration
             .ty
             .as_ref()

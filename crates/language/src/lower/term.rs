@@ -163,20 +163,20 @@ impl<'a> Term<'a> {
             Self::Literal(_) | Self::Function(_) | Self::Unknown => {}
             Self::Choice { var, .. } | Self::Scalar(var) => visit(*var, path.into()),
             Self::Tuple(parts) => {
-                parts
-                    .iter()
-                    .enumerate()
-                    .for_each(|(place, part)| part.paths(&format!("{path}.{place}"), visit));
+                for (place, part) in parts.iter().enumerate() {
+                    part.paths(&format!("{path}.{place}"), visit);
+                }
             }
             Self::Array(items) => {
-                items
-                    .iter()
-                    .enumerate()
-                    .for_each(|(place, item)| item.paths(&format!("{path}[{place}]"), visit));
+                for (place, item) in items.iter().enumerate() {
+                    item.paths(&format!("{path}[{place}]"), visit);
+                }
             }
-            Self::Record(fields) => fields
-                .iter()
-                .for_each(|(name, value)| value.paths(&format!("{path}.{name}"), visit)),
+            Self::Record(fields) => {
+                for (name, value) in fields {
+                    value.paths(&format!("{path}.{name}"), visit);
+                }
+            }
             // A table's parties stay unnamed, so that messages can speak of the row's own party.
             Self::List(List {
                 present,
@@ -184,9 +184,9 @@ impl<'a> Term<'a> {
                 table: true,
             }) => {
                 visit(*present, format!("{path}?"));
-                row.field("1")
-                    .into_iter()
-                    .for_each(|value| value.paths(path, visit));
+                if let Some(value) = row.field("1") {
+                    value.paths(path, visit);
+                }
             }
             Self::Optional(present, inner)
             | Self::List(List {

@@ -50,7 +50,8 @@ impl Parser<'_> {
     fn tighter_than(&mut self, floor: u8) -> Parsed<Expression> {
         let earlier = self.begin_chain();
         let mut left = self.operand()?;
-        let (start, mut last) = (left.span, 0);
+        let start = left.span;
+        let mut last = 0;
         loop {
             let operator = infix(self.peek().text).filter(|&(_, tightness)| tightness > floor);
             let node = if floor < CAST && self.eat("as") {
@@ -212,7 +213,8 @@ impl Parser<'_> {
             let pattern = parser.in_parentheses(Self::pattern)?;
             parser.expect("=").map(|()| pattern)
         })?;
-        let (condition, then) = (self.expression()?, self.braces()?);
+        let condition = self.expression()?;
+        let then = self.braces()?;
         let otherwise = self.after("else", |parser| {
             if parser.at("if") {
                 parser.node(Self::conditional)
@@ -241,7 +243,8 @@ impl Parser<'_> {
             let (statements, last) = self.statements()?;
             return Ok(ExpressionKind::Block(statements, last.map(Box::new)));
         }
-        let (mut fields, mut rest) = (Vec::new(), None);
+        let mut fields = Vec::new();
+        let mut rest = None;
         self.list("}", |parser| {
             if rest.is_none() && parser.eat("..") {
                 rest = Some(Box::new(parser.expression()?));

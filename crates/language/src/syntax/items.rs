@@ -55,10 +55,8 @@ impl Parser<'_> {
         } else if self.eat("fn") {
             let name = self.name()?;
             self.expect("(")?;
-            let (parameters, result) = (
-                self.list(")", Self::declaration)?,
-                self.after("->", Self::ty)?,
-            );
+            let parameters = self.list(")", Self::declaration)?;
+            let result = self.after("->", Self::ty)?;
             return Ok(Item::Function {
                 name,
                 function: Function {
@@ -213,7 +211,8 @@ impl Parser<'_> {
     fn output(&mut self) -> Parsed<Output> {
         let name = self.name()?;
         self.expect("to")?;
-        let (to, label) = (self.principal()?, self.optional_label()?);
+        let to = self.principal()?;
+        let label = self.optional_label()?;
         let itself = Spanned {
             node: ExpressionKind::Name(name.node.clone()),
             span: name.span,

@@ -54,7 +54,8 @@ pub struct Token<'a> {
 
 /// The last token is always [`Kind::End`].
 pub fn tokens(text: &str, file: File) -> Vec<Token<'_>> {
-    let (mut tokens, mut rest) = (Vec::new(), text);
+    let mut tokens = Vec::new();
+    let mut rest = text;
     loop {
         rest = rest.trim_start();
         if rest.starts_with("//") {

@@ -316,7 +316,8 @@ impl<'a> Parser<'a> {
     }
 
     pub fn declaration(&mut self) -> Parsed<Declaration> {
-        let (mutable, pattern) = (self.eat("mut"), self.pattern()?);
+        let mutable = self.eat("mut");
+        let pattern = self.pattern()?;
         Ok(Declaration {
             mutable,
             pattern,
@@ -356,7 +357,8 @@ impl<'a> Parser<'a> {
     fn clause(&mut self) -> Parsed<Clause> {
         let start = self.advance().span;
         self.expect(":")?;
-        let (who, despite) = (self.principal()?, self.after("despite", Self::operators)?);
+        let who = self.principal()?;
+        let despite = self.after("despite", Self::operators)?;
         Ok(Clause {
             who,
             despite,
