@@ -1,4 +1,5 @@
-//! The whole protocol as one program: who does what, and what passes between them.
+//! The choreography, which is the whole protocol as one global program: who does what, and what
+//! passes between them.
 //!
 //! Every stage has the same outline. Senders compute and send, each at its own pace. The seal fixes
 //! what has arrived, so that gathering never waits for a member of a family. The committee

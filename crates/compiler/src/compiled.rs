@@ -6,27 +6,27 @@
 //! are empty. A `Claim` stays only in the programs of bidders.
 //!
 //! # The committee's program
-//! A variable is [`Mechanism::Shared`] or else [clear](Mechanism::is_plaintext).
+//! A variable is [`Mechanism::Shared`] or else [plaintext](Mechanism::is_plaintext).
 //!
-//! - **Clear to shared is implicit.** Wherever a shared value is wanted, a clear one may stand: as
-//!   an operand, a yield, a list of a `Reduce` or `Scan`, an initial value of a `Loop`, or the
-//!   value of a `StoreRequest`.
-//! - **Shared to clear is explicit.** The only statement with a shared operand and a clear result
-//!   that depends on it is a `Declassify`, which is then an opening. Its `when` is clear, and where
-//!   that does not hold nothing is opened and the result is zero. A `Declassify` with a shared
-//!   result opens nothing.
-//! - These are always clear: constants, parameters, lengths and whatever decides one, an input's
-//!   senders and slots, an output's `to` and `when`, an abort's operands, and the values of a
-//!   public output.
+//! - **Plaintext to shared is implicit.** Wherever a shared value is wanted, a plaintext one may
+//!   stand: as an operand, a yield, a list of a `Reduce` or `Scan`, an initial value of a `Loop`,
+//!   or the value of a `StoreRequest`.
+//! - **Shared to plaintext is explicit.** The only statement with a shared operand and a plaintext
+//!   result that depends on it is a `Declassify`, which is then an opening. Its `when` is
+//!   plaintext, and where that does not hold nothing is opened and the result is zero. A
+//!   `Declassify` with a shared result opens nothing.
+//! - These are always plaintext: constants, parameters, lengths and whatever decides one, an
+//!   input's senders and slots, an output's `to` and `when`, an abort's operands, and the values of
+//!   a public output.
 //! - A block's parameter for a row of a `Map` or `Loop` has its list's mechanism. One for a carried
 //!   value or for either row of a `Reduce` or `Scan` has that of the matching result.
 //! - An `Input` gives the senders and the slots as in the source, and then one column for each
 //!   *yield of the sender's program*. The column's mechanism says how it travels:
-//!   [`Mechanism::Signed`] in plaintext part of a bid, [`Mechanism::Shared`] in the ciphertext, and
-//!   [`Mechanism::Commitment`] in the ciphertext with a nonce, under one hash in plaintext part.
-//!   The program is certain to release every committed column to everyone in its input's stage. So
-//!   they are opened as the stage starts, a bid that does not match its hash is dropped, and from
-//!   then on they are clear.
+//!   [`Mechanism::Signed`] in the plaintext part of a bid, [`Mechanism::Shared`] in the ciphertext,
+//!   and [`Mechanism::Commitment`] in the ciphertext with a nonce, under one hash in the plaintext
+//!   part. The program is certain to release every committed column to everyone in its input's
+//!   stage. So they are opened as the stage starts, a bid that does not match its hash is dropped,
+//!   and from then on they are plaintext.
 //! - An `Output` sends one column for each *parameter of the recipient's program*.
 //! - An `Abort` is never moved or dropped.
 
@@ -38,11 +38,13 @@ use bulkhead_language::{
 use bulkhead_primitives::Digest;
 use serde::{Deserialize, Serialize};
 
+/// What steers protocol selection. Options change what a program costs, and not what it means.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Options {
     /// Share everything that can be shared: the baseline against which selection is measured.
     pub naive: bool,
+    /// The links for which mechanisms are priced.
     pub network: Network,
 }
 
@@ -63,10 +65,13 @@ impl Default for Network {
     }
 }
 
+/// The outcome of endpoint projection: the programs of the committee, the senders and the
+/// recipients.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Compiled {
     /// [`Compiled::VERSION`] of the compiler that made it.
     pub version: u32,
+    /// The options that it was compiled with.
     pub options: Options,
     /// The interface, the variables of all the programs, and the stages that the committee runs.
     pub program: Program,
@@ -99,10 +104,12 @@ impl Compiled {
         Digest::of("bulkhead program", self)
     }
 
+    /// The roles, inputs and outputs, as a client sees them.
     pub fn interface(&self) -> &Interface {
         &self.program.interface
     }
 
+    /// How `var`, a variable of this program, is held.
     pub fn mechanism(&self, var: Var) -> Mechanism {
         self.mechanisms[var.index()]
     }

@@ -1,10 +1,53 @@
-//! From one labelled program to one program for each role.
+//! Compiles one program with information-flow labels into a protocol among parties who do not
+//! trust each other: a program for each sender, one for each recipient, and one that a committee
+//! of operators runs, in secure multi-party computation (MPC) wherever a value is secret.
 //!
-//! ```text
-//! source -> core form -> labels -> mechanisms -> choreography -> validation -> role programs
+//! ```
+//! use bulkhead_compiler::{Mechanism, Options, compile};
+//!
+//! let source = "
+//!     committee 7 tolerating 2;
+//!     family Carrier;
+//!
+//!     program lowest() {
+//!         input offers: [{price: u32}] from Carrier {read: sender, trust: sender};
+//!         let offers = endorse offers to {trust: all};
+//!         let best = offers.min_by(|offer| offer.price).map(|best| best.price);
+//!         output price to all = declassify best to {read: all};
+//!     }";
+//! let compiled = compile(source, Options::default()).expect("the labels allow every flow");
+//!
+//! // There is a program for those who send `offers`, and the committee computes on secret shares.
+//! assert_eq!(compiled.senders.len(), 1);
+//! assert!(compiled.mechanisms.contains(&Mechanism::Shared));
+//!
+//! // Without the declassification, the output would break the confidentiality of the offers.
+//! let leaky = source.replace("declassify best to {read: all}", "best");
+//! let errors = compile(&leaky, Options::default()).unwrap_err();
+//! assert!(errors.iter().any(|error| error.code == "leak"));
 //! ```
 //!
-//! Each step is a pure function, and none looks at how many bidders there are.
+//! # The passes
+//! 1. **Lowering.** [`bulkhead_language::lower()`] turns the source into the core form, which is the
+//!    program as one trusted party would run it.
+//! 2. **Information-flow checking.** A label has two halves: `read` states confidentiality (who
+//!    may learn a value), and `trust` states integrity (who relies on it). The compiler infers a
+//!    label for every variable, and refuses a flow, explicit or implicit, that the labels forbid.
+//!    Only `declassify` weakens confidentiality, and only `endorse` raises integrity.
+//! 3. **Protocol selection.** Every variable gets a [`Mechanism`] that has the authority that its
+//!    label demands. Estimated cost decides among those that do.
+//! 4. **Choreography.** The outcome is a [`Choreography`]: one global program that says who
+//!    computes each value, and what passes between the parties.
+//! 5. **Translation validation.** A separate pass checks the choreography against the labels and
+//!    the core form, so that a bug in selection is reported as an error.
+//! 6. **Endpoint projection.** Each role keeps its own steps of the choreography, in their order.
+//!    These programs together are a [`Compiled`].
+//!
+//! Each pass is a pure function, and none looks at how many bidders there are.
+//!
+//! [`compile`] runs them all. [`Split`] stops before endpoint projection, for a caller that wants
+//! the choreography or an [`Explanation`] of who learns what. [`Diagnostic::render_all`] prints
+//! errors as the author of a program would see them.
 
 pub mod choreography;
 mod compiled;
@@ -25,12 +68,15 @@ pub use mechanisms::Mechanism;
 
 use bulkhead_language::{Diagnostic, Span, ir::Program};
 
-/// The same source and options always give the same program.
+/// Runs every pass. The same source and options always give the same program.
+///
+/// # Errors
+/// Those of [`Split::of`].
 pub fn compile(source: &str, options: Options) -> Result<Compiled, Vec<Diagnostic>> {
     Ok(Split::of(source, options)?.project())
 }
 
-/// An accepted program, with all that the compiler found out about it.
+/// An accepted program before endpoint projection, with its inferred labels and its choreography.
 #[derive(Debug)]
 pub struct Split {
     options: Options,
@@ -41,6 +87,12 @@ pub struct Split {
 }
 
 impl Split {
+    /// Lowers `source`, checks its information flow, selects mechanisms and validates the outcome.
+    ///
+    /// # Errors
+    /// Returns the diagnostics of the first pass that fails: the source is malformed, a flow breaks
+    /// confidentiality or integrity, or no mechanism is strong enough for some value. The code
+    /// `internal` means that the validator caught a bug in the compiler.
     pub fn of(source: &str, options: Options) -> Result<Self, Vec<Diagnostic>> {
         let central = bulkhead_language::lower(source)?;
         let mut labels = labels::check(&central)?;
@@ -71,10 +123,12 @@ impl Split {
         &self.central
     }
 
+    /// The global program, which has passed validation.
     pub fn choreography(&self) -> &Choreography {
         &self.choreography
     }
 
+    /// Endpoint projection: derives each role's own program from the choreography.
     pub fn project(&self) -> Compiled {
         projection::project(&self.choreography, self.options)
     }

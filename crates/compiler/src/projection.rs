@@ -1,4 +1,5 @@
-//! From the choreography to each party's own program: keep the steps of one place, in their order.
+//! Endpoint projection: a role's own program is the steps of the choreography at its location, in
+//! their order.
 
 use crate::{
     Compiled, Options,

@@ -1,4 +1,5 @@
-//! Label inference and checking. `docs/labels.md` states the rules for authors.
+//! Information-flow checking: infers labels, and checks their confidentiality (`read`) and
+//! integrity (`trust`). `docs/labels.md` states the rules for authors.
 //!
 //! Every variable gets the tightest label that what flows into it allows. [`flows`] draws the graph
 //! of flows and solves it, [`rules`] checks the solution wherever the program demands something of

@@ -22,10 +22,15 @@ use std::fmt;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Mechanism {
+    /// In plaintext at one sender or recipient alone.
     Local,
+    /// In plaintext at every operator, each of which computes it for itself.
     Replicated,
+    /// Bound by its sender's hash commitment. Nothing is computed on it until it is opened.
     Commitment,
+    /// Secret-shared among the operators, who compute on it in MPC.
     Shared,
+    /// In plaintext, under its sender's signature.
     Signed,
 }
 
