@@ -223,9 +223,12 @@ impl Run<'_, '_> {
                 ..
             } => return self.output(*output, *to, *when, values),
             Op::Abort { guilty, when } => {
-                return self.auction.guilty = self
-                    .holds(*when)
-                    .then(|| Party::from_word(self.word(*guilty)));
+                self.auction.guilty = if self.holds(*when) {
+                    Some(Party::from_word(self.word(*guilty)))
+                } else {
+                    None
+                };
+                return;
             }
             _ => return self.auction.values[results[0].index()] = self.single(op, results[0]),
         };
@@ -345,7 +348,10 @@ impl Run<'_, '_> {
         mut show: impl FnMut(&[Value]),
     ) -> Option<Vec<Value>> {
         let lists = self.values(lists);
-        let mut so_far: Vec<_> = (length(&lists) > 0).then(|| cells(&lists, 0).collect())?;
+        if length(&lists) == 0 {
+            return None;
+        }
+        let mut so_far: Vec<_> = cells(&lists, 0).collect();
         show(&so_far);
         for row in 1..length(&lists) {
             self.run(body, so_far.drain(..).chain(cells(&lists, row)));
@@ -434,7 +440,11 @@ impl Run<'_, '_> {
                     |row: usize| (Some(parties[row].word()), cells(&values, row).collect());
                 deliveries.extend((0..parties.len()).filter(wanted).map(delivery));
             }
-            party => deliveries.extend(self.holds(when).then(|| (party.map(Value::word), values))),
+            party => {
+                if self.holds(when) {
+                    deliveries.push((party.map(Value::word), values));
+                }
+            }
         }
         for (party, columns) in deliveries {
             let entry = party.map(|party| self.private.entry(Party::from_word(party)).or_default());

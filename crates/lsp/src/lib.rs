@@ -113,6 +113,8 @@ fn change(notification: &Notification) -> Option<(Uri, Option<String>)> {
 }
 
 fn parse<K: Kind>(notification: &Notification) -> Option<K::Params> {
-    (notification.method == K::METHOD)
-        .then(|| serde_json::from_value(notification.params.clone()).ok())?
+    if notification.method != K::METHOD {
+        return None;
+    }
+    serde_json::from_value(notification.params.clone()).ok()
 }

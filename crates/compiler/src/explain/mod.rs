@@ -338,7 +338,9 @@ fn mechanisms_used(stages: &[Stage]) -> Vec<Mechanism> {
                 .outputs
                 .iter()
                 .any(|output| output.finished_by_recipient);
-        used.extend(local.then_some(Mechanism::Local));
+        if local {
+            used.insert(Mechanism::Local);
+        }
     }
     used.into_iter().collect()
 }

@@ -175,8 +175,10 @@ impl Chain {
                 "persistent state goes to the next auction with the same key, whose other parties may differ",
             );
         }
-        (!labels.parties.is_fixed(owner))
-            .then_some("each sender may read its own bids only, and this can depend on another's")
+        if labels.parties.is_fixed(owner) {
+            return None;
+        }
+        Some("each sender may read its own bids only, and this can depend on another's")
     }
 
     fn names(&self, program: &Program) -> Vec<String> {

@@ -72,7 +72,9 @@ pub fn check_sorts(program: &Program) -> Result<(), Vec<Diagnostic>> {
     program.visit(|statement| {
         if let Op::Sort { keys, lists } | Op::Group { keys, lists } = &statement.op {
             flows += keys.len() * lists.len();
-            last = last.or((flows > SORT_FLOWS_MAX).then_some(statement.site));
+            if last.is_none() && flows > SORT_FLOWS_MAX {
+                last = Some(statement.site);
+            }
         }
     });
     last.map_or(Ok(()), |site| {

@@ -163,8 +163,10 @@ impl Labels {
         half: Half,
     ) -> Option<Formula> {
         self.effort.read(&clause.who);
-        let affordable = !self.effort.is_exhausted();
-        affordable.then(|| written::meaning(&mut self.parties, &program.interface, clause, half))?
+        if self.effort.is_exhausted() {
+            return None;
+        }
+        written::meaning(&mut self.parties, &program.interface, clause, half)
     }
 
     /// What arrives at the end of a flow.

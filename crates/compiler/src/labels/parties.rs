@@ -163,7 +163,10 @@ impl Parties {
     /// The one member of a role that is no family.
     pub fn sole_member(&mut self, interface: &Interface, role: u8) -> Option<Name> {
         let word = Party { number: 0, role }.to_word();
-        (!interface.roles[usize::from(role)].family).then(|| self.constant(interface, word))
+        if interface.roles[usize::from(role)].family {
+            return None;
+        }
+        Some(self.constant(interface, word))
     }
 
     /// Drops what is known only because some variable is computed as written, where a cheater could
@@ -252,7 +255,9 @@ impl Parties {
                 Meaning::Row(list, _) => Some(list),
                 _ => self.successors.get(&(body, name)).copied(),
             },
-            Crossing::Carry(body) => (scope != Some(body)).then_some(name),
+            // A name from the loop's own body may mean another party in the next iteration.
+            Crossing::Carry(body) if scope == Some(body) => None,
+            Crossing::Carry(_) => Some(name),
             Crossing::Reorder(by) => unless_listed.or(self.successors.get(&(by, name)).copied()),
             Crossing::Mix => unless_listed,
             Crossing::Persist => match meaning {

@@ -211,7 +211,10 @@ impl<'a> Pure<'a> {
         }
         let near = cut.near_side();
         places.retain(|&place| !near.contains(&End::Made(place)));
-        (!places.is_empty()).then(|| self.slice(values, &places))
+        if places.is_empty() {
+            return None;
+        }
+        Some(self.slice(values, &places))
     }
 
     /// The statements among `chosen` that lead to `values`, with those that they need and anyone

@@ -222,7 +222,9 @@ fn renumber(program: &mut Program) {
     for (mut site, used) in all.into_iter().zip(used) {
         sites.push(SiteId(program.sites.len() as u32));
         site.caller = site.caller.map(|caller| sites[caller.0 as usize]);
-        program.sites.extend(used.then_some(site));
+        if used {
+            program.sites.push(site);
+        }
     }
     for variable in &mut program.variables {
         variable.site = sites[variable.site.0 as usize];

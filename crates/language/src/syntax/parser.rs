@@ -214,7 +214,10 @@ impl<'a> Parser<'a> {
     }
 
     pub fn after<T>(&mut self, text: &str, parse: fn(&mut Self) -> Parsed<T>) -> Parsed<Option<T>> {
-        self.eat(text).then(|| parse(self)).transpose()
+        if !self.eat(text) {
+            return Ok(None);
+        }
+        parse(self).map(Some)
     }
 
     pub fn name(&mut self) -> Parsed<Name> {
@@ -264,7 +267,10 @@ impl<'a> Parser<'a> {
         } else if self.eat("[") {
             let item = Box::new(self.ty()?);
             let length = self.after(";", |parser| {
-                (!parser.eat("_")).then(|| parser.expression()).transpose()
+                if parser.eat("_") {
+                    return Ok(None);
+                }
+                parser.expression().map(Some)
             })?;
             self.expect("]")?;
             Ok(match length {
@@ -327,7 +333,10 @@ impl<'a> Parser<'a> {
     }
 
     pub fn optional_label(&mut self) -> Parsed<Option<Label>> {
-        self.at("{").then(|| self.label()).transpose()
+        if !self.at("{") {
+            return Ok(None);
+        }
+        self.label().map(Some)
     }
 
     pub fn label(&mut self) -> Parsed<Label> {
