@@ -54,18 +54,19 @@ impl Archive {
             .collect();
         let last = volumes.pop().unwrap_or(0);
         for &volume in &volumes {
-            decode(&host.open_journal(&name(volume)).await?.1)?
-                .iter()
-                .try_for_each(&mut replay)?;
+            let (_, records) = host.open_journal(&name(volume)).await?;
+            for stored in &decode(&records)? {
+                replay(stored)?;
+            }
         }
         volumes.push(last);
         let (journal, records) = host.open_journal(&name(last)).await?;
         let last_volume = decode(&records)?;
-        last_volume.iter().try_for_each(&mut replay)?;
-        let (tip, last_volume_bytes) = (
-            last_volume.last().map_or(last, Final::view),
-            records.iter().map(Bytes::len).sum(),
-        );
+        for stored in &last_volume {
+            replay(stored)?;
+        }
+        let tip = last_volume.last().map_or(last, Final::view);
+        let last_volume_bytes = records.iter().map(Bytes::len).sum();
         Ok(Self {
             host: host.clone(),
             volumes,

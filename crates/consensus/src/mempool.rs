@@ -111,7 +111,8 @@ impl Mempool {
     /// Takes an entry that its sender, whose log ends at `tip`, has not seen final. Returns false
     /// if the entry is over a limit.
     pub fn add(&mut self, from: OperatorId, tip: View, entry: Bytes, now: Instant) -> bool {
-        let (digest, weight) = (entry_digest(&entry), footprint(&entry));
+        let digest = entry_digest(&entry);
+        let weight = footprint(&entry);
         let account = &mut self.accounts[from.index()];
         let settled = self.settled.get(&digest).copied().unwrap_or(self.forgotten);
         if tip < settled || account.digests.contains(&digest) {

@@ -129,10 +129,8 @@ impl Node {
     ) -> Result<Self, Error> {
         let committee = config.roster.committee();
         let mut epoch = Current::first(&config.roster);
-        let (mut chain, mut pool) = (
-            Chain::new(BlockRef::genesis(&config.roster)),
-            Mempool::new(committee, config.me),
-        );
+        let mut chain = Chain::new(BlockRef::genesis(&config.roster));
+        let mut pool = Mempool::new(committee, config.me);
         let archive = Archive::open(host, |stored| {
             chain.restore(stored)?;
             if epoch.follow(stored) {
@@ -145,9 +143,9 @@ impl Node {
         .await?;
         let tip = chain.tip().view;
         let (pending_blocks, candidates) = PendingBlocks::open(host, tip).await?;
-        candidates
-            .into_iter()
-            .for_each(|block| chain.add_candidate(block.block_ref(), block));
+        for block in candidates {
+            chain.add_candidate(block.block_ref(), block);
+        }
         let store = Store::open(host, epoch.rules.epoch()).await?;
         Ok(Self {
             host: host.clone(),
@@ -237,9 +235,8 @@ impl Node {
             Command::Vote(epoch) => self.allow_voting(epoch),
             Command::QuietUntil(time) => self.quiet_until = time,
             Command::Read(after, answer) => {
-                let (archive, answer) = (self.disk.archive.clone(), |finals| {
-                    drop(answer.send(finals))
-                });
+                let archive = self.disk.archive.clone();
+                let answer = |finals| drop(answer.send(finals));
                 self.host
                     .spawn(
                         async move { archive.send(Job::Read(after, Box::new(answer))).await.ok() },
@@ -387,7 +384,8 @@ impl Node {
             (*gathering, *stalled) = (None, None);
             return Instant::NEVER;
         }
-        let (now, round_trip) = (self.host.now(), self.peers.round_trip());
+        let now = self.host.now();
+        let round_trip = self.peers.round_trip();
         let in_flight = self.chain.in_flight(turn.parent);
         let timeout = self.pace.least_timeout(self.peers.round_trips());
         // An empty block is only for when the one before it has not become final by itself.
@@ -439,7 +437,8 @@ impl Node {
         let Some(engine) = &self.engine else {
             return Instant::NEVER;
         };
-        let (now, view) = (self.host.now(), self.pace.view());
+        let now = self.host.now();
+        let view = self.pace.view();
         let has_block = self.chain.has_candidate_for(view);
         let leader = leader(self.config.roster.committee(), view);
         let outlook = PacemakerInput {
@@ -507,10 +506,8 @@ impl Disk {
         let (archive_jobs, archive_queue) = mpsc::channel(256);
         let (pending_blocks_jobs, pending_blocks_queue) = mpsc::unbounded_channel();
         let (durable, archived) = watch::channel(tip);
-        let (archive, pending_blocks) = (
-            archive.run(archive_queue, durable),
-            pending_blocks.run(pending_blocks_queue, archived.clone()),
-        );
+        let archive = archive.run(archive_queue, durable);
+        let pending_blocks = pending_blocks.run(pending_blocks_queue, archived.clone());
         let task = host.spawn(async { tokio::try_join!(biased; pending_blocks, archive) });
         let readers = config
             .roster

@@ -87,9 +87,10 @@ impl Peer {
 
     /// How long a vote from this peer would take, as things stand.
     fn lateness(&self, now: Instant) -> Duration {
-        self.round_trip(now)
-            .filter(|_| self.voting && !self.is_shunned(now))
-            .unwrap_or(Duration::MAX)
+        if !self.voting || self.is_shunned(now) {
+            return Duration::MAX;
+        }
+        self.round_trip(now).unwrap_or(Duration::MAX)
     }
 }
 

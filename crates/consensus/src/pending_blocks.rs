@@ -132,8 +132,9 @@ async fn write_afresh(
     replaced: &[u64],
 ) -> Result<Journal, Error> {
     let mut journal = host.open_journal(&name(generation)).await?.0;
-    kept.values()
-        .for_each(|record| journal.append(record.clone()));
+    for record in kept.values() {
+        journal.append(record.clone());
+    }
     journal.sync().await?;
     for &old in replaced {
         host.destroy_journal(&name(old)).await?;

@@ -160,7 +160,10 @@ impl Ceremony {
 
     /// `Some` once every seed's holders agree, until we have signed.
     pub fn outcome(&self) -> Option<Outcome> {
-        let seeds = self.seeds.clone().filter(|_| self.signed.is_none())?;
+        if self.signed.is_some() {
+            return None;
+        }
+        let seeds = self.seeds.clone()?;
         let agreed = |holders: Holders| {
             let mut claims = holders
                 .members()
@@ -191,9 +194,9 @@ impl Ceremony {
             digest,
             signatures: BTreeMap::from([(self.me, signature)]),
         });
-        self.committee
-            .peers(self.me)
-            .for_each(|peer| self.take_signature(peer));
+        for peer in self.committee.peers(self.me) {
+            self.take_signature(peer);
+        }
     }
 
     /// Stops gathering signatures, so that a changed part can lead to another outcome.

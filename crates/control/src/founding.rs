@@ -93,7 +93,8 @@ pub(crate) async fn found(
         .progress
         .outcome_of(&genesis.statement)
         .map(|outcome| outcome.seeds.clone());
-    let (workers, took_part) = (founding.workers, seeds.is_some());
+    let workers = founding.workers;
+    let took_part = seeds.is_some();
     if took_part {
         folder.become_founder().await?;
     }
@@ -297,7 +298,8 @@ impl Founding<'_> {
     }
 
     fn settled(&self) -> Option<&Unanimous<Genesis>> {
-        let (committee, ours) = (self.seat.committee, self.progress.locked.as_ref());
+        let committee = self.seat.committee;
+        let ours = self.progress.locked.as_ref();
         self.reports.values().map(|report| &report.genesis).find(
             |Unanimous { statement, .. }| {
                 let locks = self.backers(statement).count()

@@ -71,19 +71,20 @@ impl Layout {
     /// outcome depends only on the configuration, so a control node that has lost its disk puts
     /// shards back where they were.
     pub fn settle(&mut self, post: ShardKey, survey: &Survey) -> bool {
-        let home = self
-            .least_loaded(survey, |health| health != Health::Lost)
-            .filter(|_| !self.homes.contains_key(&post));
-        home.map(|home| self.homes.insert(post, home.into()))
-            .is_some()
+        if self.homes.contains_key(&post) {
+            return false;
+        }
+        let Some(home) = self.least_loaded(survey, |health| health != Health::Lost) else {
+            return false;
+        };
+        self.homes.insert(post, home.into());
+        true
     }
 
     /// Where a shard had better be, and whether it is out of service where it is.
     fn better_home<'a>(&self, post: ShardKey, survey: &Survey<'a>) -> Option<(&'a str, bool)> {
-        let (home, target) = (
-            self.homes.get(&post)?,
-            self.least_loaded(survey, |health| health == Health::Alive)?,
-        );
+        let home = self.homes.get(&post)?;
+        let target = self.least_loaded(survey, |health| health == Health::Alive)?;
         match survey.workers.iter().find(|(worker, _)| worker == home)?.1 {
             Health::Lost => Some((target, true)),
             Health::Awaited => None,

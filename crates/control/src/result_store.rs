@@ -102,10 +102,8 @@ impl ResultStore {
 
     /// Up to `count` windows, from the one that has `skipped` before it, within one volume.
     pub async fn read(&self, skipped: u64, count: usize) -> Result<Vec<Published>, Error> {
-        let (wanted, index) = (
-            skipped / VOLUME_WINDOWS,
-            (skipped % VOLUME_WINDOWS) as usize,
-        );
+        let wanted = skipped / VOLUME_WINDOWS;
+        let index = (skipped % VOLUME_WINDOWS) as usize;
         let pick =
             |windows: &[Published]| windows.iter().skip(index).take(count).cloned().collect();
         Ok(match &self.last {

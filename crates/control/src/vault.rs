@@ -79,9 +79,12 @@ impl Vault {
         // A crash may have left a newer one empty, or an older one standing.
         for generation in generations.collect::<Vec<u64>>() {
             let (journal, mut records) = host.open_journal(&name(generation)).await?;
-            match records.pop().filter(|_| newest.is_none()) {
-                Some(record) => newest = Some((generation, decode(&record)?)),
-                None => journal.destroy().await?,
+            if newest.is_none()
+                && let Some(record) = records.pop()
+            {
+                newest = Some((generation, decode(&record)?));
+            } else {
+                journal.destroy().await?;
             }
         }
         let (generation, contents) = newest.unwrap_or_default();

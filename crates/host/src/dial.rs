@@ -155,7 +155,8 @@ impl<From: Copy + Send + Sync + 'static> Dialler<From> {
                 .await
             {
                 Ok(connection) => {
-                    let (start, taken) = (self.host.now(), self.outbox.frames_taken());
+                    let start = self.host.now();
+                    let taken = self.outbox.frames_taken();
                     let outcome = self.converse(connection).await;
                     tracing::debug!(address, ?outcome, "link lost");
                     self.chute.deliver(Event::Disconnected).await;
@@ -191,7 +192,8 @@ impl<From: Copy + Send + Sync + 'static> Dialler<From> {
             writer.write(vec![greeting.clone()]).await?;
         }
         // Writing is a task of its own, so that a link can encrypt and decrypt at once.
-        let (host, outbox) = (self.host.clone(), self.outbox.clone());
+        let host = self.host.clone();
+        let outbox = self.outbox.clone();
         let writing = self
             .host
             .spawn(async move { outbox.drain_into(&mut *writer, &host).await });

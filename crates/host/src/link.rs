@@ -233,7 +233,8 @@ impl Incoming {
         if ended {
             sender.close();
         }
-        let (outbox, clock) = (sender.clone(), host.clone());
+        let outbox = sender.clone();
+        let clock = host.clone();
         let ending = Ending(sender.clone());
         host.spawn(async move {
             let _ending = ending;

@@ -149,7 +149,8 @@ impl Mesh {
             .read()
             .get(&operator)
             .inspect(|route| route.back.notify_one());
-        let (mut receiver, chute) = (link.receiver, self.chute(operator));
+        let mut receiver = link.receiver;
+        let chute = self.chute(operator);
         receiver.limit_frames(self.0.limits.frame_bytes);
         let task = self.0.host.spawn(async move {
             while let Some(frame) = receiver.recv().await {

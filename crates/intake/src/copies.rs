@@ -254,18 +254,18 @@ impl Copies {
     }
 
     pub fn journal(&mut self, commit: &mut Commit) {
-        self.books
-            .iter_mut()
-            .for_each(|(book, copy)| copy.journal(*book, commit));
+        for (book, copy) in &mut self.books {
+            copy.journal(*book, commit);
+        }
     }
 
     pub fn tick(&mut self) {
         for copy in self.books.values_mut() {
             (copy.overdue, copy.due) = (copy.due, copy.ids.len());
         }
-        self.peers
-            .values_mut()
-            .for_each(|peer| peer.served_bytes = 0);
+        for peer in self.peers.values_mut() {
+            peer.served_bytes = 0;
+        }
     }
 
     fn found(&mut self, book: BookName, ids: Vec<SheetId>) {
@@ -314,13 +314,11 @@ impl Intake {
     /// Looks for the book of each new seal, and drops the books that can no longer be sealed.
     pub(crate) fn follow_ledger(&mut self, ledger: &Ledger) {
         for seal in ledger.seals(self.seat.shard) {
-            let (book, target) = (
-                BookName {
-                    author: seal.signer,
-                    incarnation: seal.statement.incarnation,
-                },
-                seal.statement.book,
-            );
+            let book = BookName {
+                author: seal.signer,
+                incarnation: seal.statement.incarnation,
+            };
+            let target = seal.statement.book;
             let copy = self.copies.books.entry(book).or_default();
             if copy.logged || self.copies.searches.contains_key(&book) {
                 continue;
@@ -381,8 +379,9 @@ impl Intake {
                 &self.book.ids[..self.book.synced],
                 self.book.announced,
             );
-            self.peers(ledger)
-                .for_each(|peer| self.send(peer, page.clone()));
+            for peer in self.peers(ledger) {
+                self.send(peer, page.clone());
+            }
             self.book.announced = self.book.synced;
         }
     }
@@ -450,7 +449,8 @@ impl Intake {
     }
 
     pub(crate) fn serve_sheets(&mut self, to: OperatorId, ids: &[SheetId]) {
-        let (mut sheets, mut bytes) = (Vec::new(), 0);
+        let mut sheets = Vec::new();
+        let mut bytes = 0;
         for index in ids
             .iter()
             .take(FETCH_SHEETS)
@@ -538,10 +538,8 @@ impl Intake {
     /// Moves every copy on, and asks for what it still lacks.
     pub(crate) fn complete_copies(&mut self, ledger: &Ledger) {
         self.catch_up_copies(ledger);
-        let (is_urgent, everyone) = (
-            self.sealing.closed || self.recovery.is_some(),
-            self.peers(ledger),
-        );
+        let is_urgent = self.sealing.closed || self.recovery.is_some();
+        let everyone = self.peers(ledger);
         let Copies {
             books,
             searches,
@@ -581,8 +579,9 @@ impl Intake {
                 if asked_for.len() > LEAD_IDS_MAX {
                     asked_for.clear();
                 }
-                ids.iter()
-                    .for_each(|id| *asked_for.entry(*id).or_default() |= copy.logged);
+                for id in ids.iter() {
+                    *asked_for.entry(*id).or_default() |= copy.logged;
+                }
                 requests.push((source, Message::WantSheets(ids.clone())));
             }
         }
@@ -602,9 +601,9 @@ impl Intake {
         for sheet in late_sheets {
             self.keep(sheet);
         }
-        requests
-            .into_iter()
-            .for_each(|(to, request)| self.send(to, request));
+        for (to, request) in requests {
+            self.send(to, request);
+        }
     }
 }
 

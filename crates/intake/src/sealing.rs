@@ -266,7 +266,8 @@ impl Intake {
     /// Gives the bidders their verdicts once this shard is fixed, and hands the set over once all
     /// shards are.
     pub(crate) fn settle(&mut self, ledger: &Ledger) {
-        let (shard, quorum) = (self.seat.shard, ledger.roster().committee().quorum());
+        let shard = self.seat.shard;
+        let quorum = ledger.roster().committee().quorum();
         if self.sealing.handed_over {
             return;
         }
@@ -294,10 +295,8 @@ impl Intake {
             .map(|&index| (index, self.store.at(index).clone()))
             .collect();
         if is_agreed {
-            let (seals, books) = (
-                ledger.seals(shard).to_vec(),
-                books.into_iter().map(Vec::from).collect(),
-            );
+            let seals = ledger.seals(shard).to_vec();
+            let books = books.into_iter().map(Vec::from).collect();
             self.effects.push(Effect::Agreed(AgreedSet {
                 shard,
                 seals,

@@ -50,7 +50,9 @@ impl Tree {
                     siblings.extend(level.get(*only as usize ^ 1));
                 }
             }
-            known.iter_mut().for_each(|position| *position /= 2);
+            for position in known.iter_mut() {
+                *position /= 2;
+            }
             known.dedup();
         }
         Proof {
@@ -68,7 +70,8 @@ impl Proof {
         if !known.is_sorted_by(|left, right| left.0 < right.0) || known.last()?.0 >= self.leaves {
             return None;
         }
-        let (mut siblings, mut width) = (self.siblings.iter(), self.leaves);
+        let mut siblings = self.siblings.iter();
+        let mut width = self.leaves;
         while width > 1 {
             let parent = |family: &[(u32, Digest)]| {
                 let (position, node) = &family[0];

@@ -132,10 +132,8 @@ impl Schedule {
     pub fn close_of(&self, window: Window, stages: u8) -> Time {
         let position =
             |round: u64, stage: u8| u128::from(round) * u128::from(stages) + u128::from(stage);
-        let (this, anchor) = (
-            position(window.round, window.stage),
-            position(self.round, 0),
-        );
+        let this = position(window.round, window.stage);
+        let anchor = position(self.round, 0);
         let periods = this.abs_diff(anchor).try_into().unwrap_or(u32::MAX);
         let distance = self.period.saturating_mul(periods);
         if this >= anchor {

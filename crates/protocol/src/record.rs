@@ -162,7 +162,8 @@ impl Record {
         ledger: &Ledger,
         random: &mut impl CryptoRng,
     ) -> Result<Vec<SheetId>, Flaw> {
-        let (roster, cleared) = (ledger.roster(), &self.publication.cleared);
+        let roster = ledger.roster();
+        let cleared = &self.publication.cleared;
         let require = |holds: bool, flaw| if holds { Ok(()) } else { Err(flaw) };
         require(self.publication.verify(roster), Flaw::Uncertified)?;
         require(

@@ -219,7 +219,8 @@ impl Sheet {
         }
 
         let auctions = deployment.auctions(window.round);
-        let (mut plaintext_bytes, mut ciphertext_bytes) = (0, 0);
+        let mut plaintext_bytes = 0;
+        let mut ciphertext_bytes = 0;
         for &Bid {
             auction,
             input,
@@ -228,10 +229,13 @@ impl Sheet {
             ..
         } in bids
         {
-            let parameters = auctions
-                .get(auction as usize)
-                .filter(|_| program.shard_of(auction) == *index);
-            let parameters = parameters.ok_or(Refusal::UnknownAuction(auction))?;
+            let Some(parameters) = auctions.get(auction as usize) else {
+                return Err(Refusal::UnknownAuction(auction));
+            };
+            // A sheet goes to one shard, which computes only its own auctions.
+            if program.shard_of(auction) != *index {
+                return Err(Refusal::UnknownAuction(auction));
+            }
             let form = (program.form.inputs.get(usize::from(input)))
                 .filter(|form| form.stage == window.stage && u16::from(slot) < form.slots)
                 .filter(|form| form.may_come_from(*party, parameters))

@@ -35,7 +35,11 @@ pub fn resolve<Content>(
             continue;
         }
         let latest = own.chunk_by(same_place).filter_map(<[_]>::last);
-        latest.filter(|line| !line.withdrawn).for_each(&mut stands);
+        for line in latest {
+            if !line.withdrawn {
+                stands(line);
+            }
+        }
     }
     equivocators
 }

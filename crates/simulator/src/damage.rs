@@ -64,14 +64,14 @@ impl Machine {
         let host = self.boot();
         if let Some(name) = host.journals().await?.into_iter().choose(random) {
             let (old, mut records) = host.open_journal(&name).await?;
-            records
-                .iter_mut()
-                .choose(random)
-                .into_iter()
-                .for_each(|record| *record = damaged(record, random));
+            if let Some(record) = records.iter_mut().choose(random) {
+                *record = damaged(record, random);
+            }
             old.destroy().await?;
             let (mut new, _) = host.open_journal(&name).await?;
-            records.into_iter().for_each(|record| new.append(record));
+            for record in records {
+                new.append(record);
+            }
             new.sync().await?;
         }
         self.crash();

@@ -84,9 +84,9 @@ impl Content {
     }
 
     fn sync(&mut self) {
-        self.unsynced
-            .drain(..)
-            .for_each(|change| change.apply(&mut self.durable));
+        for change in self.unsynced.drain(..) {
+            change.apply(&mut self.durable);
+        }
     }
 }
 

@@ -78,12 +78,9 @@ impl Process {
     }
 
     pub fn resume(&self) {
-        self.held
-            .lock()
-            .take()
-            .into_iter()
-            .flatten()
-            .for_each(Wake::wake);
+        for task in self.held.lock().take().into_iter().flatten() {
+            task.wake();
+        }
     }
 }
 
@@ -96,10 +93,8 @@ struct Ticket {
 
 impl Wake for Ticket {
     fn wake(self: Arc<Self>) {
-        if let Some(ready) = self
-            .ready
-            .upgrade()
-            .filter(|_| !self.queued.swap(true, Relaxed))
+        if let Some(ready) = self.ready.upgrade()
+            && !self.queued.swap(true, Relaxed)
         {
             ready.lock().push(self);
         }

@@ -139,19 +139,15 @@ impl Machine {
 
     /// Runs none of the process's tasks until [`Self::resume`]. Its clock goes on.
     pub fn pause(&self) {
-        self.0
-            .process
-            .lock()
-            .iter()
-            .for_each(|process| process.pause());
+        if let Some(process) = self.0.process.lock().as_ref() {
+            process.pause();
+        }
     }
 
     pub fn resume(&self) {
-        self.0
-            .process
-            .lock()
-            .iter()
-            .for_each(|process| process.resume());
+        if let Some(process) = self.0.process.lock().as_ref() {
+            process.resume();
+        }
     }
 
     /// Crashes the machine and gives it an empty disk.

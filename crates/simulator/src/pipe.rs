@@ -210,10 +210,8 @@ impl Writer for Outward {
             })
             .await;
             let Port { wires, machine, .. } = &self.port;
-            let (weather, cut) = (
-                wires.weather_of(machine),
-                wires.is_cut(machine, &self.far.machine),
-            );
+            let weather = wires.weather_of(machine);
+            let cut = wires.is_cut(machine, &self.far.machine);
             let outcome = frames
                 .into_iter()
                 .try_for_each(|frame| self.send(frame, &weather, cut));

@@ -67,9 +67,11 @@ impl Gate {
                     calls.send(Call::Flushed(host.now().since(start))).ok();
                 }
                 match output {
-                    Output::Frame(to, frame) => to
-                        .into_iter()
-                        .for_each(|peer| _ = mesh.send(peer, frame.clone())),
+                    Output::Frame(to, frame) => {
+                        for peer in to {
+                            _ = mesh.send(peer, frame.clone());
+                        }
+                    }
                     Output::Call(call) => _ = calls.send(call),
                 }
                 if outputs.is_empty() && store.is_overgrown() {

@@ -217,7 +217,8 @@ impl Rules {
 
     /// The vote that `voter` cast, if these bytes are one of this epoch.
     pub fn check_vote(&self, bytes: &Bytes, voter: OperatorId) -> Option<Vote> {
-        let (random, scheme) = (&mut coefficients(bytes), &self.members.verifier);
+        let random = &mut coefficients(bytes);
+        let scheme = &self.members.verifier;
         let vote = types::Vote::<Scheme, Payload>::decode(bytes.clone()).ok()?;
         if vote.epoch() != self.engine_epoch() {
             return None;

@@ -165,9 +165,9 @@ impl Store {
         if records.is_empty() {
             return Ok(());
         }
-        records
-            .into_iter()
-            .for_each(|record| self.journal.append(record));
+        for record in records {
+            self.journal.append(record);
+        }
         self.journal.sync().await
     }
 
@@ -211,7 +211,8 @@ impl Change {
                 offset,
                 bytes,
             } => {
-                let (file, end) = (files.entry(name).or_default(), offset + bytes.len());
+                let file = files.entry(name).or_default();
+                let end = offset + bytes.len();
                 file.resize(file.len().max(end), 0);
                 file[offset..end].copy_from_slice(&bytes);
             }
@@ -223,7 +224,8 @@ impl Change {
 
 impl Folder {
     fn make(&self, change: Change) -> io::Result<()> {
-        let (record, mut contents) = (codec::encode(&change), self.0.lock());
+        let record = codec::encode(&change);
+        let mut contents = self.0.lock();
         contents.change_bytes += record.len();
         contents.unflushed.push(record);
         change.apply(&mut contents.files);

@@ -72,11 +72,11 @@ impl Node {
             }),
             Message::Finals(finals) => self.catch_up(from, finals).await?,
             Message::Heartbeat(heartbeat) => self.consider_heartbeat(from, heartbeat),
-            Message::Echo(sent) => self
-                .peers
-                .get(from)
-                .into_iter()
-                .for_each(|peer| peer.echoed(sent, now)),
+            Message::Echo(sent) => {
+                if let Some(peer) = self.peers.get(from) {
+                    peer.echoed(sent, now);
+                }
+            }
         }
         Ok(())
     }
@@ -222,7 +222,10 @@ impl Node {
 
     /// Followers run no engine, and would otherwise hear of a block only with the next heartbeat.
     pub(super) fn tell_followers(&self, delivered: &Final) {
-        for follower in self.peers.followers().filter(|_| self.engine.is_some()) {
+        if self.engine.is_none() {
+            return;
+        }
+        for follower in self.peers.followers() {
             self.send(
                 follower,
                 &Message::Finals(fit_in_frame(vec![delivered.clone()])),
@@ -232,9 +235,10 @@ impl Node {
 
     fn consider_heartbeat(&mut self, from: OperatorId, heartbeat: Heartbeat) {
         self.send(from, &Message::Echo(heartbeat.sent));
-        if let Some(vote) = heartbeat
-            .your_vote
-            .filter(|_| self.engine.is_none() && !self.forgot_votes)
+        // A vote of ours that a peer holds, and our disk does not, shows that the disk is old.
+        if self.engine.is_none()
+            && !self.forgot_votes
+            && let Some(vote) = heartbeat.your_vote
         {
             self.recall(self.epoch.rules.check_vote(&vote, self.config.me));
         }
@@ -245,11 +249,8 @@ impl Node {
         if heartbeat.tip > tip {
             self.send(from, &Message::Since(tip));
         }
-        if let Some(ticket) = self
-            .ticket
-            .clone()
-            .filter(|_| heartbeat.view.is_some_and(|view| view < self.pace.view()))
-        {
+        let is_behind = heartbeat.view.is_some_and(|view| view < self.pace.view());
+        if is_behind && let Some(ticket) = self.ticket.clone() {
             self.send(
                 from,
                 &Message::Engine(self.epoch.rules.epoch(), Channel::Certificates, ticket),
@@ -260,7 +261,7 @@ impl Node {
     fn greet(&mut self, peer: OperatorId) {
         self.send_heartbeat(peer);
         let tip = self.chain.tip().view;
-        self.pool.ours().for_each(|entry| {
+        for entry in self.pool.ours() {
             self.send(
                 peer,
                 &Message::Entry {
@@ -268,7 +269,7 @@ impl Node {
                     entry: entry.clone(),
                 },
             )
-        });
+        }
     }
 
     /// Compares notes with every peer, and repeats whatever may have been lost.
@@ -277,10 +278,9 @@ impl Node {
             self.send_heartbeat(peer);
         }
         let tip = self.chain.tip().view;
-        self.pool
-            .overdue()
-            .into_iter()
-            .for_each(|entry| self.broadcast(&Message::Entry { tip, entry }));
+        for entry in self.pool.overdue() {
+            self.broadcast(&Message::Entry { tip, entry });
+        }
         self.questions.retain(|_, questions| {
             questions.retain(
                 |(Question::Verify { answer, .. } | Question::Certify { answer })| {
@@ -338,14 +338,14 @@ impl Node {
             ));
         }
         // A proposal, or a vote for one, the engine never repeats at all.
-        self.votes
-            .iter()
-            .flatten()
-            .for_each(|frame| self.mesh.broadcast(frame.clone()));
+        for frame in self.votes.iter().flatten() {
+            self.mesh.broadcast(frame.clone());
+        }
     }
 
     fn send_heartbeat(&mut self, to: OperatorId) {
-        let (sent, tip) = (self.host.now(), self.chain.tip().view);
+        let sent = self.host.now();
+        let tip = self.chain.tip().view;
         let view = self.engine.is_some().then_some(self.pace.view());
         let Some(peer) = self.peers.get(to) else {
             return;
@@ -378,7 +378,9 @@ fn fit_in_frame(mut finals: Vec<Final>) -> Vec<Final> {
     };
     let count = finals.iter().take_while(fits).count();
     finals.truncate(count.max(1));
-    if let Some(first) = finals.first_mut().filter(|_| count == 0) {
+    if count == 0
+        && let Some(first) = finals.first_mut()
+    {
         first.blocks = first.certified().cloned().into_iter().collect();
         first.descendants.clear();
     }

@@ -132,12 +132,12 @@ impl Node {
 
     /// Returns whether a ceremony has just begun.
     fn join_renewal(&mut self) -> bool {
-        let (attempt, next, epochs) = (
-            attempt(&self.ledger),
-            self.ledger.epoch() + 1,
-            &mut self.epochs,
-        );
-        let (committee, me, host) = (self.seat.committee, self.seat.me, &self.seat.host);
+        let attempt = attempt(&self.ledger);
+        let next = self.ledger.epoch() + 1;
+        let epochs = &mut self.epochs;
+        let committee = self.seat.committee;
+        let me = self.seat.me;
+        let host = &self.seat.host;
         epochs.renewal.take_if(|renewal| renewal.attempt != attempt);
         let is_old =
             host.now().since(epochs.began) >= Duration::from_secs(self.seat.config.policy.epoch_s);
@@ -188,7 +188,8 @@ impl Node {
         };
         changed |= renewal.ceremony.hear(from, part);
         if let Some(outcome) = renewal.ceremony.outcome() {
-            let (epoch, roster) = (self.ledger.epoch() + 1, self.ledger.roster().clone());
+            let epoch = self.ledger.epoch() + 1;
+            let roster = self.ledger.roster().clone();
             self.vault.contents.seeds.insert(epoch, outcome.seeds);
             self.vault.save().await?;
             let statement = NewEpoch {
@@ -309,7 +310,8 @@ impl Node {
     /// Only time in which bidders could fetch their keys counts. It is saved now and then, or a
     /// node that keeps restarting would never erase anything.
     async fn age_unused_epochs(&mut self) -> Result<(), Error> {
-        let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
+        let now = self.seat.host.now();
+        let needed = self.oldest_needed_epoch();
         let longest_heartbeat = self.resting_period() + self.seat.heartbeat();
         let passed = now
             .since(mem::replace(&mut self.epochs.aged, now))
@@ -396,9 +398,9 @@ impl Node {
 
     pub(super) fn ask_for_seeds(&self) {
         const AT_ONCE_MAX: usize = 8;
-        self.missing_epochs()
-            .take(AT_ONCE_MAX)
-            .for_each(|epoch| self.endpoint.broadcast(&Message::WantSeeds(epoch)));
+        for epoch in self.missing_epochs().take(AT_ONCE_MAX) {
+            self.endpoint.broadcast(&Message::WantSeeds(epoch));
+        }
     }
 
     /// Whether a ceremony is under way, or we lack seeds that we need.

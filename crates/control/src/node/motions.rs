@@ -156,7 +156,8 @@ fn check_memory(change: &Change, ledger: &Ledger, workers: usize, worker_bytes: 
 impl Node {
     /// Gives the answer if there is one already.
     pub(super) fn approve(&mut self, motion: Motion, admin: &Sender) -> Option<Reply> {
-        let (digest, serial) = (motion.digest(self.ledger.roster().genesis()), motion.serial);
+        let digest = motion.digest(self.ledger.roster().genesis());
+        let serial = motion.serial;
         if self.ledger.has_enacted(&digest) {
             return Some(Reply::Enacted { serial });
         }
@@ -173,7 +174,8 @@ impl Node {
             return Some(Reply::Declined { serial, reason });
         }
         let pending = self.motions.pending.entry(digest).or_insert_with(|| {
-            let (copy, committee) = (motion.clone(), self.seat.committee);
+            let copy = motion.clone();
+            let committee = self.seat.committee;
             let (listeners, approvals) = Default::default();
             let check = Some(self.seat.host.compute(move || check(&copy, committee)));
             Pending {
@@ -225,7 +227,8 @@ impl Node {
     }
 
     pub(super) fn hear_approvals(&mut self, from: OperatorId, approvals: Vec<(Digest, Signature)>) {
-        let (heard, mut news) = (self.motions.heard.entry(from).or_default(), false);
+        let heard = self.motions.heard.entry(from).or_default();
+        let mut news = false;
         for (digest, signature) in approvals.into_iter().take(PENDING_MAX) {
             match self.motions.pending.get_mut(&digest) {
                 Some(pending) if pending.approvals.contains_key(&from) => {}
@@ -245,7 +248,9 @@ impl Node {
 
     /// Answers for the motions whose fate is settled, and submits those that are ready.
     pub(super) fn press_motions(&mut self) {
-        let (ledger, me, quorum) = (&self.ledger, self.seat.me, self.seat.committee.quorum());
+        let ledger = &self.ledger;
+        let me = self.seat.me;
+        let quorum = self.seat.committee.quorum();
         self.motions.pending.retain(|digest, pending| {
             if ledger.has_enacted(digest) {
                 pending.tell(&Reply::Enacted {

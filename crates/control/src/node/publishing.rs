@@ -139,9 +139,11 @@ impl Node {
         let exists =
             window.stage < deployment.program.form.stages && index < deployment.program.shards;
         let is_near = window >= next && window.round - next.round <= ROUNDS_AHEAD_MAX;
-        self.series
-            .get_mut(&window.deployment)
-            .filter(|_| exists && is_near)
+        // Otherwise a cheater could fill our memory with votes on windows that never come.
+        if !exists || !is_near {
+            return None;
+        }
+        self.series.get_mut(&window.deployment)
     }
 
     /// From one of our own workers. Gives the shard's attestation if we had signed before, since a
@@ -184,7 +186,8 @@ impl Node {
         certificate: Certificate<ShardResult>,
     ) -> Result<(), Error> {
         let me = self.seat.me;
-        let (shard, roster) = (certificate.statement.shard, self.ledger.roster().clone());
+        let shard = certificate.statement.shard;
+        let roster = self.ledger.roster().clone();
         let Some(series) = self.awaiting(shard) else {
             return Ok(());
         };
@@ -205,7 +208,8 @@ impl Node {
         from: OperatorId,
         vote: Signed<Head>,
     ) -> Result<(), Error> {
-        let (window, roster) = (vote.statement.window, self.ledger.roster().clone());
+        let window = vote.statement.window;
+        let roster = self.ledger.roster().clone();
         let Some(series) = self.awaiting(window.shard(0)) else {
             return Ok(());
         };
@@ -316,7 +320,9 @@ impl Node {
             .values()
             .flat_map(|series| series.votes.values())
             .filter_map(|votes| votes.get(&self.seat.me));
-        ours.for_each(|vote| self.endpoint.broadcast(&Message::Head(vote.clone())));
+        for vote in ours {
+            self.endpoint.broadcast(&Message::Head(vote.clone()));
+        }
     }
 
     pub(super) fn awaits_head_votes(&self) -> bool {
@@ -382,7 +388,8 @@ impl Node {
         from: OperatorId,
         windows: Vec<Published>,
     ) -> Result<(), Error> {
-        let (offered, mut adopted) = (windows.len(), None);
+        let offered = windows.len();
+        let mut adopted = None;
         for published in windows.into_iter().take(WINDOWS_AT_ONCE_MAX) {
             let Head { window, shards, .. } = published.head.statement;
             let is_next = self

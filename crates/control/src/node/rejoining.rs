@@ -215,7 +215,8 @@ impl Node {
         let Process::Successor(nonce) = self.rejoin.process else {
             return Ok(());
         };
-        let (status, now) = (self.log.status(), self.seat.host.now());
+        let status = self.log.status();
+        let now = self.seat.host.now();
         if status.forgot_votes {
             self.distrust_disk().await?;
         }

@@ -95,7 +95,8 @@ fn seeds_feed(seeds: &Seeds) -> Feed {
 impl Workers {
     pub fn new(seat: &NodeContext, layout: &Layout) -> Self {
         let (fresh, closed) = Default::default();
-        let (mover, tended) = (Mover::new(5 * seat.heartbeat()), seat.host.now());
+        let mover = Mover::new(5 * seat.heartbeat());
+        let tended = seat.host.now();
         let last_in_touch = seat.host.now();
         let mut workers = Self {
             all: Vec::new(),
@@ -145,10 +146,9 @@ impl Workers {
     }
 
     fn feed(&mut self, feed: &Feed) {
-        self.all
-            .iter_mut()
-            .filter_map(Worker::fed)
-            .for_each(|link| link.send(feed));
+        for link in self.all.iter_mut().filter_map(Worker::fed) {
+            link.send(feed);
+        }
     }
 
     pub fn feed_entry(&mut self, entry: &Entry) {
@@ -169,9 +169,9 @@ impl Workers {
         deployment: &Deployment,
         routes: &[String],
     ) {
-        routes_feed(operator, deployment, routes)
-            .iter()
-            .for_each(|feed| self.feed(feed));
+        for feed in routes_feed(operator, deployment, routes).iter() {
+            self.feed(feed);
+        }
     }
 
     pub fn feed_close(&mut self, window: Window) {
@@ -201,7 +201,8 @@ impl Workers {
 
     /// Tells one worker whether a shard is its own.
     fn assign(&mut self, worker: usize, post: ShardKey, vault: &Contents) {
-        let (worker, (deployment, index)) = (&mut self.all[worker], post);
+        let worker = &mut self.all[worker];
+        let (deployment, index) = post;
         let is_home = vault.layout.homes.get(&post) == Some(&worker.address);
         let Some(link) = worker.fed() else { return };
         if !is_home {
@@ -282,15 +283,16 @@ impl Node {
         let Some(link) = self.workers.all[index].fed() else {
             return;
         };
-        opening.iter().for_each(|feed| link.send(feed));
+        for feed in opening.iter() {
+            link.send(feed);
+        }
         for post in self.ledger.deployments().iter().flat_map(posts) {
             self.workers.assign(index, post, &self.vault.contents);
         }
         if let Some(link) = self.workers.all[index].fed() {
-            self.workers
-                .closed
-                .iter()
-                .for_each(|window| link.send(&Feed::Close(*window)));
+            for window in &self.workers.closed {
+                link.send(&Feed::Close(*window));
+            }
         }
     }
 
@@ -386,9 +388,9 @@ impl Node {
             Some(Report::WantPublished { from, index: shard }) => {
                 let publications = self.publications(from, shard).await?;
                 if let Some(link) = self.workers.all[index].fed() {
-                    publications
-                        .into_iter()
-                        .for_each(|publication| link.send(&Feed::Published(publication.into())));
+                    for publication in publications {
+                        link.send(&Feed::Published(publication.into()));
+                    }
                 }
             }
         }
@@ -410,7 +412,8 @@ impl Node {
             );
         }
         self.workers.deployments_placed = deployments.len();
-        let (now, layout) = (self.seat.host.now(), &mut self.vault.contents.layout);
+        let now = self.seat.host.now();
+        let layout = &mut self.vault.contents.layout;
         let mut homeless: Vec<ShardKey> = deployments
             .iter()
             .flat_map(posts)
@@ -446,14 +449,14 @@ impl Node {
             .iter()
             .filter(|deployment| changed.iter().any(|post| post.0 == deployment.id))
         {
-            self.all_routes(deployment)
-                .iter()
-                .for_each(|feed| self.workers.feed(feed));
+            for feed in self.all_routes(deployment).iter() {
+                self.workers.feed(feed);
+            }
         }
         for worker in 0..self.workers.all.len() {
-            changed
-                .iter()
-                .for_each(|&post| self.workers.assign(worker, post, &self.vault.contents));
+            for &post in changed.iter() {
+                self.workers.assign(worker, post, &self.vault.contents);
+            }
         }
         Ok(())
     }
@@ -464,10 +467,9 @@ impl Node {
         // nothing.
         let last = std::mem::replace(&mut self.workers.tended, now);
         if now.since(last) > timing::SUSPECT_AFTER + self.seat.heartbeat() {
-            self.workers
-                .all
-                .iter_mut()
-                .for_each(|worker| worker.heard = now);
+            for worker in &mut self.workers.all {
+                worker.heard = now;
+            }
         }
         let now = self.seat.host.now();
         if self.is_in_touch(now) {
@@ -580,7 +582,8 @@ impl Node {
     }
 
     pub(super) fn workers_status(&self) -> Vec<WorkerStatus> {
-        let (now, layout) = (self.seat.host.now(), &self.vault.contents.layout);
+        let now = self.seat.host.now();
+        let layout = &self.vault.contents.layout;
         let describe = |worker: &Worker| {
             let shards: Vec<ShardKey> = layout
                 .homes

@@ -101,7 +101,9 @@ impl Spawner for Context {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let (host, branch, heavy) = (self.host.clone(), self.branch.clone(), self.heavy);
+        let host = self.host.clone();
+        let branch = self.branch.clone();
+        let heavy = self.heavy;
         (self.branch, self.heavy) = (branch.fork(), false);
         let (task, handle) = branch.supervise(Box::pin(work(self)));
         if heavy {

@@ -51,12 +51,12 @@ impl Branch {
                 ..Growth::default()
             },
         );
-        growth.task.iter().for_each(AbortHandle::abort);
-        growth
-            .forks
-            .iter()
-            .filter_map(Weak::upgrade)
-            .for_each(|fork| fork.cut());
+        if let Some(task) = &growth.task {
+            task.abort();
+        }
+        for fork in growth.forks.iter().filter_map(Weak::upgrade) {
+            fork.cut();
+        }
     }
 
     /// Ties `work` to this branch. Gives the task to run and the handle on it.

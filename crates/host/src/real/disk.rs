@@ -68,7 +68,9 @@ impl Disk for Folder {
             // A process that was killed leaves writes that can be read, yet would not survive a
             // power cut.
             file.sync_all()?;
-            folder.ancestors().take(2).try_for_each(sync_folder)?;
+            for ancestor in folder.ancestors().take(2) {
+                sync_folder(ancestor)?;
+            }
             let length = file.metadata()?.len();
             Ok((
                 Arc::new(OpenFile {
@@ -132,7 +134,10 @@ fn with_descriptor<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
 }
 
 fn make_folder(folder: &Path) -> io::Result<()> {
-    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else {
+    if folder.is_dir() {
+        return Ok(());
+    }
+    let Some(parent) = folder.parent() else {
         return Ok(());
     };
     make_folder(parent)?;

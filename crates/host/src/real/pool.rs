@@ -41,7 +41,8 @@ impl HeavyPool {
             on_idle: OnceLock::new(),
         });
         for _ in 0..threads {
-            let (pool, light) = (pool.clone(), light.clone());
+            let pool = pool.clone();
+            let light = light.clone();
             thread::Builder::new().name("heavy".into()).spawn(move || {
                 let _inside = light.enter();
                 while let Some(task) = pool.next() {
@@ -65,10 +66,11 @@ impl HeavyPool {
 
     pub fn stop(&self) {
         let abandoned = self.queue.lock().take();
-        abandoned
-            .iter()
-            .flat_map(|queue| &queue.sleepers)
-            .for_each(Thread::unpark);
+        for queue in abandoned.iter() {
+            for sleeper in &queue.sleepers {
+                sleeper.unpark();
+            }
+        }
     }
 
     fn push(&self, task: Runnable) {

@@ -380,7 +380,8 @@ impl Ledger {
     }
 
     fn enact(&mut self, entry: &Entry) {
-        let (epoch, state) = (self.epoch(), &mut self.state);
+        let epoch = self.epoch();
+        let state = &mut self.state;
         state.height += 1;
         match entry {
             Entry::Motion(Certificate {
