@@ -199,3 +199,4 @@ Entries up to 203 use some words that the code has since dropped. The [glossary]
 | --- | --- |
 | [201](201-one-word-one-meaning.md) | One word, one meaning |
 | [202](202-the-cost-of-a-cold-build.md) | The cost of a cold build |
+| [206](206-three-libraries-considered.md) | Three libraries considered |
