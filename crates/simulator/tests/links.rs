@@ -317,3 +317,50 @@ fn peers_that_do_not_read_lose_their_links_to_the_budget_and_one_that_reads_more
         assert!(open <= 2, "{open}");
     });
 }
+
+/// A reader that is capped or busy takes a flood more slowly than it comes, so the flood waits in
+/// the inbox.
+#[test]
+fn a_peer_gets_no_more_room_in_the_inbox_by_calling_again_or_by_moving() {
+    for do_we_dial in [false, true] {
+        Simulation::new(0).run(|world| async move {
+            let host = world.host();
+            let cheater = OperatorId(1);
+            let (mesh, mut inbox) = Mesh::new(&host, &key(0), LIMITS, None);
+            let [own_key, cheaters_key] = [key(0), key(1)];
+            for number in 0..20 {
+                let address = format!("node-{number}:1");
+                let cheaters_link = if do_we_dial {
+                    let mut listener = host.listen(&address, &cheaters_key).await.unwrap();
+                    mesh.route(cheater, &address, cheaters_key.public());
+                    listener.accept().await.admit(LIMITS)
+                } else {
+                    let mut listener = host.listen(&address, &own_key).await.unwrap();
+                    let link = host
+                        .connect(&address, &cheaters_key, own_key.public(), LIMITS)
+                        .await
+                        .unwrap();
+                    mesh.adopt(cheater, listener.accept().await.admit(LIMITS));
+                    link
+                };
+                for _ in 0..100 {
+                    cheaters_link
+                        .sender
+                        .send(vec![0; LIMITS.frame_bytes].into());
+                    world.sleep(SECOND / 100).await;
+                }
+            }
+
+            let mut waiting_bytes = 0;
+            while let Some((_, event)) = inbox.try_recv() {
+                if let Event::Frame(frame) = event {
+                    waiting_bytes += frame.len();
+                }
+            }
+            assert!(
+                (1..=LIMITS.queue_bytes).contains(&waiting_bytes),
+                "{waiting_bytes} bytes wait"
+            );
+        });
+    }
+}
