@@ -58,6 +58,8 @@ pub(crate) struct Delivery<From> {
 }
 
 /// One peer's way into a queue of events. It stops reading while its share of the queue is full.
+/// Clones have the same share.
+#[derive(Clone)]
 pub(crate) struct PeerInlet<From> {
     from: From,
     queue: mpsc::UnboundedSender<Delivery<From>>,

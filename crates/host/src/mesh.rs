@@ -32,6 +32,17 @@ struct Links {
     deliveries: mpsc::UnboundedSender<Delivery<OperatorId>>,
     routes: RwLock<BTreeMap<OperatorId, Route>>,
     adopted: Mutex<BTreeMap<OperatorId, VecDeque<Task>>>,
+    /// Frames outlast their link in the inbox. So the room belongs to the operator, or each new
+    /// link would add to it.
+    inlets: Mutex<BTreeMap<(OperatorId, Caller), PeerInlet<OperatorId>>>,
+}
+
+/// Who dialled a link. Ours have room of their own, so that a full inbox does not keep us from
+/// dialling again.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Caller {
+    We,
+    Peer,
 }
 
 struct Route {
@@ -42,8 +53,9 @@ struct Route {
     _task: Task,
 }
 
-/// What the other operators send. No peer can fill more than `queue_bytes` of it with each link,
-/// nor take more than its share of the reader's time while others wait: it is a [`FairQueue`].
+/// What the other operators send. A peer can fill `queue_bytes` of it over all the links that it
+/// dials, and as much over ours. It cannot take more than its share of the reader's time while
+/// others wait: this is a [`FairQueue`].
 pub struct Inbox(FairQueue<OperatorId, Delivery<OperatorId>>);
 
 impl Inbox {
@@ -81,15 +93,15 @@ impl Mesh {
         greeting: Option<Bytes>,
     ) -> (Self, Inbox) {
         let (deliveries, inbox) = mpsc::unbounded_channel();
-        let (routes, adopted) = Default::default();
         let links = Links {
             host: host.clone(),
             key: key.clone(),
             limits,
             greeting,
             deliveries,
-            routes,
-            adopted,
+            routes: RwLock::default(),
+            adopted: Mutex::default(),
+            inlets: Mutex::default(),
         };
         (
             Self(Arc::new(links)),
@@ -122,7 +134,7 @@ impl Mesh {
             greeting: greeting.clone(),
         };
         let back = Arc::<Notify>::default();
-        let (sender, task) = host.dial_into(dial, self.chute(operator), back.clone());
+        let (sender, task) = host.dial_into(dial, self.chute(operator, Caller::We), back.clone());
         routes.insert(
             operator,
             Route {
@@ -149,8 +161,8 @@ impl Mesh {
             .read()
             .get(&operator)
             .inspect(|route| route.back.notify_one());
+        let chute = self.chute(operator, Caller::Peer);
         let mut receiver = link.receiver;
-        let chute = self.chute(operator);
         receiver.limit_frames(self.0.limits.frame_bytes);
         let task = self.0.host.spawn(async move {
             while let Some(frame) = receiver.recv().await {
@@ -182,7 +194,13 @@ impl Mesh {
         }
     }
 
-    fn chute(&self, operator: OperatorId) -> PeerInlet<OperatorId> {
-        PeerInlet::new(operator, self.0.deliveries.clone(), self.0.limits)
+    fn chute(&self, operator: OperatorId, caller: Caller) -> PeerInlet<OperatorId> {
+        let new = || PeerInlet::new(operator, self.0.deliveries.clone(), self.0.limits);
+        self.0
+            .inlets
+            .lock()
+            .entry((operator, caller))
+            .or_insert_with(new)
+            .clone()
     }
 }
