@@ -53,6 +53,11 @@ struct Path {
 impl Path {
     async fn new(host: Host, loss_parts: usize) -> Self {
         let listener = host.listen("127.0.0.2:0", &key(0)).await.unwrap();
+        Self::in_front_of(host, listener, loss_parts).await
+    }
+
+    /// `host` is the caller's.
+    async fn in_front_of(host: Host, listener: Listener, loss_parts: usize) -> Self {
         let tcp = TcpListener::bind("127.0.0.3:0").await.unwrap();
         let udp = UdpSocket::bind(tcp.local_addr().unwrap()).await.unwrap();
         let relay = tcp.local_addr().unwrap().to_string();
@@ -288,4 +293,59 @@ fn what_came_over_tcp_can_be_read_after_the_peer_has_left() {
         assert_eq!(far.receiver.recv().await.unwrap(), "last");
         assert_eq!(far.receiver.recv().await, None);
     });
+}
+
+/// An operator's third link of one kind stays on TCP until another has ended. The cheater's end of
+/// each link is a runtime of its own, so only the honest end can be counting.
+fn assert_room_for_two(is_caller_cheating: bool) {
+    on_a_path(LOSE_NONE, async |honest, mut path| {
+        let mut cheaters = Vec::new();
+        let mut links = Vec::new();
+        for number in 1..=3 {
+            let cheater = Runtime::new(Threads { light: 1, heavy: 1 }).unwrap();
+            if is_caller_cheating {
+                path =
+                    Path::in_front_of(cheater.host_without_disk(), path.listener, LOSE_NONE).await;
+            } else {
+                let listener = cheater
+                    .host_without_disk()
+                    .listen("127.0.0.2:0", &key(0))
+                    .await
+                    .unwrap();
+                path = Path::in_front_of(honest.host_without_disk(), listener, LOSE_NONE).await;
+            }
+            cheaters.push(cheater);
+            links.push(path.link(MPC).await);
+            if number < 3 {
+                path.until(|path| path.packets.from_listener.load(Relaxed) > 0)
+                    .await;
+            }
+        }
+        let (mut near, mut far) = links.pop().unwrap();
+        echo(&mut near, &mut far, 100_000).await;
+        path.host.sleep(Duration::from_millis(500)).await;
+        assert_eq!(
+            path.packets.from_listener.load(Relaxed),
+            0,
+            "a third link has moved"
+        );
+
+        links.clear();
+        path.until(|path| path.packets.from_listener.load(Relaxed) > 0)
+            .await;
+        echo(&mut near, &mut far, 100_000).await;
+        // A runtime cannot be dropped inside another.
+        std::thread::spawn(move || drop(cheaters));
+    });
+}
+
+#[test]
+fn an_operator_that_calls_gets_only_the_connections_that_there_is_memory_for() {
+    assert_room_for_two(true);
+}
+
+/// It can make us dial again and again, and chooses how long each ended connection lingers.
+#[test]
+fn an_operator_that_we_call_gets_only_the_connections_that_there_is_memory_for() {
+    assert_room_for_two(false);
 }
