@@ -30,7 +30,7 @@ mod view;
 pub mod wire;
 mod worker;
 
-pub use memory::bidders_quic_bytes;
+pub use memory::{bidders_quic_bytes, operators_quic_bytes};
 
 use bulkhead_folder::OwnFolder;
 use bulkhead_host::{DiskError, Host};

@@ -9,6 +9,7 @@
 //! | sheets, records, and what is kept for laggards | 1/8 | all shards and windows |
 //! | bidders' links | 1/16 | all bidders |
 //! | the QUIC connections of busy bidders | 3/64. Any more stay on TCP | all bidders |
+//! | the QUIC connections with another operator | 1/8, which is a shard's links for each GiB. Any more stay on TCP | each operator |
 //! | sheets that wait for their check | 1/32, and one request for each party | all bidders |
 //! | bids as shares | 1/16 | each open window |
 //! | triples, and pages touched ahead of the close | 1/16 each | the window that closes next, which inherits the products |
@@ -17,8 +18,9 @@
 //! The last three are parts of what one shard has. The rest is for the sheets' index and the
 //! results, which the deployment's capacity bounds (`bulkhead_deployment::sizing`).
 //!
-//! The QUIC connections of operators have no part. Honest ones count among the fixed bytes, and
-//! `docs/limits.md` says what a cheater's can hold.
+//! An operator's part is what it can take by cheating, so two of those parts may be full. An honest
+//! operator's connections hold little, and count among the fixed bytes. A worker of under 2 GiB
+//! still has the links of two shards on QUIC.
 
 use bulkhead_deployment::sizing::FIXED_BYTES;
 use bulkhead_host::{LinkBudget, SpoolBudget};
@@ -32,6 +34,12 @@ const LINK_BYTES_MIN: usize = 16 << 20;
 /// [`Runtime::allow_quic_from_bidders`](bulkhead_host::Runtime::allow_quic_from_bidders).
 pub fn bidders_quic_bytes(memory_bytes: u64) -> usize {
     usize::try_from(memory_bytes / 64 * 3).unwrap_or(usize::MAX)
+}
+
+/// What to give
+/// [`Runtime::allow_quic_with_each_operator`](bulkhead_host::Runtime::allow_quic_with_each_operator).
+pub fn operators_quic_bytes(memory_bytes: u64) -> usize {
+    usize::try_from(memory_bytes / 8).unwrap_or(usize::MAX)
 }
 
 pub struct Budgets {

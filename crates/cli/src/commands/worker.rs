@@ -62,6 +62,8 @@ pub fn run_on(
     let (process, runtime) = (&operator.workers[index], Runtime::new(threads)?);
     runtime.on_idle(share_freed_memory);
     runtime.allow_quic_from_bidders(bulkhead_worker::bidders_quic_bytes(config.memory_bytes));
+    runtime
+        .allow_quic_with_each_operator(bulkhead_worker::operators_quic_bytes(config.memory_bytes));
     let host = wrap(runtime.host(&process.folder), &key, &operator);
     supervisor::attend(&host);
     let (publish, health) = watch::channel(Health::default());

@@ -33,10 +33,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::{
-    runtime,
-    sync::{Notify, Semaphore},
-};
+use tokio::{runtime, sync::Notify};
 
 /// How many threads each kind of task has. The disk and name lookups each have threads of their own
 /// besides.
@@ -95,7 +92,7 @@ impl Runtime {
             names: names::Names::new(resolver),
             sockets: sockets::Sockets::new(open_file_limit() / 4 * 3),
             dialler: Arc::default(),
-            bidders_room: Arc::new(Semaphore::new(0)),
+            room: Arc::default(),
             dialled: Mutex::default(),
         };
         Ok(Self {
@@ -116,9 +113,13 @@ impl Runtime {
     /// Lets as many busy bidders' links move to QUIC as this much memory can hold. Until it is
     /// called, none does.
     pub fn allow_quic_from_bidders(&self, memory_bytes: usize) {
-        self.network
-            .bidders_room
-            .add_permits(memory_bytes / quic::Profile::BIDDER_BYTES_MAX);
+        self.network.room.add_for_bidders(memory_bytes);
+    }
+
+    /// Lets as many links to and from each other operator move to QUIC as this much memory can hold
+    /// at the worst. Two of each kind and direction always may. To be called before there are any.
+    pub fn allow_quic_with_each_operator(&self, memory_bytes: usize) {
+        self.network.room.set_for_each_operator(memory_bytes);
     }
 
     /// A host that keeps its journals in `folder`, which is made when it is first needed.

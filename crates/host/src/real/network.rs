@@ -24,7 +24,6 @@ use std::{
 };
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::Semaphore,
     task::JoinSet,
     time::{Sleep, sleep, timeout},
 };
@@ -41,8 +40,7 @@ pub struct Internet {
     pub names: Arc<Names>,
     pub sockets: Arc<Sockets>,
     pub dialler: Arc<quic::Dialler>,
-    /// How many more of bidders' links may move to QUIC.
-    pub bidders_room: Arc<Semaphore>,
+    pub room: Arc<quic::Room>,
     /// Our links to other operators, as they began.
     pub dialled: Mutex<Vec<(LinkReport, Weak<quic::Upgrade>)>>,
 }
@@ -76,7 +74,7 @@ impl Network for Internet {
             let tls = tls::server(key).map_err(io::Error::other)?;
             let mut quic = None;
             if can_lose_packets(address) {
-                match quic::Listener::bind(address, tls.clone(), self.bidders_room.clone()) {
+                match quic::Listener::bind(address, tls.clone(), self.room.clone()) {
                     Ok(listener) => quic = Some(Arc::new(listener)),
                     Err(error) => {
                         tracing::warn!(%address, %error, "cannot listen on UDP, so links stay on TCP")
@@ -118,7 +116,7 @@ impl Network for Internet {
 
             let link = stream::Established::new(peer.clone(), socket, session.into())?;
             if let Some(profile) = quic::Profile::of(kind) {
-                if profile == quic::Profile::Operator {
+                if profile != quic::Profile::Bidder {
                     let transport = Transport::Tcp { congestion_control };
                     self.note_dialled(
                         LinkReport {
@@ -133,11 +131,14 @@ impl Network for Internet {
                 if can_lose_packets(address) {
                     let due = link.upgrade.due(profile);
                     let dialler = self.dialler.clone();
+                    let room = self.room.clone();
+                    let peer = peer.clone();
                     let ticket = link.ticket;
                     link.upgrade.start(async move {
                         due.await;
-                        let called =
-                            Box::pin(dialler.call(address, tls, ticket, profile, round_trip)).await;
+                        let permits = room.take_for_call(&peer, kind).await;
+                        let call = dialler.call(address, tls, ticket, profile, round_trip, permits);
+                        let called = Box::pin(call).await;
                         called
                             .inspect_err(
                                 |error| tracing::warn!(%address, %error, "a link stays on TCP"),

@@ -1,7 +1,7 @@
 //! The handshakes by which a link gets its QUIC connection.
 
 use super::{
-    Accepted, Profile,
+    Accepted, Profile, Room, Side,
     port::{Port, Ticket},
 };
 use crate::{LinkKind, real::tls};
@@ -13,13 +13,12 @@ use quinn::{
 };
 use rustls::pki_types::CertificateDer;
 use std::{
-    collections::BTreeMap,
     io,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 
 /// The rest of a caller's first flight, which waits while its first packet is looked at.
 const FIRST_FLIGHT_BYTES: u64 = 4 << 10;
@@ -50,7 +49,7 @@ impl Dialler {
     }
 
     /// Tries for as long as there is no answer. `tls` demands the key that the TCP connection
-    /// proved.
+    /// proved, and `permits` are from [`Room::take_for_call`].
     pub async fn call(
         &self,
         address: SocketAddr,
@@ -58,13 +57,15 @@ impl Dialler {
         ticket: Ticket,
         profile: Profile,
         round_trip: Duration,
+        permits: Vec<OwnedSemaphorePermit>,
     ) -> io::Result<Accepted> {
+        let window_bytes = profile.window_bytes(Side::Caller);
         let inbox = self.port_for(address)?.inbox(ticket)?;
-        let endpoint = inbox.open(None, profile.window_bytes(), Vec::new())?;
+        let endpoint = inbox.open(None, window_bytes, permits)?;
         let mut config = ClientConfig::new(Arc::new(
             QuicClientConfig::try_from(tls).map_err(io::Error::other)?,
         ));
-        config.transport_config(profile.transport(round_trip));
+        config.transport_config(profile.transport(Side::Caller, round_trip));
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&ticket)));
         let name = address.ip().to_string();
         loop {
@@ -76,7 +77,7 @@ impl Dialler {
                 Ok(connection) => {
                     return Ok(Accepted {
                         connection,
-                        profile,
+                        window_bytes,
                     });
                 }
                 // Only silence is tried again, so a peer cannot make us spin.
@@ -94,40 +95,13 @@ pub struct Listener {
     room: Arc<Room>,
 }
 
-/// How many more connections each key may have, and all bidders together.
-struct Room {
-    of_keys: Mutex<BTreeMap<(PublicKey, Profile), Arc<Semaphore>>>,
-    of_bidders: Arc<Semaphore>,
-}
-
-impl Room {
-    fn take(&self, key: &PublicKey, profile: Profile) -> Option<Vec<OwnedSemaphorePermit>> {
-        let mut of_keys = self.of_keys.lock();
-        // Keys that have no connection any more.
-        of_keys.retain(|_, room| Arc::strong_count(room) > 1);
-        let all_free = || Arc::new(Semaphore::new(profile.connections_max()));
-        let of_key = of_keys
-            .entry((key.clone(), profile))
-            .or_insert_with(all_free);
-        let mut permits = vec![of_key.clone().try_acquire_owned().ok()?];
-        if profile == Profile::Bidder {
-            permits.push(self.of_bidders.clone().try_acquire_owned().ok()?);
-        }
-        Some(permits)
-    }
-}
-
 impl Listener {
     pub fn bind(
         address: SocketAddr,
         tls: Arc<rustls::ServerConfig>,
-        bidders_room: Arc<Semaphore>,
+        room: Arc<Room>,
     ) -> io::Result<Self> {
         let crypto = Arc::new(QuicServerConfig::try_from(tls).map_err(io::Error::other)?);
-        let room = Arc::new(Room {
-            of_keys: Mutex::default(),
-            of_bidders: bidders_room,
-        });
         Ok(Self {
             port: Port::bind(address)?,
             crypto,
@@ -150,16 +124,15 @@ impl Listener {
             let inbox = inbox.ok()?;
             let permits = loop {
                 inbox.until_called().await;
-                if let Some(permits) = room.take(&peer, profile) {
+                if let Some(permits) = room.take_for_caller(&peer, kind) {
                     break permits;
                 }
                 // The caller tries again, and may find room then.
                 inbox.clear();
             };
             let config = server_config(crypto, profile);
-            let endpoint = inbox
-                .open(Some(config), profile.window_bytes(), permits)
-                .ok()?;
+            let window_bytes = profile.window_bytes(Side::Listener);
+            let endpoint = inbox.open(Some(config), window_bytes, permits).ok()?;
             loop {
                 let call = endpoint.accept().await?;
                 // A failed handshake's connection lingers for a few round trips, and there is room
@@ -176,7 +149,7 @@ impl Listener {
                     endpoint.set_server_config(None);
                     return Some(Accepted {
                         connection,
-                        profile,
+                        window_bytes,
                     });
                 }
             }
@@ -188,7 +161,7 @@ fn server_config(crypto: Arc<QuicServerConfig>, profile: Profile) -> ServerConfi
     let mut config = ServerConfig::with_crypto(crypto);
     // The caller knows the round trip, and repeats its handshake. Our own guess only has to be on
     // the safe side.
-    config.transport_config(profile.transport(Duration::from_millis(100)));
+    config.transport_config(profile.transport(Side::Listener, Duration::from_millis(100)));
     config.max_incoming(1);
     config.incoming_buffer_size(FIRST_FLIGHT_BYTES);
     // A peer whose address changes loses its TCP connection too, and calls again.

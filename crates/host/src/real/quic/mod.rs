@@ -18,10 +18,12 @@ mod congestion;
 mod endpoints;
 mod parity;
 mod port;
+mod room;
 mod transfer;
 
 pub use endpoints::{Dialler, Listener, ticket};
 pub use port::Ticket;
+pub use room::Room;
 pub use transfer::Sending;
 
 use super::{network::ACKNOWLEDGEMENT_TIMEOUT, sockets::Socket};
@@ -45,47 +47,63 @@ const BURST_BYTES: f64 = (16 << 10) as f64;
 const TRICKLE_BYTES_A_SECOND: f64 = (4 << 10) as f64;
 
 /// How a kind of link uses QUIC.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Profile {
-    /// Between different operators. It moves at once.
+    /// Between different operators, for shares and products. It moves at once.
+    Mpc,
+    /// Any other between different operators. It moves at once too.
     Operator,
     /// It moves only if it gets busy. Most bidders send and get a few packets a round, and QUIC
     /// would only cost more.
     Bidder,
 }
 
-impl Profile {
-    /// What one bidder's connection can make us hold: its inbox, both windows with their waste,
-    /// three windows beyond a gap, parity, and the blocks on their way to the reader.
-    pub const BIDDER_BYTES_MAX: usize = 12 * Self::Bidder.window_bytes();
+/// One end of a link.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Side {
+    Caller,
+    Listener,
+}
 
+impl Side {
+    const fn other(self) -> Self {
+        match self {
+            Self::Caller => Self::Listener,
+            Self::Listener => Self::Caller,
+        }
+    }
+}
+
+impl Profile {
     /// `None` for links that stay within one operator, or are used once.
     pub fn of(kind: LinkKind) -> Option<Self> {
         match kind {
-            LinkKind::Control | LinkKind::Log | LinkKind::Counterpart | LinkKind::Mpc => {
-                Some(Self::Operator)
-            }
+            LinkKind::Mpc => Some(Self::Mpc),
+            LinkKind::Control | LinkKind::Log | LinkKind::Counterpart => Some(Self::Operator),
             LinkKind::Bidder => Some(Self::Bidder),
             LinkKind::Admin | LinkKind::Feed | LinkKind::Sibling | LinkKind::Carry => None,
         }
     }
 
-    /// How many connections one key may have at one listener. Any more stay on TCP.
-    fn connections_max(self) -> usize {
-        match self {
-            // A worker has two links from each operator for each shard.
-            Self::Operator => 16,
-            Self::Bidder => 1,
+    /// What may be in flight towards one side. At 60 ms, each MiB of it carries 140 Mbit/s.
+    const fn window_bytes(self, receiver: Side) -> usize {
+        match (self, receiver) {
+            (Self::Mpc, Side::Listener) => 8 << 20,
+            (Self::Operator, Side::Listener) => 2 << 20,
+            // An operator sends on the links that it dials, so little but acknowledgements comes
+            // back.
+            (Self::Mpc | Self::Operator, Side::Caller) => 1 << 20,
+            (Self::Bidder, _) => 512 << 10,
         }
     }
 
-    /// What may be in flight. At 60 ms, that is 1 Gbit/s between operators and 70 Mbit/s to a
-    /// bidder.
-    const fn window_bytes(self) -> usize {
-        match self {
-            Self::Operator => 8 << 20,
-            Self::Bidder => 512 << 10,
-        }
+    /// What the peer can make one side of a connection hold.
+    const fn bytes_max(self, side: Side) -> usize {
+        // The inbox, the window with its waste, three windows beyond a gap, and parity.
+        let receiving_bytes = 8 * self.window_bytes(side);
+        // The window, and parity.
+        let sending_bytes = 2 * self.window_bytes(side.other());
+        receiving_bytes + sending_bytes + 4 * parity::BLOCK_BYTES_MAX
     }
 
     /// A link that has moved carries bursts, and the first must not wait for seven doublings of a
@@ -93,26 +111,27 @@ impl Profile {
     /// bidder.
     fn initial_window_bytes(self) -> u64 {
         match self {
-            Self::Operator => 1 << 20,
+            Self::Mpc | Self::Operator => 1 << 20,
             Self::Bidder => 256 << 10,
         }
     }
 
-    fn transport(self, round_trip: Duration) -> Arc<TransportConfig> {
-        let window_bytes = self.window_bytes();
+    fn transport(self, side: Side, round_trip: Duration) -> Arc<TransportConfig> {
+        let receiving_bytes = self.window_bytes(side);
+        let sending_bytes = self.window_bytes(side.other());
         let mut transport = TransportConfig::default();
         transport.max_concurrent_bidi_streams(0u32.into());
         transport.max_concurrent_uni_streams(1u32.into());
-        transport.stream_receive_window((window_bytes as u32).into());
-        transport.send_window(window_bytes as u64);
-        transport.datagram_receive_buffer_size(Some(window_bytes / 4));
-        transport.datagram_send_buffer_size(window_bytes / 4);
+        transport.stream_receive_window((receiving_bytes as u32).into());
+        transport.send_window(sending_bytes as u64);
+        transport.datagram_receive_buffer_size(Some(receiving_bytes / 4));
+        transport.datagram_send_buffer_size(sending_bytes / 4);
         transport.initial_rtt(round_trip);
         transport.max_idle_timeout(IdleTimeout::try_from(ACKNOWLEDGEMENT_TIMEOUT).ok());
         transport.keep_alive_interval(Some(ACKNOWLEDGEMENT_TIMEOUT / 3));
         let bounds = congestion::WindowBounds {
             initial_bytes: self.initial_window_bytes(),
-            bytes_max: window_bytes as u64,
+            bytes_max: sending_bytes as u64,
         };
         transport.congestion_controller_factory(Arc::new(bounds));
         Arc::new(transport)
@@ -122,7 +141,8 @@ impl Profile {
 /// A QUIC connection whose handshake is over.
 pub struct Accepted {
     connection: Connection,
-    profile: Profile,
+    /// What may be in flight towards us.
+    window_bytes: usize,
 }
 
 /// What a link's reader and writer share of its move to QUIC. Dropping it ends the QUIC connection.
@@ -195,7 +215,7 @@ impl Upgrade {
                 to_writer
                     .send(Sending::open(connection.clone()).await?)
                     .ok();
-                transfer::receive(connection, accepted.profile.window_bytes(), to_reader).await
+                transfer::receive(connection, accepted.window_bytes, to_reader).await
             });
             let ended = carry.await;
             tracing::debug!(?ended, "a link's QUIC connection has ended");

@@ -209,7 +209,7 @@ pub struct Inbox {
     port: Arc<Port>,
     route: Route,
     queue: Arc<Queue>,
-    /// The link's places among those that a listener takes. They are free once its last
+    /// The link's places in the process's [`Room`](super::Room). They are free once its last
     /// connection's memory is.
     _permits: Vec<OwnedSemaphorePermit>,
 }

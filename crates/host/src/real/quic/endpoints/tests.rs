@@ -22,18 +22,8 @@ async fn a_stolen_ticket_gets_no_other_key_and_no_other_kind_of_link_in() {
             .unwrap()
             .local_addr()
             .unwrap();
-        let listener = Listener::bind(
-            address,
-            tls::server(&own).unwrap(),
-            Arc::new(Semaphore::new(0)),
-        )
-        .unwrap();
-        let expected = listener.expect(
-            [7; 16],
-            peer.public().clone(),
-            LinkKind::Mpc,
-            Profile::Operator,
-        );
+        let listener = Listener::bind(address, tls::server(&own).unwrap(), Arc::default()).unwrap();
+        let expected = listener.expect([7; 16], peer.public().clone(), LinkKind::Mpc, Profile::Mpc);
         let call = async {
             let tls = tls::client(caller, own.public(), kind).unwrap();
             let dialler = Dialler::default();
@@ -42,8 +32,9 @@ async fn a_stolen_ticket_gets_no_other_key_and_no_other_kind_of_link_in() {
                     address,
                     tls,
                     [7; 16],
-                    Profile::Operator,
+                    Profile::Mpc,
                     Duration::from_millis(10),
+                    Vec::new(),
                 )
                 .await;
             called.unwrap().connection.closed().await
@@ -64,7 +55,8 @@ fn listener_with_room_for(bidders: usize) -> (Listener, SocketAddr) {
         .unwrap()
         .local_addr()
         .unwrap();
-    let room = Arc::new(Semaphore::new(bidders));
+    let room = Arc::new(Room::default());
+    room.add_for_bidders(bidders * Profile::Bidder.bytes_max(Side::Listener));
     (
         Listener::bind(address, tls::server(&key(0)).unwrap(), room).unwrap(),
         address,
@@ -92,6 +84,7 @@ async fn call(
         ticket,
         Profile::Bidder,
         Duration::from_millis(10),
+        Vec::new(),
     );
     let (near, far) = tokio::join!(called, expected);
     (near.unwrap(), far.unwrap())
@@ -147,7 +140,7 @@ async fn datagrams_do_not_pile_up_before_the_stream_begins_or_while_nobody_reads
         };
         tokio::select! {
             biased;
-            ended = transfer::receive(&far.connection, Profile::Bidder.window_bytes(), to_reader) => panic!("{ended:?}"),
+            ended = transfer::receive(&far.connection, far.window_bytes, to_reader) => panic!("{ended:?}"),
             waiting = attack => assert!(waiting < 25, "{waiting} datagrams wait"),
         }
     }
@@ -195,7 +188,14 @@ fn a_connection_that_is_far_behind_does_not_stop_the_others_on_its_port() {
         let round_trip = Duration::from_millis(10);
         async move {
             Dialler::default()
-                .call(address, tls, [1; 16], Profile::Bidder, round_trip)
+                .call(
+                    address,
+                    tls,
+                    [1; 16],
+                    Profile::Bidder,
+                    round_trip,
+                    Vec::new(),
+                )
                 .await
         }
     });

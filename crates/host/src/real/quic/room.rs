@@ -1,0 +1,114 @@
+//! How many QUIC connections a process has memory for. A link that finds no room stays on TCP until
+//! there is some.
+//!
+//! A connection keeps its place until its memory is free. That can be long after its link has
+//! ended, since QUIC lingers for three round trips, and the peer decides how long those seem. So
+//! the links that we dial are counted too.
+
+use super::{Profile, Side};
+use crate::LinkKind;
+use bulkhead_primitives::PublicKey;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Of each kind and in each direction: a link, and its successor.
+const OPERATORS_CONNECTIONS_MIN: usize = 2;
+/// What one operator's connections for one shard can make a worker hold.
+const SHARD_BYTES_MAX: usize = Profile::Mpc.bytes_max(Side::Caller)
+    + Profile::Mpc.bytes_max(Side::Listener)
+    + Profile::Operator.bytes_max(Side::Caller)
+    + Profile::Operator.bytes_max(Side::Listener);
+// `docs/limits.md` and the worker's budgets state this figure.
+const _: () = assert!(SHARD_BYTES_MAX == 124 << 20);
+
+/// The peer, the link's kind, and our side of it.
+type Owner = (PublicKey, &'static str, Side);
+
+pub struct Room {
+    of_owners: Mutex<BTreeMap<Owner, Arc<Semaphore>>>,
+    of_bidders: Arc<Semaphore>,
+    operators_connections_max: AtomicUsize,
+}
+
+impl Default for Room {
+    fn default() -> Self {
+        Self {
+            of_owners: Mutex::default(),
+            of_bidders: Arc::new(Semaphore::new(0)),
+            operators_connections_max: OPERATORS_CONNECTIONS_MIN.into(),
+        }
+    }
+}
+
+impl Room {
+    /// All bidders share this much.
+    pub fn add_for_bidders(&self, memory_bytes: usize) {
+        self.of_bidders
+            .add_permits(memory_bytes / Profile::Bidder.bytes_max(Side::Listener));
+    }
+
+    /// Each operator may have this much. It does not apply to one that has a connection already.
+    pub fn set_for_each_operator(&self, memory_bytes: usize) {
+        let connections_max = OPERATORS_CONNECTIONS_MIN.max(memory_bytes / SHARD_BYTES_MAX);
+        self.operators_connections_max
+            .store(connections_max, Relaxed);
+    }
+
+    /// `None` if the caller has to try again later.
+    pub(super) fn take_for_caller(
+        &self,
+        peer: &PublicKey,
+        kind: LinkKind,
+    ) -> Option<Vec<OwnedSemaphorePermit>> {
+        let mut permits = vec![
+            self.of_owner(peer, kind, Side::Listener)
+                .try_acquire_owned()
+                .ok()?,
+        ];
+        if kind == LinkKind::Bidder {
+            permits.push(self.of_bidders.clone().try_acquire_owned().ok()?);
+        }
+        Some(permits)
+    }
+
+    /// Waits until we may call this peer.
+    pub async fn take_for_call(
+        &self,
+        peer: &PublicKey,
+        kind: LinkKind,
+    ) -> Vec<OwnedSemaphorePermit> {
+        // One process may speak for any number of bidders, each with its own link to the same
+        // operator.
+        if kind == LinkKind::Bidder {
+            return Vec::new();
+        }
+        Vec::from_iter(
+            self.of_owner(peer, kind, Side::Caller)
+                .acquire_owned()
+                .await,
+        )
+    }
+
+    fn of_owner(&self, peer: &PublicKey, kind: LinkKind, side: Side) -> Arc<Semaphore> {
+        let connections_max = if kind == LinkKind::Bidder {
+            1
+        } else {
+            self.operators_connections_max.load(Relaxed)
+        };
+        let mut of_owners = self.of_owners.lock();
+        // Owners that have no connection any more.
+        of_owners.retain(|_, room| Arc::strong_count(room) > 1);
+        let all_free = || Arc::new(Semaphore::new(connections_max));
+        of_owners
+            .entry((peer.clone(), kind.alpn(), side))
+            .or_insert_with(all_free)
+            .clone()
+    }
+}
