@@ -5,6 +5,7 @@ mod agent;
 mod audit;
 mod away;
 mod bad_requests;
+mod capacity;
 mod documents;
 mod floods;
 mod forecast;
