@@ -134,7 +134,7 @@ impl Mesh {
             greeting: greeting.clone(),
         };
         let back = Arc::<Notify>::default();
-        let (sender, task) = host.dial_into(dial, self.chute(operator, Caller::We), back.clone());
+        let (sender, task) = host.dial_into(dial, self.inlet(operator, Caller::We), back.clone());
         routes.insert(
             operator,
             Route {
@@ -161,12 +161,12 @@ impl Mesh {
             .read()
             .get(&operator)
             .inspect(|route| route.back.notify_one());
-        let chute = self.chute(operator, Caller::Peer);
+        let inlet = self.inlet(operator, Caller::Peer);
         let mut receiver = link.receiver;
         receiver.limit_frames(self.0.limits.frame_bytes);
         let task = self.0.host.spawn(async move {
             while let Some(frame) = receiver.recv().await {
-                chute.deliver(Event::Frame(frame)).await;
+                inlet.deliver(Event::Frame(frame)).await;
             }
         });
         let mut adopted = self.0.adopted.lock();
@@ -194,7 +194,7 @@ impl Mesh {
         }
     }
 
-    fn chute(&self, operator: OperatorId, caller: Caller) -> PeerInlet<OperatorId> {
+    fn inlet(&self, operator: OperatorId, caller: Caller) -> PeerInlet<OperatorId> {
         let new = || PeerInlet::new(operator, self.0.deliveries.clone(), self.0.limits);
         self.0
             .inlets
