@@ -42,7 +42,8 @@ then hold 124 MiB at the worst. An operator may have an eighth of a worker's mem
 
 The default still has eight shards on QUIC, as it had. The price is that a smaller worker with many shards leaves some links on TCP. We did not compare the wait before and after on a quiet machine.
 `lane` with 400 auctions [in namespaces](187-loss-on-one-machine.md), 60 ms apart, with 1% lost and two operators dead, took 1.5 and 1.9 s from the close, and saved every bid.
-The load was about 100 on 32 cores, and the first round's slowest receipts took over 10 s.
+The load was about 100 on 32 cores, and the first round's slowest receipts took over 10 s. We then ran one round of the old and the new build side by side, at a far lower load.
+They took 1.24 and 1.20 s, with a p99 for receipts of 657 and 695 ms.
 
 ## What held
 
