@@ -27,6 +27,11 @@ lint: ## Check the formatting and the lints, and that every planted bug still ap
 	verify/mutants/mutants.py --apply-only
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	@# The line above has the `testing` features on. The product must build without them.
+	cargo clippy -p bulkhead --locked -- -D warnings
+	@# Cargo unifies features across a build, so no crate may ask for `testing` outside its tests.
+	features=$$(cargo tree --workspace --edges no-dev --prefix none --format '{p} {f}' --locked); \
+		! grep -E '^bulkhead.*[ ,]testing\b' <<< "$$features"
 
 doc: ## Build the documentation, private items included, and fail on any warning
 	RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked

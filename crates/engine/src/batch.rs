@@ -1,5 +1,6 @@
 //! What goes into a program and what comes out of it.
 
+use crate::Engine;
 use bulkhead_primitives::{AuctionId, Outcome, Party, Window};
 
 /// Auctions of one window that are cleared together. Every operator must form the same batch.
@@ -63,4 +64,50 @@ pub struct PreparedBid {
     pub clear: Vec<u8>,
     /// Travels under the sender's pads.
     pub sealed: Vec<u8>,
+}
+
+impl Engine {
+    pub(crate) fn empty_batch(&self, window: Window) -> Batch {
+        Batch {
+            window,
+            auctions: Vec::new(),
+            inputs: vec![Bids::default(); self.layouts.len()],
+        }
+    }
+}
+
+impl Batch {
+    /// Adds an auction, to which the bids that are pushed next belong.
+    pub(crate) fn begin(
+        &mut self,
+        number: AuctionId,
+        parameters: &[u64],
+        equivocators: Vec<Party>,
+    ) {
+        self.auctions.push(Auction {
+            number,
+            parameters: parameters.to_vec(),
+            equivocators,
+            carry: Vec::new(),
+        });
+        for bids in &mut self.inputs {
+            bids.counts.push(0);
+        }
+    }
+}
+
+impl Bids {
+    pub(crate) fn push_unshared(&mut self, sender: Party, slot: u8, bid: &PreparedBid) {
+        if let Some(count) = self.counts.last_mut() {
+            *count += 1;
+        }
+        self.senders.push(sender);
+        self.slots.push(slot);
+        self.clear.extend(&bid.clear);
+        self.sealed[0].extend(&bid.sealed);
+        let length = self.sealed[0].len();
+        for plane in &mut self.sealed {
+            plane.resize(length, 0);
+        }
+    }
 }

@@ -24,6 +24,7 @@ mod forecast;
 mod layout;
 mod machine;
 mod price;
+#[cfg(feature = "testing")]
 mod rehearsal;
 mod segments;
 
@@ -36,6 +37,7 @@ pub use footprint::{Footprint, ResultPrice};
 pub use forecast::Forecast;
 pub use layout::Sizes;
 pub use price::{Budget, Price, WorstCase};
+#[cfg(feature = "testing")]
 pub use rehearsal::{Rehearsal, rehearse, rehearse_with};
 
 use bulkhead_compiler::{Compiled, Network};

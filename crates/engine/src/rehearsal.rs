@@ -1,9 +1,7 @@
 //! A whole workload through the senders', the committee's and the recipients' programs, in one
 //! process.
 
-use crate::{
-    Auction, Batch, Bids, ClearedAuction, Dormant, Engine, Error, Participant, PreparedBid,
-};
+use crate::{Auction, Batch, ClearedAuction, Dormant, Engine, Error, Participant};
 use bulkhead_language::interpreter::Verdict;
 use bulkhead_mpc_core::{MpcBackend, PlaintextBackend};
 use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, Window};
@@ -154,48 +152,5 @@ impl Engine {
                 .map(finish)
                 .collect::<Result<_, Error>>()?,
         })
-    }
-
-    pub(crate) fn empty_batch(&self, window: Window) -> Batch {
-        Batch {
-            window,
-            auctions: Vec::new(),
-            inputs: vec![Bids::default(); self.layouts.len()],
-        }
-    }
-}
-
-impl Batch {
-    /// Adds an auction, to which the bids that are pushed next belong.
-    pub(crate) fn begin(
-        &mut self,
-        number: AuctionId,
-        parameters: &[u64],
-        equivocators: Vec<Party>,
-    ) {
-        self.auctions.push(Auction {
-            number,
-            parameters: parameters.to_vec(),
-            equivocators,
-            carry: Vec::new(),
-        });
-        self.inputs.iter_mut().for_each(|bids| bids.counts.push(0));
-    }
-}
-
-impl Bids {
-    pub(crate) fn push_unshared(&mut self, sender: Party, slot: u8, bid: &PreparedBid) {
-        self.counts
-            .last_mut()
-            .into_iter()
-            .for_each(|count| *count += 1);
-        self.senders.push(sender);
-        self.slots.push(slot);
-        self.clear.extend(&bid.clear);
-        self.sealed[0].extend(&bid.sealed);
-        let length = self.sealed[0].len();
-        self.sealed
-            .iter_mut()
-            .for_each(|plane| plane.resize(length, 0));
     }
 }

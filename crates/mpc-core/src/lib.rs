@@ -32,6 +32,7 @@ compile_error!(
 
 mod backend;
 mod bit_sliced;
+#[cfg(feature = "testing")]
 mod coalition;
 mod evidence;
 #[cfg(test)]
@@ -62,6 +63,7 @@ mod usage;
 pub mod wrapped_keys;
 
 pub use backend::{Gates, Layer, MpcBackend, Outcome, WhichCarry};
+#[cfg(feature = "testing")]
 pub use coalition::Coalition;
 pub use evidence::Evidence;
 pub use gf2p126::Gf2p126;

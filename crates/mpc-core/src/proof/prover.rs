@@ -31,10 +31,9 @@ impl Block {
         (products, claim)
     }
 
-    /// The best that a cheater can do for wrong products: an honest proof under their hash. For
-    /// tests.
-    #[doc(hidden)]
-    pub fn prove_anyway(&self, products: &[u8]) -> TripleProof {
+    /// The best that a cheater can do for wrong products: an honest proof under their hash.
+    #[cfg(test)]
+    pub(crate) fn prove_anyway(&self, products: &[u8]) -> TripleProof {
         let mut factors = Vec::new();
         self.products_and(|group| factors.push([group.a, group.b]));
         self.argue(&factors, Digest::of_bytes(products))
