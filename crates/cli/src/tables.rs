@@ -2,10 +2,8 @@
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bulkhead_language::interface::{Interface, Shape};
-use bulkhead_workload::{
-    Listing, Workload,
-    table::{self, Bid, Rows},
-};
+use bulkhead_language::table::{self, Bid, Rows};
+use bulkhead_workload::{Listing, Workload};
 use std::{fs, path::Path};
 
 /// Each with its line.

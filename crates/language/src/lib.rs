@@ -1,7 +1,7 @@
 //! The language in which clearing rules are written, and what a rule means.
 //!
 //! [`lower()`] takes source text to the core form, [`ir::Program`], and the [`interpreter`] runs
-//! that. `docs/language.md` is the reference.
+//! that. `docs/language.md` is the reference. [`table`] reads bids and auctions from CSV files.
 //!
 //! Nothing here knows how a program is split or kept secret. Labels are parsed and passed on,
 //! unchecked.
@@ -14,6 +14,7 @@ mod json;
 mod lower;
 pub mod scalar;
 mod syntax;
+pub mod table;
 mod value;
 
 pub use diagnostic::{Diagnostic, File, Mark, Source, Span};

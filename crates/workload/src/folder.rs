@@ -3,11 +3,9 @@
 //! The CSV files are [`table`]s whose columns come in a fixed order. `window_ms` is one number, or
 //! one for each stage.
 
-use crate::{
-    Listing, Row, Workload, check_state_keys,
-    table::{self, Table, fields, header},
-};
+use crate::{Listing, Row, Workload, check_state_keys};
 use bulkhead_language::interface::{Field, Interface};
+use bulkhead_language::table::{self, Table, fields, header};
 use bulkhead_primitives::Party;
 use csv::StringRecord;
 use serde::{Deserialize, Serialize};

@@ -2,18 +2,17 @@
 //!
 //! A workload is read from a folder ([`Workload::read`]), drawn like Tidewater's traffic
 //! ([`Tidewater`]), or drawn for any program from its types ([`Arbitrary`]). [`evaluate()`] gives
-//! the results that it must have. [`table`] reads the CSV files that one bidder or administrator
-//! hands in.
+//! the results that it must have.
 
 mod arbitrary;
 mod evaluate;
 mod folder;
 mod results;
 mod state_keys;
-pub mod table;
 mod tidewater;
 
 pub use arbitrary::Arbitrary;
+pub use bulkhead_language::table::Listing;
 pub use evaluate::{Standing, evaluate};
 pub use folder::Error;
 pub use results::{Difference, ResultRow, compare};
@@ -36,13 +35,6 @@ pub struct Workload {
     pub auctions: Vec<Listing>,
     /// In no particular order.
     pub rows: Vec<Row>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Listing {
-    pub round: u64,
-    pub auction: AuctionId,
-    pub parameters: Vec<u64>,
 }
 
 /// One bid, or one withdrawal.

@@ -3,12 +3,12 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bulkhead_client::{Client, Ending, Error, Event, Fate, Focus, Order, Published};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_language::interface::Interface;
+use bulkhead_language::table;
 use bulkhead_primitives::{AuctionId, Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Interest},
     timing,
 };
-use bulkhead_workload::table;
 use serde_json::{Value as Json, json};
 use std::{
     io::Write,

@@ -4,8 +4,7 @@
 //! JSON, except that a party's name needs no quotes. What is wrong is told by the line of the file,
 //! counted from 1.
 
-use crate::Listing;
-use bulkhead_language::interface::{Field, Interface, Shape};
+use crate::interface::{Field, Interface, Shape};
 use bulkhead_primitives::AuctionId;
 use csv::StringRecord;
 use serde::de::DeserializeOwned;
@@ -13,6 +12,14 @@ use serde_json::{Map, Value as Json};
 
 /// Each row's line, and what could be made of it.
 pub type Rows<T> = Vec<(usize, Result<T, String>)>;
+
+/// One auction of one round, with the values of the program's parameters.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Listing {
+    pub round: u64,
+    pub auction: AuctionId,
+    pub parameters: Vec<u64>,
+}
 
 pub struct Bid {
     pub auction: AuctionId,
@@ -73,7 +80,7 @@ pub fn value(cell: &str) -> Json {
 }
 
 /// The columns of a bid.
-pub(crate) fn fields(shape: &Shape) -> Vec<Field> {
+pub fn fields(shape: &Shape) -> Vec<Field> {
     match shape {
         Shape::Record(fields) => fields.clone(),
         _ => vec![Field {
@@ -83,7 +90,8 @@ pub(crate) fn fields(shape: &Shape) -> Vec<Field> {
     }
 }
 
-pub(crate) fn header<'a>(keys: &[&'a str], fields: &'a [Field]) -> Vec<&'a str> {
+/// The names of a file's columns: the keys, and then the fields.
+pub fn header<'a>(keys: &[&'a str], fields: &'a [Field]) -> Vec<&'a str> {
     keys.iter()
         .copied()
         .chain(fields.iter().map(|field| field.name.as_str()))
@@ -104,7 +112,8 @@ fn take<T: DeserializeOwned>(
 /// A row's cells, by their columns' names. Empty ones are left out.
 type Cells = Map<String, Json>;
 
-pub(crate) struct Table<'a> {
+/// A CSV file that is read row by row.
+pub struct Table<'a> {
     pub header: StringRecord,
     text: &'a [u8],
     reader: csv::Reader<&'a [u8]>,
