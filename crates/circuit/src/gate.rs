@@ -220,7 +220,8 @@ fn xor(x: Arc<Node>, y: Arc<Node>) -> Vec<u64> {
 }
 
 fn join(x: &Signed, y: &Signed, plane: usize) -> Vec<u64> {
-    let (mut bits, mut length) = (Vec::new(), 0);
+    let mut bits = Vec::new();
+    let mut length = 0;
     for (node, inverted) in [x, y] {
         match node.planes().nth(plane) {
             Some(from) => kernels::append(

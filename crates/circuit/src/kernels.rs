@@ -113,7 +113,8 @@ kernel! {
         if let (Some(last), Some(first), true) = (to.last_mut(), from.first(), used > 0) {
             *last |= (first ^ flip) << used;
         }
-        let (shift, more) = ((64 - used) % 64, words(length + lanes) - to.len());
+        let shift = (64 - used) % 64;
+        let more = words(length + lanes) - to.len();
         read::twin::<WIDE>(to, from, shift, more, flip);
         trim(to, length + lanes);
     }
@@ -122,7 +123,8 @@ kernel! {
 kernel! {
     /// Appends the `count` words that start at bit `start`, each XORed with `flip`.
     fn read(to: &mut Vec<u64>, from: &[u64], start: usize, count: usize, flip: u64) {
-        let (from, shift) = (&from[start / 64..], start % 64);
+        let from = &from[start / 64..];
+        let shift = start % 64;
         let whole = count.min(from.len().saturating_sub(1));
         let pairs = from[..whole].iter().zip(from.get(1..).unwrap_or_default());
         to.extend(pairs.map(|(&low, &high)| window(low, high, shift) ^ flip));
@@ -153,14 +155,17 @@ fn compress_planes<const WIDE: bool, const PLANES: usize>(
     let to: [_; PLANES] = std::array::from_fn(|_| &mut planes.next().unwrap_or_default()[..stride]);
     let from: [_; PLANES] = std::array::from_fn(|plane| &from[plane * mask.len()..][..mask.len()]);
     for (index, &mask) in mask.iter().enumerate() {
-        let (place, used, count) = (length / 64, length % 64, mask.count_ones() as usize);
+        let place = length / 64;
+        let used = length % 64;
+        let count = mask.count_ones() as usize;
         if place >= stride {
             return;
         }
         for plane in 0..PLANES {
             // Rotated, the bits that do not fit in this word lie where they belong in the next.
             let packed = extract::<WIDE>(from[plane][index], mask);
-            let (fitting, rotated) = (packed << used, packed.rotate_left(used as u32));
+            let fitting = packed << used;
+            let rotated = packed.rotate_left(used as u32);
             to[plane][place] = partial[plane] | fitting;
             partial[plane] = select_unpredictable(
                 used + count >= 64,
@@ -192,7 +197,8 @@ fn expand_planes<const WIDE: bool, const PLANES: usize>(
     from: &[u64],
     mask: &[u64],
 ) {
-    let (stride, mut start) = (from.len() / PLANES, 0);
+    let stride = from.len() / PLANES;
+    let mut start = 0;
     let mut planes = to.chunks_exact_mut(mask.len());
     let to: [_; PLANES] =
         std::array::from_fn(|_| &mut planes.next().unwrap_or_default()[..mask.len()]);
@@ -313,7 +319,9 @@ mod tests {
 
         #[test]
         fn both_twins_append_without_gaps(pieces in vec((vec(any::<bool>(), 1..200), any::<bool>()), 1..6)) {
-            let (mut packed, mut portable, mut expected) = (Vec::new(), Vec::new(), Vec::new());
+            let mut packed = Vec::new();
+            let mut portable = Vec::new();
+            let mut expected = Vec::new();
             for (piece, flip) in pieces {
                 let word = |bits: &[bool]| bits.iter().rev().fold(0, |word, &bit| word << 1 | u64::from(bit));
                 let from: Vec<_> = piece.chunks(64).map(word).collect();
@@ -329,7 +337,8 @@ mod tests {
         #[test]
         fn both_twins_transpose(rows in vec(any::<[u64; ABREAST]>(), 64)) {
             let before: Tile = rows.try_into().unwrap();
-            let (mut after, mut portable) = (before, before);
+            let mut after = before;
+            let mut portable = before;
             transpose(&mut after);
             transpose::twin::<false>(&mut portable);
             prop_assert_eq!(after, portable);

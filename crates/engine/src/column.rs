@@ -41,7 +41,8 @@ impl Column {
     }
 
     pub fn plaintext(scalar: Scalar, words: Vec<u64>) -> Self {
-        let (lanes, first) = (words.len(), words.first().copied().unwrap_or(0));
+        let lanes = words.len();
+        let first = words.first().copied().unwrap_or(0);
         if words.iter().all(|&word| word == first) {
             return Self::uniform(scalar, lanes, first);
         }

@@ -76,7 +76,8 @@ impl Data {
         if route.is_identity() {
             return Ok(self.clone());
         }
-        let (mut nesting, mut route) = (Vec::new(), route.clone());
+        let mut nesting = Vec::new();
+        let mut route = route.clone();
         for segments in &self.nesting {
             check_rows(
                 route

@@ -40,7 +40,9 @@ pub fn rehearse_with<J: MpcBackend>(
     unmask: impl Fn(&J, Party, AuctionId, &mut [u8]),
 ) -> Result<Rehearsal<J>, Error> {
     let interface = engine.interface();
-    let (mut lines, mut joints, mut carries) = (Vec::new(), Vec::new(), Vec::new());
+    let mut lines = Vec::new();
+    let mut joints = Vec::new();
+    let mut carries = Vec::new();
     for round in 0..workload.rounds {
         let first = lines.len();
         lines.extend(

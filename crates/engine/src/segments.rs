@@ -29,7 +29,8 @@ pub struct Pairing {
 
 impl Segments {
     pub fn new(lengths: impl IntoIterator<Item = u32>) -> Self {
-        let (mut offsets, mut end) = (vec![0], 0);
+        let mut offsets = vec![0];
+        let mut end = 0;
         offsets.extend(lengths.into_iter().map(|length| {
             end += length;
             end
@@ -138,7 +139,8 @@ impl Segments {
     fn find_pairs(&self) -> Pairing {
         let next = Self::new(self.lengths().map(|length| length.div_ceil(2)));
         let pairs = self.rows() - next.rows();
-        let (mut heads, mut paired) = (Vec::with_capacity(next.rows()), Vec::with_capacity(pairs));
+        let mut heads = Vec::with_capacity(next.rows());
+        let mut paired = Vec::with_capacity(pairs);
         for (run, next) in self.runs().zip(next.runs()) {
             heads.extend((0..next.end - next.start).map(|place| run.start + 2 * place));
             paired.extend(next.start..next.start + (run.end - run.start) / 2);

@@ -25,7 +25,8 @@ impl Bits512 {
 
     #[inline(always)]
     fn zip(self, other: Self, operation: impl Fn(u64, u64) -> u64) -> Self {
-        let (mut left, right) = (self.0, other.0);
+        let mut left = self.0;
+        let right = other.0;
         for index in 0..8 {
             left[index] = operation(left[index], right[index]);
         }

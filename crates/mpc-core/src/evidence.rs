@@ -267,7 +267,8 @@ impl Evidence {
         accused: (OperatorId, Signature, &'a [u8]),
         others: impl IntoIterator<Item = (OperatorId, Signature, &'a [u8])>,
     ) -> Option<Self> {
-        let (committee, length) = (roster.committee(), accused.2.len());
+        let committee = roster.committee();
+        let length = accused.2.len();
         let verified = |(signer, signature, shares): (OperatorId, Signature, &'a [u8])| {
             let signed = Signed {
                 statement: Vector::of(name, shares),

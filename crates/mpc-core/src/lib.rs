@@ -1,19 +1,20 @@
-//! Secret sharing among 3t + 1 operators, of whom t may cheat. There is no I/O here: only what to
-//! compute, what to sign, and what to believe.
+//! The algebra of secure multi-party computation (MPC) among 3t + 1 operators, of whom t may be
+//! Byzantine (actively malicious). There is no I/O here: only what to compute, what to sign, and
+//! what to believe.
 //!
 //! Bits are shared by Shamir's scheme over GF(8), with polynomials of degree t. In the order of
 //! use:
 //!
 //! | module | what it does |
 //! | --- | --- |
-//! | `prss` | shares of pseudorandom bits, with no message |
+//! | `prss` | pseudorandom secret sharing (PRSS): shares of random bits, with no message |
 //! | `pads` | ciphertexts that turn into shares, and back |
 //! | [`wrapped_keys`] | a party's pad keys, encrypted so that only it can read them |
 //! | [`Template`] | the kinds of gate: an AND, and wider ones that also take one exchange |
-//! | [`triples`] | the triples that a gate consumes, and the gate itself |
+//! | [`triples`] | the Beaver triples that a gate consumes, and the gate itself |
 //! | `stock` | how those products pass from one window to the next |
-//! | [`proof`] | how an operator shows that its part of a block of triples is right |
-//! | [`opening`] | revealing bits although some senders lie |
+//! | [`proof`] | a distributed zero-knowledge proof that an operator's products are right |
+//! | [`opening`] | robust reconstruction: revealing bits although some senders lie |
 //! | [`folding`] | the same from half the bytes |
 //! | `evidence` | signed lies that anyone can check |
 //!

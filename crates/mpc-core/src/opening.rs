@@ -1,4 +1,4 @@
-//! Revealing shared bits although t senders lie.
+//! Robust reconstruction: revealing shared bits although t senders are Byzantine, and may lie.
 //!
 //! Every operator sends its shares to all, as a *vector*, with three bits to an element. A receiver
 //! takes the value once the whole vectors of 2t + 1 operators lie on one polynomial of degree t. At

@@ -1,4 +1,4 @@
-//! The seeds that every mask comes from.
+//! Pseudorandom secret sharing (PRSS), from which every mask comes.
 //!
 //! There is one seed for each set of t operators, held by all the others, so any t operators lack
 //! one. Let f be the polynomial of degree t that is 1 at 0, and 0 at the operators who lack a seed.

@@ -21,7 +21,8 @@ pub(crate) struct RangeProof {
 
 impl RangeProof {
     pub fn new(string: &[u8], part: Range<usize>) -> Self {
-        let (shown, mut siblings) = (widen(&part, string.len()), Vec::new());
+        let shown = widen(&part, string.len());
+        let mut siblings = Vec::new();
         hash(
             0..string.len(),
             true,
@@ -45,7 +46,8 @@ impl RangeProof {
         if part.is_empty() || part.end > length {
             return None;
         }
-        let (shown, mut siblings) = (widen(&part, length), self.siblings.iter());
+        let shown = widen(&part, length);
+        let mut siblings = self.siblings.iter();
         let sound = self.chunks.len() == shown.len()
             && hash(0..length, true, &shown, &self.chunks, &mut |_| {
                 siblings.next().copied()

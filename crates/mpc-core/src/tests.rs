@@ -72,7 +72,8 @@ fn a_ciphertext_turns_into_shares_of_its_plaintext() {
     for everyone in COMMITTEES.map(Everyone::new) {
         for length in [1, 20, 192, 193, 1000] {
             let plain: Vec<u8> = (0..length).map(|index| index as u8).collect();
-            let (mut sealed, header) = (plain.clone(), Digest::of("header", &length));
+            let mut sealed = plain.clone();
+            let header = Digest::of("header", &length);
             pad_keys(&everyone).encrypt(&header, &mut sealed);
             assert_ne!(sealed, plain);
             let share = |seeds: &Seeds, rows: &mut Rows| {
@@ -87,7 +88,8 @@ fn a_ciphertext_turns_into_shares_of_its_plaintext() {
 
 #[test]
 fn a_recipient_can_take_off_its_output_pad() {
-    let (everyone, window) = (Everyone::new(Committee::Seven), Window::first(0));
+    let everyone = Everyone::new(Committee::Seven);
+    let window = Window::first(0);
     let mut pad = reveal_rows(&everyone, |seeds, rows| {
         seeds
             .pad_shares(0, PARTY)
@@ -167,7 +169,8 @@ fn no_two_uses_share_a_mask() {
             .flat_map(|window| [(window, 0), (window, 1)])
         {
             let shapes = [0, 1].map(|doublings| TripleLayout::new(2, doublings).unwrap());
-            let (and, join) = (Template::AND, Template::join(2));
+            let and = Template::AND;
+            let join = Template::join(2);
             for (serial, shape, stream, template, block) in [
                 (0, 1, 0, and, 0),
                 (1, 1, 0, and, 0),

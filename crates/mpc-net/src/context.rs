@@ -76,7 +76,8 @@ impl Context {
             serial,
             shape,
         };
-        let (committee, me) = (roster.committee(), seeds.operator());
+        let committee = roster.committee();
+        let me = seeds.operator();
         assert!(
             seeds.committee() == committee && roster.key(me) == Some(key.public()),
             "the seeds are this key's"
@@ -139,10 +140,8 @@ impl Context {
     pub fn multicast(&self, message: &Message, is_for: impl Fn(OperatorId) -> bool) -> Bytes {
         let frame = self.frame(message);
         // Each operator starts with its next neighbour, so that nobody is always served last.
-        let (earlier, later) = (
-            self.peers().filter(|&peer| peer < self.me),
-            self.peers().filter(|&peer| peer > self.me),
-        );
+        let earlier = self.peers().filter(|&peer| peer < self.me);
+        let later = self.peers().filter(|&peer| peer > self.me);
         for peer in later.chain(earlier) {
             if is_for(peer) {
                 self.sink.send(peer, frame.clone());
@@ -197,7 +196,8 @@ impl Context {
     }
 
     fn charge(&self, peer: OperatorId, bytes: u64) -> bool {
-        let (now, peer) = (self.host.now(), &mut self.peers.lock()[peer]);
+        let now = self.host.now();
+        let peer = &mut self.peers.lock()[peer];
         let micros = now
             .since(std::mem::replace(&mut peer.credited_at, now))
             .as_micros()

@@ -182,10 +182,8 @@ impl Exchange {
             }
             return false;
         };
-        let (peer, bytes) = (
-            &mut self.peers[vector.sender],
-            vector.shares.len() + VECTOR_OVERHEAD_BYTES,
-        );
+        let peer = &mut self.peers[vector.sender];
+        let bytes = vector.shares.len() + VECTOR_OVERHEAD_BYTES;
         if peer.ahead.contains_key(&index) {
             return false;
         }
@@ -239,7 +237,8 @@ impl Exchange {
     }
 
     fn ask(&mut self, context: &Context, from: OperatorId) {
-        let (peer, first) = (&mut self.peers[from], self.next);
+        let peer = &mut self.peers[from];
+        let first = self.next;
         let lacking = (first..peer.missed)
             .take(ASKED_AT_ONCE_MAX.into())
             .take_while(|index| !peer.ahead.contains_key(index));

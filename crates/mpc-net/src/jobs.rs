@@ -60,8 +60,8 @@ impl Job {
             }
             Self::Prove => {
                 let (products, triple_proof) = block().prove();
-                let (products, triple_proof) =
-                    (Bytes::from(products), Arc::new(context.sign(triple_proof)));
+                let products = Bytes::from(products);
+                let triple_proof = Arc::new(context.sign(triple_proof));
                 broadcast(Part::TripleProof {
                     triple_proof,
                     products: products.clone(),
@@ -72,8 +72,10 @@ impl Job {
                 Done::CheckedAll(Corrections::from_all(context.committee, &points(&products)))
             }
             Self::Answer(triple_proofs) => {
-                let (block, mut provers, mut checked, mut refused) =
-                    (block(), Vec::new(), Vec::new(), Vec::new());
+                let block = block();
+                let mut provers = Vec::new();
+                let mut checked = Vec::new();
+                let mut refused = Vec::new();
                 for (triple_proof, products) in &triple_proofs {
                     let sound = block.check(&context.roster, triple_proof, products);
                     if sound.is_some() {

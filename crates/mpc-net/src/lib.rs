@@ -1,4 +1,7 @@
-//! One operator's part in computing on one shard of one window.
+//! One operator's part in the secure multi-party computation (MPC) of one shard of one window.
+//!
+//! The network is asynchronous, and t of the 3t + 1 operators may be Byzantine. Preprocessing makes
+//! Beaver triples, and the online phase spends them, with one robust opening for a layer of gates.
 //!
 //! A [`Computation`] makes triples with the operator's counterparts, ahead of need or on demand.
 //! Once the shard's inputs are agreed it hands out [`Stream`]s, each of which is an
@@ -149,7 +152,8 @@ impl Computation {
     ///
     /// Leftovers of any other stock are ignored.
     pub fn start(config: Config, leftovers: Option<Leftovers>, sink: impl Sink) -> Self {
-        let (host, streams) = (config.host.clone(), config.shape.streams());
+        let host = config.host.clone();
+        let streams = config.shape.streams();
         let channel = |stream| Channel {
             exchange: Mutex::new(Exchange::new(stream)),
             arrived: Notify::new(),

@@ -105,7 +105,8 @@ impl Stream {
         pads: Arc<PadCache>,
         carry_read: Option<Arc<CarryPads>>,
     ) -> Self {
-        let (seeds, shard) = (&shared.context.seeds, shared.context.shard);
+        let seeds = &shared.context.seeds;
+        let shard = shared.context.shard;
         Self {
             number,
             name: VectorName {
@@ -289,7 +290,8 @@ impl Stream {
             .in_flight
             .pop_front()
             .expect("a vector is sent before it is opened");
-        let (context, channel) = (&self.shared.context, self.shared.channel(self.number));
+        let context = &self.shared.context;
+        let channel = self.shared.channel(self.number);
         // Our own vector has only just left, so this is the moment when there is time to spare.
         let due = channel.exchange.lock().due_for_audit();
         due.inspect(|settled| audit(context, settled));

@@ -222,7 +222,8 @@ impl TripleBlock {
     }
 
     pub fn receive(&mut self, context: &Context, from: OperatorId, part: Part) {
-        let (blamed, sender) = (context.is_blamed(from), &mut self.operators[from]);
+        let blamed = context.is_blamed(from);
+        let sender = &mut self.operators[from];
         match part {
             Part::Products { products } if !self.finished && sender.triple_proof.is_none() => {
                 sender.products.get_or_insert(products);
@@ -473,7 +474,8 @@ impl TripleBlock {
     pub fn finish_job(&mut self, context: &Context, done: Done, sent: Sent) -> Option<Event> {
         self.busy = false;
         self.sent = sent;
-        let (own, mut event) = (&mut self.operators[context.me], None);
+        let own = &mut self.operators[context.me];
+        let mut event = None;
         match done {
             Done::Multiplied(products) => own.products = Some(products),
             Done::CheckedAll(corrections) => {

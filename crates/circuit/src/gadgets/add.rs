@@ -59,7 +59,8 @@ impl Circuit {
         width: usize,
         signed: bool,
     ) -> Number {
-        let (wrapped, negative) = (&exact[..width], sign(exact, from_signed));
+        let wrapped = &exact[..width];
+        let negative = sign(exact, from_signed);
         let misfits = self.bitwise(exact, &resize(wrapped, exact.len(), signed), Self::xor);
         let overflow = self.any(&misfits);
         // With one bit to spare, a signed number that does not fit an unsigned type is negative.

@@ -8,7 +8,9 @@ impl Circuit {
     /// Wraps. Each column's bits are added three at a time, earliest first, until two numbers are
     /// left.
     pub fn multiply(&mut self, x: &[Wire], y: &[Wire]) -> Number {
-        let (mut first, mut second, mut carries) = (Vec::new(), Vec::new(), Vec::new());
+        let mut first = Vec::new();
+        let mut second = Vec::new();
+        let mut carries = Vec::new();
         let lanes = x.iter().chain(y).map(Wire::lanes).max().unwrap_or(0);
         let shallow = self.shape.pays(1, SHALLOW_ANDS_PER_LAYER_SAVED * lanes);
         for place in 0..x.len() {

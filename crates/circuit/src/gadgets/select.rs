@@ -79,15 +79,14 @@ impl Circuit {
             return self.keep_wide(condition, number);
         }
         let hurry = self.shape.pays(1, 2 * ROW_BITS * condition.lanes());
-        let (last_step, ready) = (
-            hurry.then(|| self.last_step(condition)).flatten(),
-            self.ready(condition),
-        );
+        let last_step = hurry.then(|| self.last_step(condition)).flatten();
+        let ready = self.ready(condition);
         let keep = |bit: &Wire| match &last_step {
             Some(LastStep { rest, early, late })
                 if bit.is_shared() && self.ready(bit) + 2 <= ready =>
             {
-                let (with_rest, with_early) = (self.and(rest, bit), self.and(early, bit));
+                let with_rest = self.and(rest, bit);
+                let with_early = self.and(early, bit);
                 let with_both = self.and(&with_early, late);
                 self.xor(&with_rest, &with_both)
             }

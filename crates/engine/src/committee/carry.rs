@@ -241,10 +241,8 @@ impl Found {
     }
 
     fn into_data(self, circuit: &mut Circuit) -> Data {
-        let (scalar, planes) = (
-            self.ty.scalar,
-            self.rows.planes.each_ref().map(Vec::as_slice),
-        );
+        let scalar = self.ty.scalar;
+        let planes = self.rows.planes.each_ref().map(Vec::as_slice);
         let cells = planes[0].chunks(width(scalar));
         let column = if self.clear {
             Column::plaintext(scalar, cells.map(|cell| bytes::get(cell, scalar)).collect())
@@ -334,7 +332,8 @@ impl NextCarry {
         masked: &mut Rows,
         mpc: &mut impl MpcBackend,
     ) -> MaskedCarry<Range<usize>> {
-        let (mut clear, start) = (Vec::new(), masked.bytes());
+        let mut clear = Vec::new();
+        let start = masked.bytes();
         if lane.is_none() || self.state.is_empty() {
             clear.extend(&inheritance.clear[..self.state_bytes[0]]);
             for (plane, old) in masked.planes.iter_mut().zip(&inheritance.secret.planes) {

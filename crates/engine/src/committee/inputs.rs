@@ -37,7 +37,8 @@ impl Engine {
         circuit: &mut Circuit,
         mpc: &mut impl MpcBackend,
     ) -> Result<Vec<Vec<Data>>, Error> {
-        let (auctions, mut inputs) = (super::chosen(&batch.auctions, running), Vec::new());
+        let auctions = super::chosen(&batch.auctions, running);
+        let mut inputs = Vec::new();
         for (input, declared) in self.compiled.interface().inputs.iter().enumerate() {
             if declared.stage != batch.window.stage {
                 inputs.push(Vec::new());
@@ -67,11 +68,9 @@ impl Engine {
 
     /// An input's table, if all its lengths are right.
     fn table<'a>(&self, batch: &'a Batch, input: usize) -> Option<&'a Bids> {
-        let (bids, sizes, interface) = (
-            batch.inputs.get(input)?,
-            self.sizes(input),
-            self.compiled.interface(),
-        );
+        let bids = batch.inputs.get(input)?;
+        let sizes = self.sizes(input);
+        let interface = self.compiled.interface();
         let most = if interface.is_single(&interface.inputs[input]) {
             1
         } else {
@@ -99,7 +98,8 @@ impl Engine {
         mpc: &mut impl MpcBackend,
     ) {
         let Standing { input, bids, .. } = *standing;
-        let (sizes, length) = (self.sizes(input), self.layouts[input].opening_bytes());
+        let sizes = self.sizes(input);
+        let length = self.layouts[input].opening_bytes();
         let planes = bids.sealed.each_ref().map(|plane| {
             let ends = standing
                 .rows
@@ -112,10 +112,8 @@ impl Engine {
         });
         let opened = bytes::open(&Rows { planes }, mpc).await;
 
-        let (mut found, mut verdicts) = (
-            standing.rows.indices().iter().zip(opened.chunks(length)),
-            Vec::new(),
-        );
+        let mut found = standing.rows.indices().iter().zip(opened.chunks(length));
+        let mut verdicts = Vec::new();
         for ((auction, count), public) in standing
             .auctions
             .iter()
@@ -159,7 +157,8 @@ impl Engine {
             rows,
             opened,
         } = standing;
-        let (layout, plaintext_bytes) = (&self.layouts[input], self.sizes(input).plaintext_bytes);
+        let layout = &self.layouts[input];
+        let plaintext_bytes = self.sizes(input).plaintext_bytes;
         let sealed = bids.sealed.each_ref().map(Vec::as_slice);
         let wires = circuit.shared_rows(sealed, rows.sources(), layout.bytes(Part::Shared));
         let fields = layout.fields.iter().map(
@@ -211,10 +210,8 @@ impl Engine {
                 .collect();
         }
         let senders = of_rows(Scalar::Party, &rows, |row| bids.senders[row].to_word());
-        let (slots, segments) = (
-            of_rows(Scalar::SLOT, &rows, |row| bids.slots[row].into()),
-            Arc::new(segments),
-        );
+        let slots = of_rows(Scalar::SLOT, &rows, |row| bids.slots[row].into());
+        let segments = Arc::new(segments);
         [senders, slots]
             .into_iter()
             .chain(fields)

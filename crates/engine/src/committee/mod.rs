@@ -50,7 +50,8 @@ impl Engine {
         batch: &Batch,
         mpc: &mut impl MpcBackend,
     ) -> Result<Vec<ClearedAuction>, Error> {
-        let (compiled, stage) = (&*self.compiled, usize::from(batch.window.stage));
+        let compiled = &*self.compiled;
+        let stage = usize::from(batch.window.stage);
         if stage >= compiled.program.stages.len() {
             return Err(Error::Malformed("window"));
         }
@@ -69,7 +70,8 @@ impl Engine {
         inheritances: &[UnmaskedCarry],
         mpc: &mut impl MpcBackend,
     ) -> Result<Vec<ClearedAuction>, Error> {
-        let (compiled, stage) = (&*self.compiled, usize::from(batch.window.stage));
+        let compiled = &*self.compiled;
+        let stage = usize::from(batch.window.stage);
         let running = Route::keeping(
             inheritances
                 .iter()
@@ -80,23 +82,26 @@ impl Engine {
             .run_stage(batch, &running, inheritances, &mut publics, mpc)
             .await?;
 
-        let (outputs, bequest) = (
-            Outputs::new(compiled, &effects)?,
-            NextCarry::new(compiled, stage, &effects)?,
-        );
-        let (mut masked, mut lanes) = (Rows::default(), publics.into_iter().enumerate());
+        let outputs = Outputs::new(compiled, &effects)?;
+        let bequest = NextCarry::new(compiled, stage, &effects)?;
+        let mut masked = Rows::default();
+        let mut lanes = publics.into_iter().enumerate();
         let draft = |(auction, inheritance): (&Auction, &UnmaskedCarry)| {
-            let ran = inheritance.guilty.is_none().then(|| lanes.next()).flatten();
+            // An auction that aborted in an earlier stage was given no lane.
+            let ran = if inheritance.guilty.is_some() {
+                None
+            } else {
+                lanes.next()
+            };
             let guilty = ran
                 .as_ref()
                 .map_or(inheritance.guilty, |(lane, _)| effects.guilty[*lane]);
-            let (mut draft, survivor) = (
-                Draft {
-                    guilty,
-                    ..Draft::default()
-                },
-                ran.filter(|_| guilty.is_none()),
-            );
+            let mut draft = Draft {
+                guilty,
+                ..Draft::default()
+            };
+            // An auction that aborted writes no output, so none of its secrets is opened.
+            let survivor = if guilty.is_some() { None } else { ran };
             let lane = survivor.as_ref().map(|(lane, _)| *lane);
             if let Some((lane, openings)) = survivor {
                 draft.public = openings;
@@ -130,7 +135,8 @@ impl Engine {
         publics: &mut [Vec<u8>],
         mpc: &mut impl MpcBackend,
     ) -> Result<Effects, Error> {
-        let (stage, mut circuit) = (usize::from(batch.window.stage), Circuit::new(self.shape));
+        let stage = usize::from(batch.window.stage);
+        let mut circuit = Circuit::new(self.shape);
         let inputs = self
             .read_inputs(batch, running, publics, &mut circuit, mpc)
             .await?;

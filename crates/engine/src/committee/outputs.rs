@@ -121,7 +121,8 @@ impl Outputs {
         entries.sort_by_key(|&(party, ..)| party);
 
         let write = |entries: &[(Party, &Parcel, usize)]| {
-            let (recipient, start) = (entries[0].0, masked.bytes());
+            let recipient = entries[0].0;
+            let start = masked.bytes();
             for &(_, parcel, index) in entries {
                 bytes::put_public(masked, TAG, parcel.output as u64);
                 parcel

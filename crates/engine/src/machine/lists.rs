@@ -52,7 +52,8 @@ impl<J: MpcBackend> Machine<'_, J> {
         ty: Type,
         frame: &Arc<Frame>,
     ) -> Result<Data, Error> {
-        let (lanes, length) = (frame.lanes as u32, items.len() as u32);
+        let lanes = frame.lanes as u32;
+        let length = items.len() as u32;
         check_rows([u64::from(lanes) * u64::from(length)])?;
         let items = self.read_all(items, frame)?;
         let item_by_item = Data::concatenate(
@@ -98,7 +99,8 @@ impl<J: MpcBackend> Machine<'_, J> {
 
     pub(super) fn flatten(&mut self, list: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
         let list = self.read(list, frame)?;
-        let (outer, rows) = (list.segments()?, list.rows());
+        let outer = list.segments()?;
+        let rows = list.rows();
         let inner = rows.segments()?.offsets();
         let joined = Segments::from_offsets(
             outer
@@ -124,10 +126,8 @@ impl<J: MpcBackend> Machine<'_, J> {
             return Ok(self.secret_index(&list, &index)?.into());
         }
         let ((list, depth), places) = (self.at_home(list)?, index.words()?);
-        let (segments, owners) = (
-            list.segments()?,
-            frame.route_from(depth).map(Route::indices),
-        );
+        let segments = list.segments()?;
+        let owners = frame.route_from(depth).map(Route::indices);
         let row = |lane: usize| {
             let run = segments.run(owners.map_or(lane, |owners| owners[lane] as usize));
             (places[lane] < run.len() as u64).then(|| run.start + places[lane] as u32)
@@ -150,11 +150,9 @@ impl<J: MpcBackend> Machine<'_, J> {
             return Ok(index_by_matching(circuit, segments, &list.column, index));
         }
         let flag = |wire: Wire| Column::from_wires(Scalar::Bool, index.lanes, vec![wire]);
-        let (mut segments, mut rows, mut bits) = (
-            segments.clone(),
-            list.column.clone(),
-            index.wires(circuit).into_iter(),
-        );
+        let mut segments = segments.clone();
+        let mut rows = list.column.clone();
+        let mut bits = index.wires(circuit).into_iter();
         while segments.longest() > 1 {
             let pairing = segments.pair_up();
             let odd = flag(bits.next().unwrap_or(Wire::ZERO)).take(circuit, pairing.next.owners());
@@ -165,10 +163,8 @@ impl<J: MpcBackend> Machine<'_, J> {
             rows = scalars::select(circuit, &odd, &odd_rows, &even_rows)?;
             segments = pairing.next;
         }
-        let (beyond, row) = (
-            flag(circuit.any(bits.as_slice())),
-            rows.place(circuit, &segments.occupied()),
-        );
+        let beyond = flag(circuit.any(bits.as_slice()));
+        let row = rows.place(circuit, &segments.occupied());
         scalars::select(
             circuit,
             &beyond,

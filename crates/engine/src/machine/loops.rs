@@ -19,10 +19,8 @@ impl<J: MpcBackend> Machine<'_, J> {
     ) -> Result<Vec<Data>, Error> {
         let (segments, rows) = self.table(lists, frame)?;
         let mut carried = self.read_all(initial, frame)?;
-        let (mut active, mut turn) = (
-            Route::new(frame.lanes, (0..frame.lanes as u32).collect()),
-            0,
-        );
+        let mut active = Route::new(frame.lanes, (0..frame.lanes as u32).collect());
+        let mut turn = 0;
         let (mut retired, mut retirement_order) = (vec![Vec::new(); carried.len()], Vec::new());
         let length = |lane: &u32| segments.run(*lane as usize).len() as u32;
 
@@ -75,7 +73,8 @@ impl<J: MpcBackend> Machine<'_, J> {
         (0..)
             .zip(retirement_order)
             .for_each(|(place, lane)| places[lane as usize] = place);
-        let (back_in_order, program) = (Route::new(frame.lanes, places), &self.compiled.program);
+        let back_in_order = Route::new(frame.lanes, places);
+        let program = &self.compiled.program;
         let result = |(parts, &var): (&Vec<Data>, &Var)| {
             Data::concatenate(self.circuit, program[var].ty, parts)?
                 .take(self.circuit, &back_in_order)

@@ -75,15 +75,11 @@ pub async fn run(
     circuit: &mut Circuit,
     mpc: &mut impl MpcBackend,
 ) -> Result<Effects, Error> {
-    let (inherited, bequeathed) = (
-        carried_into(compiled, stage),
-        carried_into(compiled, stage + 1),
-    );
+    let inherited = carried_into(compiled, stage);
+    let bequeathed = carried_into(compiled, stage + 1);
     let (plan, _) = Plan::new(inherited, &compiled.program.stages[stage], bequeathed);
-    let (frame, arguments) = (
-        Frame::outermost(given.auctions.len()),
-        std::mem::take(&mut given.carried),
-    );
+    let frame = Frame::outermost(given.auctions.len());
+    let arguments = std::mem::take(&mut given.carried);
     let effects = Effects {
         guilty: vec![None; frame.lanes],
         state: vec![None; given.state.len()],
@@ -254,10 +250,8 @@ impl<J: MpcBackend> Machine<'_, J> {
                 self.effect(op, frame).map(|()| Vec::new())
             }
             _ if step.chained => {
-                let (operands, scalar) = (
-                    self.columns(&op.operands(), frame)?,
-                    self.compiled.program[results[0]].ty.scalar,
-                );
+                let operands = self.columns(&op.operands(), frame)?;
+                let scalar = self.compiled.program[results[0]].ty.scalar;
                 Ok(vec![
                     self.circuit
                         .in_shape(CostModel::SMALL, |circuit| {
@@ -334,11 +328,10 @@ impl<J: MpcBackend> Machine<'_, J> {
                 });
             }
             Op::Abort { guilty, when } => {
-                let (named, holds) = (
-                    self.read(*guilty, frame)?.column,
-                    self.condition(*when, frame)?,
-                );
-                let (named, holds) = (named.words()?, holds.words()?);
+                let named = self.read(*guilty, frame)?.column;
+                let holds = self.condition(*when, frame)?;
+                let named = named.words()?;
+                let holds = holds.words()?;
                 for (lane, guilty) in self.effects.guilty.iter_mut().enumerate() {
                     *guilty = guilty.or((holds[lane] != 0).then(|| Party::from_word(named[lane])));
                 }

@@ -88,7 +88,8 @@ fn lane_by_lane<const N: usize>(
     operands: [&Column; N],
     compute: impl Fn([u64; N]) -> u64,
 ) -> Result<Column, Error> {
-    let (lanes, uniform) = (operands[0].lanes, operands.map(Column::as_uniform));
+    let lanes = operands[0].lanes;
+    let uniform = operands.map(Column::as_uniform);
     if uniform.iter().all(Option::is_some) {
         return Ok(Column::uniform(
             scalar,
@@ -132,7 +133,8 @@ fn in_shares(
                 .flat_map(|operand| operand.ranks(circuit))
                 .collect()
         };
-        let (left, right) = (side(0), side(1));
+        let left = side(0);
+        let right = side(1);
         return Ok(vec![circuit.less(&left, &right, &Wire::ZERO)]);
     }
     let numbers: Vec<_> = operands

@@ -24,7 +24,8 @@ impl<J: MpcBackend> Machine<'_, J> {
             .columns(&others, frame)?
             .iter()
             .any(|other| other.as_uniform().is_none());
-        let (keys, lists) = (self.columns(keys, frame)?, self.columns(lists, frame)?);
+        let keys = self.columns(keys, frame)?;
+        let lists = self.columns(lists, frame)?;
         let sorted = if keys.iter().any(Column::is_shared) {
             self.sort_in_shares(&segments, &keys, &lists, ties_show)
                 .await
@@ -47,7 +48,8 @@ impl<J: MpcBackend> Machine<'_, J> {
         lists: &[Var],
         frame: &Arc<Frame>,
     ) -> Result<Vec<Data>, Error> {
-        let (segments, keys) = (self.table(keys, frame)?.0, self.columns(keys, frame)?);
+        let segments = self.table(keys, frame)?.0;
+        let keys = self.columns(keys, frame)?;
         let order = order(&segments, &keys)?;
 
         let mut starts_group = vec![false; segments.rows() + 1];
@@ -128,7 +130,8 @@ impl<J: MpcBackend> Machine<'_, J> {
 /// merged.
 fn comparators(segments: &Segments, half: u32, distance: u32) -> [Route; 2] {
     let lows = segments.rows_where(|place, length| {
-        let (partner, first_step) = (place + distance, distance == half);
+        let partner = place + distance;
+        let first_step = distance == half;
         let block = place & !(2 * half - 1);
         // A block that has no second half is in order already.
         let merging = (block + half < length) & (partner < length.min(block + 2 * half));

@@ -120,10 +120,8 @@ impl<J: MpcBackend> Machine<'_, J> {
                 segments.rows(),
                 targets.indices().iter().map(|row| row - stride).collect(),
             );
-            let (earlier, later) = (
-                self.take_columns(&rows, &sources),
-                self.take_columns(&rows, &targets),
-            );
+            let earlier = self.take_columns(&rows, &sources);
+            let later = self.take_columns(&rows, &targets);
             let combined = self
                 .combine(
                     body,
@@ -188,6 +186,7 @@ fn only_adds_secrets(Body(block, _): Body<'_>, rows: &[Column]) -> bool {
 
 /// A frame with a lane for each of some rows.
 pub(super) fn pair_frame(frame: &Arc<Frame>, segments: &Arc<Segments>, rows: &Route) -> Arc<Frame> {
-    let (segments, rows) = (segments.clone(), rows.clone());
+    let segments = segments.clone();
+    let rows = rows.clone();
     frame.inner(rows.lanes(), move || segments.owners().then(&rows))
 }

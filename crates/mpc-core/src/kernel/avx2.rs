@@ -77,7 +77,8 @@ pub fn multiply(a: Gf2p126, b: Gf2p126) -> Gf2p126 {
 pub fn dot(a: &[Gf2p126], b: &[Gf2p126]) -> Gf2p126 {
     let [mut low, mut middle, mut high] = [_mm_setzero_si128(); 3];
     for (&a, &b) in a.iter().zip(b) {
-        let (a, b) = (cast(a), cast(b));
+        let a = cast(a);
+        let b = cast(b);
         low = _mm_xor_si128(low, _mm_clmulepi64_si128::<0x00>(a, b));
         middle = _mm_xor_si128(middle, _mm_clmulepi64_si128::<0x01>(a, b));
         middle = _mm_xor_si128(middle, _mm_clmulepi64_si128::<0x10>(a, b));

@@ -98,7 +98,8 @@ fn encrypt_together<const N: usize>(
 fn four_dots(a: &[[Gf2p126; 4]], b: &[[Gf2p126; 4]]) -> __m512i {
     let [mut low, mut middle, mut high] = [_mm512_setzero_si512(); 3];
     for (&a, &b) in a.iter().zip(b) {
-        let (a, b) = (cast(a), cast(b));
+        let a = cast(a);
+        let b = cast(b);
         low = _mm512_xor_si512(low, _mm512_clmulepi64_epi128::<0x00>(a, b));
         middle = _mm512_xor_si512(middle, _mm512_clmulepi64_epi128::<0x01>(a, b));
         middle = _mm512_xor_si512(middle, _mm512_clmulepi64_epi128::<0x10>(a, b));

@@ -279,7 +279,8 @@ mod tests {
     fn products_agree() {
         for length in 0..14 {
             all_levels_agree(|| {
-                let (mut a, b) = (noise("a", length), noise("b", length));
+                let mut a = noise("a", length);
+                let b = noise("b", length);
                 let scale = multiply(Gf2p126(u128::MAX), Gf2p126(u128::MAX));
                 add_scaled(&mut a, &b, scale);
                 multiply_each(&mut a, &b);

@@ -61,9 +61,11 @@ fn carryless(a: u64, b: u64) -> u128 {
 pub fn multiply(a: Gf2p126, b: Gf2p126) -> Gf2p126 {
     let ([a_low, a_high], [b_low, b_high]): ([u64; 2], [u64; 2]) =
         (bytemuck::cast(a), bytemuck::cast(b));
-    let (low, high) = (carryless(a_low, b_low), carryless(a_high, b_high));
+    let low = carryless(a_low, b_low);
+    let high = carryless(a_high, b_high);
     let middle = carryless(a_low ^ a_high, b_low ^ b_high) ^ low ^ high;
-    let (low, high) = (low ^ middle << 64, high ^ middle >> 64);
+    let low = low ^ middle << 64;
+    let high = high ^ middle >> 64;
     // x¹²⁸ = x²³ + x²
     let high = high ^ high >> 105 ^ high >> 126;
     Gf2p126(low ^ high << 23 ^ high << 2)

@@ -40,7 +40,8 @@ impl Block {
     }
 
     fn argue(&self, factors: &[[ShareGroup; 2]], products: Digest) -> TripleProof {
-        let (shape, prover) = (self.name.shape, self.seeds.operator());
+        let shape = self.name.shape;
+        let prover = self.seeds.operator();
         let (mut transcript, equations) = Transcript::begin(&self.name, prover, &products);
         let masks = Masks::new(self, prover, self.seeds.weights(prover).map(|_| Gf8::ONE));
         let mut steps = Vec::with_capacity(masks.steps.len());
@@ -88,7 +89,8 @@ fn byte_coefficients(
         || {
             for (chunk, groups) in factors.chunks(products.len()).enumerate() {
                 for (index, coefficient) in (0u32..).zip(&mut coefficients) {
-                    let (up, down) = (index.saturating_sub(6), 7u32.saturating_sub(index));
+                    let up = index.saturating_sub(6);
+                    let down = 7u32.saturating_sub(index);
                     for (product, [a, b]) in products.iter_mut().zip(groups) {
                         let b = [
                             b[0].shift_in_bytes(up, down),

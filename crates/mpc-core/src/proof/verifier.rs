@@ -114,7 +114,8 @@ impl<'a> Check<'a> {
             claim.block, block.name,
             "a claim is answered by the block that checked it"
         );
-        let (shape, seeds) = (block.name.shape, &block.seeds);
+        let shape = block.name.shape;
+        let seeds = &block.seeds;
         let (mut transcript, equations) =
             Transcript::begin(&block.name, claim.prover, &claim.products);
         let challenges: Vec<_> = steps(&claim.steps)
@@ -156,7 +157,8 @@ impl<'a> Check<'a> {
         ];
 
         // A seed that the prover lacks has no part in its values.
-        let (theirs, ours) = (seeds.weights(claim.prover), seeds.weights(seeds.operator()));
+        let theirs = seeds.weights(claim.prover);
+        let ours = seeds.weights(seeds.operator());
         let shared = theirs
             .zip(ours)
             .map(|(theirs, ours)| if theirs == Gf8::ZERO { theirs } else { ours });
