@@ -35,10 +35,9 @@ pub fn get(bytes: &[u8], scalar: Scalar) -> u64 {
 }
 
 pub fn put_public(to: &mut Rows, scalar: Scalar, word: u64) {
-    to.planes
-        .iter_mut()
-        .zip([word, 0, 0])
-        .for_each(|(plane, word)| put(plane, scalar, word));
+    for (plane, word) in to.planes.iter_mut().zip([word, 0, 0]) {
+        put(plane, scalar, word);
+    }
 }
 
 /// Reveals these bytes to every operator.
@@ -102,9 +101,9 @@ impl Finished {
             return meet(Piece::Scalar(place));
         };
         meet(Piece::Length(segments.run(place).len() as u64));
-        segments
-            .run(place)
-            .for_each(|row| self.visit(level + 1, row as usize, meet));
+        for row in segments.run(place) {
+            self.visit(level + 1, row as usize, meet);
+        }
     }
 
     pub fn put_share(&self, place: usize, to: &mut Rows) {

@@ -177,11 +177,9 @@ impl Column {
         }
         if let [Some(mut words), Some(new)] = Self::all_words([self, new]) {
             let cells = words.to_mut();
-            route
-                .indices()
-                .iter()
-                .zip(&*new)
-                .for_each(|(&lane, &word)| cells[lane as usize] = word);
+            for (&lane, &word) in route.indices().iter().zip(&*new) {
+                cells[lane as usize] = word;
+            }
             return Self::plaintext(self.scalar, words.into_owned());
         }
         let [whole, old, new] = [self, old, new].map(|column| column.wires(circuit));

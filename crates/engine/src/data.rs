@@ -101,11 +101,9 @@ impl Data {
             return self.column.place(circuit, route).into();
         };
         let mut lengths = vec![0; route.sources()];
-        route
-            .indices()
-            .iter()
-            .zip(segments.lengths())
-            .for_each(|(&lane, length)| lengths[lane as usize] = length);
+        for (&lane, length) in route.indices().iter().zip(segments.lengths()) {
+            lengths[lane as usize] = length;
+        }
         self.rows().nested(&Arc::new(Segments::new(lengths)))
     }
 

@@ -96,9 +96,9 @@ impl Segments {
     pub fn owners(&self) -> &Route {
         self.owners.get_or_init(|| {
             let mut owners = Vec::with_capacity(self.rows());
-            (0..)
-                .zip(self.runs())
-                .for_each(|(lane, run)| owners.resize(run.end as usize, lane));
+            for (lane, run) in (0..).zip(self.runs()) {
+                owners.resize(run.end as usize, lane);
+            }
             Route::new(self.lanes(), owners)
         })
     }
@@ -113,7 +113,9 @@ impl Segments {
         let runs = route.indices().iter().map(|&lane| self.run(lane as usize));
         let taken = Self::new(runs.clone().map(|run| run.end - run.start));
         let mut rows = Vec::with_capacity(taken.rows());
-        runs.for_each(|run| rows.extend(run));
+        for run in runs {
+            rows.extend(run);
+        }
         (taken, Route::new(self.rows(), rows))
     }
 

@@ -148,8 +148,9 @@ impl Context {
             }
         }
         let mut peers = self.peers.lock();
-        self.peers()
-            .for_each(|peer| peers[peer].credit_bytes += frame.len() as u64 + 2 * REQUEST_BYTES);
+        for peer in self.peers() {
+            peers[peer].credit_bytes += frame.len() as u64 + 2 * REQUEST_BYTES;
+        }
         frame
     }
 

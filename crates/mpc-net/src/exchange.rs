@@ -208,9 +208,9 @@ impl Exchange {
     /// Notes that what has arrived does not suffice.
     pub fn wait(&mut self, context: &Context) {
         self.waiting.get_or_insert_default();
-        context
-            .peers()
-            .for_each(|peer| self.ask_if_missed(context, peer));
+        for peer in context.peers() {
+            self.ask_if_missed(context, peer);
+        }
     }
 
     pub fn note_missed(&mut self, context: &Context, from: OperatorId, vectors: u32) {

@@ -421,9 +421,9 @@ async fn retry(shared: Arc<Shared>) {
         shared.with_pool(TriplePool::retry);
         for channel in &shared.streams {
             let settled = channel.exchange.lock().retry(&shared.context);
-            settled
-                .iter()
-                .for_each(|opening| audit::audit(&shared.context, opening));
+            for opening in &settled {
+                audit::audit(&shared.context, opening);
+            }
         }
     }
 }

@@ -203,9 +203,9 @@ impl TripleBlock {
 
     pub fn start_proving(&mut self, context: &Context) {
         if !std::mem::replace(&mut self.proving, true) {
-            context
-                .peers()
-                .for_each(|peer| self.operators[peer].asked = false);
+            for peer in context.peers() {
+                self.operators[peer].asked = false;
+            }
         }
     }
 
@@ -399,9 +399,9 @@ impl TripleBlock {
     pub fn take_job(&mut self, context: &Context) -> Option<(Job, Sent)> {
         let job = self.next_job(context)?;
         if let Job::Judge(triple_proofs) = &job {
-            triple_proofs.iter().for_each(|(triple_proof, answers)| {
-                self.operators[triple_proof.signer].judged = answers.len()
-            });
+            for (triple_proof, answers) in triple_proofs {
+                self.operators[triple_proof.signer].judged = answers.len();
+            }
         }
         self.busy = true;
         Some((job, self.sent.clone()))
@@ -483,17 +483,19 @@ impl TripleBlock {
                 event = Some(corrections.map_or(Event::AllDisagreed, Event::AllAgreed));
             }
             Done::Answered { answers, refused } => {
-                answers.iter().for_each(|&(prover, _)| {
-                    self.operators[prover].standing = ProofState::Answered
-                });
-                refused
-                    .iter()
-                    .for_each(|&prover| self.operators[prover].standing = ProofState::Refused);
+                for &(prover, _) in &answers {
+                    self.operators[prover].standing = ProofState::Answered;
+                }
+                for &prover in &refused {
+                    self.operators[prover].standing = ProofState::Refused;
+                }
                 self.add_answers(answers);
             }
-            Done::Upheld(provers) => provers
-                .iter()
-                .for_each(|&prover| self.operators[prover].standing = ProofState::Upheld),
+            Done::Upheld(provers) => {
+                for prover in provers {
+                    self.operators[prover].standing = ProofState::Upheld;
+                }
+            }
             Done::Combined(corrections) => event = Some(Event::Proved(corrections)),
         }
         self.finished |= matches!(event, Some(Event::AllAgreed(_) | Event::Proved(_)));

@@ -93,10 +93,9 @@ impl Outputs {
             .filter(|parcel| parcel.to.is_none() && parcel.places(lane).count() > 0)
         {
             bytes::put(to, TAG, parcel.output as u64);
-            parcel
-                .values
-                .iter()
-                .for_each(|value| value.write_clear(lane, to));
+            for value in &parcel.values {
+                value.write_clear(lane, to);
+            }
         }
     }
 
@@ -125,10 +124,9 @@ impl Outputs {
             let start = masked.bytes();
             for &(_, parcel, index) in entries {
                 bytes::put_public(masked, TAG, parcel.output as u64);
-                parcel
-                    .values
-                    .iter()
-                    .for_each(|value| value.write_shares(parcel.level(), index, masked));
+                for value in &parcel.values {
+                    value.write_shares(parcel.level(), index, masked);
+                }
             }
             mpc.add_output_pad(recipient, auction, masked.tail(masked.bytes() - start));
             (recipient, start..masked.bytes())

@@ -56,10 +56,9 @@ impl<J: MpcBackend> Machine<'_, J> {
                 )
             });
             let results = take_all(self.circuit, &carried, &leaving)?;
-            retired
-                .iter_mut()
-                .zip(results)
-                .for_each(|(parts, part)| parts.push(part));
+            for (parts, part) in retired.iter_mut().zip(results) {
+                parts.push(part);
+            }
             retirement_order.extend(leaving.apply(active.indices()));
             (carried, active) = (
                 take_all(self.circuit, &carried, &staying)?,
@@ -70,9 +69,9 @@ impl<J: MpcBackend> Machine<'_, J> {
         self.circuit.set_shape(shape);
 
         let mut places = vec![0; frame.lanes];
-        (0..)
-            .zip(retirement_order)
-            .for_each(|(place, lane)| places[lane as usize] = place);
+        for (place, lane) in (0..).zip(retirement_order) {
+            places[lane as usize] = place;
+        }
         let back_in_order = Route::new(frame.lanes, places);
         let program = &self.compiled.program;
         let result = |(parts, &var): (&Vec<Data>, &Var)| {

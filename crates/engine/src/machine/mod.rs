@@ -417,8 +417,9 @@ impl<J: MpcBackend> Machine<'_, J> {
     }
 
     fn forget(&mut self, vars: &[Var]) {
-        vars.iter()
-            .for_each(|var| self.bindings[var.index()] = None);
+        for var in vars {
+            self.bindings[var.index()] = None;
+        }
         self.unopened.retain(|var| !vars.contains(var));
     }
 

@@ -53,10 +53,9 @@ impl<J: MpcBackend> Machine<'_, J> {
         let order = order(&segments, &keys)?;
 
         let mut starts_group = vec![false; segments.rows() + 1];
-        segments
-            .offsets()
-            .iter()
-            .for_each(|&row| starts_group[row as usize] = true);
+        for &row in segments.offsets() {
+            starts_group[row as usize] = true;
+        }
         for key in &keys {
             let key = key.take(self.circuit, &order);
             for (starts, [before, word]) in starts_group
@@ -182,9 +181,9 @@ fn order(segments: &Segments, keys: &[Column]) -> Result<Route, Error> {
             if !rows.is_sorted_by_key(rank) {
                 ranked.extend(rows.iter().map(|row| (rank(row), *row)));
                 ranked.sort_by_key(|&(rank, _)| rank);
-                rows.iter_mut()
-                    .zip(ranked.drain(..))
-                    .for_each(|(row, (_, sorted))| *row = sorted);
+                for (row, (_, sorted)) in rows.iter_mut().zip(ranked.drain(..)) {
+                    *row = sorted;
+                }
             }
         }
     }

@@ -97,9 +97,9 @@ impl Merge {
             .iter()
             .map(|rows| Column::uniform(rows.scalar, rows.lanes, 0))
             .collect();
-        self.keys
-            .iter()
-            .for_each(|key| moved[key[0]] = rows[key[place]].clone());
+        for key in &self.keys {
+            moved[key[0]] = rows[key[place]].clone();
+        }
         moved
     }
 }
