@@ -8,7 +8,7 @@
 #   machines.sh play NAME [ARG...]            on the eighth, with `bulkhead run`'s arguments; prints each round's figures
 #   machines.sh stop N                        on operator N's machine; prints what the operator cost
 #
-# FAULT is the same on all seven: healthy, dead, slow, lying or stalled. The script knows whose part it is.
+# FAULT is the same on all seven: healthy, dead, slow, lying, flooding or stalled. The script knows whose part it is.
 # Play `stalled` for one round only (--rounds 1): each close stalls another leader for good, and a second is one fault too many.
 # BINARIES and EXAMPLES name another commit's folders. MBIT is what an operator can send (1000). Every bid that was due
 # MARGIN_MS before the close must be saved (250; give 1000 with loss, or under 1 Gbit/s).
@@ -48,8 +48,9 @@ start() {
         dead:[23] | stalled:3) is_doomed=true ;;
         slow:[01]) misconduct=(--fault slow) ;;
         lying:[04]) misconduct=(--fault lie) ;;
+        flooding:[04]) misconduct=(--fault overload) ;;
         stalled:*) misconduct=(--fault stall) ;;
-        healthy:* | dead:* | slow:* | lying:*) ;;
+        healthy:* | dead:* | slow:* | lying:* | flooding:*) ;;
         *) echo "there is no fault $fault" >&2 && exit 2 ;;
     esac
     if [ ${#misconduct[@]} != 0 ]; then program=$site/bulkhead-lab; fi
