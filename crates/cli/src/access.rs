@@ -6,7 +6,7 @@ use bulkhead_client::Admin;
 use bulkhead_host::{Runtime, Threads};
 use bulkhead_primitives::{OperatorId, SecretKey};
 use bulkhead_protocol::{
-    admin::{Request, Status},
+    admin::{Phase, Request, Status},
     genesis::Cluster,
 };
 use std::{
@@ -36,14 +36,10 @@ impl AdminKeys {
         cluster_file: &Path,
         cluster: &Cluster,
     ) -> Result<BTreeMap<OperatorId, SecretKey>> {
-        let parse = |text: &String| match text
-            .split_once('=')
-            .map(|(number, file)| (number.parse(), file))
-        {
-            Some((Ok(number), file)) => (Some(OperatorId(number)), PathBuf::from(file)),
-            _ => (None, PathBuf::from(text)),
-        };
-        let mut files: Vec<_> = self.keys.iter().map(parse).collect();
+        let mut files = Vec::new();
+        for text in &self.keys {
+            files.push(parse_admin_key(text));
+        }
         if files.is_empty() {
             files.push((None, cluster_file.with_file_name(ADMIN_KEY)));
         }
@@ -52,20 +48,30 @@ impl AdminKeys {
             let key = files::read_key(&file)
                 .context("this takes an administrator's key; see --admin-key")?;
             let size = cluster.operators.len();
-            ensure!(
-                only.is_none_or(|operator| operator.index() < size),
-                "in --admin-key: this cluster's {size} operators are numbered from 0"
-            );
-            let all = (0..=u8::MAX).map(OperatorId).take(size);
-            let operators: Vec<_> = only.map_or_else(|| all.collect(), |operator| vec![operator]);
-            keys.extend(
-                operators
-                    .into_iter()
-                    .map(|operator| (operator, key.clone())),
-            );
+            if let Some(operator) = only {
+                ensure!(
+                    operator.index() < size,
+                    "in --admin-key: this cluster's {size} operators are numbered from 0"
+                );
+                keys.insert(operator, key);
+            } else {
+                for operator in (0..=u8::MAX).map(OperatorId).take(size) {
+                    keys.insert(operator, key.clone());
+                }
+            }
         }
         Ok(keys)
     }
+}
+
+/// Reads `N=FILE` or `FILE`. The latter names no operator, and stands for all of them.
+fn parse_admin_key(text: &str) -> (Option<OperatorId>, PathBuf) {
+    if let Some((number, file)) = text.split_once('=')
+        && let Ok(number) = number.parse()
+    {
+        return (Some(OperatorId(number)), file.into());
+    }
+    (None, text.into())
 }
 
 /// A cluster, and the operators in it that a command speaks for.
@@ -130,6 +136,16 @@ impl Operators {
             .map(|operator| (*operator, answers.remove(operator)))
             .collect())
     }
+}
+
+/// Waits until a quorum of operators is ready.
+pub async fn until_ready(admin: &Admin) {
+    let quorum = admin.committee().quorum();
+    let if_ready = |status: &Status| match status.phase {
+        Phase::Ready => Some(()),
+        _ => None,
+    };
+    admin.until(quorum, if_ready).await;
 }
 
 pub fn most_workers(cluster: &Cluster) -> usize {

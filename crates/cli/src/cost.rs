@@ -86,8 +86,10 @@ fn full_slots(engine: &Engine, members: u64) -> FullSlots {
 fn most_bids(interface: &Interface, input: &Input, members: u64) -> u64 {
     let mut parties = 0u64;
     for sender in &input.senders {
-        let is_family =
-            matches!(sender, SenderRole::Role(role) if interface.roles[usize::from(*role)].family);
+        let is_family = match sender {
+            SenderRole::Role(role) => interface.roles[usize::from(*role)].family,
+            _ => false,
+        };
         parties = parties.saturating_add(if is_family { members } else { 1 });
     }
     parties.saturating_mul(input.slots.into())
@@ -116,14 +118,12 @@ pub fn overrun(engine: &Engine, deployment: &Deployment) -> Option<String> {
         bids_per_stage[usize::from(input.stage)] += bids;
     }
     let bids = bids_per_stage.into_iter().max()?.max(1);
-    let auctions = load
-        .bids
-        .div_ceil(bids)
+    let auctions_per_shard = load.bids.div_ceil(bids);
+    let auctions = auctions_per_shard
         .saturating_mul(deployment.program.shards.into())
         .min(u32::MAX.into());
-    let forecast_s = of_round(engine, auctions as usize, &bids_per_input)
-        .wait
-        .total_s;
+    let forecast = of_round(engine, auctions as usize, &bids_per_input);
+    let forecast_s = forecast.wait.total_s;
     // Bids can steer a rule's loops into more work than made-up ones do.
     let total_s = forecast_s.max(engine.auction_time(load.largest_auction).as_secs_f64());
     let period_s = period.as_secs_f64();

@@ -99,8 +99,8 @@ impl Compilation {
     pub fn describe(&self, name: &str, rule: &Rule, workers: usize) -> Program {
         let shards = self.shards_for(workers);
         let doublings = TripleLayout::STANDARD.block_groups().ilog2() as u8;
-        let shape = TripleLayout::new(self.streams.unwrap_or(rule.engine.streams()), doublings)
-            .unwrap_or(TripleLayout::STANDARD);
+        let streams = self.streams.unwrap_or(rule.engine.streams());
+        let layout = TripleLayout::new(streams, doublings).unwrap_or(TripleLayout::STANDARD);
         let usual_bytes =
             sizing::memory_for_a_shard(Policy::default().memory_bytes(), workers, shards);
         let memory_bytes = self.memory.unwrap_or(usual_bytes);
@@ -116,7 +116,7 @@ impl Compilation {
         });
         let batch_bytes = budget_bytes.min(bulkhead_deployment::BATCH_BYTES_MAX);
         let program =
-            bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, shape);
+            bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, layout);
         let stream_bids_min = bulkhead_deployment::STREAM_BIDS_MIN;
         let program = Program {
             max_auction_bids: Some(most_bids),

@@ -48,7 +48,9 @@ pub fn lock(folder: &Path) -> Result<fs::File> {
 
 /// A key file is one line of 64 hex digits.
 pub fn read_key(path: &Path) -> Result<SecretKey> {
-    let (text, mut seed) = (Zeroizing::new(read_text(path)?), Zeroizing::new([0; 32]));
+    let text = Zeroizing::new(read_text(path)?);
+    let mut seed = Zeroizing::new([0; 32]);
+    // The decoder's error would quote a character of the secret, so it is dropped.
     let decoded = hex::decode_to_slice(text.trim(), &mut *seed).ok();
     decoded.with_context(|| {
         format!(
@@ -63,10 +65,10 @@ pub fn read_key(path: &Path) -> Result<SecretKey> {
 pub fn create_key(path: &Path) -> Result<SecretKey> {
     let key = SecretKey::generate(&mut rand::rng());
     let write = || {
-        let folder = path
-            .parent()
-            .filter(|folder| *folder != Path::new(""))
-            .unwrap_or(Path::new("."));
+        let folder = match path.parent() {
+            Some(folder) if folder != Path::new("") => folder,
+            _ => Path::new("."),
+        };
         fs::create_dir_all(folder)?;
         let mut file = fs::File::options()
             .write(true)

@@ -43,14 +43,14 @@ pub fn create(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<Publ
     })?;
     files::create_private_folder(folder)?;
     files::write(&folder.join(SETTINGS), settings)?;
-    Ok(files::read_or_create_key(&folder.join(KEY))?
-        .public()
-        .clone())
+    let key = files::read_or_create_key(&folder.join(KEY))?;
+    Ok(key.public().clone())
 }
 
 /// Gives the folder's lock too.
 pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
-    let (file, shown) = (folder.join(SETTINGS), folder.display());
+    let file = folder.join(SETTINGS);
+    let shown = folder.display();
     ensure!(
         file.exists(),
         "{shown} is not a bidder's folder; `bulkhead bidder {shown} init` makes one"
@@ -60,21 +60,17 @@ pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
         cluster,
     } = files::read_toml(&file)?;
     let lock = files::lock(folder)?;
-    Ok((
-        Config::new(cluster, deployment, files::read_key(&folder.join(KEY))?),
-        lock,
-    ))
+    let key = files::read_key(&folder.join(KEY))?;
+    Ok((Config::new(cluster, deployment, key), lock))
 }
 
 /// Notes that the owner is about to see a round's auctions.
 pub fn note_listed(folder: &Path, deployment: &str, round: u64) -> Result<()> {
-    files::write(
-        &folder.join(LISTED),
-        toml::to_string(&Listed {
-            deployment: deployment.into(),
-            round,
-        })?,
-    )
+    let listed = Listed {
+        deployment: deployment.into(),
+        round,
+    };
+    files::write(&folder.join(LISTED), toml::to_string(&listed)?)
 }
 
 /// `None` if the owner has never listed this deployment's auctions.
@@ -84,5 +80,8 @@ pub fn last_listed(folder: &Path, deployment: &str) -> Result<Option<u64>> {
         return Ok(None);
     }
     let listed: Listed = files::read_toml(&file)?;
-    Ok((listed.deployment == deployment).then_some(listed.round))
+    if listed.deployment != deployment {
+        return Ok(None);
+    }
+    Ok(Some(listed.round))
 }

@@ -123,13 +123,8 @@ pub fn describe(links: &[LinkStatus]) -> Vec<String> {
         let mut peers: Vec<_> = links.iter().map(|link| link.peer.0.to_string()).collect();
         peers.sort();
         peers.dedup();
-        let longest = Duration::from_micros(
-            links
-                .iter()
-                .map(|link| link.round_trip_us)
-                .max()
-                .unwrap_or(0),
-        );
+        let longest_us = links.iter().map(|link| link.round_trip_us).max();
+        let longest = Duration::from_micros(longest_us.unwrap_or(0));
         let mut line = format!(
             "{transport} to {}; up to {}",
             peers.join(", "),

@@ -14,7 +14,6 @@ use bulkhead_devnet::local::{self, Layout, LocalCluster, Size};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::{DeploymentId, Party, Window};
 use bulkhead_protocol::{
-    admin::Phase,
     motion::{Change, Program, Schedule},
     operator::Policy,
 };
@@ -45,10 +44,8 @@ pub struct Playground {
 impl Playground {
     /// Until Ctrl-C.
     pub fn run(self) -> Result<()> {
-        let (layout, interface) = (
-            Layout(std::path::absolute(&self.folder)?),
-            self.rule.interface(),
-        );
+        let layout = Layout(std::path::absolute(&self.folder)?);
+        let interface = self.rule.interface();
         ensure!(
             !layout.cluster_file().exists(),
             "{} has a cluster in it already; give --out a new folder",
@@ -65,13 +62,11 @@ impl Playground {
         let host = runtime.host_without_disk();
         runtime.block_on(async {
             let interruption = local::interruption()?;
-            let (size, launcher) = (
-                Size {
-                    committee: interface.committee,
-                    workers: self.workers,
-                },
-                local::launcher(&std::env::current_exe()?),
-            );
+            let size = Size {
+                committee: interface.committee,
+                workers: self.workers,
+            };
+            let launcher = local::launcher(&std::env::current_exe()?);
             eprintln!(
                 "Starting {} operators in {}.",
                 size.committee.size(),
@@ -105,24 +100,21 @@ impl Playground {
             };
             anyhow::Ok(Client::start(runtime.host(self.home(party)), config).await?)
         };
-        let rivals = try_join_all(
-            parties
-                .iter()
-                .copied()
-                .filter(|it| *it != self.party)
-                .map(start),
-        )
-        .await?;
+        let others = parties.iter().copied().filter(|it| *it != self.party);
+        let rivals = try_join_all(others.map(start)).await?;
 
-        let (host, started) = (runtime.host_without_disk(), Notify::new());
+        let host = runtime.host_without_disk();
+        let started = Notify::new();
         let serve_user = async {
             started.notified().await;
             let home = self.home(self.party);
             let (config, _lock) = home::open(&home)?;
             let agent = Agent::open(runtime.host(&home), config, &home, self.port).await?;
-            let (address, welcomed) = (agent.page_address(), agent.welcomed());
+            let address = agent.page_address();
+            let welcomed = agent.welcomed();
             let announcing = welcomed.map(|()| self.announce(rivals.len(), &address));
-            Ok(tokio::try_join!(agent.run(Focus::OWN), announcing)?.0)
+            let (never, ()) = tokio::try_join!(agent.run(Focus::OWN), announcing)?;
+            Ok(never)
         };
         tokio::select! {
             biased;
@@ -136,11 +128,7 @@ impl Playground {
     }
 
     async fn deploy(&self, admin: &Admin, parties: &[Party]) -> Result<DeploymentId> {
-        admin
-            .until(admin.committee().quorum(), |status| {
-                (status.phase == Phase::Ready).then_some(())
-            })
-            .await;
+        crate::access::until_ready(admin).await;
         admin
             .change(Change::Deploy {
                 program: self.program.clone().into(),
@@ -148,17 +136,16 @@ impl Playground {
             })
             .await?;
         let deployment = admin.deployment(&self.program.name).await;
-        let bidder = |&party| {
+        let mut keys = Vec::new();
+        for &party in parties {
             let key = home::create(&self.home(party), admin.cluster(), &self.program.name)?;
-            Ok((party, key))
-        };
+            keys.push((party, key));
+        }
+        let bidders = first_bidders(&self.program, keys);
         admin
             .change(Change::Admit {
                 deployment,
-                bidders: first_bidders(
-                    &self.program,
-                    parties.iter().map(bidder).collect::<Result<_>>()?,
-                ),
+                bidders,
             })
             .await?;
         Ok(deployment)
@@ -174,7 +161,9 @@ impl Playground {
         rivals: &[Client],
         started: &Notify,
     ) -> Result<Infallible> {
-        let (mut window, mut rounds, mut listed) = (Window::first(deployment), VecDeque::new(), 0);
+        let mut window = Window::first(deployment);
+        let mut rounds = VecDeque::new();
+        let mut listed = 0;
         loop {
             while listed < window.round + ROUNDS_LISTED {
                 let workload = self.draw(listed);
@@ -211,10 +200,8 @@ impl Playground {
     }
 
     fn announce(&self, rivals: usize, address: &str) -> Result<()> {
-        let (party, seconds) = (
-            self.rule.interface().party_name(self.party),
-            self.period.as_secs_f64(),
-        );
+        let party = self.rule.interface().party_name(self.party);
+        let seconds = self.period.as_secs_f64();
         eprintln!(
             "You are {party}, among {rivals} made-up parties. A window closes every {seconds} s."
         );
@@ -228,7 +215,9 @@ impl Playground {
     /// One round: like real freight traffic for the rules that it is known for, and otherwise by
     /// types alone.
     fn draw(&self, round: u64) -> Workload {
-        let (auctions, bids, seed) = (self.auctions, self.bids, self.seed.wrapping_add(round));
+        let auctions = self.auctions;
+        let bids = self.bids;
+        let seed = self.seed.wrapping_add(round);
         let freight = Tidewater {
             auctions,
             bids,
@@ -267,14 +256,12 @@ async fn bid(rival: &Client, window: Window, workload: &Workload) -> Result<()> 
         version: Some(row.version),
         value: workload.json(row),
     };
+    let orders = workload.rows.iter().filter(is_due).map(order).collect();
     // The only orders that it can refuse are those for a round that stayed empty.
-    let tickets = rival
-        .submit(
-            window,
-            workload.rows.iter().filter(is_due).map(order).collect(),
-        )
-        .await;
-    try_join_all(tickets.into_iter().flatten().map(|ticket| ticket.verdict())).await?;
+    let Ok(tickets) = rival.submit(window, orders).await else {
+        return Ok(());
+    };
+    try_join_all(tickets.into_iter().map(|ticket| ticket.verdict())).await?;
     Ok(())
 }
 

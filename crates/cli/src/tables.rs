@@ -55,7 +55,8 @@ fn read<T>(
     parse: impl FnOnce(&[u8]) -> Result<Rows<T>, String>,
 ) -> Result<Vec<(usize, T)>> {
     let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let (mut rows, mut complaints) = (Vec::new(), Vec::new());
+    let mut rows = Vec::new();
+    let mut complaints = Vec::new();
     for (line, row) in parse(&text).map_err(|problem| anyhow!("{}: {problem}", file.display()))? {
         match row {
             Ok(row) => rows.push((line, row)),

@@ -5,13 +5,10 @@ use std::time::Duration;
 
 pub fn seconds(text: &str) -> Result<Duration, String> {
     const YEAR: f64 = 365.0 * 24.0 * 3600.0;
-    let seconds = text
-        .parse()
-        .ok()
-        .filter(|seconds| (0.001..=YEAR).contains(seconds));
-    seconds
-        .map(Duration::from_secs_f64)
-        .ok_or_else(|| "expected a positive number of seconds".into())
+    match text.parse() {
+        Ok(seconds) if (0.001..=YEAR).contains(&seconds) => Ok(Duration::from_secs_f64(seconds)),
+        _ => Err("expected a positive number of seconds".into()),
+    }
 }
 
 pub fn committee(text: &str) -> Result<Committee, &'static str> {
@@ -22,31 +19,29 @@ pub fn committee(text: &str) -> Result<Committee, &'static str> {
 }
 
 pub fn share(text: &str) -> Result<f64, &'static str> {
-    text.parse()
-        .ok()
-        .filter(|share| (0.0..=1.0).contains(share))
-        .ok_or("expected a number from 0 to 1")
+    match text.parse() {
+        Ok(share) if (0.0..=1.0).contains(&share) => Ok(share),
+        _ => Err("expected a number from 0 to 1"),
+    }
 }
 
 /// An amount of memory in bytes, from text such as `512MiB` or `8GiB`. A bare number is in MiB.
 pub fn size(text: &str) -> Result<u64, &'static str> {
-    let (digits, unit) = text.split_at(
-        text.find(|it: char| !it.is_ascii_digit())
-            .unwrap_or(text.len()),
-    );
+    let digits_end = text.find(|it: char| !it.is_ascii_digit());
+    let (digits, unit) = text.split_at(digits_end.unwrap_or(text.len()));
     let unit_bytes: u64 = match unit.trim_start() {
         "" | "M" | "MiB" => 1 << 20,
         "G" | "GiB" => 1 << 30,
         "T" | "TiB" => 1 << 40,
         _ => return Err("expected a whole number of MiB, GiB or TiB, as in 512MiB"),
     };
-    let bytes = digits
-        .parse()
-        .ok()
-        .and_then(|count| unit_bytes.checked_mul(count));
-    bytes
-        .filter(|bytes| *bytes > 0)
-        .ok_or("expected a size above zero, as in 512MiB")
+    if let Ok(count) = digits.parse()
+        && let Some(bytes) = unit_bytes.checked_mul(count)
+        && bytes > 0
+    {
+        return Ok(bytes);
+    }
+    Err("expected a size above zero, as in 512MiB")
 }
 
 #[cfg(test)]

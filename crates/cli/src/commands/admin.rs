@@ -16,13 +16,16 @@ use bulkhead_deployment::{CIRCUITS_HASH, sizing};
 use bulkhead_devnet::record::PublicRecord;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{Party, Time, Window};
+use bulkhead_primitives::{Party, Time};
 use bulkhead_protocol::{
     ledger::Deployment,
     motion::{Change, Motion, Schedule},
 };
 use bulkhead_workload::{Listing, check_state_keys};
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 /// Deploy programs, admit bidders, list auctions and set the schedule
 ///
@@ -184,24 +187,24 @@ pub fn run(arguments: Arguments) -> Result<()> {
         action,
     } = arguments;
     let (runtime, admin) = access.connect()?;
-    let (host, quorum) = (runtime.host_without_disk(), admin.committee().quorum());
-    let office = AdminSession {
+    let host = runtime.host_without_disk();
+    let quorum = admin.committee().quorum();
+    let session = AdminSession {
         host: host.clone(),
         is_alone: admin.operators().len() >= quorum,
         admin,
         again,
     };
-    if !office.is_alone {
+    if !session.is_alone {
         eprintln!("This is done once the administrators of {quorum} operators have asked for it.");
     }
-    let done = runtime
-        .block_on(host.timeout(timeout, office.act(action)))
-        .with_context(|| {
-            format!(
-                "not done after {} s; it takes {quorum} operators that are up and approve",
-                timeout.as_secs()
-            )
-        })?;
+    let outcome = runtime.block_on(host.timeout(timeout, session.act(action)));
+    let done = outcome.with_context(|| {
+        format!(
+            "not done after {} s; it takes {quorum} operators that are up and approve",
+            timeout.as_secs()
+        )
+    })?;
     crate::print_line(done?)
 }
 
@@ -213,52 +216,9 @@ impl AdminSession {
                 file,
                 name,
                 clock,
-                mut compilation,
+                compilation,
                 check,
-            } => {
-                check
-                    .settle(
-                        &self.host,
-                        &self.admin,
-                        &mut compilation.selection,
-                        IfUndeclared::Refuse,
-                    )
-                    .await?;
-                if compilation.memory.is_none() {
-                    compilation.memory = Some(self.memory_for_a_shard(&compilation).await);
-                }
-                let time = *compilation
-                    .auction_time
-                    .get_or_insert(sizing::default_auction_time(clock.period));
-                let rule = compilation.compile_file(&file)?;
-                let name = name.unwrap_or_else(|| rule.interface().name.clone());
-                let program =
-                    compilation.describe(&name, &rule, access::most_workers(self.admin.cluster()));
-                let most_bids = program.max_auction_bids.unwrap_or(u64::MAX);
-                ensure!(
-                    most_bids > 0,
-                    "one auction may exceed the budget whatever its bids; shorten the program's ranges, or raise \
-                     --auction-budget or --auction-time"
-                );
-                ensure!(
-                    program.capacity.auctions > 0 && program.capacity.bids > 0,
-                    "the results of one auction may not fit the memory; output less, or raise --memory"
-                );
-                if rule.engine.auction_time(most_bids.saturating_add(1)) > time {
-                    eprintln!(
-                        "An auction of more than {most_bids} bids could take over {} s on the declared network, so \
-                         the parties' slots may add up to no more.",
-                        time.as_secs_f64()
-                    );
-                }
-                let done = format!("deployed `{name}`, program {}", program.hash);
-                self.enact(Change::Deploy {
-                    program: program.into(),
-                    schedule: self.schedule(&clock, 0)?,
-                })
-                .await?;
-                Ok(done)
-            }
+            } => self.deploy(&file, name, &clock, compilation, check).await,
             Action::Admit {
                 deployment,
                 bidders,
@@ -294,34 +254,15 @@ impl AdminSession {
                 deployment,
                 file,
                 round,
-            } => {
-                let (deployment, interface) = self.find(&deployment).await?;
-                let auctions = tables::read_auctions(
-                    &file,
-                    &interface,
-                    round.unwrap_or(deployment.first_open().round),
-                )?;
-                let is_next = |one: &Listing, next: &Listing| {
-                    (one.round, one.auction + 1) == (next.round, next.auction)
-                };
-                check_numbering(&auctions, &deployment)?;
-                check_keys(&auctions, &deployment, &interface)?;
-                for run in auctions.chunk_by(is_next) {
-                    let parameters = run.iter().map(|listing| listing.parameters.clone());
-                    self.admin
-                        .list(deployment.id, run[0].round, run[0].auction, parameters)
-                        .await?;
-                }
-                Ok(format!("listed {}", auctions.len()))
-            }
+            } => self.list(&deployment, &file, round).await,
             Action::Schedule {
                 deployment,
                 clock,
                 round,
             } => {
                 let (deployment, _) = self.find(&deployment).await?;
-                let schedule =
-                    self.schedule(&clock, round.unwrap_or(deployment.first_open().round))?;
+                let round = round.unwrap_or(deployment.first_open().round);
+                let schedule = self.schedule(&clock, round)?;
                 self.enact(Change::Reschedule {
                     deployment: deployment.id,
                     schedule,
@@ -331,52 +272,135 @@ impl AdminSession {
                 Ok("rescheduled".into())
             }
             Action::Close {
-                deployment: name,
+                deployment,
                 round,
                 stage,
-            } => {
-                ensure!(
-                    self.is_alone || round.is_some(),
-                    "give --round, the same as the others do"
-                );
-                let means_the_open_window = round.is_none();
-                let (deployment, interface) = self.find(&name).await?;
-                let (open, stages) = (deployment.first_open(), interface.stages.len());
-                ensure!(
-                    usize::from(stage) < stages,
-                    "the program's last stage is {}",
-                    stages - 1
-                );
-                let window @ Window { round, stage, .. } = round.map_or(open, |round| Window {
-                    round,
-                    stage,
-                    ..open
-                });
-                if let Some(last) = deployment.last_round() {
-                    ensure!(
-                        round <= last,
-                        "round {round} will never open: the rule is retired after round {last}"
-                    );
-                }
-                self.admin.close(window).await;
-                // Until the log has fixed it, the next `close` would find this very window open,
-                // and close no other.
-                while means_the_open_window && self.find(&name).await?.0.first_open() == window {
-                    self.host.sleep(Duration::from_millis(50)).await;
-                }
-                Ok(format!("closing round {round}, stage {stage}"))
-            }
+            } => self.close(&deployment, round, stage).await,
             Action::Circuits { deployment, tuning } => {
                 self.move_circuits(&deployment, &tuning).await
             }
             Action::Retire { deployment: name } => {
+                let (deployment, _) = self.find(&name).await?;
                 self.enact(Change::Retire {
-                    deployment: self.find(&name).await?.0.id,
+                    deployment: deployment.id,
                 })
                 .await?;
                 Ok(format!("retired `{name}`"))
             }
         }
+    }
+
+    async fn deploy(
+        &self,
+        file: &Path,
+        name: Option<String>,
+        clock: &Clock,
+        mut compilation: Compilation,
+        check: Check,
+    ) -> Result<String> {
+        let selection = &mut compilation.selection;
+        check
+            .settle(&self.host, &self.admin, selection, IfUndeclared::Refuse)
+            .await?;
+        if compilation.memory.is_none() {
+            compilation.memory = Some(self.memory_for_a_shard(&compilation).await);
+        }
+        let default_time = sizing::default_auction_time(clock.period);
+        let time = *compilation.auction_time.get_or_insert(default_time);
+
+        let rule = compilation.compile_file(file)?;
+        let name = name.unwrap_or_else(|| rule.interface().name.clone());
+        let workers = access::most_workers(self.admin.cluster());
+        let program = compilation.describe(&name, &rule, workers);
+        let most_bids = program.max_auction_bids.unwrap_or(u64::MAX);
+        ensure!(
+            most_bids > 0,
+            "one auction may exceed the budget whatever its bids; shorten the program's ranges, \
+             or raise --auction-budget or --auction-time"
+        );
+        ensure!(
+            program.capacity.auctions > 0 && program.capacity.bids > 0,
+            "the results of one auction may not fit the memory; output less, or raise --memory"
+        );
+        if rule.engine.auction_time(most_bids.saturating_add(1)) > time {
+            eprintln!(
+                "An auction of more than {most_bids} bids could take over {} s on the declared \
+                 network, so the parties' slots may add up to no more.",
+                time.as_secs_f64()
+            );
+        }
+
+        let done = format!("deployed `{name}`, program {}", program.hash);
+        let schedule = self.schedule(clock, 0)?;
+        self.enact(Change::Deploy {
+            program: program.into(),
+            schedule,
+        })
+        .await?;
+        Ok(done)
+    }
+
+    async fn list(&self, name: &str, file: &Path, round: Option<u64>) -> Result<String> {
+        let (deployment, interface) = self.find(name).await?;
+        let round = round.unwrap_or(deployment.first_open().round);
+        let auctions = tables::read_auctions(file, &interface, round)?;
+        check_numbering(&auctions, &deployment)?;
+        check_keys(&auctions, &deployment, &interface)?;
+
+        let is_next = |one: &Listing, next: &Listing| {
+            one.round == next.round && one.auction + 1 == next.auction
+        };
+        for run in auctions.chunk_by(is_next) {
+            let parameters = run.iter().map(|listing| listing.parameters.clone());
+            self.admin
+                .list(deployment.id, run[0].round, run[0].auction, parameters)
+                .await?;
+        }
+        Ok(format!("listed {}", auctions.len()))
+    }
+
+    /// Without a round, it closes the earliest window that is open.
+    async fn close(&self, name: &str, round: Option<u64>, stage: u8) -> Result<String> {
+        ensure!(
+            self.is_alone || round.is_some(),
+            "give --round, the same as the others do"
+        );
+        let (deployment, interface) = self.find(name).await?;
+        let stages = interface.stages.len();
+        ensure!(
+            usize::from(stage) < stages,
+            "the program's last stage is {}",
+            stages - 1
+        );
+        let mut window = deployment.first_open();
+        if let Some(round) = round {
+            window.round = round;
+            window.stage = stage;
+        }
+        if let Some(last) = deployment.last_round() {
+            ensure!(
+                window.round <= last,
+                "round {} will never open: the rule is retired after round {last}",
+                window.round
+            );
+        }
+
+        self.admin.close(window).await;
+        if round.is_none() {
+            // Until the log has fixed it, the next `close` would find this very window open, and
+            // close no other.
+            loop {
+                let (deployment, _) = self.find(name).await?;
+                if deployment.first_open() != window {
+                    break;
+                }
+                self.host.sleep(Duration::from_millis(50)).await;
+            }
+        }
+        Ok(format!(
+            "closing round {}, stage {}",
+            window.round, window.stage
+        ))
     }
 
     async fn move_circuits(&self, name: &str, tuning: &Tuning) -> Result<String> {
@@ -425,10 +449,8 @@ impl AdminSession {
 
     async fn warn_of_overrun(&self, name: &str) -> Result<()> {
         let (deployment, _) = self.find(name).await?;
-        let engine = bulkhead_deployment::tuned(
-            &bulkhead_deployment::load(&deployment.program)?,
-            &deployment.circuits(),
-        );
+        let engine = bulkhead_deployment::load(&deployment.program)?;
+        let engine = bulkhead_deployment::tuned(&engine, &deployment.circuits());
         if let Some(reason) = cost::overrun(&engine, &deployment) {
             eprintln!("warning: {reason}");
         }
@@ -468,12 +490,13 @@ impl AdminSession {
             self.is_alone || clock.first_close.is_some(),
             "give --first-close, the same as the others do"
         );
-        let first_close = clock
-            .first_close
-            .map(|seconds| Time::default() + Duration::from_secs(seconds));
+        let close = match clock.first_close {
+            Some(seconds) => Time::default() + Duration::from_secs(seconds),
+            None => self.host.wall_clock() + period,
+        };
         Ok(Schedule {
             round,
-            close: first_close.unwrap_or(self.host.wall_clock() + period),
+            close,
             period,
         })
     }

@@ -64,15 +64,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .into_iter()
         .chain(found.named_bidders)
         .collect();
-    writeln!(
-        out,
-        "named    {}",
-        if blamed.is_empty() {
-            "nobody".into()
-        } else {
-            blamed.join(", ")
-        }
-    )?;
+    if blamed.is_empty() {
+        writeln!(out, "named    nobody")?;
+    } else {
+        writeln!(out, "named    {}", blamed.join(", "))?;
+    }
     if !found.thinly_held.is_empty() {
         writeln!(
             out,

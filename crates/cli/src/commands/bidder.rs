@@ -1,6 +1,6 @@
 use crate::{files, home, print_line, tables, values::seconds};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use bulkhead_client::{Client, Ending, Error, Event, Fate, Focus, Order, Published};
+use bulkhead_client::{Client, Ending, Error, Event, Fate, Focus, Order, Published, Ticket};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_language::interface::Interface;
 use bulkhead_language::table;
@@ -9,7 +9,7 @@ use bulkhead_protocol::{
     bidder::{Calendar, Interest},
     timing,
 };
-use serde_json::{Value as Json, json};
+use serde_json::json;
 use std::{
     io::Write,
     path::{Path, PathBuf},
@@ -239,7 +239,8 @@ impl Bidder {
                 round: window.round - 1,
                 ..window
             };
-            if !(moment..=self.host.wall_clock()).contains(&close_of(previous)) {
+            let close = close_of(previous);
+            if close < moment || close > self.host.wall_clock() {
                 break;
             }
             window = previous;
@@ -275,8 +276,11 @@ impl Bidder {
         let program = self.client.program();
         for (auction, words) in listing {
             let close = calendar.close_of_shard(window.shard(program.shard_of(auction)), program);
-            let closes_in_s =
-                (close != Time::NEVER).then(|| close.since(self.host.wall_clock()).as_secs());
+            let closes_in_s = if close == Time::NEVER {
+                None
+            } else {
+                Some(close.since(self.host.wall_clock()).as_secs())
+            };
             let parameters = interface.words_to_json(&interface.parameter_shape(), &words);
             print_line(
                 json!({"round": round, "auction": auction, "parameters": parameters, "closes_in_s": closes_in_s}),
@@ -288,21 +292,18 @@ impl Bidder {
     async fn upload(&self, input: &str, file: &Path) -> Result<()> {
         let input = self.input(input)?;
         let rows = tables::read_bids(file, &self.interface().inputs[usize::from(input)].shape)?;
-        let order = |table::Bid {
-                         auction,
-                         slot,
-                         value,
-                     }| Order {
-            auction,
-            input,
-            slot,
-            version: None,
-            value,
-        };
-        let (lines, orders): (Vec<_>, _) = rows
-            .into_iter()
-            .map(|(line, bid)| (line, order(bid)))
-            .unzip();
+        let mut lines = Vec::new();
+        let mut orders = Vec::new();
+        for (line, bid) in rows {
+            lines.push(line);
+            orders.push(Order {
+                auction: bid.auction,
+                input,
+                slot: bid.slot,
+                version: None,
+                value: bid.value,
+            });
+        }
         self.send(orders, |index, why| {
             tables::complaint(file, lines[index], &why)
         })
@@ -321,8 +322,8 @@ impl Bidder {
             .context("there are no bids in the file")?
             .input;
         let calendar = self.patiently(self.client.calendar()).await?;
-        let window =
-            self.window_seen(&calendar, self.interface().inputs[usize::from(input)].stage)?;
+        let stage = self.interface().inputs[usize::from(input)].stage;
+        let window = self.window_seen(&calendar, stage)?;
         ensure!(
             window >= calendar.open,
             "nothing was sent: round {} has closed for this input, and the next round numbers its auctions afresh; \
@@ -339,41 +340,48 @@ impl Bidder {
             }
             tickets => tickets?,
         };
-        let mut unsaved = None;
+        self.report_fates(window, tickets).await
+    }
+
+    /// Prints a line for each sheet, and fails unless all are saved.
+    async fn report_fates(&self, window: Window, tickets: Vec<Ticket>) -> Result<()> {
+        let mut first_failure = None;
         let mut objection = None;
         for ticket in tickets {
-            let (sheet, bids) = (ticket.sheet, ticket.orders.len());
-            let fate = self
-                .patiently(ticket.verdict())
-                .await
-                .ok()
-                .transpose()?
-                .map(|verdict| verdict.fate);
+            let sheet = ticket.sheet;
+            let bids = ticket.orders.len();
+            let fate = match self.host.timeout(self.timeout, ticket.verdict()).await {
+                Some(verdict) => Some(verdict?.fate),
+                None => None,
+            };
             self.client.flush().await?;
             let mut line = json!({"round": window.round, "sheet": sheet, "bids": bids, "status": describe(fate)});
             if fate.is_none() {
                 let sheets = self.client.sheets(window.round).await?;
-                if let Some(reason) = sheets
-                    .iter()
-                    .find(|it| it.sheet.id == sheet)
-                    .and_then(|it| it.objection)
+                let progress = sheets.iter().find(|it| it.sheet.id == sheet);
+                if let Some(progress) = progress
+                    && let Some(reason) = progress.objection
                 {
                     line["objection"] = reason.to_string().into();
                     objection = Some(reason);
                 }
             }
             print_line(line)?;
-            unsaved = unsaved.or((fate != Some(Fate::Saved)).then_some(fate));
+            if fate != Some(Fate::Saved) && first_failure.is_none() {
+                first_failure = Some(match fate {
+                    None => anyhow!(
+                        "a sheet is not saved yet, though it may still be; `sheets` tries again"
+                    ),
+                    Some(_) => anyhow!("a sheet was {}", describe(fate)),
+                });
+            }
         }
         if let Some(reason) = objection {
             bail!("the operators do not take a sheet: {reason}");
         }
-        match unsaved {
+        match first_failure {
+            Some(failure) => Err(failure),
             None => Ok(()),
-            Some(None) => {
-                bail!("a sheet is not saved yet, though it may still be; `sheets` tries again")
-            }
-            Some(fate) => Err(anyhow!("a sheet was {}", describe(fate))),
         }
     }
 
@@ -393,16 +401,26 @@ impl Bidder {
         self.client.flush().await?;
         for progress in sheets {
             let filled = &progress.sheet;
-            let bids = filled.sheet.header.bids.iter().zip(&filled.values).map(|(bid, value)| {
-                let input = self.interface().inputs.get(usize::from(bid.input)).map(|input| &input.name);
-                json!({"input": input, "auction": bid.auction, "slot": bid.slot, "version": bid.version,
-                    "withdrawn": bid.withdrawn, "value": value.as_deref().map(table::value)})
-            });
-            print_line(
-                json!({"round": round, "sheet": filled.id, "status": describe(progress.fate),
-                "receipts": progress.receipts, "objection": progress.objection.map(|it| it.to_string()),
-                "bids": bids.collect::<Json>()}),
-            )?;
+            let mut bids = Vec::new();
+            for (bid, value) in filled.sheet.header.bids.iter().zip(&filled.values) {
+                let input = self.interface().inputs.get(usize::from(bid.input));
+                bids.push(json!({
+                    "input": input.map(|input| &input.name),
+                    "auction": bid.auction,
+                    "slot": bid.slot,
+                    "version": bid.version,
+                    "withdrawn": bid.withdrawn,
+                    "value": value.as_deref().map(table::value),
+                }));
+            }
+            print_line(json!({
+                "round": round,
+                "sheet": filled.id,
+                "status": describe(progress.fate),
+                "receipts": progress.receipts,
+                "objection": progress.objection.map(|it| it.to_string()),
+                "bids": bids,
+            }))?;
         }
         Ok(())
     }
@@ -433,11 +451,11 @@ impl Bidder {
             }
             // The keys will not come back, so the window counts as read, and the next command goes
             // on after it.
-            outcome = outcome.and(
-                published
+            if outcome.is_ok() {
+                outcome = published
                     .check_readable()
-                    .context("a private result cannot be read"),
-            );
+                    .context("a private result cannot be read");
+            }
             window = window.next(stages);
             let is_complete = chosen.is_none() || window.stage == 0;
             if is_complete && (!follow || outcome.is_err()) {
@@ -453,8 +471,8 @@ impl Bidder {
     }
 
     fn show(&self, published: &Published) -> Result<()> {
-        let (Window { round, stage, .. }, interface) =
-            (published.head.statement.window, self.interface());
+        let Window { round, stage, .. } = published.head.statement.window;
+        let interface = self.interface();
         for result in &published.results {
             let mut line = json!({"round": round, "auction": result.auction});
             if interface.stages.len() > 1 {
@@ -462,12 +480,12 @@ impl Bidder {
             }
             match &result.ending {
                 Ending::Abort { guilty } => {
-                    (line["outcome"], line["guilty"]) =
-                        ("abort".into(), interface.party_name(*guilty).into());
+                    line["outcome"] = "abort".into();
+                    line["guilty"] = interface.party_name(*guilty).into();
                 }
                 Ending::Result { public, private } => {
-                    (line["outcome"], line["public"]) =
-                        ("result".into(), self.client.engine().public(public)?.into());
+                    line["outcome"] = "result".into();
+                    line["public"] = self.client.engine().public(public)?.into();
                     if let Some(private) = private {
                         line["private"] =
                             json!({interface.party_name(self.client.party()): private});

@@ -16,9 +16,10 @@ pub struct Arguments {
 pub fn run(Arguments { file, json }: Arguments) -> Result<()> {
     let rule = RuleFile::read(&file)?;
     if json {
-        let errors = bulkhead_compiler::compile(&rule.text, Options::default())
-            .err()
-            .unwrap_or_default();
+        let errors = match bulkhead_compiler::compile(&rule.text, Options::default()) {
+            Ok(_) => Vec::new(),
+            Err(errors) => errors,
+        };
         crate::print_line(serde_json::json!({ "accepted": errors.is_empty(), "errors": errors }))?;
         anyhow::ensure!(errors.is_empty(), "{} is rejected", file.display());
         return Ok(());

@@ -87,43 +87,39 @@ pub fn run(arguments: Arguments) -> Result<()> {
         fits(&keys) && fits(&admins),
         "give --key and --admin once for each operator, or not at all"
     );
-    let (layout, launcher) = (Layout(dir), local::launcher(&std::env::current_exe()?));
+    let layout = Layout(dir);
+    let launcher = local::launcher(&std::env::current_exe()?);
     ensure!(
         !layout.cluster_file().exists(),
         "{} exists already",
         layout.cluster_file().display()
     );
 
-    let (mut ports_taken, mut commands) = (BTreeMap::<&str, u16>::new(), Vec::new());
+    let mut last_offsets = BTreeMap::<&str, u16>::new();
+    let mut commands = Vec::new();
     let mut sites = Vec::new();
     for (operator, hosts) in (0..).map(OperatorId).zip(&operators) {
-        let (hosts, config) = (
-            hosts.split(',').collect::<Vec<_>>(),
-            layout.operator_file(operator),
-        );
+        let hosts = hosts.split(',').collect::<Vec<_>>();
+        let config = layout.operator_file(operator);
+        // Gives a process the next free port of its host.
         let mut place = |host, command: String| {
-            let taken = ports_taken
-                .entry(host)
-                .and_modify(|taken| *taken += 1)
-                .or_default();
+            let offset = last_offsets.get(host).map_or(0, |last| last + 1);
+            last_offsets.insert(host, offset);
             commands.push(format!(
                 "{host}\tbulkhead {command} --config {}",
                 config.display()
             ));
-            anyhow::Ok(format!(
-                "{host}:{}",
-                port.checked_add(*taken)
-                    .context("a host has run out of ports")?
-            ))
+            let port = port
+                .checked_add(offset)
+                .context("a host has run out of ports")?;
+            anyhow::Ok(format!("{host}:{port}"))
         };
         let control = place(hosts[0], "control".into())?;
-        let in_turn = hosts
-            .iter()
-            .cycle()
-            .take(hosts.len() * usize::from(workers_per_host))
-            .enumerate();
-        let workers = in_turn.map(|(index, host)| place(host, format!("worker --index {index}")));
-        let workers = workers.collect::<Result<_>>()?;
+        let mut workers = Vec::new();
+        for index in 0..hosts.len() * usize::from(workers_per_host) {
+            let host = hosts[index % hosts.len()];
+            workers.push(place(host, format!("worker --index {index}"))?);
+        }
         let key = match keys.get(operator.index()) {
             Some(key) => key.clone(),
             None => local::make_key(&launcher, &layout.key_file(operator))?,
@@ -147,7 +143,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let is_address = host.starts_with('[')
             || host == "localhost"
             || host.parse::<std::net::IpAddr>().is_ok();
-        (!is_address).then(|| format!("0.0.0.0:{port}"))
+        if is_address {
+            None
+        } else {
+            Some(format!("0.0.0.0:{port}"))
+        }
     };
     let policy = Policy {
         cold,

@@ -112,8 +112,11 @@ fn serve(
     let program = options
         .compilation
         .describe(&interface.name, &rule, options.workers.into());
-    let (port, period) = (serving.port.unwrap_or(0), options.window.unwrap_or(PERIOD));
-    let (folder, workers, bids) = (folder.into(), options.workers, bids.unwrap_or(RIVAL_BIDS));
+    let port = serving.port.unwrap_or(0);
+    let period = options.window.unwrap_or(PERIOD);
+    let folder = folder.into();
+    let workers = options.workers;
+    let bids = bids.unwrap_or(RIVAL_BIDS);
     Playground {
         rule,
         program,
@@ -149,7 +152,8 @@ fn clear_one_round(
         ..Tidewater::default()
     }
     .generate(rule.interface())?;
-    let (rows, parties) = (workload.rows.len(), workload.parties().count());
+    let rows = workload.rows.len();
+    let parties = workload.parties().count();
     eprintln!(
         "{parties} parties send {rows} sealed bids to {auctions} auctions. No operator sees any of them."
     );
@@ -163,7 +167,8 @@ fn clear_one_round(
 
     eprintln!("Checking the results against the central program, and auditing the record.");
     let central = bulkhead_language::lower(LANE.text).expect("it has just compiled");
-    if let [first, ..] = &compare(&evaluate(&central, &agreed, 0), &lines)[..] {
+    let expected = evaluate(&central, &agreed, 0);
+    if let Some(first) = compare(&expected, &lines).first() {
         bail!("a result is wrong:\n{first}");
     }
     PublicRecord::audit_folder(&out.join("record"))?;

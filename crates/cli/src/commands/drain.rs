@@ -38,17 +38,14 @@ pub fn run(
         let workers = pools.find(|workers| workers.iter().any(|worker| worker.address == address));
         let workers = workers
             .with_context(|| format!("no operator that answers has a worker at {address}"))?;
-        let settled = |worker: &bulkhead_protocol::admin::WorkerStatus| {
-            if worker.address == address {
-                0
-            } else {
-                worker.serving
+        // A shard is still to go while it is on this worker, or its new one does not serve it yet.
+        let mut left = 0;
+        for worker in &workers {
+            left += worker.shards.len() as u64;
+            if worker.address != address {
+                left -= worker.serving;
             }
-        };
-        let left: u64 = workers
-            .iter()
-            .map(|worker| worker.shards.len() as u64 - settled(worker))
-            .sum();
+        }
         if undo || left == 0 {
             let outcome = if undo {
                 "may have shards again"
@@ -57,18 +54,16 @@ pub fn run(
             };
             return crate::print_line(format!("{address} {outcome}"));
         }
-        if said.replace(left) != Some(left) {
+        if said != Some(left) {
+            said = Some(left);
             let has_sibling = workers
                 .iter()
                 .any(|worker| worker.alive && !worker.draining);
-            eprintln!(
-                "shards to go: {left}{}",
-                if has_sibling {
-                    ""
-                } else {
-                    "; start another worker to take them"
-                }
-            );
+            if has_sibling {
+                eprintln!("shards to go: {left}");
+            } else {
+                eprintln!("shards to go: {left}; start another worker to take them");
+            }
         }
         std::thread::sleep(std::time::Duration::from_millis(500));
     }

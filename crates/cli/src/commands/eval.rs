@@ -27,10 +27,8 @@ pub fn run(
 ) -> Result<()> {
     let program = RuleFile::read(&file)?.central()?;
     let workload = tables::read_workload(&workload, &program.interface)?;
-    crate::print(
-        evaluate(&program, &workload, seed)
-            .iter()
-            .map(|line| format!("{line}\n"))
-            .collect::<String>(),
-    )
+    for line in evaluate(&program, &workload, seed) {
+        crate::print_line(line)?;
+    }
+    Ok(())
 }

@@ -50,13 +50,12 @@ pub fn run(
 ) -> Result<()> {
     if fetch {
         let (runtime, admin) = access.connect()?;
-        let record = runtime.block_on(
-            runtime
-                .host_without_disk()
-                .timeout(TIMEOUT, PublicRecord::fetch_log(&admin, 0)),
-        );
-        let dossier = extract(record.context("the operators do not answer")??)?;
-        files::write(&file, serde_json::to_vec(&dossier)?)?;
+        let host = runtime.host_without_disk();
+        let fetching = host.timeout(TIMEOUT, PublicRecord::fetch_log(&admin, 0));
+        let record = runtime
+            .block_on(fetching)
+            .context("the operators do not answer")??;
+        files::write(&file, serde_json::to_vec(&extract(record)?)?)?;
     }
     check(&file, &access.cluster()?, json)
 }
@@ -68,16 +67,14 @@ fn extract(record: PublicRecord) -> Result<EvidenceFile> {
         .statement
         .roster()
         .context("the genesis has no committee")?;
-    let proven = |entry| match entry {
-        Entry::Evidence(evidence) => Some((evidence.check(&roster)?, *evidence)),
-        _ => None,
-    };
-    let entries = record
-        .log
-        .iter()
-        .flat_map(|blocks| blocks.entries())
-        .filter_map(|entry| codec::decode(entry).ok());
-    let evidence: BTreeMap<_, _> = entries.filter_map(proven).collect();
+    let mut evidence = BTreeMap::new();
+    for entry in record.log.iter().flat_map(|blocks| blocks.entries()) {
+        if let Ok(Entry::Evidence(piece)) = codec::decode(entry)
+            && let Some(cheater) = piece.check(&roster)
+        {
+            evidence.insert(cheater, *piece);
+        }
+    }
     Ok(EvidenceFile {
         genesis: record.genesis,
         evidence: evidence.into_values().collect(),
@@ -85,28 +82,29 @@ fn extract(record: PublicRecord) -> Result<EvidenceFile> {
 }
 
 fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
-    let dossier = serde_json::from_str(&files::read_text(file)?);
+    let parsed = serde_json::from_str(&files::read_text(file)?);
     let EvidenceFile { genesis, evidence } =
-        dossier.with_context(|| format!("{} is not a file of evidence", file.display()))?;
-    let roster = genesis
-        .statement
-        .roster()
-        .filter(|roster| roster.keys() == cluster.keys() && genesis.verify(roster));
-    let roster = roster.context("the evidence is not about this cluster")?;
+        parsed.with_context(|| format!("{} is not a file of evidence", file.display()))?;
+    // The file brings its own genesis. Anyone can make one up, so it counts only if the operators
+    // of our own cluster file have signed it.
+    let roster = match genesis.statement.roster() {
+        Some(roster) if roster.keys() == cluster.keys() && genesis.verify(&roster) => roster,
+        _ => anyhow::bail!("the evidence is not about this cluster"),
+    };
     for piece in &evidence {
         let accused = piece.accused();
         ensure!(
             piece.check(&roster) == Some(accused),
             "the evidence against {accused} does not hold"
         );
-        print_line(match json {
-            true => serde_json::json!({"operator": accused, "shard": piece.shard().to_string()})
-                .to_string(),
-            false => format!(
-                "{accused} cheated in shard {}, under its own signature",
-                piece.shard()
-            ),
-        })?;
+        let shard = piece.shard();
+        if json {
+            print_line(serde_json::json!({"operator": accused, "shard": shard.to_string()}))?;
+        } else {
+            print_line(format!(
+                "{accused} cheated in shard {shard}, under its own signature"
+            ))?;
+        }
     }
     if evidence.is_empty() && !json {
         print_line("there is no evidence against anyone")?;

@@ -62,7 +62,8 @@ pub fn run(
     };
     let workload = plan.generate(&RuleFile::read(&file)?.central()?.interface);
     workload.write(&out)?;
-    let (bids, auctions) = (workload.rows.len(), workload.auctions.len());
+    let bids = workload.rows.len();
+    let auctions = workload.auctions.len();
     crate::print_line(format_args!(
         "{} has {bids} bids for {auctions} auctions",
         out.display()

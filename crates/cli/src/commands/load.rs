@@ -16,7 +16,7 @@ use bulkhead_devnet::{
 use bulkhead_host::Runtime;
 use bulkhead_protocol::genesis::Cluster;
 use bulkhead_workload::Tidewater;
-use std::{fs, io::Write, path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 /// Play one slice of a generated load against a running cluster
 ///
@@ -79,12 +79,14 @@ pub struct Arguments {
 }
 
 fn fraction(text: &str) -> Result<(u32, u32), &'static str> {
-    let parsed = text
-        .split_once('/')
-        .and_then(|(index, of)| Some((index.parse().ok()?, of.parse().ok()?)));
-    parsed
-        .filter(|(index, of)| index < of)
-        .ok_or("expected I/N with I below N, as in 0/4")
+    if let Some((index, of)) = text.split_once('/')
+        && let Ok(index) = index.parse()
+        && let Ok(of) = of.parse()
+        && index < of
+    {
+        return Ok((index, of));
+    }
+    Err("expected I/N with I below N, as in 0/4")
 }
 
 pub fn run(mut arguments: Arguments) -> Result<()> {
@@ -144,11 +146,9 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         .tempdir_in(&beside);
     let disks = disks.with_context(|| format!("cannot write in {}", beside.display()))?;
     let runtime = Arc::new(Runtime::new(client_threads())?);
-    let (host, folder, threads) = (
-        runtime.host_without_disk(),
-        disks.path().to_owned(),
-        runtime.clone(),
-    );
+    let host = runtime.host_without_disk();
+    let folder = disks.path().to_owned();
+    let threads = runtime.clone();
     let setting = Play {
         admin: Admin::new(&host, &cluster, keys)?,
         host,
@@ -191,22 +191,14 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     written.with_context(|| format!("cannot write {}", arguments.out.display()))?;
     runtime.block_on(played.retire())?;
     if of == 1 {
-        return Ok(writeln!(
-            std::io::stdout(),
-            "{}",
-            SliceReport::merge(vec![report])?
-        )?);
+        return crate::print_line(SliceReport::merge(vec![report])?);
     }
     let figures: Vec<_> = report
         .rounds
         .into_iter()
         .map(|round| round.figures)
         .collect();
-    writeln!(
-        std::io::stdout(),
-        "{}",
-        Report::of(&figures).with_cost(report.cost)
-    )?;
+    crate::print_line(Report::of(&figures).with_cost(report.cost))?;
     eprintln!(
         "The results are not checked until `bulkhead merge` has the reports of all {of} slices."
     );

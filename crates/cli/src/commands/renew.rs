@@ -19,14 +19,13 @@ pub fn run(Arguments { operators }: Arguments) -> Result<()> {
         .flatten()
         .map(|status| status.epoch)
         .collect();
+    // The median, so that a cheater among those asked cannot choose the epoch.
     epochs.sort_unstable();
     let epoch = epochs[epochs.len() / 2].saturating_add(1);
-    for (operator, _) in operators
-        .ask(&Request::Renew { epoch })?
-        .iter()
-        .filter(|(_, answer)| answer.is_some())
-    {
-        crate::print_line(format!("{operator} calls for epoch {epoch}"))?;
+    for (operator, answer) in operators.ask(&Request::Renew { epoch })? {
+        if answer.is_some() {
+            crate::print_line(format!("{operator} calls for epoch {epoch}"))?;
+        }
     }
     Ok(())
 }

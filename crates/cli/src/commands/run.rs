@@ -137,24 +137,20 @@ impl Options {
                 } else {
                     Ipv4Addr::LOCALHOST
                 };
-                (
-                    Venue::Local {
-                        address,
-                        workers: self.workers,
-                        policy,
-                        launcher,
-                    },
-                    self.workers.into(),
-                )
+                let venue = Venue::Local {
+                    address,
+                    workers: self.workers,
+                    policy,
+                    launcher,
+                };
+                (venue, self.workers.into())
             }
             Some(file) => {
                 // A name is deployed only once, and the cluster may have seen this program before.
                 name += &format!("-{:08x}", rand::random::<u32>());
                 let cluster: Cluster = files::read_toml(file)?;
-                let (admins, workers) = (
-                    self.admins.read(file, &cluster)?,
-                    access::most_workers(&cluster),
-                );
+                let admins = self.admins.read(file, &cluster)?;
+                let workers = access::most_workers(&cluster);
                 (Venue::Running { cluster, admins }, workers)
             }
         };

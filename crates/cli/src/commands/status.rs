@@ -39,16 +39,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
             )?,
         }
     }
-    let is_ready = |status: &Option<Status>| {
-        status
+    let mut unready = Vec::new();
+    for (operator, status) in &statuses {
+        let is_ready = status
             .as_ref()
-            .is_some_and(|status| status.phase == Phase::Ready)
-    };
-    let unready: Vec<_> = statuses
-        .iter()
-        .filter(|(_, status)| !is_ready(status))
-        .map(|(operator, _)| operator)
-        .collect();
+            .is_some_and(|status| status.phase == Phase::Ready);
+        if !is_ready {
+            unready.push(operator);
+        }
+    }
     if !unready.is_empty() {
         bail!("not ready: {}", list(unready));
     }
@@ -67,17 +66,11 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
     let mut lines = vec![phase(status)];
     let mut line = |heading: &str, text: String| lines.push(format!("{heading:<10}{text}"));
     if let Some(awaited) = &status.ceremony_awaits {
-        line(
-            "ceremony",
-            format!(
-                "waiting for {}",
-                if awaited.is_empty() {
-                    "others to agree".into()
-                } else {
-                    list(awaited)
-                }
-            ),
-        );
+        if awaited.is_empty() {
+            line("ceremony", "waiting for others to agree".into());
+        } else {
+            line("ceremony", format!("waiting for {}", list(awaited)));
+        }
     }
     if let (Some(genesis), Some(leader)) = (status.genesis, status.leader) {
         line(
@@ -138,12 +131,12 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
     {
         line("POOR LINK", warning);
     }
-    status.motions.iter().for_each(|(serial, approvers)| {
+    for (serial, approvers) in &status.motions {
         line(
             "motion",
             format!("{serial}, approved by {}", list(approvers)),
-        )
-    });
+        );
+    }
     if status.genesis.is_some() {
         line("folders", folders(status));
         line("grace", grace(status, now));
@@ -164,9 +157,10 @@ fn phase(status: &Status) -> String {
         .filter_map(|peer| peer.log_tip)
         .max()
         .unwrap_or(0);
-    let progress = match furthest > status.log_tip {
-        true => format!("at view {} of {furthest}", status.log_tip),
-        false => "waiting for the others to record its return".into(),
+    let progress = if furthest > status.log_tip {
+        format!("at view {} of {furthest}", status.log_tip)
+    } else {
+        "waiting for the others to record its return".into()
     };
     match status.phase {
         Phase::Ceremony => "has no genesis yet".into(),
@@ -249,12 +243,10 @@ fn deployment(status: &DeploymentStatus, now: Time) -> String {
             close_moved_ms.div_ceil(1_000)
         );
     }
-    let results = published.map_or("no results yet".into(), |window| {
-        format!(
-            "results up to round {}, stage {}",
-            window.round, window.stage
-        )
-    });
+    let results = match published {
+        Some(Window { round, stage, .. }) => format!("results up to round {round}, stage {stage}"),
+        None => "no results yet".into(),
+    };
     let ending = match *last_round {
         Some(last) if last < open.round => {
             return format!("{name}: retired after round {last}; {results}");
@@ -325,11 +317,13 @@ fn worker(
         ..
     }: &WorkerStatus,
 ) -> String {
-    let (draining, shards) = (if *draining { ", draining" } else { "" }, shards.len());
+    let draining = if *draining { ", draining" } else { "" };
+    let shards = shards.len();
     if !alive {
         return format!("{address}: silent{draining}, {shards} shards waiting");
     }
-    let (bidders, triples) = (counters.bidders, counters.triples_ready);
+    let bidders = counters.bidders;
+    let triples = counters.triples_ready;
     format!(
         "{address}: serving {serving} of {shards} shards{draining}, {bidders} bidders, {triples} triples in the pool"
     )

@@ -12,13 +12,16 @@ use bulkhead_devnet::local::{self, Layout, LocalCluster, Size};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::{Committee, DeploymentId, Party};
 use bulkhead_protocol::{
-    admin::{Phase, Status},
+    admin::Status,
     motion::{Change, Schedule},
     operator::Policy,
     timing,
 };
 use bulkhead_workload::Listing;
 use std::{convert::Infallible, path::PathBuf, time::Duration};
+
+/// Two rounds take bids at once, and one more is slack.
+const ROUNDS_LISTED: u64 = 3;
 
 /// Run a whole cluster on this machine until Ctrl-C
 ///
@@ -54,11 +57,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let rule = arguments
-        .file
-        .as_ref()
-        .map(|file| arguments.compilation.compile_file(file))
-        .transpose()?;
+    let rule = match &arguments.file {
+        Some(file) => Some(arguments.compilation.compile_file(file)?),
+        None => None,
+    };
     let auctions = match (&rule, &arguments.auctions) {
         (Some(rule), Some(file)) => tables::read_auctions(file, rule.interface(), 0)?,
         (Some(rule), None) if rule.interface().parameters.is_empty() => {
@@ -77,22 +79,27 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let host = runtime.host_without_disk();
     runtime.block_on(async {
         let interruption = local::interruption()?;
-        let (layout, launcher) = (Layout(arguments.dir.clone()), local::launcher(&std::env::current_exe()?));
+        let layout = Layout(arguments.dir.clone());
+        let launcher = local::launcher(&std::env::current_exe()?);
         let local = if layout.cluster_file().exists() {
             let cluster = files::read_toml(&layout.cluster_file())?;
             LocalCluster::reopen(layout, cluster, launcher)?
         } else {
             let declared = rule.as_ref().map(|rule| rule.interface().committee);
             let committee = arguments.operators.or(declared).unwrap_or(Committee::Seven);
-            let size = Size { committee, workers: arguments.workers };
+            let size = Size {
+                committee,
+                workers: arguments.workers,
+            };
             LocalCluster::found(layout, size, Policy::default(), key.public(), launcher)?
         };
         let admin = Admin::of_all(&host, local.cluster(), &key)?;
+        let serving = arguments.serve(&host, &admin, &local, rule.as_ref(), &auctions);
         tokio::select! {
             biased;
             () = interruption => Ok(()),
             Err(error) = keep_running(&host, &local) => Err(error),
-            Err(error) = arguments.serve(&host, &admin, &local, rule.as_ref(), &auctions) => Err(error),
+            Err(error) = serving => Err(error),
         }
     })
 }
@@ -111,11 +118,7 @@ impl Arguments {
             local.nodes().len(),
             self.dir.display()
         );
-        admin
-            .until(admin.committee().quorum(), |status| {
-                (status.phase == Phase::Ready).then_some(())
-            })
-            .await;
+        crate::access::until_ready(admin).await;
         let announce = || {
             print_line(format!(
                 "The cluster is up: {}",
@@ -142,8 +145,10 @@ impl Arguments {
 
     /// All of this may have been done before, in which case it changes nothing but the clock.
     async fn deploy(&self, host: &Host, admin: &Admin, rule: &Rule) -> Result<DeploymentId> {
-        let (interface, name) = (rule.interface(), &rule.interface().name);
-        let (wanted, size) = (interface.committee.size(), admin.committee().size());
+        let interface = rule.interface();
+        let name = &rule.interface().name;
+        let wanted = interface.committee.size();
+        let size = admin.committee().size();
         ensure!(
             wanted == size,
             "the program is for {wanted} operators, and this cluster has {size}"
@@ -164,17 +169,15 @@ impl Arguments {
 
         let mut bidders = Vec::new();
         for (role, declared) in (0..).zip(&interface.roles) {
-            for number in 0..if declared.family {
+            let members = if declared.family {
                 self.members.into()
             } else {
                 1
-            } {
+            };
+            for number in 0..members {
                 let party = Party { number, role };
-                let key = home::create(
-                    &home::within(&self.dir, interface, party),
-                    admin.cluster(),
-                    name,
-                )?;
+                let folder = home::within(&self.dir, interface, party);
+                let key = home::create(&folder, admin.cluster(), name)?;
                 bidders.push((party, key));
             }
         }
@@ -219,11 +222,12 @@ async fn list_ahead(
     from: u64,
 ) -> u64 {
     let open = open_round(admin, deployment).await;
-    for round in from.max(open)..open + 3 {
+    let end = open + ROUNDS_LISTED;
+    for round in from.max(open)..end {
         let parameters = auctions.iter().map(|listing| listing.parameters.clone());
         if let Err(declined) = admin.list(deployment, round, 0, parameters).await {
             eprintln!("Round {round} keeps the auctions that it has: {declined}.");
         }
     }
-    from.max(open + 3)
+    from.max(end)
 }

@@ -59,7 +59,8 @@ pub fn run_on(
         light: light_threads.unwrap_or((cores / 8).clamp(2, 8)),
         heavy: heavy_threads.unwrap_or(cores),
     };
-    let (process, runtime) = (&operator.workers[index], Runtime::new(threads)?);
+    let process = &operator.workers[index];
+    let runtime = Runtime::new(threads)?;
     runtime.on_idle(share_freed_memory);
     runtime.allow_quic_from_bidders(bulkhead_worker::bidders_quic_bytes(config.memory_bytes));
     runtime
@@ -68,7 +69,8 @@ pub fn run_on(
     supervisor::attend(&host);
     let (publish, health) = watch::channel(Health::default());
     let worker = bulkhead_worker::run_watched(host.clone(), config, key, move |health| {
-        if publish.send_replace(health).windows / WINDOWS_KEPT != health.windows / WINDOWS_KEPT {
+        let before = publish.send_replace(health);
+        if before.windows / WINDOWS_KEPT != health.windows / WINDOWS_KEPT {
             return_freed_memory();
         }
     });
@@ -108,8 +110,8 @@ fn keep_freed_memory(memory_bytes: u64) -> std::io::Result<()> {
     };
     std::thread::Builder::new()
         .name("memory".into())
-        .spawn(watch)
-        .map(drop)
+        .spawn(watch)?;
+    Ok(())
 }
 
 /// Zero where the system does not say.

@@ -115,9 +115,10 @@ impl AdminSession {
         .await?;
 
         let (deployment, _) = self.find(name).await?;
-        let first_round = deployment
-            .admission(parties[0])
-            .map_or(0, |admission| admission.first_quota().0);
+        let mut first_round = 0;
+        if let Some(admission) = deployment.admission(parties[0]) {
+            (first_round, _) = admission.first_quota();
+        }
         if first_round > deployment.first_open().round {
             lines.push(format!(
                 "admitted {} from round {first_round}; the rounds before it are full",
@@ -174,11 +175,12 @@ impl AdminSession {
 
         let (deployment, _) = self.find(name).await?;
         let now = deployment.quotas(deployment.first_future_round());
+        let has_quotas = quotas
+            .iter()
+            .all(|(party, quota)| now.get(party) == Some(quota));
+        let has_capacity = capacity.is_none_or(|capacity| capacity == deployment.capacity());
         ensure!(
-            quotas
-                .iter()
-                .all(|(party, quota)| now.get(party) == Some(quota))
-                && capacity.is_none_or(|capacity| capacity == deployment.capacity()),
+            has_quotas && has_capacity,
             "this very change was made before, and undone since; to make it again, give --again another number"
         );
         Ok(show(&deployment, &interface))
@@ -189,10 +191,8 @@ fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Re
     // An administrator who comes after the others have admitted these parties must arrive at their
     // motion.
     let as_admitted = |party: &Party| {
-        Some((
-            *party,
-            options.or(deployment.admission(*party)?.first_quota().1),
-        ))
+        let (_, quota) = deployment.admission(*party)?.first_quota();
+        Some((*party, options.or(quota)))
     };
     if let Some(newcomers) = parties.iter().map(as_admitted).collect() {
         return Ok(Plan {
