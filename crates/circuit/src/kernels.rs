@@ -81,9 +81,13 @@ fn deposit<const WIDE: bool>(word: u64, mask: u64) -> u64 {
 
 fn places(mut mask: u64) -> impl Iterator<Item = u32> {
     std::iter::from_fn(move || {
-        let place = (mask != 0).then(|| mask.trailing_zeros());
-        mask &= mask.wrapping_sub(1);
-        place
+        if mask == 0 {
+            return None;
+        }
+        let place = mask.trailing_zeros();
+        // This clears the lowest set bit.
+        mask &= mask - 1;
+        Some(place)
     })
 }
 
@@ -95,7 +99,9 @@ fn window(low: u64, high: u64, shift: usize) -> u64 {
 
 kernel! {
     fn xor_into(to: &mut [u64], from: &[u64]) {
-        to.iter_mut().zip(from).for_each(|(to, from)| *to ^= from);
+        for (to, from) in to.iter_mut().zip(from) {
+            *to ^= from;
+        }
     }
 }
 
@@ -150,7 +156,9 @@ fn compress_planes<const WIDE: bool, const PLANES: usize>(
     from: &[u64],
     mask: &[u64],
 ) {
-    let (stride, mut length, mut partial) = (to.len() / PLANES, 0, [0; PLANES]);
+    let stride = to.len() / PLANES;
+    let mut length = 0;
+    let mut partial = [0; PLANES];
     let mut planes = to.chunks_exact_mut(stride);
     let to: [_; PLANES] = std::array::from_fn(|_| &mut planes.next().unwrap_or_default()[..stride]);
     let from: [_; PLANES] = std::array::from_fn(|plane| &from[plane * mask.len()..][..mask.len()]);
@@ -175,8 +183,10 @@ fn compress_planes<const WIDE: bool, const PLANES: usize>(
         }
         length += count;
     }
-    for plane in (0..PLANES).filter(|_| length % 64 > 0) {
-        to[plane][length / 64] = partial[plane];
+    if length % 64 > 0 {
+        for plane in 0..PLANES {
+            to[plane][length / 64] = partial[plane];
+        }
     }
 }
 

@@ -84,11 +84,14 @@ fn plane_values(number: &[Wire], lanes: usize, plane: usize) -> Vec<u64> {
         lanes,
     );
     if plane == 0 {
-        let flips = number
-            .iter()
-            .rev()
-            .fold(0, |flips, wire| flips << 1 | u64::from(wire.inverted));
-        values.iter_mut().for_each(|value| *value ^= flips);
+        // NOT adds a public 1, which is shared in plane 0 alone.
+        let mut flips = 0;
+        for wire in number.iter().rev() {
+            flips = flips << 1 | u64::from(wire.inverted);
+        }
+        for value in &mut values {
+            *value ^= flips;
+        }
     }
     values
 }

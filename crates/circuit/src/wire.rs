@@ -32,7 +32,10 @@ impl Wire {
     }
 
     pub fn as_constant(&self) -> Option<bool> {
-        self.node.is_none().then_some(self.inverted)
+        match self.node {
+            None => Some(self.inverted),
+            Some(_) => None,
+        }
     }
 
     pub fn is_shared(&self) -> bool {

@@ -63,7 +63,7 @@ pub fn describe(
         source: source.into(),
         options: codec::encode(&compiled.options),
         hash: compiled.hash(),
-        form: form(engine),
+        form: input_schema(engine),
         first_circuits: Circuits {
             serial: CircuitsSerial(0),
             hash: CIRCUITS_HASH,
@@ -92,7 +92,9 @@ pub fn load(program: &Program) -> Result<Engine, Error> {
         Error::Rejected(Diagnostic::render_all(&diagnostics, source, false))
     })?;
     let engine = Engine::new(Arc::new(compiled));
-    let is_same = engine.program().hash() == program.hash && form(&engine) == program.form;
+    // Operators who ran different programs would put the same masks on different values. The schema
+    // is compared too, since sheets are admitted by it alone.
+    let is_same = engine.program().hash() == program.hash && input_schema(&engine) == program.form;
     if is_same {
         Ok(engine)
     } else {
@@ -113,7 +115,7 @@ pub fn tuned(engine: &Engine, circuits: &Circuits) -> Engine {
     })
 }
 
-fn form(engine: &Engine) -> InputSchema {
+fn input_schema(engine: &Engine) -> InputSchema {
     let interface = engine.interface();
     let sender = |sender: &interface::SenderRole| match *sender {
         interface::SenderRole::Role(role) if interface.roles[usize::from(role)].family => {
@@ -184,7 +186,7 @@ mod tests {
     fn a_role_of_one_takes_bids_from_its_first_member_alone() {
         let source = include_str!("../../../examples/viaduct/rochambeau.bh");
         let engine = Engine::new(Arc::new(compile(source, Default::default()).unwrap()));
-        for input in form(&engine).inputs {
+        for input in input_schema(&engine).inputs {
             let senders = (0..4).flat_map(|role| (0..2).map(move |number| Party { role, number }));
             assert_eq!(
                 senders

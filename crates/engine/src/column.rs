@@ -134,7 +134,9 @@ impl Column {
     /// Wires whose unsigned order is this type's order.
     pub fn ranks(&self, circuit: &mut Circuit) -> Number {
         let mut wires = self.wires(circuit);
-        if let Some(sign) = wires.last_mut().filter(|_| self.scalar.is_signed()) {
+        if self.scalar.is_signed()
+            && let Some(sign) = wires.last_mut()
+        {
             *sign = !&*sign;
         }
         wires
@@ -216,8 +218,10 @@ impl Column {
 
     /// Each column's words, unless any of them is shared.
     fn all_words<const N: usize>(columns: [&Self; N]) -> [Option<Cow<'_, [u64]>>; N] {
-        let clear = !columns.iter().any(|column| column.is_shared());
-        columns.map(|column| clear.then(|| column.words().ok()).flatten())
+        if columns.iter().any(|column| column.is_shared()) {
+            return [const { None }; N];
+        }
+        columns.map(|column| column.words().ok())
     }
 
     fn rewire(

@@ -93,29 +93,56 @@ impl ShownFold {
         bytes: u32,
         part: Range<usize>,
     ) -> Option<&[u8]> {
-        let Shown {
-            sender,
-            hash,
-            signature,
-            ref excerpt,
-        } = self.fold;
+        self.fold
+            .read(roster, name, bytes, Some(self.second_half), part)
+    }
+}
+
+impl Shown {
+    /// That part of a whole vector or of a fold, if its sender truly signed it under this name.
+    fn read(
+        &self,
+        roster: &Roster,
+        name: VectorName,
+        bytes: u32,
+        second_half: Option<Digest>,
+        part: Range<usize>,
+    ) -> Option<&[u8]> {
+        // The statement is built from the one name and length that the evidence has. So an honest
+        // vector of another opening cannot be passed off as a lie in this one.
         let statement = Vector {
             name,
             bytes,
-            hash,
-            second_half: Some(self.second_half),
+            hash: self.hash,
+            second_half,
         };
-        if !(Signed {
+        let signed = Signed {
             statement,
-            signer: sender,
-            signature,
-        })
-        .verify(roster)
-        {
+            signer: self.sender,
+            signature: self.signature,
+        };
+        if !signed.verify(roster) {
             return None;
         }
-        excerpt.read(bytes as usize, &hash, part)
+        self.excerpt.read(bytes as usize, &self.hash, part)
     }
+}
+
+/// A message with its statement, if its sender truly signed it under this name.
+fn verified<'a>(
+    roster: &Roster,
+    name: VectorName,
+    (signer, signature, message): (OperatorId, Signature, &'a [u8]),
+) -> Option<(Signed<Vector>, &'a [u8])> {
+    let signed = Signed {
+        statement: Vector::of(name, message),
+        signer,
+        signature,
+    };
+    if !signed.verify(roster) {
+        return None;
+    }
+    Some((signed, message))
 }
 
 fn bytes_of_group(group: u32) -> Option<Range<usize>> {
@@ -155,7 +182,7 @@ impl Evidence {
                 fold,
             } => self.check_fold(roster, *name, *bytes, *group, witnesses, fold)?,
         };
-        holds.then_some(self.accused)
+        if holds { Some(self.accused) } else { None }
     }
 
     fn check_opening(
@@ -170,35 +197,22 @@ impl Evidence {
         if vectors.len() != committee.quorum() + 1 {
             return None;
         }
+        let part = bytes_of_group(group)?;
         let mut points = Vec::new();
-        for &Shown {
-            sender,
-            hash,
-            signature,
-            ref excerpt,
-        } in vectors
-        {
-            let statement = Vector {
-                name: *name,
-                bytes,
-                hash,
-                second_half: None,
-            };
-            let signed = Signed {
-                statement,
-                signer: sender,
-                signature,
-            };
-            let fresh = points.iter().all(|&(other, _)| other != sender);
-            (fresh && signed.verify(roster)).then_some(())?;
-            points.push((
-                sender,
-                excerpt.read(bytes as usize, &hash, bytes_of_group(group)?)?,
-            ));
+        for shown in vectors {
+            // Only among distinct witnesses are t + 1 sure to be honest.
+            if points.iter().any(|&(other, _)| other == shown.sender) {
+                return None;
+            }
+            let shares = shown.read(roster, *name, bytes, None, part.clone())?;
+            points.push((shown.sender, shares));
         }
-        let accused = points.pop()?;
+        let (accused, shares) = points.pop()?;
+        // The witnesses must agree. Otherwise cheaters among them could fix a false polynomial, and
+        // an honest operator would be off it.
         opening::open(committee, &points)?;
-        Some(accused.0 == self.accused && opening::first_lie(committee, &points, accused).is_some())
+        let lie = opening::first_lie(committee, &points, (accused, shares));
+        Some(accused == self.accused && lie.is_some())
     }
 
     fn check_fold(
@@ -223,11 +237,8 @@ impl Evidence {
                 return None;
             }
             let fold = shown.read(roster, name, bytes, part.clone())?;
-            let second = bytemuck::cast_slice(second_half.read(
-                bytes as usize,
-                &shown.second_half,
-                part.clone(),
-            )?);
+            let second = second_half.read(bytes as usize, &shown.second_half, part.clone())?;
+            let second = bytemuck::cast_slice(second);
             let first =
                 folding::add_second_half(committee, sender, bytemuck::cast_slice(fold), second);
             folds.push((sender, fold));
@@ -251,12 +262,20 @@ impl Evidence {
         answers: &[Signed<VerifierShares>],
     ) -> bool {
         let committee = roster.committee();
-        answers.len() == committee.quorum()
-            && claim.statement.steps.len() <= TripleProof::max_steps()
-            && claim.signer == claim.statement.prover
-            && liars(roster, &claim.statement, answers).any(|(liar, _)| liar == self.accused)
-            && claim.verify(roster)
-            && answers.iter().all(|answer| answer.verify(roster))
+        // The sizes are checked first and the signatures last, so that false evidence costs little.
+        if answers.len() != committee.quorum()
+            || claim.statement.steps.len() > TripleProof::max_steps()
+        {
+            return false;
+        }
+        // The point at zero counts as the prover's, so nobody else may have signed it.
+        if claim.signer != claim.statement.prover {
+            return false;
+        }
+        if !liars(roster, &claim.statement, answers).any(|(liar, _)| liar == self.accused) {
+            return false;
+        }
+        claim.verify(roster) && answers.iter().all(|answer| answer.verify(roster))
     }
 
     /// Evidence against `accused`, if its vector is wrong and enough of the `others` of that name
@@ -268,20 +287,13 @@ impl Evidence {
         others: impl IntoIterator<Item = (OperatorId, Signature, &'a [u8])>,
     ) -> Option<Self> {
         let committee = roster.committee();
-        let length = accused.2.len();
-        let verified = |(signer, signature, shares): (OperatorId, Signature, &'a [u8])| {
-            let signed = Signed {
-                statement: Vector::of(name, shares),
-                signer,
-                signature,
-            };
-            signed.verify(roster).then_some((signed, shares))
-        };
-        let lie = verified(accused)?;
+        let (liar, _, false_shares) = accused;
+        let length = false_shares.len();
+        let lie = verified(roster, name, accused)?;
         let mut signed: Vec<_> = others
             .into_iter()
-            .filter(|other| other.2.len() == length)
-            .filter_map(verified)
+            .filter(|(_, _, shares)| shares.len() == length)
+            .filter_map(|other| verified(roster, name, other))
             .collect();
         let vectors = |signed: &[(Signed<Vector>, &'a [u8])]| -> Vec<_> {
             signed
@@ -291,8 +303,7 @@ impl Evidence {
         };
         let opened = opening::open(committee, &vectors(&signed))?;
         signed.retain(|(signed, _)| opened.agreeing().contains(&signed.signer));
-        let group =
-            opening::first_lie(committee, &vectors(&signed), (accused.0, accused.2))? as u32;
+        let group = opening::first_lie(committee, &vectors(&signed), (liar, false_shares))? as u32;
         let part = bytes_of_group(group).filter(|part| part.end <= length)?;
         let show = |(signed, shares): (Signed<Vector>, &[u8])| Shown {
             sender: signed.signer,
@@ -302,7 +313,7 @@ impl Evidence {
         };
         let vectors = signed.into_iter().chain([lie]).map(show).collect();
         let evidence = Self {
-            accused: accused.0,
+            accused: liar,
             lie: Lie::Opening {
                 name,
                 bytes: length as u32,
@@ -310,7 +321,8 @@ impl Evidence {
                 vectors,
             },
         };
-        evidence.check(roster).map(|_| evidence)
+        evidence.check(roster)?;
+        Some(evidence)
     }
 
     /// The same for a folded vector. `others` must include the message that we sent, and `own` is
@@ -324,16 +336,12 @@ impl Evidence {
         accused: (OperatorId, Signature, &'a [u8]),
         others: impl IntoIterator<Item = (OperatorId, Signature, &'a [u8])>,
     ) -> Option<Self> {
-        let verified = |(signer, signature, message): (OperatorId, Signature, &'a [u8])| {
-            let signed = Signed {
-                statement: Vector::of(name, message),
-                signer,
-                signature,
-            };
-            signed.verify(roster).then_some((signed, message))
-        };
-        let lie = verified(accused)?;
-        let signed: Vec<_> = others.into_iter().filter_map(verified).collect();
+        let (liar, _, false_message) = accused;
+        let lie = verified(roster, name, accused)?;
+        let signed: Vec<_> = others
+            .into_iter()
+            .filter_map(|other| verified(roster, name, other))
+            .collect();
         let messages: Vec<_> = signed
             .iter()
             .map(|(signed, message)| (signed.signer, *message))
@@ -348,7 +356,7 @@ impl Evidence {
             .iter()
             .map(|(signed, message, _)| (signed.signer, *message))
             .collect();
-        let group = folding::first_lie(roster.committee(), &right, (accused.0, accused.2))?;
+        let group = folding::first_lie(roster.committee(), &right, (liar, false_message))?;
         let evidence = Self::assemble_fold(lie, witnesses, group as u32)?;
         evidence.check(roster)?;
         Some(evidence)
@@ -383,7 +391,7 @@ impl Evidence {
         })
     }
 
-    /// Evidence against one of the `wanted` operators, if this claim and its answers hold any. The
+    /// Evidence against one of the `wanted` operators, if this proof and its answers hold any. The
     /// answers' signatures need not have been verified, and are looked at only if there is a lie.
     pub fn of_proof(
         roster: &Roster,
@@ -391,15 +399,18 @@ impl Evidence {
         answers: &[Signed<VerifierShares>],
         wanted: impl Fn(OperatorId) -> bool,
     ) -> Option<Self> {
-        liars(roster, &claim.statement, answers).find(|(liar, _)| wanted(*liar))?;
+        if !liars(roster, &claim.statement, answers).any(|(liar, _)| wanted(liar)) {
+            return None;
+        }
         let signed: Vec<_> = answers
             .iter()
             .filter(|answer| answer.verify(roster))
             .cloned()
             .collect();
-        let mut candidates =
-            liars(roster, &claim.statement, &signed).filter(|(liar, _)| wanted(*liar));
-        candidates.find_map(|(accused, witnesses)| {
+        for (accused, witnesses) in liars(roster, &claim.statement, &signed) {
+            if !wanted(accused) {
+                continue;
+            }
             let needed = |answer: &&Signed<VerifierShares>| {
                 answer.signer != claim.signer
                     && (answer.signer == accused || witnesses.contains(&answer.signer))
@@ -412,8 +423,11 @@ impl Evidence {
                     answers,
                 },
             };
-            evidence.check(roster).map(|_| evidence)
-        })
+            if evidence.check(roster).is_some() {
+                return Some(evidence);
+            }
+        }
+        None
     }
 }
 
@@ -430,14 +444,16 @@ fn liars(
             .iter()
             .map(|answer| (answer.signer, &answer.statement)),
     );
-    let quorum = Point::quorums(committee, &points).next();
-    points.into_iter().filter_map(move |point| {
-        let quorum = quorum
-            .as_ref()
-            .filter(|quorum| !point.fits(&quorum[..committee.one_honest()]))?;
-        Some((
-            point.author,
-            quorum.iter().map(|witness| witness.author).collect(),
-        ))
-    })
+    let Some(quorum) = Point::quorums(committee, &points).next() else {
+        return Vec::new().into_iter();
+    };
+    let base = &quorum[..committee.one_honest()];
+    let witnesses: Vec<_> = quorum.iter().map(|witness| witness.author).collect();
+    let mut liars = Vec::new();
+    for point in points {
+        if !point.fits(base) {
+            liars.push((point.author, witnesses.clone()));
+        }
+    }
+    liars.into_iter()
 }

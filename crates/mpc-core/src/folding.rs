@@ -30,9 +30,10 @@ pub const HASH_BYTES: usize = 32;
 /// is, since it consists of whole groups.
 pub fn split(message: &[u8]) -> Option<(Digest, &[u8])> {
     let (hash, fold) = message.split_first_chunk::<HASH_BYTES>()?;
-    fold.len()
-        .is_multiple_of(GROUP_BYTES)
-        .then_some((Digest(*hash), fold))
+    if !fold.len().is_multiple_of(GROUP_BYTES) {
+        return None;
+    }
+    Some((Digest(*hash), fold))
 }
 
 /// What the second half of this operator's vector is multiplied by in its fold.
@@ -98,11 +99,8 @@ impl Unfolder {
 
     /// What we send to everyone.
     pub fn message(&self) -> Vec<u8> {
-        [
-            &hash(&self.second_half).0,
-            bytemuck::cast_slice::<_, u8>(&self.fold),
-        ]
-        .concat()
+        let second_half = hash(&self.second_half);
+        [&second_half.0, bytes(&self.fold)].concat()
     }
 
     /// The value, if any 2t of these peers agree with us. Earlier peers are tried first.
@@ -141,18 +139,18 @@ impl Unfolder {
         }
         let right = self.well_formed(right);
         let halves = self.second_halves(&right);
-        let is_true = |other: &(OperatorId, &[u8])| {
-            let Some(fold) = self.well_formed(&[*other]).pop() else {
-                return false;
+        let mut liars = Vec::new();
+        for &(sender, message) in others {
+            let Some(fold) = self.well_formed(&[(sender, message)]).pop() else {
+                liars.push(sender);
+                continue;
             };
-            let true_fold = self.fold_at(&right, Gf8::point(fold.sender));
-            bytes(&true_fold) == bytes(fold.slabs) && halves.match_hash(&fold)
-        };
-        others
-            .iter()
-            .filter(|other| !is_true(other))
-            .map(|(sender, _)| *sender)
-            .collect()
+            let true_fold = self.fold_at(&right, Gf8::point(sender));
+            if bytes(&true_fold) != bytes(fold.slabs) || !halves.match_hash(&fold) {
+                liars.push(sender);
+            }
+        }
+        liars
     }
 
     /// The second halves of a quorum that agrees, if we and any 2t of these peers are one. Ours is
@@ -162,23 +160,24 @@ impl Unfolder {
         peers: &[(OperatorId, &[u8])],
     ) -> Option<Vec<(OperatorId, Vec<Gf8x512>)>> {
         let folds = self.well_formed(peers);
-        subsets(&folds, self.committee.quorum() - 1).find_map(|chosen| {
-            let halves = self.agreed_halves(&chosen)?;
-            let quorum = [self.me]
-                .into_iter()
-                .chain(chosen.iter().map(|fold| fold.sender));
-            Some(
-                quorum
-                    .map(|operator| (operator, halves.at(Gf8::point(operator))))
-                    .collect(),
-            )
-        })
+        for chosen in subsets(&folds, self.committee.quorum() - 1) {
+            let Some(halves) = self.agreed_halves(&chosen) else {
+                continue;
+            };
+            let mut witnesses = vec![(self.me, halves.at(Gf8::point(self.me)))];
+            for fold in &chosen {
+                witnesses.push((fold.sender, halves.at(Gf8::point(fold.sender))));
+            }
+            return Some(witnesses);
+        }
+        None
     }
 
     /// One message for each peer, each of exactly our own length.
     fn well_formed<'a>(&self, peers: &[(OperatorId, &'a [u8])]) -> Vec<Fold<'a>> {
         let mut folds: Vec<Fold> = Vec::with_capacity(peers.len());
         for &(sender, message) in peers {
+            // Each operator fills one place of a quorum, and we have filled our own.
             let is_peer = self.committee.contains(sender) && sender != self.me;
             let is_fresh = folds.iter().all(|other| other.sender != sender);
             if is_peer
@@ -200,8 +199,12 @@ impl Unfolder {
         let halves = self.second_halves(chosen);
         // Every hash must be checked: two liars can make one honest peer's match, besides their
         // own. The least trusted peer comes last, so starting there refuses a bad set soonest.
-        let all_match = chosen.iter().rev().all(|fold| halves.match_hash(fold));
-        all_match.then_some(halves)
+        for fold in chosen.iter().rev() {
+            if !halves.match_hash(fold) {
+                return None;
+            }
+        }
+        Some(halves)
     }
 
     fn second_halves(&self, chosen: &[Fold]) -> SecondHalves<'_> {
@@ -248,10 +251,9 @@ impl SecondHalves<'_> {
         let own_point = Gf8::point(self.unfolder.me);
         let mut terms = Vec::new();
         for (power, coefficient) in (1..).zip(&self.coefficients) {
-            terms.push((
-                &coefficient[..],
-                target.power(power) + own_point.power(power),
-            ));
+            // The constant is not known. Our own half stands in for it, as v(target) - v(own).
+            let weight = target.power(power) + own_point.power(power);
+            terms.push((&coefficient[..], weight));
         }
         combine(&self.unfolder.second_half, &terms)
     }
@@ -271,23 +273,15 @@ pub fn first_lie(
     let Some((_, fold)) = split(message) else {
         return Some(0);
     };
-    opening::first_off(
-        committee,
-        2 * committee.faults(),
-        &folds_of(right),
-        (sender, fold),
-    )
+    let degree = 2 * committee.faults();
+    opening::first_off(committee, degree, &folds_of(right), (sender, fold))
 }
 
 /// The first half of the value, unchecked: all that somebody who has no shares can read from 2t + 1
 /// messages.
 pub fn first_half(committee: Committee, messages: &[(OperatorId, &[u8])]) -> Option<Opened> {
-    opening::interpolate(
-        committee,
-        2 * committee.faults(),
-        committee.quorum(),
-        &folds_of(messages),
-    )
+    let degree = 2 * committee.faults();
+    opening::interpolate(committee, degree, committee.quorum(), &folds_of(messages))
 }
 
 fn folds_of<'a>(messages: &[(OperatorId, &'a [u8])]) -> Vec<(OperatorId, &'a [u8])> {
@@ -313,9 +307,8 @@ fn weighted_sum(vectors: &[&[Gf8x512]], weights: &[Gf8]) -> Vec<Gf8x512> {
         #[inline(always)]
         || {
             for group in 0..vectors[0].len() {
-                sum.push(slab_dot(
-                    vectors.iter().map(|vector| &vector[group]).zip(&weights),
-                ));
+                let values = vectors.iter().map(|vector| &vector[group]);
+                sum.push(slab_dot(values.zip(&weights)));
             }
         },
     );
@@ -333,9 +326,8 @@ fn combine(start: &[Gf8x512], terms: &[(&[Gf8x512], Gf8)]) -> Vec<Gf8x512> {
         #[inline(always)]
         || {
             for (group, &first) in start.iter().enumerate() {
-                sum.push(
-                    first + slab_dot(terms.iter().map(|(vector, _)| &vector[group]).zip(&weights)),
-                );
+                let values = terms.iter().map(|(vector, _)| &vector[group]);
+                sum.push(first + slab_dot(values.zip(&weights)));
             }
         },
     );

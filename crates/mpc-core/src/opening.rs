@@ -132,6 +132,7 @@ pub(crate) fn first_off(
 ) -> Option<usize> {
     let base = &right[..=degree];
     let points = well_formed(committee, &[base, &[vector]].concat());
+    // The vector was left out as malformed.
     if points.len() <= base.len() {
         return Some(0);
     }
@@ -160,20 +161,21 @@ pub(crate) fn interpolate(
     let points = well_formed(committee, vectors);
     // A liar may spoil only the last group. Looking first where others failed keeps that cheap.
     let mut spoilt = Vec::new();
-    subsets(&points, needed).find_map(|chosen| {
+    for chosen in subsets(&points, needed) {
         let polynomial = Polynomial::through(&chosen, degree);
         if !spoilt.iter().all(|&group| polynomial.fits(group)) {
-            return None;
+            continue;
         }
-        let slabs = polynomial
-            .constants()
-            .map_err(|group| spoilt.push(group))
-            .ok()?;
-        Some(Opened {
-            slabs,
-            agreeing: chosen.iter().map(|(sender, _)| *sender).collect(),
-        })
-    })
+        // Every group must fit, and for the same senders. A set that fits only in part has a liar.
+        match polynomial.constants() {
+            Ok(slabs) => {
+                let agreeing = chosen.iter().map(|(sender, _)| *sender).collect();
+                return Some(Opened { slabs, agreeing });
+            }
+            Err(group) => spoilt.push(group),
+        }
+    }
+    None
 }
 
 type Point<'a> = (OperatorId, &'a [Gf8x512]);
@@ -182,9 +184,15 @@ type Point<'a> = (OperatorId, &'a [Gf8x512]);
 fn well_formed<'a>(committee: Committee, vectors: &[(OperatorId, &'a [u8])]) -> Vec<Point<'a>> {
     let mut points: Vec<Point> = Vec::with_capacity(vectors.len());
     for &(sender, bytes) in vectors {
-        let fresh = committee.contains(sender) && points.iter().all(|(other, _)| *other != sender);
-        if fresh && bytes.len() == vectors[0].1.len() {
-            points.extend(bytemuck::try_cast_slice(bytes).map(|slabs| (sender, slabs)));
+        // A sender that counted twice would let t liars fill more than t places of a quorum.
+        let is_repeated = points.iter().any(|(other, _)| *other == sender);
+        if is_repeated || !committee.contains(sender) {
+            continue;
+        }
+        if bytes.len() == vectors[0].1.len()
+            && let Ok(slabs) = bytemuck::try_cast_slice(bytes)
+        {
+            points.push((sender, slabs));
         }
     }
     points
@@ -201,12 +209,12 @@ struct Polynomial<'a> {
 impl<'a> Polynomial<'a> {
     fn through(points: &'a [Point<'a>], degree: usize) -> Self {
         let (base, further) = points.split_at(degree + 1);
-        let index = |(sender, _): &Point| Gf8::point(*sender);
-        let targets = [Gf8::ZERO].into_iter().chain(further.iter().map(index));
-        let weights = targets
-            .flat_map(|target| target.weights(base.iter().map(index)))
-            .map(Gf8x512::splat)
-            .collect();
+        let point_of = |(sender, _): &Point| Gf8::point(*sender);
+        let mut weights = Vec::new();
+        for target in [Gf8::ZERO].into_iter().chain(further.iter().map(point_of)) {
+            let lagrange = target.weights(base.iter().map(point_of));
+            weights.extend(lagrange.map(Gf8x512::splat));
+        }
         Self {
             base,
             further,
@@ -214,14 +222,12 @@ impl<'a> Polynomial<'a> {
         }
     }
 
+    /// At 0 if `target` is 0, and otherwise at the point of that further vector, counted from 1.
     #[inline(always)]
     fn value(&self, target: usize, group: usize) -> Gf8x512 {
-        slab_dot(
-            self.base
-                .iter()
-                .map(|(_, vector)| &vector[group])
-                .zip(&self.weights[target * self.base.len()..]),
-        )
+        let values = self.base.iter().map(|(_, vector)| &vector[group]);
+        let weights = &self.weights[target * self.base.len()..];
+        slab_dot(values.zip(weights))
     }
 
     #[inline(always)]

@@ -32,12 +32,12 @@ impl TryFrom<Vec<Key>> for PadKeys {
     type Error = &'static str;
 
     fn try_from(keys: Vec<Key>) -> Result<Self, Self::Error> {
-        let whole =
-            [Committee::Four, Committee::Seven].map(|committee| Holders::all(committee).count());
-        whole
-            .contains(&keys.len())
-            .then_some(Self(keys))
-            .ok_or("there must be one pad key for each seed")
+        for committee in [Committee::Four, Committee::Seven] {
+            if keys.len() == Holders::all(committee).count() {
+                return Ok(Self(keys));
+            }
+        }
+        Err("there must be one pad key for each seed")
     }
 }
 
@@ -66,6 +66,14 @@ impl Seeds {
     }
 }
 
+impl HeldPadKeys {
+    /// The key of one seed, if `operator` gave this answer. A cheater's answer may be too short.
+    fn key(&self, committee: Committee, operator: OperatorId, holders: Holders) -> Option<&Key> {
+        let index = Holders::including(committee, operator).position(|other| other == holders)?;
+        self.0.get(index)
+    }
+}
+
 impl PadKeys {
     /// Takes each key once t + 1 of its holders agree on it; `None` until that is so for every key.
     /// The honest operators' answers always suffice. An operator counts once, however often it is
@@ -75,23 +83,26 @@ impl PadKeys {
         answers: impl IntoIterator<Item = (OperatorId, &'a HeldPadKeys)>,
     ) -> Option<Self> {
         let answers: BTreeMap<_, _> = answers.into_iter().collect();
-        let agreed = |holders: Holders| {
-            let claim = |operator| {
-                let index =
-                    Holders::including(committee, operator).position(|other| other == holders)?;
-                answers.get(&operator)?.0.get(index)
-            };
-            let claims: Vec<&Key> = holders.members().filter_map(claim).collect();
-            let support = |key: &Key| claims.iter().filter(|&&other| other == key).count();
-            claims
+        let mut keys = Vec::new();
+        for holders in Holders::all(committee) {
+            let mut offered: Vec<&Key> = Vec::new();
+            for operator in holders.members() {
+                if let Some(held) = answers.get(&operator)
+                    && let Some(key) = held.key(committee, operator, holders)
+                {
+                    offered.push(key);
+                }
+            }
+            // One of t + 1 holders is honest. If t sufficed, cheaters could hand a bidder a false
+            // key, and its bids would be decrypted to other values.
+            let support = |key: &Key| offered.iter().filter(|&&other| other == key).count();
+            let agreed = offered
                 .iter()
-                .find(|key| support(key) >= committee.one_honest())
-                .map(|&key| key.clone())
-        };
-        Holders::all(committee)
-            .map(agreed)
-            .collect::<Option<_>>()
-            .map(Self)
+                .copied()
+                .find(|key| support(key) >= committee.one_honest())?;
+            keys.push(agreed.clone());
+        }
+        Some(Self(keys))
     }
 
     /// Encrypts a sheet's secret bytes in place, or decrypts them. `header` is the hash of the
@@ -105,8 +116,11 @@ impl PadKeys {
         self.apply(&PadDomain::Output { window, auction }, bytes);
     }
 
-    fn apply(&self, label: &PadDomain, bytes: &mut [u8]) {
-        Streams::new(&self.0, self.0.iter().map(|_| Gf8::ONE)).add_to(label.start(), [bytes]);
+    fn apply(&self, domain: &PadDomain, bytes: &mut [u8]) {
+        // Every seed's polynomial is 1 at 0, so the pad itself is the plain XOR of all streams.
+        // Any t operators lack one of them.
+        let weights = self.0.iter().map(|_| Gf8::ONE);
+        Streams::new(&self.0, weights).add_to(domain.start(), [bytes]);
     }
 }
 
@@ -114,6 +128,7 @@ impl PadShares {
     /// Appends shares of the bytes that [`PadKeys::encrypt`] turned into `ciphertext`.
     pub fn share_sheet(&self, header: &Digest, ciphertext: &[u8], to: &mut Rows) {
         let planes = to.grow(ciphertext.len());
+        // The ciphertext is public, and a public bit is shared as itself in plane 0.
         planes[0].copy_from_slice(ciphertext);
         self.0.add_to(PadDomain::Sheet { header }.start(), planes);
     }
@@ -128,6 +143,7 @@ impl PadShares {
 impl CarryPads {
     /// Puts the window's pad with this number on these shares, or takes it off again.
     pub fn mask(&self, number: u64, secret: [&mut [u8]; 3]) {
+        // Pads begin 2⁶⁴ counters apart, so no secret is long enough to run into the next one.
         self.0.add_to(u128::from(number) << 64, secret);
     }
 }

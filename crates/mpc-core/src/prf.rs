@@ -30,15 +30,15 @@ pub(crate) struct Weights([Vec<usize>; 3]);
 
 impl Weights {
     pub fn new(weights: impl Iterator<Item = Gf8> + Clone) -> Self {
-        let keys = |plane| {
-            weights
-                .clone()
-                .enumerate()
-                .filter(move |(_, weight)| weight.bit(plane))
-        };
-        Self(std::array::from_fn(|plane| {
-            keys(plane).map(|(key, _)| key).collect()
-        }))
+        let mut planes: [Vec<usize>; 3] = Default::default();
+        for (key, weight) in weights.enumerate() {
+            for (plane, keys) in planes.iter_mut().enumerate() {
+                if weight.bit(plane) {
+                    keys.push(key);
+                }
+            }
+        }
+        Self(planes)
     }
 
     #[inline(always)]
@@ -96,8 +96,8 @@ impl Streams {
                     self.draw(start, group, &mut draw);
                     for (index, plane) in planes.iter_mut().enumerate() {
                         let pad = self.weights.plane(index, &draw);
-                        for (byte, pad) in plane[offset..].iter_mut().zip(bytemuck::bytes_of(&pad))
-                        {
+                        let pad = bytemuck::bytes_of(&pad);
+                        for (byte, pad) in plane[offset..].iter_mut().zip(pad) {
                             *byte ^= pad;
                         }
                     }

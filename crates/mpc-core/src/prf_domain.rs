@@ -1,4 +1,4 @@
-//! What a pseudorandom value is for. A value masks one thing only, so each use has a label of its
+//! What a pseudorandom value is for. A value masks one thing only, so each use has a domain of its
 //! own: if one honest operator used a mask twice, t cheaters could read the difference of the two
 //! secrets.
 
@@ -41,7 +41,7 @@ pub(crate) enum PadDomain<'a> {
 }
 
 impl PadDomain<'_> {
-    /// Only a key's owner can put a sheet under it, so nobody gains by searching for two labels
+    /// Only a key's owner can put a sheet under it, so nobody gains by searching for two domains
     /// that meet.
     pub fn start(&self) -> u128 {
         start_of(&Digest::of("pad stream", self))
@@ -70,6 +70,7 @@ pub(crate) enum Part {
 impl Part {
     #[inline(always)]
     pub fn start(self) -> u128 {
+        // No block draws 2⁶⁴ counters, so the streams of two parts never meet.
         (self as u128) << 64
     }
 }

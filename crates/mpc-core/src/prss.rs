@@ -75,6 +75,7 @@ impl Seed {
     pub fn combine<'a>(contributions: impl IntoIterator<Item = &'a Self>) -> Self {
         let mut hasher =
             blake3::Hasher::new_derive_key("bulkhead: a seed from its holders' contributions");
+        // One honest contribution makes the hash unpredictable to all who are not holders.
         for contribution in contributions {
             hasher.update(&contribution.0);
         }
@@ -85,15 +86,13 @@ impl Seed {
     /// bound.
     pub fn commitment(&self, epoch: SeedEpoch, holders: Holders) -> Digest {
         let mut hasher = blake3::Hasher::new_derive_key("bulkhead: a commitment to a seed");
-        Digest(
-            hasher
-                .update(&self.0)
-                .update(&codec::encode(&(epoch, holders)))
-                .finalize()
-                .into(),
-        )
+        hasher.update(&self.0);
+        hasher.update(&codec::encode(&(epoch, holders)));
+        Digest(hasher.finalize().into())
     }
 
+    /// The key for one domain. Keys of different domains are unrelated, so a bidder who is given
+    /// its pad keys learns nothing of the seed, or of any other mask.
     fn derive(&self, label: &Digest, holders: Holders) -> Key {
         let mut input = [holders.0; 33];
         input[..32].copy_from_slice(&label.0);
@@ -151,19 +150,20 @@ impl Seeds {
     ) -> Result<Self, WrongSeeds> {
         let mut seeds: Vec<_> = seeds.into_iter().collect();
         seeds.sort_unstable_by_key(|(holders, _)| *holders);
-        let exact = seeds
-            .iter()
-            .map(|(holders, _)| *holders)
-            .eq(Holders::including(committee, operator));
-        (exact && committee.contains(operator))
-            .then_some(Self {
-                genesis,
-                committee,
-                operator,
-                epoch,
-                seeds,
-            })
-            .ok_or(WrongSeeds)
+        // Shares are sums over exactly these seeds, in this order. With any other set, an honest
+        // operator's shares would be off the polynomial, and it would sign a lie.
+        let given = seeds.iter().map(|(holders, _)| *holders);
+        let is_exact = given.eq(Holders::including(committee, operator));
+        if !is_exact || !committee.contains(operator) {
+            return Err(WrongSeeds);
+        }
+        Ok(Self {
+            genesis,
+            committee,
+            operator,
+            epoch,
+            seeds,
+        })
     }
 
     /// Every operator's seeds from one value, for tests. Whoever knows `master` knows every secret.
@@ -174,10 +174,8 @@ impl Seeds {
         master: u64,
     ) -> Vec<Self> {
         let seed = |holders| {
-            (
-                holders,
-                Seed(Digest::of("dealt seed", &(master, epoch, holders)).0),
-            )
+            let digest = Digest::of("dealt seed", &(master, epoch, holders));
+            (holders, Seed(digest.0))
         };
         let held = |operator| Holders::including(committee, operator).map(seed).collect();
         committee
@@ -210,8 +208,9 @@ impl Seeds {
     }
 
     /// One key for each seed, in the order of [`Self::iter`].
-    pub(crate) fn derive(&self, label: &PrfDomain) -> Vec<Key> {
-        let label = Digest::of("mask label", &(self.genesis, self.epoch, label));
+    pub(crate) fn derive(&self, domain: &PrfDomain) -> Vec<Key> {
+        // The genesis and the epoch keep masks apart even if a seed should ever serve twice.
+        let label = Digest::of("mask label", &(self.genesis, self.epoch, domain));
         self.iter()
             .map(|(holders, seed)| seed.derive(&label, holders))
             .collect()
@@ -226,9 +225,9 @@ impl Seeds {
         weights.into_iter()
     }
 
-    /// This operator's shares of the pseudorandom bits under a label.
-    pub(crate) fn streams(&self, label: &PrfDomain) -> Streams {
-        Streams::new(&self.derive(label), self.weights(self.operator))
+    /// This operator's shares of the pseudorandom bits of a domain.
+    pub(crate) fn streams(&self, domain: &PrfDomain) -> Streams {
+        Streams::new(&self.derive(domain), self.weights(self.operator))
     }
 
     /// The values of `random` in all of a window's auctions.

@@ -40,20 +40,24 @@ impl RangeProof {
         }
     }
 
-    /// That part of the string which has this length and hash, if this excerpt shows it and nothing
+    /// That part of the string which has this length and hash, if this proof shows it and nothing
     /// more.
     pub fn read(&self, length: usize, expected: &Digest, part: Range<usize>) -> Option<&[u8]> {
         if part.is_empty() || part.end > length {
             return None;
         }
         let shown = widen(&part, length);
+        if self.chunks.len() != shown.len() {
+            return None;
+        }
         let mut siblings = self.siblings.iter();
-        let sound = self.chunks.len() == shown.len()
-            && hash(0..length, true, &shown, &self.chunks, &mut |_| {
-                siblings.next().copied()
-            })? == *expected
-            && siblings.next().is_none();
-        sound.then(|| &self.chunks[part.start - shown.start..part.end - shown.start])
+        let mut next_sibling = |_| siblings.next().copied();
+        let root = hash(0..length, true, &shown, &self.chunks, &mut next_sibling)?;
+        // Spare siblings would let an accuser pad its evidence, which goes into the log.
+        if root != *expected || siblings.next().is_some() {
+            return None;
+        }
+        Some(&self.chunks[part.start - shown.start..part.end - shown.start])
     }
 }
 
@@ -93,10 +97,12 @@ fn hash(
     let middle = subtree.start + left_subtree_len(subtree.len() as u64) as usize;
     let Digest(left) = hash(subtree.start..middle, false, shown, chunks, sibling)?;
     let Digest(right) = hash(middle..subtree.end, false, shown, chunks, sibling)?;
-    Some(Digest(match is_root {
-        true => merge_subtrees_root(&left, &right, Mode::Hash).into(),
-        false => merge_subtrees_non_root(&left, &right, Mode::Hash),
-    }))
+    let parent = if is_root {
+        merge_subtrees_root(&left, &right, Mode::Hash).into()
+    } else {
+        merge_subtrees_non_root(&left, &right, Mode::Hash)
+    };
+    Some(Digest(parent))
 }
 
 #[cfg(test)]

@@ -50,7 +50,9 @@ impl Rows {
     }
 
     pub fn clear(&mut self) {
-        self.planes.iter_mut().for_each(Vec::clear);
+        for plane in &mut self.planes {
+            plane.clear();
+        }
     }
 
     /// The last `bytes` of each plane.

@@ -48,7 +48,10 @@ impl Positions {
     /// It never lowers a position.
     pub fn advance(&mut self, stream: u8, template: Template, groups: u64) {
         let position = self.0.entry((stream, template)).or_default();
-        *position = u32::try_from(groups).unwrap_or(u32::MAX).max(*position);
+        // A position that wrapped or fell would lead back to used masks. At the top it ends the
+        // stock.
+        let groups = u32::try_from(groups).unwrap_or(u32::MAX);
+        *position = groups.max(*position);
     }
 
     /// Takes the higher of each two positions.

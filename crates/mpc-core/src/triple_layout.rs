@@ -52,7 +52,10 @@ impl TripleLayout {
     pub fn new(streams: u8, block_doublings: u8) -> Option<Self> {
         let fits = (1..=Self::LARGEST.streams).contains(&streams)
             && block_doublings <= Self::LARGEST.block_doublings;
-        fits.then_some(Self {
+        if !fits {
+            return None;
+        }
+        Some(Self {
             streams,
             block_doublings,
         })
@@ -76,8 +79,8 @@ impl TripleLayout {
         self.block_groups() * GROUP_BYTES
     }
 
-    /// The shape of a template's blocks. They are larger than an AND's only if no gate would fit in
-    /// one otherwise.
+    /// The layout of a template's blocks. They are larger than an AND's only if no gate would fit
+    /// in one otherwise.
     pub fn of_template(self, template: Template) -> Self {
         let needed = template.products().next_power_of_two().ilog2() as u8;
         Self {
@@ -116,7 +119,7 @@ pub struct CircuitsSerial(pub u32);
 
 /// One block of triples. Each stream takes its own blocks of each template in order, from 0.
 ///
-/// Every mask of the block is derived from this whole name, and every claim about it signs the
+/// Every mask of the block is derived from this whole name, and every proof about it signs the
 /// whole name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockName {

@@ -136,17 +136,15 @@ impl Block {
             if self.seeds.committee().faults() > 1 {
                 self.streams.draw(Part::V.start(), group, &mut v);
             }
-            for (
-                index,
-                ShareView {
+            for (index, view) in views.iter_mut().enumerate() {
+                let ShareView {
                     weights,
                     powers,
                     atoms,
-                },
-            ) in views.iter_mut().enumerate()
-            {
+                } = view;
                 // Each seed adds f(x) · x · (u + v x) to the sharing of zero, where u and v are
-                // whole elements.
+                // whole elements. Without it, the polynomial of the products would show more than
+                // its constant, since its top coefficients would depend on a and b alone.
                 let coefficients = [
                     Gf8x512::pack(weights.apply(&u)),
                     Gf8x512::pack(weights.apply(&v)),
@@ -155,15 +153,12 @@ impl Block {
                 let mask = weights.apply(&r);
                 atoms[inputs + product] = mask;
                 let [a, b] = factors[product];
-                visit(
-                    index,
-                    group,
-                    &Factors {
-                        a: atoms[a],
-                        b: atoms[b],
-                        blinding: Gf8x512::pack(mask) + zero,
-                    },
-                );
+                let group_factors = Factors {
+                    a: atoms[a],
+                    b: atoms[b],
+                    blinding: Gf8x512::pack(mask) + zero,
+                };
+                visit(index, group, &group_factors);
             }
         }
     }
@@ -172,11 +167,8 @@ impl Block {
     /// covers two bits.
     #[inline(always)]
     fn draw_input_mask(&self, gates: usize, input: usize, into: &mut Draw) {
-        self.streams.draw(
-            Part::InputMask.start(),
-            self.place_of_input(gates, input),
-            into,
-        );
+        let place = self.place_of_input(gates, input);
+        self.streams.draw(Part::InputMask.start(), place, into);
     }
 
     #[inline(always)]
@@ -239,6 +231,7 @@ impl Block {
     /// by input.
     pub fn mask(&self, span: &Span, inputs: &[Shares], to: &mut Vec<u8>) {
         assert_eq!(inputs.len(), self.wiring.inputs);
+        // Masks beyond the block's end have no products, and no correction would fit them.
         assert!(span.first_in_block + span.groups.len() <= self.name.gate_groups());
         if mask_ledger::is_recording() {
             self.note_input_masks(span, inputs);
@@ -316,7 +309,7 @@ impl Block {
     }
 }
 
-/// An opened slab holds one group of public bits, a line in each of its planes.
+/// An opened [`Gf8x512`] holds one group of public bits, a line in each of its planes.
 #[inline(always)]
 fn plus_public(shares: ShareGroup, Gf8x512(bits): &Gf8x512) -> ShareGroup {
     [
@@ -348,24 +341,17 @@ impl Corrections {
 
     /// `None` unless these are the products of every operator, and they lie on one polynomial.
     pub fn from_all(committee: Committee, products: &[(OperatorId, &[u8])]) -> Option<Self> {
-        opening::interpolate(
-            committee,
-            2 * committee.faults(),
-            committee.size(),
-            products,
-        )
-        .map(Self)
+        // It takes 2t + 1 honest points to fix a polynomial of degree 2t. With even one operator
+        // missing, t liars could make all the rest agree on a wrong correction.
+        let degree = 2 * committee.faults();
+        opening::interpolate(committee, degree, committee.size(), products).map(Self)
     }
 
     /// `None` unless there is a quorum of products. Each must be our own, or have had its proof
     /// upheld.
     pub fn from_proved(committee: Committee, products: &[(OperatorId, &[u8])]) -> Option<Self> {
-        opening::interpolate(
-            committee,
-            2 * committee.faults(),
-            committee.quorum(),
-            products,
-        )
-        .map(Self)
+        // Any 2t + 1 points lie on some such polynomial, so this checks nothing. The proofs did.
+        let degree = 2 * committee.faults();
+        opening::interpolate(committee, degree, committee.quorum(), products).map(Self)
     }
 }

@@ -43,6 +43,7 @@ pub fn share(
         if holders.contains(seeds.operator())
             && let Some((pad_key, coin_key)) = held.next()
         {
+            // The coins are as secret as the seed. Whoever knew them could decrypt the slot.
             let coins = Zeroizing::new(blake3::derive_key(
                 "bulkhead: an envelope's coins",
                 &coin_key.0,
@@ -56,11 +57,11 @@ pub fn share(
         }
         let weight = holders.weight(committee, seeds.operator());
         for (index, plane) in to.planes.iter_mut().enumerate() {
-            plane.extend(if weight.bit(index) {
-                slot
+            if weight.bit(index) {
+                plane.extend(slot);
             } else {
-                [0; SLOT_WORDS]
-            });
+                plane.extend([0; SLOT_WORDS]);
+            }
         }
     }
 }

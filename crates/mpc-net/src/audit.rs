@@ -7,6 +7,9 @@ use crate::{
 use bulkhead_mpc_core::{Evidence, folding, opening};
 use bulkhead_primitives::{OperatorId, Signature};
 
+/// After so many lies of one peer, evidence is looked for only at each power of two.
+const LIES_ALWAYS_PURSUED: u32 = 16;
+
 pub fn audit(
     context: &Context,
     Settled {
@@ -20,10 +23,10 @@ pub fn audit(
         .iter()
         .partition(|vector| right.contains(&vector.sender));
     let used: Vec<_> = used.into_iter().map(Received::point).collect();
-    for vector in unused
-        .into_iter()
-        .filter(|vector| !context.is_blamed(vector.sender))
-    {
+    for vector in unused {
+        if context.is_blamed(vector.sender) {
+            continue;
+        }
         let lie = match unfolder {
             Some(_) => folding::first_lie(context.committee, &used, vector.point()),
             None => opening::first_lie(context.committee, &used, vector.point()),
@@ -34,7 +37,7 @@ pub fn audit(
         // A liar need not sign truly, and then there is no evidence. Looking for it ever more
         // rarely keeps such a liar from making us hash and verify without end.
         let lies = context.count_lie(vector.sender);
-        if lies > 16 && !lies.is_power_of_two() {
+        if lies > LIES_ALWAYS_PURSUED && !lies.is_power_of_two() {
             continue;
         }
         let others = vectors

@@ -70,6 +70,8 @@ impl Context {
             prefix,
             spool,
         } = config;
+        // Every mask of a gate is derived from this name. Other circuits give masks to other gates,
+        // so they must have a stock of their own.
         let stock = StockName {
             founder: cursor.founder.shard(shard.index),
             epoch: seeds.epoch(),
@@ -199,22 +201,27 @@ impl Context {
     fn charge(&self, peer: OperatorId, bytes: u64) -> bool {
         let now = self.host.now();
         let peer = &mut self.peers.lock()[peer];
-        let micros = now
-            .since(std::mem::replace(&mut peer.credited_at, now))
-            .as_micros()
-            .min(1_000_000) as u64;
+        let elapsed = now.since(peer.credited_at);
+        peer.credited_at = now;
+        let micros = elapsed.as_micros().min(1_000_000) as u64;
         let room = RESEND_BYTES_A_SECOND.saturating_sub(peer.credit_bytes);
         peer.credit_bytes += room.min(micros * RESEND_BYTES_A_SECOND / 1_000_000);
-        peer.credit_bytes
-            .checked_sub(bytes)
-            .map(|left| peer.credit_bytes = left)
-            .is_some()
+        if peer.credit_bytes < bytes {
+            return false;
+        }
+        peer.credit_bytes -= bytes;
+        true
     }
 
     /// Returns whether that is news.
-    pub fn name(&self, operator: OperatorId) -> bool {
-        self.committee.contains(operator)
-            && !std::mem::replace(&mut self.peers.lock()[operator].blamed, true)
+    pub fn blame(&self, operator: OperatorId) -> bool {
+        if !self.committee.contains(operator) {
+            return false;
+        }
+        let peer = &mut self.peers.lock()[operator];
+        let is_news = !peer.blamed;
+        peer.blamed = true;
+        is_news
     }
 
     pub fn is_blamed(&self, operator: OperatorId) -> bool {
@@ -238,7 +245,7 @@ impl Context {
     }
 
     pub fn accuse(&self, evidence: Evidence) {
-        if self.name(evidence.accused()) {
+        if self.blame(evidence.accused()) {
             tracing::warn!(path = "joint-evidence", shard = %self.shard, "{} signed a lie", evidence.accused());
             self.sink.accuse(evidence);
         }

@@ -22,7 +22,7 @@ const VECTOR_OVERHEAD_BYTES: usize = 512;
 const ASKED_AT_ONCE_MAX: u8 = 16;
 /// For so many openings, vectors that come too late to be used are still checked for lies.
 const AUDIT_LAG: usize = 8;
-/// After so many ticks without an opening, the stream is over or cannot do without the named
+/// After so many ticks without an opening, the stream is over or cannot do without the blamed
 /// operators.
 const STALLED_TICKS: u32 = 10;
 
@@ -34,9 +34,12 @@ pub fn window(context: &Context) -> usize {
     let network = context.network;
     let bytes_a_second = u128::from(network.bytes_a_second) / context.enough_peers() as u128;
     let bytes_in_flight = bytes_a_second * network.round_trip.as_micros() / 2_000_000;
-    let vector_bytes =
-        context.shape.vector_bytes() / if network.is_worth_folding() { 2 } else { 1 };
-    (bytes_in_flight / vector_bytes as u128 + LEAST_WINDOW as u128).min(WINDOW_MAX as u128) as usize
+    let mut vector_bytes = context.shape.vector_bytes();
+    if network.is_worth_folding() {
+        vector_bytes /= 2;
+    }
+    let vectors = bytes_in_flight / vector_bytes as u128 + LEAST_WINDOW as u128;
+    vectors.min(WINDOW_MAX as u128) as usize
 }
 
 #[derive(Clone)]
@@ -60,10 +63,10 @@ impl Own {
     pub fn open(&mut self, context: &Context, peers: &[Received]) -> Option<Opened> {
         let points: Vec<_> = peers.iter().map(Received::point).collect();
         let Some(unfolder) = &mut self.unfolder else {
-            return opening::open(
-                context.committee,
-                &[&[self.vector.point()], &points[..]].concat(),
-            );
+            // Our own vector goes first, so that no liar sets the length.
+            let mut vectors = vec![self.vector.point()];
+            vectors.extend(points);
+            return opening::open(context.committee, &vectors);
         };
         let opened = unfolder.open(&points)?;
         // Each set that fails costs a pass and a hash, so whoever spoilt one goes last from the
@@ -121,14 +124,13 @@ pub struct Exchange {
 
 impl Exchange {
     pub fn new(stream: u8) -> Self {
-        let (sent, peers, settled) = Default::default();
         Self {
             stream,
-            sent,
+            sent: Vec::new(),
             next: 0,
             waiting: None,
-            peers,
-            settled,
+            peers: PerOperator::default(),
+            settled: VecDeque::new(),
             next_at_last_tick: 0,
             idle_ticks: 0,
         }
@@ -172,18 +174,20 @@ impl Exchange {
                 .settled
                 .iter_mut()
                 .find(|settled| settled.name.index == index);
-            if let Some(settled) = settled.filter(|settled| {
-                settled
+            // It is too late to be used, but may still be audited.
+            if let Some(settled) = settled
+                && settled
                     .vectors
                     .iter()
                     .all(|had| had.sender != vector.sender)
-            }) {
+            {
                 settled.vectors.push(vector);
             }
             return false;
         };
         let peer = &mut self.peers[vector.sender];
         let bytes = vector.shares.len() + VECTOR_OVERHEAD_BYTES;
+        // The first vector stands. A set of peers that has failed to agree is not tried again.
         if peer.ahead.contains_key(&index) {
             return false;
         }
@@ -272,11 +276,15 @@ impl Exchange {
             vectors,
             unfolder: own.unfolder,
         });
-        (self.next, self.waiting) = (self.next + 1, None);
+        self.next += 1;
+        self.waiting = None;
     }
 
     pub fn due_for_audit(&mut self) -> Option<Settled> {
-        (self.settled.len() > AUDIT_LAG).then(|| self.settled.pop_front())?
+        if self.settled.len() <= AUDIT_LAG {
+            return None;
+        }
+        self.settled.pop_front()
     }
 
     /// Asks for what is overdue. If the stream has come to rest, returns all that is left to audit.
@@ -300,7 +308,8 @@ impl Exchange {
                 }
             }
         }
-        let at_rest = std::mem::replace(&mut self.next_at_last_tick, self.next) == self.next;
+        let at_rest = self.next == self.next_at_last_tick;
+        self.next_at_last_tick = self.next;
         if !self.sent.is_empty() && self.idle_ticks < STALLED_TICKS {
             self.idle_ticks = if at_rest { self.idle_ticks + 1 } else { 0 };
         }

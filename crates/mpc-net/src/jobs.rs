@@ -77,14 +77,14 @@ impl Job {
                 let mut checked = Vec::new();
                 let mut refused = Vec::new();
                 for (triple_proof, products) in &triple_proofs {
-                    let sound = block.check(&context.roster, triple_proof, products);
-                    if sound.is_some() {
-                        &mut provers
-                    } else {
-                        &mut refused
+                    // An answer to a proof that its prover did not sign could reveal triples.
+                    match block.check(&context.roster, triple_proof, products) {
+                        Some(sound) => {
+                            provers.push(triple_proof.signer);
+                            checked.push(sound);
+                        }
+                        None => refused.push(triple_proof.signer),
                     }
-                    .push(triple_proof.signer);
-                    checked.extend(sound);
                 }
                 let signed = block
                     .answer(&checked)
@@ -95,14 +95,13 @@ impl Job {
                 Done::Answered { answers, refused }
             }
             Self::Judge(triple_proofs) => {
-                let upheld = triple_proofs
-                    .iter()
-                    .filter(|(triple_proof, answers)| judge(context, triple_proof, answers));
-                Done::Upheld(
-                    upheld
-                        .map(|(triple_proof, _)| triple_proof.signer)
-                        .collect(),
-                )
+                let mut upheld = Vec::new();
+                for (triple_proof, answers) in &triple_proofs {
+                    if judge(context, triple_proof, answers) {
+                        upheld.push(triple_proof.signer);
+                    }
+                }
+                Done::Upheld(upheld)
             }
             Self::CombineProved(products) => {
                 let corrections = Corrections::from_proved(context.committee, &points(&products));
@@ -127,15 +126,17 @@ fn judge(
     triple_proof: &Signed<TripleProof>,
     answers: &[Signed<VerifierShares>],
 ) -> bool {
-    while let Some(evidence) = Evidence::of_proof(&context.roster, triple_proof, answers, |liar| {
-        !context.is_blamed(liar)
-    }) {
+    // Each accusation blames one more operator, so this ends.
+    let is_unblamed = |liar| !context.is_blamed(liar);
+    while let Some(evidence) =
+        Evidence::of_proof(&context.roster, triple_proof, answers, is_unblamed)
+    {
         context.accuse(evidence);
     }
-    triple_proof.statement.is_upheld(
-        context.committee,
-        answers
-            .iter()
-            .map(|answer| (answer.signer, &answer.statement)),
-    )
+    let by_verifier = answers
+        .iter()
+        .map(|answer| (answer.signer, &answer.statement));
+    triple_proof
+        .statement
+        .is_upheld(context.committee, by_verifier)
 }

@@ -169,7 +169,7 @@ impl Computation {
         let mut tasks: Vec<_> = (0..workers)
             .map(|_| host.spawn_heavy(pool::work(shared.clone())))
             .collect();
-        tasks.push(host.spawn(pool::lose_timeout(shared.clone())));
+        tasks.push(host.spawn(pool::time_out_stragglers(shared.clone())));
         tasks.push(host.spawn(pool::pace(shared.clone())));
         tasks.push(host.spawn(retry(shared.clone())));
         shared.context.broadcast(&Message::Hello);
@@ -237,18 +237,15 @@ impl Computation {
         let Context { shape, start, .. } = &self.shared.context;
         let streams = streams.min(shape.streams());
         let mut all = Vec::new();
-        for (template, groups) in usage
-            .scaled(1, streams.into())
-            .groups()
-            .filter(|&(_, groups)| groups > 0)
-        {
+        for (template, groups) in usage.scaled(1, streams.into()).groups() {
+            if groups == 0 {
+                continue;
+            }
             for stream in 0..streams {
                 let end = groups.saturating_add(start.get(stream, template).into());
                 let blocks = end.div_ceil(shape.gate_groups(template) as u64);
-                all.push((
-                    Series { stream, template },
-                    u32::try_from(blocks).unwrap_or(u32::MAX),
-                ));
+                let blocks = u32::try_from(blocks).unwrap_or(u32::MAX);
+                all.push((Series { stream, template }, blocks));
             }
         }
         all
@@ -269,7 +266,7 @@ impl Computation {
 
     /// Says that there is evidence against an operator.
     pub fn name(&self, operator: OperatorId) {
-        self.shared.context.name(operator);
+        self.shared.context.blame(operator);
     }
 
     /// The shard's streams, in order; `None` if they were handed out before, since masks serve only
@@ -285,24 +282,24 @@ impl Computation {
         pads: Arc<PadCache>,
         previous: Option<CarryPads>,
     ) -> Option<Vec<Stream>> {
-        self.shared
-            .with_pool(|pool, turn| pool.begin_evaluation(turn))
-            .then_some(())?;
+        // A second set of streams would start at the same masks, perhaps with other inputs.
+        let is_first = self.shared.with_pool(TriplePool::begin_evaluation);
+        if !is_first {
+            return None;
+        }
         let previous = previous.map(Arc::new);
-        let stream = |number| {
-            Stream::new(
-                self.shared.clone(),
+        let mut streams = Vec::new();
+        for number in 0..self.shared.context.shape.streams() {
+            let shared = self.shared.clone();
+            streams.push(Stream::new(
+                shared,
                 number,
                 inputs,
                 pads.clone(),
                 previous.clone(),
-            )
-        };
-        Some(
-            (0..self.shared.context.shape.streams())
-                .map(stream)
-                .collect(),
-        )
+            ));
+        }
+        Some(streams)
     }
 }
 

@@ -96,8 +96,8 @@ pub struct Turn<'a> {
     signals: &'a Signals,
 }
 
-/// Whether new blocks go straight to proofs. Each time that hoping fails, it is tried again more
-/// slowly, so a peer that comes and goes cannot make us wait for it often.
+/// Whether new blocks go straight to proofs. Each time that the fast path fails, it is tried again
+/// more slowly, so a peer that comes and goes cannot make us wait for it often.
 struct FastPathBackoff {
     given_up: bool,
     passes: u32,
@@ -246,7 +246,8 @@ impl TriplePool {
 
     /// Returns false if it had begun before.
     pub fn begin_evaluation(&mut self, turn: Turn) -> bool {
-        let first = !std::mem::replace(&mut self.evaluating, true);
+        let first = !self.evaluating;
+        self.evaluating = true;
         for series in self.all_series() {
             self.start_urgent_blocks(turn, series);
         }
@@ -323,20 +324,22 @@ impl TriplePool {
         } else {
             REVIVED_UNNEEDED_BLOCKS
         };
-        if let Some(slot @ Some(_)) = supply.retired_slot(index) {
+        if let Some(slot) = supply.retired_slot(index)
+            && slot.is_some()
+        {
+            // Reviving takes memory and work, so each peer may have only so many blocks revived.
             if self.revived_blocks[from] >= revived_max {
                 return;
             }
-            let revived = slot.take().map(|retired| {
-                (
-                    index,
-                    TripleBlock::revive(turn.context, series, index, retired),
-                )
-            });
-            supply.blocks.extend(revived);
+            if let Some(retired) = slot.take() {
+                let block = TripleBlock::revive(turn.context, series, index, retired);
+                supply.blocks.insert(index, block);
+            }
             supply.revived.insert(index, from);
             self.revived_blocks[from] += 1;
         }
+        // A cheater may name any index. What lies too far ahead, or beyond the sender's allowance,
+        // is only noted as missed, and asked for if we come to need it.
         let reach =
             supply.in_the_making.start + 3 * DURING_EVALUATION.depth * stretch(turn.context);
         let has_room = self.early_blocks[from] < EARLY_BLOCKS * stretch(turn.context);
@@ -419,8 +422,8 @@ impl TriplePool {
     fn book_link(&mut self, context: &Context, series: Series, link_parts: u32) {
         let bytes =
             context.shape.of_template(series.template).block_bytes() * context.peers().count();
-        let link_time = Duration::from_secs(bytes as u64)
-            / context.network.bytes_a_second.clamp(1, u32::MAX.into()) as u32;
+        let bytes_a_second = context.network.bytes_a_second.clamp(1, u32::MAX.into()) as u32;
+        let link_time = Duration::from_secs(bytes as u64) / bytes_a_second;
         self.link_free_at = self.link_free_at.max(context.host.now()) + link_time * link_parts;
     }
 
@@ -512,7 +515,9 @@ impl TriplePool {
         match block.finish_job(turn.context, done, sent) {
             Some(Event::AllAgreed(corrections)) => {
                 self.fast_path.passes += 1;
-                self.fast_path.given_up &= self.fast_path.passes < self.fast_path.passes_needed;
+                if self.fast_path.passes >= self.fast_path.passes_needed {
+                    self.fast_path.given_up = false;
+                }
                 self.shelve(turn, series, index, corrections);
             }
             Some(Event::AllDisagreed) => self.give_up_fast_path(turn),
@@ -540,9 +545,10 @@ impl TriplePool {
 
     fn give_up_fast_path(&mut self, turn: Turn) {
         self.fast_path.passes = 0;
-        if std::mem::replace(&mut self.fast_path.given_up, true) {
+        if self.fast_path.given_up {
             return;
         }
+        self.fast_path.given_up = true;
         tracing::info!(path = "joint-proofs", shard = %turn.context.shard, "triples now need proofs");
         self.fast_path.passes_needed = self.fast_path.passes_needed.saturating_mul(2);
         self.for_unfinished(turn, |block| block.start_proving(turn.context));
@@ -665,7 +671,7 @@ pub(crate) async fn pace(shared: Arc<Shared>) {
 }
 
 /// Counts ticks and not time, so that our own pauses are not held against a peer.
-pub(crate) async fn lose_timeout(shared: Arc<Shared>) {
+pub(crate) async fn time_out_stragglers(shared: Arc<Shared>) {
     loop {
         shared.context.host.sleep(TIMEOUT_TICK).await;
         if !shared.with_pool(TriplePool::spend_timeout) {

@@ -166,7 +166,8 @@ impl Stream {
         let mut start = 0;
         while start < gates.groups() {
             let cursor = self.cursors.entry(gates.template).or_insert_with(|| {
-                // The window before may have left this block half used.
+                // The window before may have left this block half used, and its masks have covered
+                // that window's bids.
                 let position = context.start.get(self.number, gates.template) as usize;
                 let index = (position / room) as u32;
                 new_blocks_end = Some(index + 1);
@@ -191,6 +192,8 @@ impl Stream {
                 block: cursor.block.clone(),
                 span,
             });
+            // Two inputs under one mask would show their difference, so these groups are gone for
+            // good.
             cursor.taken += length;
             start += length;
         }
@@ -256,9 +259,9 @@ impl Stream {
         // incarnation.
         let mut unfolder = None;
         if context.network.is_worth_folding() && shares.len() > GROUP_BITS / 8 {
-            shares = unfolder
-                .insert(Unfolder::new(context.committee, context.me, &shares))
-                .message();
+            let folded = Unfolder::new(context.committee, context.me, &shares);
+            shares = folded.message();
+            unfolder = Some(folded);
         }
         let signature = context.sign(Vector::of(name, &shares)).signature;
         let length = shares.len();
@@ -294,12 +297,16 @@ impl Stream {
         let channel = self.shared.channel(self.number);
         // Our own vector has only just left, so this is the moment when there is time to spare.
         let due = channel.exchange.lock().due_for_audit();
-        due.inspect(|settled| audit(context, settled));
+        if let Some(settled) = due {
+            audit(context, &settled);
+        }
+        // Fewer peers than this cannot open it, and the same vectors are not tried twice.
         let mut tried = context.enough_peers() - 1;
         loop {
             let mut vectors: Vec<_> = channel.exchange.lock().arrived(context).cloned().collect();
             if vectors.len() > tried {
                 tried = vectors.len();
+                // Suspects are tried last, but never left out: a suspicion changes no threshold.
                 vectors.sort_by_cached_key(|vector| context.is_suspect(vector.sender));
                 if let Some(opened) = own.open(context, &vectors) {
                     channel
@@ -340,9 +347,8 @@ impl MpcBackend for Stream {
             );
         }
         for start in (0..layer.reveal.groups()).step_by(most_groups) {
-            pieces.push(Piece::Reveal(
-                start..layer.reveal.groups().min(start + most_groups),
-            ));
+            let end = layer.reveal.groups().min(start + most_groups);
+            pieces.push(Piece::Reveal(start..end));
         }
 
         let vectors = fill_vectors(pieces, most_groups);
@@ -357,9 +363,8 @@ impl MpcBackend for Stream {
         for pieces in &vectors {
             for pieces in unsent.by_ref().take(window - self.in_flight.len()) {
                 self.send(|vector| {
-                    vector.reserve(
-                        pieces.iter().map(Piece::opened_groups).sum::<usize>() * GROUP_BITS / 8,
-                    );
+                    let groups: usize = pieces.iter().map(Piece::opened_groups).sum();
+                    vector.reserve(groups * GROUP_BITS / 8);
                     for piece in pieces {
                         piece.append_shares(&layer, vector);
                     }

@@ -59,7 +59,7 @@ struct Contribution {
 
 impl Contribution {
     /// An old block has let go of the proofs that it has dealt with.
-    fn has_claimed(&self) -> bool {
+    fn has_sent_proof(&self) -> bool {
         self.triple_proof.is_some() || self.standing != ProofState::Unanswered
     }
 }
@@ -114,7 +114,7 @@ pub struct TripleBlock {
     busy: bool,
     checked_all: bool,
     proving: bool,
-    /// Somebody is stuck, so every proof is answered at once, even a named operator's.
+    /// Somebody is stuck, so every proof is answered at once, even a blamed operator's.
     stuck: bool,
     pub finished: bool,
     overdue: RetryTimer,
@@ -202,10 +202,12 @@ impl TripleBlock {
     }
 
     pub fn start_proving(&mut self, context: &Context) {
-        if !std::mem::replace(&mut self.proving, true) {
-            for peer in context.peers() {
-                self.operators[peer].asked = false;
-            }
+        if self.proving {
+            return;
+        }
+        self.proving = true;
+        for peer in context.peers() {
+            self.operators[peer].asked = false;
         }
     }
 
@@ -225,19 +227,31 @@ impl TripleBlock {
         let blamed = context.is_blamed(from);
         let sender = &mut self.operators[from];
         match part {
-            Part::Products { products } if !self.finished && sender.triple_proof.is_none() => {
-                sender.products.get_or_insert(products);
+            Part::Products { products } => {
+                if !self.finished && sender.triple_proof.is_none() {
+                    sender.products.get_or_insert(products);
+                }
             }
             Part::TripleProof {
                 triple_proof,
                 products,
-            } if !sender.has_claimed() && (!blamed || !self.finished || self.stuck) => {
-                (sender.triple_proof, sender.products) = (Some(triple_proof), Some(products));
+            } => {
+                // Only the first proof counts. A second could swap the products of an upheld proof
+                // for ones that nobody has checked.
+                if sender.has_sent_proof() {
+                    return;
+                }
+                // A proven cheater gets no work out of us, unless the block may depend on it.
+                if blamed && self.finished && !self.stuck {
+                    return;
+                }
+                // The products that came earlier give way, since the proof speaks only for these.
+                sender.triple_proof = Some(triple_proof);
+                sender.products = Some(products);
                 if !blamed {
                     self.start_proving(context);
                 }
             }
-            Part::Products { .. } | Part::TripleProof { .. } => {}
             Part::Answers(answers) => self.add_answers(answers),
             Part::Want(want) => {
                 self.sent
@@ -275,7 +289,7 @@ impl TripleBlock {
     fn has_bulk(&self, operator: OperatorId, want: Want) -> bool {
         match want {
             Want::Products => self.operators[operator].products.is_some(),
-            Want::TripleProof => self.operators[operator].has_claimed(),
+            Want::TripleProof => self.operators[operator].has_sent_proof(),
             Want::Answers { .. } => false,
         }
     }
@@ -284,19 +298,18 @@ impl TripleBlock {
     /// them.
     fn chase(&self, context: &Context, peer: OperatorId, want: Want) {
         let is_lost = self.operators[peer].lost == Some(want);
-        context.send(
-            peer,
-            &self.message(if is_lost {
-                Part::Want(want)
-            } else {
-                Part::Probe(want)
-            }),
-        );
+        let request = if is_lost {
+            Part::Want(want)
+        } else {
+            Part::Probe(want)
+        };
+        context.send(peer, &self.message(request));
     }
 
     fn add_answers(&mut self, answers: Vec<(OperatorId, Signed<VerifierShares>)>) {
         for (prover, answer) in answers {
             let had = &mut self.operators[prover].answers;
+            // A verifier has one voice, and the prover has none beside its proof.
             if answer.signer != prover && had.iter().all(|had| had.signer != answer.signer) {
                 had.push(answer);
             }
@@ -319,7 +332,7 @@ impl TripleBlock {
             self.stuck = true;
             let silent = context
                 .peers()
-                .filter(|&peer| self.finished && !self.operators[peer].has_claimed());
+                .filter(|&peer| self.finished && !self.operators[peer].has_sent_proof());
             for peer in silent {
                 self.chase(context, peer, Want::TripleProof);
             }
@@ -328,9 +341,11 @@ impl TripleBlock {
 
     /// Asks a peer whose messages are known to have gone astray, unless we already have.
     pub fn ask_once(&mut self, context: &Context, peer: OperatorId) {
-        if !self.finished && !std::mem::replace(&mut self.operators[peer].asked, true) {
-            self.ask(context, peer, false);
+        if self.finished || self.operators[peer].asked {
+            return;
         }
+        self.operators[peer].asked = true;
+        self.ask(context, peer, false);
     }
 
     /// Counts a tick. An overdue block asks at once, but one that is long overdue queues for its
@@ -373,9 +388,9 @@ impl TripleBlock {
                 ProofState::Unanswered | ProofState::Answered
             )
         };
-        if context.peers().any(|prover| {
-            prover != peer && undecided(prover) && self.answer(peer, prover).is_none()
-        }) {
+        let lacks_its_answer =
+            |prover| prover != peer && undecided(prover) && self.answer(peer, prover).is_none();
+        if context.peers().any(lacks_its_answer) {
             want(Want::Answers { stuck });
         }
     }
@@ -412,11 +427,14 @@ impl TripleBlock {
             return None;
         }
         let products = |operator| Some((operator, self.operators[operator].products.clone()?));
+        // The fast path needs the products of every operator, since they come without proofs.
         if !self.checked_all
             && let Some(all) = context.committee.operators().map(products).collect()
         {
             return Some(Job::CheckAll(all));
         }
+        // Nothing checks a bare quorum of products, so each must be our own or have an upheld
+        // proof.
         let upheld = context
             .peers()
             .filter(|&peer| self.operators[peer].standing == ProofState::Upheld);
@@ -425,7 +443,10 @@ impl TripleBlock {
             .chain(upheld)
             .filter_map(products)
             .collect();
-        (proved.len() >= context.committee.quorum()).then_some(Job::CombineProved(proved))
+        if proved.len() < context.committee.quorum() {
+            return None;
+        }
+        Some(Job::CombineProved(proved))
     }
 
     /// Proofs are cheaper to answer together, and fewer than a quorum are of no use, so we wait for
@@ -440,15 +461,20 @@ impl TripleBlock {
         {
             return None;
         }
-        let unanswered = context
-            .peers()
-            .filter(heeded)
-            .map(|peer| &self.operators[peer]);
-        let unanswered = unanswered.filter(|prover| prover.standing == ProofState::Unanswered);
-        let triple_proofs: Vec<_> = unanswered
-            .filter_map(|prover| prover.triple_proof.clone().zip(prover.products.clone()))
-            .collect();
-        (!triple_proofs.is_empty()).then_some(Job::Answer(triple_proofs))
+        let mut triple_proofs = Vec::new();
+        for peer in context.peers().filter(heeded) {
+            let prover = &self.operators[peer];
+            if prover.standing == ProofState::Unanswered
+                && let Some(triple_proof) = &prover.triple_proof
+                && let Some(products) = &prover.products
+            {
+                triple_proofs.push((triple_proof.clone(), products.clone()));
+            }
+        }
+        if triple_proofs.is_empty() {
+            return None;
+        }
+        Some(Job::Answer(triple_proofs))
     }
 
     /// Only a proof that we have answered is judged, for only then do we know that its products are
@@ -457,18 +483,22 @@ impl TripleBlock {
         let mut triple_proofs = Vec::new();
         for peer in context.peers() {
             let prover = &self.operators[peer];
-            let news = prover.answers.len() > prover.judged
-                && prover.answers.len() >= context.enough_peers();
-            if news && matches!(prover.standing, ProofState::Answered | ProofState::Upheld) {
-                triple_proofs.extend(
-                    prover
-                        .triple_proof
-                        .clone()
-                        .map(|triple_proof| (triple_proof, prover.answers.clone())),
-                );
+            let has_new_answers = prover.answers.len() > prover.judged;
+            let has_enough_answers = prover.answers.len() >= context.enough_peers();
+            // An upheld proof is judged again, to find those who lied in a later answer.
+            let is_answered = matches!(prover.standing, ProofState::Answered | ProofState::Upheld);
+            if has_new_answers
+                && has_enough_answers
+                && is_answered
+                && let Some(triple_proof) = &prover.triple_proof
+            {
+                triple_proofs.push((triple_proof.clone(), prover.answers.clone()));
             }
         }
-        (!triple_proofs.is_empty()).then_some(Job::Judge(triple_proofs))
+        if triple_proofs.is_empty() {
+            return None;
+        }
+        Some(Job::Judge(triple_proofs))
     }
 
     pub fn finish_job(&mut self, context: &Context, done: Done, sent: Sent) -> Option<Event> {
@@ -513,7 +543,8 @@ impl TripleBlock {
             if prover.standing != ProofState::Unanswered {
                 prover.products = None;
             } else if prover.triple_proof.is_none() || (context.is_blamed(peer) && !self.stuck) {
-                (prover.triple_proof, prover.products) = (None, None);
+                prover.triple_proof = None;
+                prover.products = None;
             }
         }
     }

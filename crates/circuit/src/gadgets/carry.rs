@@ -49,9 +49,11 @@ impl Circuit {
         while let Some((first, others)) = rest.split_first() {
             // Columns can be joined for free, in time, while the carry is still on its way to them.
             let deadline = self.ready(&carry).max(self.arrival(first));
-            let stretch = shallow
-                .then(|| self.longest_by(deadline, &mut rest))
-                .flatten();
+            let stretch = if shallow {
+                self.longest_by(deadline, &mut rest)
+            } else {
+                None
+            };
             if stretch.is_none() {
                 rest = others;
             }
@@ -105,12 +107,15 @@ impl Circuit {
             work,
         };
         // Columns of zeros above the numbers cost nothing.
-        let width = columns
+        let top = columns
             .iter()
-            .rposition(|column| column.decides.is_shared())?
-            + 1;
+            .rposition(|column| column.decides.is_shared())?;
+        let width = top + 1;
         let (radix, cost) = self.shape.cheapest_radix(width, lanes(columns));
-        (self.shape.total(cost) < self.shape.total(rippling)).then_some(radix)
+        if self.shape.total(cost) >= self.shape.total(rippling) {
+            return None;
+        }
+        Some(radix)
     }
 
     /// A rippling carry keeps pace with operands that are themselves rippling, and then costs no

@@ -53,11 +53,10 @@ fn lanes(number: &[Wire]) -> usize {
 }
 
 fn sign(number: &[Wire], signed: bool) -> Wire {
-    number
-        .last()
-        .filter(|_| signed)
-        .cloned()
-        .unwrap_or(Wire::ZERO)
+    match number.last() {
+        Some(top) if signed => top.clone(),
+        _ => Wire::ZERO,
+    }
 }
 
 fn complement(number: &[Wire]) -> Number {
@@ -92,7 +91,7 @@ impl Circuit {
         signed: bool,
     ) -> Number {
         let mut limit = vec![!too_low; wrapped.len()];
-        if let Some(top) = limit.last_mut().filter(|_| signed) {
+        if signed && let Some(top) = limit.last_mut() {
             *top = too_low.clone();
         }
         self.select(overflow, &limit, wrapped)

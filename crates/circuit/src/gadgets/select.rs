@@ -79,7 +79,11 @@ impl Circuit {
             return self.keep_wide(condition, number);
         }
         let hurry = self.shape.pays(1, 2 * ROW_BITS * condition.lanes());
-        let last_step = hurry.then(|| self.last_step(condition)).flatten();
+        let last_step = if hurry {
+            self.last_step(condition)
+        } else {
+            None
+        };
         let ready = self.ready(condition);
         let keep = |bit: &Wire| match &last_step {
             Some(LastStep { rest, early, late })
@@ -127,12 +131,12 @@ impl Circuit {
         };
         let mut factors = [x, y].map(|(node, inverted)| Wire::of(node.clone()).flipped(*inverted));
         factors.sort_by_key(|factor| self.ready(factor));
-        let ([early, late], rest) = (factors, Wire::of(rest.clone()).flipped(condition.inverted));
+        let [early, late] = factors;
+        let rest = Wire::of(rest.clone()).flipped(condition.inverted);
         let ready = self.ready(condition);
-        (self.ready(&rest) < ready && self.ready(&early) + 2 <= ready).then_some(LastStep {
-            rest,
-            early,
-            late,
-        })
+        if self.ready(&rest) >= ready || self.ready(&early) + 2 > ready {
+            return None;
+        }
+        Some(LastStep { rest, early, late })
     }
 }

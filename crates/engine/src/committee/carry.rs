@@ -73,14 +73,23 @@ fn variables(compiled: &Compiled, stage: usize) -> impl Iterator<Item = (Type, b
     })
 }
 
-/// How much of the clear string and of the secret one is state.
-fn state_bytes(compiled: &Compiled) -> [usize; 2] {
-    [true, false].map(|wanted| {
-        state(compiled)
-            .filter(|&(_, clear)| clear == wanted)
-            .map(|(ty, _)| width(ty.scalar))
-            .sum()
-    })
+/// How much of each of a carry's two strings is state.
+#[derive(Default)]
+struct StateBytes {
+    plaintext: usize,
+    secret: usize,
+}
+
+fn state_bytes(compiled: &Compiled) -> StateBytes {
+    let mut bytes = StateBytes::default();
+    for (ty, is_plaintext) in state(compiled) {
+        if is_plaintext {
+            bytes.plaintext += width(ty.scalar);
+        } else {
+            bytes.secret += width(ty.scalar);
+        }
+    }
+    bytes
 }
 
 impl UnmaskedCarry {
@@ -131,10 +140,12 @@ impl UnmaskedCarry {
             secret,
         } = codec::decode(carry).map_err(|_| BAD_CARRY)?;
         let mut secret = Rows::public(secret);
-        let [plaintext_bytes, secret_bytes] = state_bytes(compiled);
-        if clear.len() < plaintext_bytes || secret.bytes() < secret_bytes {
+        let state_bytes = state_bytes(compiled);
+        if clear.len() < state_bytes.plaintext || secret.bytes() < state_bytes.secret {
             return Err(BAD_CARRY);
         }
+        // Public bytes plus our share of their pad are our share of the secret. Nobody sees it
+        // bare.
         if secret.bytes() > 0 {
             mpc.add_carry_pad(WhichCarry::Read, pad_number, secret.tail(secret.bytes()));
         }
@@ -186,22 +197,20 @@ pub fn restore(
             lengths: vec![Vec::new(); ty.depth.into()],
             rows: Rows::default(),
         };
-        unread
-            .iter_mut()
-            .try_for_each(|unread| found.read(0, unread))
-            .ok_or(BAD_CARRY)?;
-        Ok(found.into_data(circuit))
+        for unread in &mut unread {
+            found.read(0, unread).ok_or(BAD_CARRY)?;
+        }
+        Ok::<_, Error>(found.into_data(circuit))
     };
-    let state = state(compiled)
-        .map(&mut read)
-        .map(|data| Ok(data?.column))
-        .collect::<Result<_, Error>>()?;
-    Ok((
-        state,
-        variables(compiled, stage)
-            .map(read)
-            .collect::<Result<_, Error>>()?,
-    ))
+    let mut columns = Vec::new();
+    for declared in state(compiled) {
+        columns.push(read(declared)?.column);
+    }
+    let mut carried = Vec::new();
+    for variable in variables(compiled, stage) {
+        carried.push(read(variable)?);
+    }
+    Ok((columns, carried))
 }
 
 struct Unread<'a> {
@@ -222,12 +231,13 @@ struct Found {
 impl Found {
     fn read(&mut self, level: usize, unread: &mut Unread) -> Option<()> {
         if let Some(lengths) = self.lengths.get_mut(level) {
-            let length = bytes::get(
-                unread.clear.split_off(..width(Scalar::COUNT))?,
-                Scalar::COUNT,
-            );
+            let encoded = unread.clear.split_off(..width(Scalar::COUNT))?;
+            let length = bytes::get(encoded, Scalar::COUNT);
             lengths.push(length as u32);
-            return (0..length).try_for_each(|_| self.read(level + 1, unread));
+            for _ in 0..length {
+                self.read(level + 1, unread)?;
+            }
+            return Some(());
         }
         let sources = if self.clear {
             std::slice::from_mut(&mut unread.clear)
@@ -267,7 +277,7 @@ impl Found {
 pub struct NextCarry {
     /// Empty if the stage leaves the state alone.
     state: Vec<(Finished, bool)>,
-    state_bytes: [usize; 2],
+    state_bytes: StateBytes,
     variables: Vec<(Finished, bool)>,
     ends_round: bool,
 }
@@ -275,14 +285,13 @@ pub struct NextCarry {
 impl NextCarry {
     pub fn new(compiled: &Compiled, stage: usize, effects: &Effects) -> Result<Self, Error> {
         let finish = |(data, (_, clear)): (&Data, (Type, bool))| {
-            Ok((
-                if clear {
-                    Finished::plaintext(data)?
-                } else {
-                    Finished::shared(data)
-                },
-                clear,
-            ))
+            // The mechanism decides, and not what this batch happens to hold in plaintext.
+            let finished = if clear {
+                Finished::plaintext(data)?
+            } else {
+                Finished::shared(data)
+            };
+            Ok((finished, clear))
         };
         let kept: Vec<_> = effects
             .state
@@ -334,26 +343,26 @@ impl NextCarry {
     ) -> MaskedCarry<Range<usize>> {
         let mut clear = Vec::new();
         let start = masked.bytes();
+        // An auction that aborted leaves its state as it found it.
         if lane.is_none() || self.state.is_empty() {
-            clear.extend(&inheritance.clear[..self.state_bytes[0]]);
+            clear.extend(&inheritance.clear[..self.state_bytes.plaintext]);
             for (plane, old) in masked.planes.iter_mut().zip(&inheritance.secret.planes) {
-                plane.extend(&old[..self.state_bytes[1]]);
+                plane.extend(&old[..self.state_bytes.secret]);
             }
         }
-        for (lane, (value, is_plaintext)) in self
-            .state
-            .iter()
-            .chain(&self.variables)
-            .filter_map(|value| Some((lane?, value)))
-        {
-            value.visit(0, lane, &mut |piece| match piece {
-                Piece::Length(length) => bytes::put(&mut clear, Scalar::COUNT, length),
-                Piece::Scalar(index) if *is_plaintext => {
-                    bytes::put(&mut clear, value.scalar, value.planes[0][index])
-                }
-                Piece::Scalar(index) => value.put_share(index, masked),
-            });
+        if let Some(lane) = lane {
+            for (value, is_plaintext) in self.state.iter().chain(&self.variables) {
+                value.visit(0, lane, &mut |piece| match piece {
+                    Piece::Length(length) => bytes::put(&mut clear, Scalar::COUNT, length),
+                    Piece::Scalar(index) if *is_plaintext => {
+                        bytes::put(&mut clear, value.scalar, value.planes[0][index])
+                    }
+                    Piece::Scalar(index) => value.put_share(index, masked),
+                });
+            }
         }
+        // A carry is published. State that has not changed gets a new pad too, so nobody can tell
+        // whether it has.
         let has_secret = masked.bytes() > start;
         if has_secret {
             mpc.add_carry_pad(
@@ -382,17 +391,17 @@ impl MaskedCarry<Range<usize>> {
             pad_number,
             secret,
         } = self;
-        let sealed = MaskedCarry {
+        let carry = MaskedCarry {
             key,
             guilty,
             clear,
             pad_number,
             secret: opened[secret].to_vec(),
         };
-        if sealed == MaskedCarry::default() {
+        if carry == MaskedCarry::default() {
             Vec::new()
         } else {
-            codec::encode(&sealed).into()
+            codec::encode(&carry).into()
         }
     }
 }

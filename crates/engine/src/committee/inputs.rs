@@ -56,6 +56,7 @@ impl Engine {
                 rows,
                 opened: Vec::new(),
             };
+            // Equivocators go first, so that nothing of their bids is opened.
             standing.drop_equivocators();
             if self.layouts[input].opening_bytes() > 0 {
                 self.open_commitments(&mut standing, batch, publics, mpc)
@@ -71,25 +72,29 @@ impl Engine {
         let bids = batch.inputs.get(input)?;
         let sizes = self.sizes(input);
         let interface = self.compiled.interface();
-        let most = if interface.is_single(&interface.inputs[input]) {
-            1
-        } else {
-            u32::MAX
-        };
-        let rows = bids.counts.iter().try_fold(0, |rows: u32, &count| {
-            rows.checked_add(count).filter(|_| count <= most)
-        })?;
+        let is_single = interface.is_single(&interface.inputs[input]);
+        let mut rows: u32 = 0;
+        for &count in &bids.counts {
+            if is_single && count > 1 {
+                return None;
+            }
+            rows = rows.checked_add(count)?;
+        }
         let rows = rows as usize;
+        let ciphertext_bytes = rows * sizes.ciphertext_bytes;
         let fits = bids.counts.len() == batch.auctions.len()
-            && [bids.senders.len(), bids.slots.len()] == [rows; 2]
+            && bids.senders.len() == rows
+            && bids.slots.len() == rows
             && bids.clear.len() == rows * sizes.plaintext_bytes
             && bids
                 .sealed
                 .iter()
-                .all(|plane| plane.len() == rows * sizes.ciphertext_bytes);
-        fits.then_some(bids)
+                .all(|plane| plane.len() == ciphertext_bytes);
+        if fits { Some(bids) } else { None }
     }
 
+    /// Opens what each standing bid has committed to, publishes that, and drops the bids that do
+    /// not match their commitments.
     async fn open_commitments(
         &self,
         standing: &mut Standing<'_>,
@@ -100,17 +105,19 @@ impl Engine {
         let Standing { input, bids, .. } = *standing;
         let sizes = self.sizes(input);
         let length = self.layouts[input].opening_bytes();
-        let planes = bids.sealed.each_ref().map(|plane| {
-            let ends = standing
-                .rows
-                .indices()
-                .iter()
-                .map(|&row| (row as usize + 1) * sizes.ciphertext_bytes);
-            ends.map(|end| &plane[end - length..end])
-                .collect::<Vec<_>>()
-                .concat()
-        });
-        let opened = bytes::open(&Rows { planes }, mpc).await;
+        // These shares go out under no mask. So only the end of each ciphertext may be taken, which
+        // is the opening: the fields before it stay secret.
+        let mut openings = Rows::default();
+        for (to, plane) in openings.planes.iter_mut().zip(&bids.sealed) {
+            to.reserve_exact(standing.rows.indices().len() * length);
+            for &row in standing.rows.indices() {
+                let end = (row as usize + 1) * sizes.ciphertext_bytes;
+                to.extend_from_slice(&plane[end - length..end]);
+            }
+        }
+        let opened = bytes::open(&openings, mpc).await;
+        // The tags of inputs follow those of the outputs.
+        let tag = (self.compiled.interface().outputs.len() + input) as u64;
 
         let mut found = standing.rows.indices().iter().zip(opened.chunks(length));
         let mut verdicts = Vec::new();
@@ -120,18 +127,11 @@ impl Engine {
             .zip(standing.segments.lengths())
             .zip(publics)
         {
-            bytes::put(
-                public,
-                TAG,
-                (self.compiled.interface().outputs.len() + input) as u64,
-            );
+            bytes::put(public, TAG, tag);
             bytes::put(public, Scalar::COUNT, count.into());
-            for (row, bytes) in found
-                .by_ref()
-                .take(count as usize)
-                .map(|(&row, bytes)| (row as usize, bytes))
-            {
-                let claim = Opening {
+            for (&row, bytes) in found.by_ref().take(count as usize) {
+                let row = row as usize;
+                let opening = Opening {
                     input,
                     sender: bids.senders[row],
                     slot: bids.slots[row],
@@ -139,9 +139,11 @@ impl Engine {
                     bytes,
                 };
                 let clear = &bids.clear[row * sizes.plaintext_bytes..][..sizes.plaintext_bytes];
-                let honest = self.check_opening(batch.window, auction.number, &claim, clear);
-                Opening { honest, ..claim }.write(public);
-                standing.opened.extend(if honest { bytes } else { &[] });
+                let honest = self.check_opening(batch.window, auction.number, &opening, clear);
+                Opening { honest, ..opening }.write(public);
+                if honest {
+                    standing.opened.extend(bytes);
+                }
                 verdicts.push(honest);
             }
         }
@@ -161,33 +163,34 @@ impl Engine {
         let plaintext_bytes = self.sizes(input).plaintext_bytes;
         let sealed = bids.sealed.each_ref().map(Vec::as_slice);
         let wires = circuit.shared_rows(sealed, rows.sources(), layout.bytes(Part::Shared));
-        let fields = layout.fields.iter().map(
-            |&Field {
-                 scalar,
-                 part,
-                 offset,
-             }| match part {
+        let mut fields = Vec::with_capacity(layout.fields.len());
+        for &Field {
+            scalar,
+            part,
+            offset,
+        } in &layout.fields
+        {
+            let column = match part {
                 Part::Clear => of_rows(scalar, &rows, |row| {
                     bytes::get(&bids.clear[row * plaintext_bytes + offset..], scalar)
                 }),
                 Part::Shared => {
+                    // Only the type's own bits are taken, so what a cheater puts in the spare bits
+                    // of the last byte has no effect.
                     let number = wires[8 * offset..][..scalar.bits() as usize].to_vec();
                     Column::from_wires(scalar, rows.sources(), number).take(circuit, &rows)
                 }
                 Part::Committed => {
                     let openings = opened.chunks(layout.opening_bytes());
-                    Column::plaintext(
-                        scalar,
-                        openings
-                            .map(|opening| bytes::get(&opening[offset..], scalar))
-                            .collect(),
-                    )
+                    let words = openings.map(|opening| bytes::get(&opening[offset..], scalar));
+                    Column::plaintext(scalar, words.collect())
                 }
-            },
-        );
-        let mut fields: Vec<_> = fields.collect();
+            };
+            fields.push(column);
+        }
 
         let interface = self.compiled.interface();
+        // A cheater may send any bits, and not every word is a party.
         for field in &mut fields {
             if field.scalar == Scalar::Party {
                 *field = super::parties::real_only(interface, circuit, field.clone());
@@ -239,20 +242,17 @@ impl Standing<'_> {
         {
             return;
         }
-        let rows = self
-            .rows
-            .indices()
-            .iter()
-            .zip(self.segments.owners().indices());
-        let innocent = rows.map(|(&row, &lane)| {
-            self.auctions[lane as usize]
-                .equivocators
-                .binary_search(&self.bids.senders[row as usize])
-                .is_err()
-        });
-        self.keep(&innocent.collect::<Vec<_>>());
+        let lanes = self.segments.owners().indices();
+        let mut verdicts = Vec::new();
+        for (&row, &lane) in self.rows.indices().iter().zip(lanes) {
+            let sender = &self.bids.senders[row as usize];
+            let equivocators = &self.auctions[lane as usize].equivocators;
+            verdicts.push(equivocators.binary_search(sender).is_err());
+        }
+        self.keep(&verdicts);
     }
 
+    /// Keeps the standing bids whose verdict is true.
     fn keep(&mut self, verdicts: &[bool]) {
         let kept =
             |run: std::ops::Range<u32>| run.filter(|&row| verdicts[row as usize]).count() as u32;

@@ -21,7 +21,7 @@ mod persistent;
 pub use persistent::Dormant;
 
 use crate::{
-    Auction, Batch, ClearedAuction, Engine, Error, bytes,
+    Batch, ClearedAuction, Engine, Error, bytes,
     machine::{self, Effects, Given},
 };
 use bulkhead_circuit::{Circuit, Number, Route};
@@ -55,12 +55,10 @@ impl Engine {
         if stage >= compiled.program.stages.len() {
             return Err(Error::Malformed("window"));
         }
-        let inherit = |auction| UnmaskedCarry::receive(compiled, stage, auction, mpc);
-        let inheritances: Vec<_> = batch
-            .auctions
-            .iter()
-            .map(inherit)
-            .collect::<Result<_, _>>()?;
+        let mut inheritances = Vec::with_capacity(batch.auctions.len());
+        for auction in &batch.auctions {
+            inheritances.push(UnmaskedCarry::receive(compiled, stage, auction, mpc)?);
+        }
         self.clear_inherited(batch, &inheritances, mpc).await
     }
 
@@ -83,19 +81,21 @@ impl Engine {
             .await?;
 
         let outputs = Outputs::new(compiled, &effects)?;
-        let bequest = NextCarry::new(compiled, stage, &effects)?;
+        let next_carry = NextCarry::new(compiled, stage, &effects)?;
         let mut masked = Rows::default();
         let mut lanes = publics.into_iter().enumerate();
-        let draft = |(auction, inheritance): (&Auction, &UnmaskedCarry)| {
+        let mut drafts = Vec::with_capacity(batch.auctions.len());
+        for (auction, inheritance) in batch.auctions.iter().zip(inheritances) {
             // An auction that aborted in an earlier stage was given no lane.
             let ran = if inheritance.guilty.is_some() {
                 None
             } else {
                 lanes.next()
             };
-            let guilty = ran
-                .as_ref()
-                .map_or(inheritance.guilty, |(lane, _)| effects.guilty[*lane]);
+            let guilty = match &ran {
+                Some((lane, _)) => effects.guilty[*lane],
+                None => inheritance.guilty,
+            };
             let mut draft = Draft {
                 guilty,
                 ..Draft::default()
@@ -108,7 +108,7 @@ impl Engine {
                 outputs.write_public(lane, &mut draft.public);
                 draft.private = outputs.write_private(lane, auction.number, &mut masked, mpc);
             }
-            draft.carry = bequest.write(
+            draft.carry = next_carry.write(
                 inheritance,
                 lane,
                 guilty,
@@ -116,9 +116,9 @@ impl Engine {
                 &mut masked,
                 mpc,
             );
-            draft
-        };
-        let drafts: Vec<_> = batch.auctions.iter().zip(inheritances).map(draft).collect();
+            drafts.push(draft);
+        }
+        // Every byte here is under a recipient's pad or a carry pad, so all operators may see it.
         let opened = bytes::open(&masked, mpc).await;
         Ok(drafts
             .into_iter()

@@ -32,6 +32,7 @@ impl Parcel {
             when,
             values,
         } = delivery;
+        // An output without a recipient is published, so it must be one that is declared public.
         if compiled.interface().outputs[*output].public != to.is_none() {
             return Err(Error::Invalid("an output has the wrong recipient"));
         }
@@ -42,11 +43,13 @@ impl Parcel {
                 .collect::<Result<_, _>>()?,
             Some(_) => values.iter().map(Finished::shared).collect(),
         };
-        let [to, when] = [to, when].map(|data| data.as_ref().map(Finished::plaintext).transpose());
+        // Who gets an output, and whether, shows in the result. So neither may be in shares.
+        let to = to.as_ref().map(Finished::plaintext).transpose()?;
+        let when = when.as_ref().map(Finished::plaintext).transpose()?;
         Ok(Self {
             output: *output,
-            to: to?,
-            when: when?,
+            to,
+            when,
             values,
         })
     }
@@ -59,14 +62,13 @@ impl Parcel {
 
     /// The lane itself, or its rows: those of them that are to be handed over.
     fn places(&self, lane: usize) -> impl Iterator<Item = usize> {
-        let rows = self
-            .to
-            .as_ref()
-            .and_then(|to| to.nesting.first())
-            .map(|segments| segments.run(lane));
-        let indexes = rows.map_or(lane..lane + 1, |rows| {
-            rows.start as usize..rows.end as usize
-        });
+        let mut indexes = lane..lane + 1;
+        if let Some(to) = &self.to
+            && let Some(segments) = to.nesting.first()
+        {
+            let rows = segments.run(lane);
+            indexes = rows.start as usize..rows.end as usize;
+        }
         indexes.filter(|&index| {
             self.when
                 .as_ref()
@@ -87,11 +89,11 @@ impl Outputs {
     }
 
     pub fn write_public(&self, lane: usize, to: &mut Vec<u8>) {
-        for parcel in self
-            .parcels
-            .iter()
-            .filter(|parcel| parcel.to.is_none() && parcel.places(lane).count() > 0)
-        {
+        for parcel in &self.parcels {
+            let is_public = parcel.to.is_none();
+            if !is_public || parcel.places(lane).count() == 0 {
+                continue;
+            }
             bytes::put(to, TAG, parcel.output as u64);
             for value in &parcel.values {
                 value.write_clear(lane, to);
@@ -111,16 +113,17 @@ impl Outputs {
         let mut entries = Vec::new();
         for parcel in &self.parcels {
             let Some(to) = &parcel.to else { continue };
-            entries.extend(
-                parcel
-                    .places(lane)
-                    .map(|index| (Party::from_word(to.planes[0][index]), parcel, index)),
-            );
+            for index in parcel.places(lane) {
+                let recipient = Party::from_word(to.planes[0][index]);
+                entries.push((recipient, parcel, index));
+            }
         }
+        // The sort is stable, so each recipient's outputs stay in the program's order.
         entries.sort_by_key(|&(party, ..)| party);
 
-        let write = |entries: &[(Party, &Parcel, usize)]| {
-            let recipient = entries[0].0;
+        let mut strings = Vec::new();
+        for entries in entries.chunk_by(|a, b| a.0 == b.0) {
+            let (recipient, ..) = entries[0];
             let start = masked.bytes();
             for &(_, parcel, index) in entries {
                 bytes::put_public(masked, TAG, parcel.output as u64);
@@ -128,9 +131,11 @@ impl Outputs {
                     value.write_shares(parcel.level(), index, masked);
                 }
             }
+            // The pad goes on while the string is still in shares, so no operator ever sees it
+            // bare.
             mpc.add_output_pad(recipient, auction, masked.tail(masked.bytes() - start));
-            (recipient, start..masked.bytes())
-        };
-        entries.chunk_by(|a, b| a.0 == b.0).map(write).collect()
+            strings.push((recipient, start..masked.bytes()));
+        }
+        strings
     }
 }

@@ -84,12 +84,12 @@ impl Engine {
         dormant: &[Dormant],
         mpc: &mut impl MpcBackend,
     ) -> Result<Vec<Vec<u8>>, Error> {
-        let bequest = NextCarry::unchanged(&self.compiled);
+        let next_carry = NextCarry::unchanged(&self.compiled);
         let mut masked = Rows::default();
         let mut drafts = Vec::new();
         for Dormant { pad_number, carry } in dormant {
             let inheritance = UnmaskedCarry::unmask(&self.compiled, carry, mpc)?;
-            drafts.push(bequest.write(&inheritance, None, None, *pad_number, &mut masked, mpc));
+            drafts.push(next_carry.write(&inheritance, None, None, *pad_number, &mut masked, mpc));
         }
         let opened = bytes::open(&masked, mpc).await;
         Ok(drafts

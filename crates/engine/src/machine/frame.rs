@@ -92,7 +92,10 @@ impl Frame {
 
     /// From the frame around this one at that depth, or `None` if that is this one.
     pub fn route_from(&self, depth: usize) -> Option<&Route> {
-        let (parent, owners) = self.parent.as_ref().filter(|_| depth < self.depth)?;
+        if depth >= self.depth {
+            return None;
+        }
+        let (parent, owners) = self.parent.as_ref()?;
         Some(match parent.route_from(depth) {
             Some(outer) => self.routes[depth].get_or_init(|| outer.then(owners)),
             None => owners,

@@ -125,12 +125,18 @@ impl<J: MpcBackend> Machine<'_, J> {
             let list = self.read(list, frame)?;
             return Ok(self.secret_index(&list, &index)?.into());
         }
-        let ((list, depth), places) = (self.at_home(list)?, index.words()?);
+        let (list, depth) = self.at_home(list)?;
+        let places = index.words()?;
         let segments = list.segments()?;
         let owners = frame.route_from(depth).map(Route::indices);
         let row = |lane: usize| {
             let run = segments.run(owners.map_or(lane, |owners| owners[lane] as usize));
-            (places[lane] < run.len() as u64).then(|| run.start + places[lane] as u32)
+            // An index past the end must not reach into the next list, which may be another
+            // auction's.
+            if places[lane] >= run.len() as u64 {
+                return None;
+            }
+            Some(run.start + places[lane] as u32)
         };
         let rows = Route::new(segments.rows(), (0..frame.lanes).filter_map(row).collect());
         let found = Route::keeping((0..frame.lanes).map(|lane| row(lane).is_some()));

@@ -115,10 +115,10 @@ pub async fn run(
 
 /// The variables that a stage gets from earlier ones.
 pub fn carried_into(compiled: &Compiled, stage: usize) -> &[Var] {
-    stage
-        .checked_sub(1)
-        .and_then(|earlier| compiled.carried.get(earlier))
-        .map_or(&[], Vec::as_slice)
+    if stage == 0 {
+        return &[];
+    }
+    compiled.carried.get(stage - 1).map_or(&[], Vec::as_slice)
 }
 
 struct Machine<'a, J> {
@@ -240,25 +240,23 @@ impl<J: MpcBackend> Machine<'_, J> {
                 keys,
                 amounts,
                 wanted,
-            } => Ok(vec![
-                self.reach([keys, amounts, wanted], frame).await?.into(),
-            ]),
+            } => {
+                let column = self.reach([keys, amounts, wanted], frame).await?;
+                Ok(vec![column.into()])
+            }
             Op::Sort { keys, lists } => self.sort(keys, lists, frame).await,
             Op::Group { keys, lists } => self.group(keys, lists, frame),
             Op::Input { input, .. } => Ok(std::mem::take(&mut self.given.inputs[*input])),
             Op::Keep { .. } | Op::Output { .. } | Op::Abort { .. } => {
-                self.effect(op, frame).map(|()| Vec::new())
+                self.effect(op, frame)?;
+                Ok(Vec::new())
             }
             _ if step.chained => {
                 let operands = self.columns(&op.operands(), frame)?;
                 let scalar = self.compiled.program[results[0]].ty.scalar;
-                Ok(vec![
-                    self.circuit
-                        .in_shape(CostModel::SMALL, |circuit| {
-                            scalars::apply(circuit, op, scalar, &operands)
-                        })?
-                        .into(),
-                ])
+                let build = |circuit: &mut Circuit| scalars::apply(circuit, op, scalar, &operands);
+                let column = self.circuit.in_shape(CostModel::SMALL, build)?;
+                Ok(vec![column.into()])
             }
             _ => Ok(vec![self.single(op, results[0], frame)?]),
         }
@@ -268,14 +266,8 @@ impl<J: MpcBackend> Machine<'_, J> {
     fn single(&mut self, op: &Op, result: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
         let ty = self.compiled.program[result].ty;
         let of_auctions = |word: &dyn Fn(&Auction) -> u64| {
-            Column::plaintext(
-                ty.scalar,
-                self.given
-                    .auctions
-                    .iter()
-                    .map(|auction| word(auction))
-                    .collect(),
-            )
+            let words = self.given.auctions.iter().map(|auction| word(auction));
+            Column::plaintext(ty.scalar, words.collect())
         };
         let column = match op {
             Op::List(items) => return self.list(items, ty, frame),
@@ -317,23 +309,27 @@ impl<J: MpcBackend> Machine<'_, J> {
                 values,
                 ..
             } => {
-                let [to, when] =
-                    [to, when].map(|var| var.map(|var| self.read(var, frame)).transpose());
+                let to = to.map(|var| self.read(var, frame)).transpose()?;
+                let when = when.map(|var| self.read(var, frame)).transpose()?;
                 let values = self.read_all(values, frame)?;
                 self.effects.deliveries.push(Delivery {
                     output: *output,
-                    to: to?,
-                    when: when?,
+                    to,
+                    when,
                     values,
                 });
             }
             Op::Abort { guilty, when } => {
-                let named = self.read(*guilty, frame)?.column;
+                let blamed = self.read(*guilty, frame)?.column;
                 let holds = self.condition(*when, frame)?;
-                let named = named.words()?;
+                // An abort is published, so both must be in plaintext. Shares are an error here.
+                let blamed = blamed.words()?;
                 let holds = holds.words()?;
                 for (lane, guilty) in self.effects.guilty.iter_mut().enumerate() {
-                    *guilty = guilty.or((holds[lane] != 0).then(|| Party::from_word(named[lane])));
+                    // The first abort stands.
+                    if guilty.is_none() && holds[lane] != 0 {
+                        *guilty = Some(Party::from_word(blamed[lane]));
+                    }
                 }
             }
             _ => unreachable!("only these three have no result"),
@@ -349,12 +345,12 @@ impl<J: MpcBackend> Machine<'_, J> {
         result: Var,
         frame: &Arc<Frame>,
     ) -> Result<Column, Error> {
-        let (value, when) = (
-            self.read(value, frame)?.column,
-            self.condition(when, frame)?,
-        );
+        let value = self.read(value, frame)?.column;
+        let when = self.condition(when, frame)?;
         let zero = Column::uniform(value.scalar, frame.lanes, 0);
         let released = scalars::select(self.circuit, &when, &value, &zero)?;
+        // A release may lower a label and still leave it too secret for the operators. Such a value
+        // stays in shares.
         if released.is_shared() && self.compiled.mechanism(result).is_plaintext() {
             self.unopened.push(result);
         }
@@ -394,10 +390,8 @@ impl<J: MpcBackend> Machine<'_, J> {
                 .by_ref()
                 .take(column.scalar.bits() as usize)
                 .collect();
-            *column = Column::plaintext(
-                column.scalar,
-                bulkhead_circuit::public_values(&wires, column.lanes),
-            );
+            let words = bulkhead_circuit::public_values(&wires, column.lanes);
+            *column = Column::plaintext(column.scalar, words);
         }
     }
 
@@ -432,18 +426,13 @@ impl<J: MpcBackend> Machine<'_, J> {
     /// A variable in the lanes of `frame`.
     fn read(&mut self, var: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
         let binding = self.bindings[var.index()].as_mut().ok_or(UNDEFINED)?;
-        if let Some(word) = binding
-            .data
-            .column
-            .as_uniform()
-            .filter(|_| binding.data.nesting.is_empty())
+        if binding.data.nesting.is_empty()
+            && let Some(word) = binding.data.column.as_uniform()
         {
             return Ok(Column::uniform(binding.data.column.scalar, frame.lanes, word).into());
         }
-        if let Some((_, lifted)) = binding
-            .lifted
-            .as_ref()
-            .filter(|(reader, _)| Arc::ptr_eq(reader, frame))
+        if let Some((reader, lifted)) = &binding.lifted
+            && Arc::ptr_eq(reader, frame)
         {
             return Ok(lifted.clone());
         }

@@ -58,12 +58,12 @@ impl<J: MpcBackend> Machine<'_, J> {
         segments: &Segments,
         rows: &[Column],
     ) -> Option<Merge> {
-        let merge = (segments.levels() > 1).then(|| Merge::recognise(block, rows))??;
-        merge
-            .keys
-            .iter()
-            .any(|key| rows[key[0]].is_shared())
-            .then_some(merge)
+        if segments.levels() <= 1 {
+            return None;
+        }
+        let merge = Merge::recognise(block, rows)?;
+        let has_secret_key = merge.keys.iter().any(|key| rows[key[0]].is_shared());
+        if has_secret_key { Some(merge) } else { None }
     }
 
     /// One level. Returns the shape of the rows that are left.

@@ -51,17 +51,17 @@ pub fn encrypt(keys: &[RoundKeys], counter: u128, out: &mut [[Bits512; 3]]) {
     let counters: [__m128i; 12] = std::array::from_fn(|index| cast(counter + index as u128));
     for (RoundKeys([first, middle @ .., last]), out) in keys.iter().zip(out) {
         let mut states = counters;
-        states
-            .iter_mut()
-            .for_each(|state| *state = _mm_xor_si128(*state, cast(*first)));
-        for key in middle {
-            states
-                .iter_mut()
-                .for_each(|state| *state = _mm_aesenc_si128(*state, cast(*key)));
+        for state in &mut states {
+            *state = _mm_xor_si128(*state, cast(*first));
         }
-        states
-            .iter_mut()
-            .for_each(|state| *state = _mm_aesenclast_si128(*state, cast(*last)));
+        for key in middle {
+            for state in &mut states {
+                *state = _mm_aesenc_si128(*state, cast(*key));
+            }
+        }
+        for state in &mut states {
+            *state = _mm_aesenclast_si128(*state, cast(*last));
+        }
         *out = cast(states);
     }
 }

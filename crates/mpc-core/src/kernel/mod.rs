@@ -52,10 +52,13 @@ impl Cpu {
             #[cfg(target_arch = "x86_64")]
             (Level::Avx512, avx2::detected() && avx512::detected()),
         ];
-        levels
-            .into_iter()
-            .filter_map(|(level, detected)| detected.then_some(Self(level)))
-            .collect()
+        let mut available = Vec::new();
+        for (level, is_detected) in levels {
+            if is_detected {
+                available.push(Self(level));
+            }
+        }
+        available
     }
 
     /// The one in use, unless [`Self::choose`] or [`Self::run`] says otherwise.

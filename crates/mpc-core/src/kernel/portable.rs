@@ -76,16 +76,15 @@ pub fn dot(a: &[Gf2p126], b: &[Gf2p126]) -> Gf2p126 {
 }
 
 pub fn add_scaled(sums: &mut [Gf2p126], terms: &[Gf2p126], scale: Gf2p126) {
-    sums.iter_mut()
-        .zip(terms)
-        .for_each(|(sum, &term)| *sum = *sum + multiply(term, scale));
+    for (sum, &term) in sums.iter_mut().zip(terms) {
+        *sum = *sum + multiply(term, scale);
+    }
 }
 
 pub fn multiply_each(values: &mut [Gf2p126], factors: &[Gf2p126]) {
-    values
-        .iter_mut()
-        .zip(factors)
-        .for_each(|(value, &factor)| *value = multiply(*value, factor));
+    for (value, &factor) in values.iter_mut().zip(factors) {
+        *value = multiply(*value, factor);
+    }
 }
 
 /// The images of a byte's low half, and of its high half.

@@ -59,7 +59,7 @@ impl Statement for TripleProof {
 /// One verifier's shares of A, B and C.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VerifierShares {
-    /// The [`TripleProof::tag`] of what was answered.
+    /// The [`TripleProof::tag`] of the proof that was answered.
     pub claim: Digest,
     pub shares: [Gf2p126; 3],
 }
@@ -84,12 +84,16 @@ impl Point {
             .weights(base.iter().map(|point| point.at))
             .map(Gf2p126::from)
             .collect();
-        let value = |index: usize| {
-            base.iter()
-                .zip(&weights)
-                .map(move |(point, &weight)| point.values[index] * weight)
-        };
-        (0..3).all(|index| value(index).sum::<Gf2p126>() == self.values[index])
+        for (index, &stated) in self.values.iter().enumerate() {
+            let mut predicted = Gf2p126::ZERO;
+            for (point, &weight) in base.iter().zip(&weights) {
+                predicted = predicted + point.values[index] * weight;
+            }
+            if predicted != stated {
+                return false;
+            }
+        }
+        true
     }
 
     /// Every quorum of these points that lies on one polynomial.
@@ -102,12 +106,12 @@ impl Point {
 }
 
 impl TripleProof {
-    /// No claim that is answered has more.
+    /// No proof that is answered has more.
     pub fn max_steps() -> usize {
         transcript::length(TripleLayout::LARGEST)
     }
 
-    /// The hash of the whole claim, so that answers to different claims of one prover never mix.
+    /// The hash of the whole proof, so that answers to different proofs of one prover never mix.
     pub fn tag(&self) -> Digest {
         Digest::of("tag of a claim", self)
     }
@@ -118,33 +122,41 @@ impl TripleProof {
         committee: Committee,
         answers: impl IntoIterator<Item = (OperatorId, &'a VerifierShares)>,
     ) -> bool {
-        Point::quorums(committee, &self.points(committee, answers))
-            .any(|quorum| quorum[0].author == self.prover)
+        // Honest verifiers' answers agree with each other whether the proof is true or not. Only a
+        // quorum that includes the prover's point, which comes first, shows that C is AB.
+        let points = self.points(committee, answers);
+        Point::quorums(committee, &points).any(|quorum| quorum[0].author == self.prover)
     }
 
-    /// The prover's point, and then one for each other operator that answered this very claim.
+    /// The prover's point, and then one for each other operator that answered this very proof.
     pub(crate) fn points<'a>(
         &self,
         committee: Committee,
         answers: impl IntoIterator<Item = (OperatorId, &'a VerifierShares)>,
     ) -> Vec<Point> {
-        let ([a, b], tag) = (self.ends, self.tag());
+        let [a, b] = self.ends;
+        let tag = self.tag();
         let mut points = vec![Point {
             author: self.prover,
             at: Gf8::ZERO,
             values: [a, b, a * b],
         }];
         for (author, answer) in answers {
-            if answer.claim == tag
-                && committee.contains(author)
-                && points.iter().all(|point| point.author != author)
-            {
-                points.push(Point {
-                    author,
-                    at: Gf8::point(author),
-                    values: answer.shares,
-                });
+            // A cheater may show different proofs to different verifiers. An honest answer to
+            // another of them would look like a lie here.
+            if answer.claim != tag {
+                continue;
             }
+            // Each operator has one point, and the prover has had its own.
+            let is_repeated = points.iter().any(|point| point.author == author);
+            if is_repeated || !committee.contains(author) {
+                continue;
+            }
+            points.push(Point {
+                author,
+                at: Gf8::point(author),
+                values: answer.shares,
+            });
         }
         points
     }

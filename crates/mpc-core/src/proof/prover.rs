@@ -1,3 +1,5 @@
+//! The prover's side of a [`TripleProof`].
+
 use super::{
     TripleProof,
     transcript::{BYTE_COEFFICIENTS, Equations, LANE_DIGITS, Masks, Transcript},
@@ -16,19 +18,19 @@ use bulkhead_primitives::Digest;
 use std::array::from_fn;
 
 impl Block {
-    /// This operator's products, and its claim about them.
+    /// This operator's products, and its proof of them.
     pub fn prove(&self) -> (Vec<u8>, TripleProof) {
         let mut factors = Vec::with_capacity(self.name.shape.block_groups());
         let products = self.products_and(|group| factors.push([group.a, group.b]));
-        let claim = self.argue(&factors, Digest::of_bytes(&products));
+        let proof = self.argue(&factors, Digest::of_bytes(&products));
         if mask_ledger::is_recording() {
             let masks = self.seeds.streams(&PrfDomain::ProofMasks {
                 block: self.name,
-                prover: claim.prover,
+                prover: proof.prover,
             });
-            mask_ledger::note(Purpose::Proof, masks.id, 0, &[&claim.tag().0]);
+            mask_ledger::note(Purpose::Proof, masks.id, 0, &[&proof.tag().0]);
         }
-        (products, claim)
+        (products, proof)
     }
 
     /// The best that a cheater can do for wrong products: an honest proof under their hash.
@@ -43,16 +45,16 @@ impl Block {
         let shape = self.name.shape;
         let prover = self.seeds.operator();
         let (mut transcript, equations) = Transcript::begin(&self.name, prover, &products);
+        // The prover knows each mask whole: it is the plain sum over the prover's seeds. Any t
+        // other operators lack one of those.
         let masks = Masks::new(self, prover, self.seeds.weights(prover).map(|_| Gf8::ONE));
         let mut steps = Vec::with_capacity(masks.steps.len());
         let mut say = |coefficients: &[Gf2p126]| {
             let start = steps.len();
-            steps.extend(
-                coefficients
-                    .iter()
-                    .zip(&masks.steps[start..])
-                    .map(|(&value, &mask)| value + mask),
-            );
+            // The coefficients depend on the prover's shares, so each goes out under its own mask.
+            for (&coefficient, &mask) in coefficients.iter().zip(&masks.steps[start..]) {
+                steps.push(coefficient + mask);
+            }
             transcript.challenge(&steps[start..])
         };
 
@@ -60,6 +62,8 @@ impl Block {
         let [mut a, mut b] = fold_bytes(&equations, factors, challenge);
         let (a, b) = halve(&mut a, &mut b, &mut say);
 
+        // The ends are stated openly, and a and b would give away a sum of the prover's shares. So
+        // the last step is (a + X blind_a) · (b + X blind_b), whose constant is the claim.
         let [blind_a, blind_b] = masks.ends;
         let challenge = say(&[a * blind_b + b * blind_a, blind_a * blind_b]);
         let ends = [a + challenge * blind_a, b + challenge * blind_b];
@@ -147,12 +151,14 @@ pub fn halve(
     if let ([a], [b]) = (&*a, &*b) {
         return (*a, *b);
     }
+    // One group is left. A fourth line of zeros makes its length a power of two.
     if a.len() == 3 * LANES {
         let padded = |lines: &[Gf2p126]| [lines, &[Gf2p126::ZERO; LANES]].concat();
         return halve(&mut padded(a), &mut padded(b), say);
     }
     let half = a.len() / 2;
-    let ((a_low, a_high), (b_low, b_high)) = (a.split_at_mut(half), b.split_at_mut(half));
+    let (a_low, a_high) = a.split_at_mut(half);
+    let (b_low, b_high) = b.split_at_mut(half);
     let challenge = say(&[dot(a_low, b_high), dot(a_high, b_low)]);
     add_scaled(a_low, a_high, challenge);
     add_scaled(b_high, b_low, challenge);

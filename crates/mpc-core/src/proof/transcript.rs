@@ -28,7 +28,8 @@ pub fn length(shape: TripleLayout) -> usize {
     BYTE_COEFFICIENTS + 2 * halvings(shape) + 2
 }
 
-/// Challenges that depend on all that the prover has said, its products first.
+/// Challenges that depend on all that the prover has said, its products first (the Fiat-Shamir
+/// transform). A prover that knew a challenge beforehand could make a false claim come true at it.
 pub struct Transcript([u8; 32]);
 
 /// The random weight of an equation: a power for its bit, times a factor for each set digit of its
@@ -76,18 +77,14 @@ impl Masks {
             prover,
         });
         let length = length(block.name.shape);
-        let (mut steps, mut draw) = (
-            vec![Gf2p126::ZERO; (length + 2).next_multiple_of(STEP)],
-            Draw::EMPTY,
-        );
+        // Two more are drawn than there are coefficients, to blind the ends.
+        let mut steps = vec![Gf2p126::ZERO; (length + 2).next_multiple_of(STEP)];
+        let mut draw = Draw::EMPTY;
         for (group, sums) in steps.chunks_mut(STEP).enumerate() {
             streams.draw(0, group, &mut draw);
             for (&lines, weight) in draw.0.iter().zip(weights.clone()) {
-                add_scaled(
-                    sums,
-                    &bytemuck::cast::<_, [Gf2p126; STEP]>(lines),
-                    weight.into(),
-                );
+                let values: [Gf2p126; STEP] = bytemuck::cast(lines);
+                add_scaled(sums, &values, weight.into());
             }
         }
         let ends = [steps[length], steps[length + 1]];

@@ -15,17 +15,18 @@ pub fn chunk_groups(shape: TripleLayout) -> usize {
 
 /// For each index, the product over its binary digits of that digit's factor for 0 or for 1.
 pub fn tensor(digits: &[[Gf2p126; 2]]) -> Vec<Gf2p126> {
-    digits.iter().fold(vec![Gf2p126::ONE], |lower, factors| {
-        scaled_copies(&lower, factors)
-    })
+    let mut products = vec![Gf2p126::ONE];
+    for factors in digits {
+        products = scaled_copies(&products, factors);
+    }
+    products
 }
 
 fn scaled_copies(values: &[Gf2p126], scales: &[Gf2p126]) -> Vec<Gf2p126> {
     let mut copies = vec![Gf2p126::ZERO; values.len() * scales.len()];
-    copies
-        .chunks_mut(values.len())
-        .zip(scales)
-        .for_each(|(copy, &scale)| add_scaled(copy, values, scale));
+    for (copy, &scale) in copies.chunks_mut(values.len()).zip(scales) {
+        add_scaled(copy, values, scale);
+    }
     copies
 }
 
@@ -33,11 +34,10 @@ fn scaled_copies(values: &[Gf2p126], scales: &[Gf2p126]) -> Vec<Gf2p126> {
 /// its byte.
 pub fn slab_maps(bits: &[Gf2p126; 8], scales: &[Gf2p126]) -> ByteMaps {
     let planes = [0, 1, 2].map(|plane| Gf8::power_of_alpha(plane).into());
-    ByteMaps::new(
-        scaled_copies(&scaled_copies(bits, &planes), scales)
-            .as_chunks()
-            .0,
-    )
+    let of_one_slab = scaled_copies(bits, &planes);
+    let of_all_slabs = scaled_copies(&of_one_slab, scales);
+    let (bytes, _) = of_all_slabs.as_chunks();
+    ByteMaps::new(bytes)
 }
 
 /// A weight for each element of a block: a product of factors for its bit, its line and its other

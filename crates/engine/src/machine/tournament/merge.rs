@@ -51,12 +51,16 @@ impl Merge {
             field.sort_by_key(|&column| sources[column].len());
             // Each place is filled from those up to it, and all but the first start out empty.
             let mut so_far = BTreeSet::new();
-            let fits = |&column: &usize| {
+            for &column in &field {
                 so_far.extend([earlier[column], later[column]]);
-                sources[column] == so_far
-                    && (column == head || rows[column].as_uniform() == Some(0))
-            };
-            field.iter().all(fits).then_some(field)
+                if sources[column] != so_far {
+                    return None;
+                }
+                if column != head && rows[column].as_uniform() != Some(0) {
+                    return None;
+                }
+            }
+            Some(field)
         };
         let fields: Vec<_> = (0..rows.len())
             .filter(is_head)
@@ -68,9 +72,8 @@ impl Merge {
             yields: vec![condition],
             ..body.clone()
         };
-        let unused = Plan::new(&order.parameters, &order.statements, &order.yields)
-            .0
-            .unused;
+        let (plan, _) = Plan::new(&order.parameters, &order.statements, &order.yields);
+        let unused = plan.unused;
         let is_read = |&column: &usize| {
             !unused.contains(&earlier[column]) || !unused.contains(&later[column])
         };
@@ -79,11 +82,14 @@ impl Merge {
             .filter(|field| field.iter().any(is_read))
             .cloned()
             .collect();
-        let fits = fields.iter().map(Vec::len).sum::<usize>() == rows.len()
-            && keys
-                .iter()
-                .all(|key| key.len() == places && !key[1..].iter().any(is_read));
-        (fits && places <= PLACES_MAX).then_some(Self {
+        let covers_every_column = fields.iter().map(Vec::len).sum::<usize>() == rows.len();
+        let only_heads_are_read = keys
+            .iter()
+            .all(|key| key.len() == places && !key[1..].iter().any(is_read));
+        if !covers_every_column || !only_heads_are_read || places > PLACES_MAX {
+            return None;
+        }
+        Some(Self {
             places,
             fields,
             keys,
