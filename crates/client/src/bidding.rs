@@ -1,4 +1,8 @@
-//! From orders to signed sheets.
+//! From orders to signed sheets: rule R1 of `docs/protocol.md`.
+//!
+//! [`Client::submit`] runs the sender's program on each order, gives it a version, encrypts the
+//! secret part under the party's pad, and signs. The sheet is synced, and only then goes to the
+//! `submitter`, which sends it and counts its receipts.
 
 use crate::{
     Client, Error, Listing, Verdict,
@@ -49,7 +53,7 @@ pub struct Order {
 pub struct Ticket {
     /// The sheet that this ticket follows.
     pub sheet: SheetId,
-    /// The places, among the orders submitted, of those that this sheet carries.
+    /// The indexes, among the orders submitted, of those that this sheet carries.
     pub orders: Vec<usize>,
     verdict: oneshot::Receiver<Verdict>,
 }
@@ -66,7 +70,7 @@ type SlotId = (Window, AuctionId, u8, u8);
 /// All that this party is known to have signed in the rounds that matter.
 pub(crate) struct Register {
     random: Rng,
-    /// Each version in each place, with its sheet and its row there.
+    /// Each version in each slot, with its sheet and its row there.
     signed: BTreeMap<SlotId, Vec<(Arc<SheetWithValues>, usize)>>,
     /// For each shard that the operators have been asked about, a version above all from before
     /// this start.
@@ -121,8 +125,8 @@ impl Client {
         join_all(shards).await;
     }
 
-    /// Runs this party's own program on the orders, and seals and signs them in as few sheets as it
-    /// can. If any order is bad, none is sent.
+    /// Runs this party's own program on the orders, and encrypts and signs them in as few sheets as
+    /// it can. If any order is bad, none is sent.
     pub async fn submit(&self, window: Window, orders: Vec<Order>) -> Result<Vec<Ticket>, Error> {
         let mut auctions: Vec<_> = orders.iter().map(|order| order.auction).collect();
         auctions.sort_unstable();
@@ -359,7 +363,7 @@ impl Setting {
                 draft.row.bid.slot,
             )
         };
-        // The sort is stable, so of two orders for one place the later gets the higher version.
+        // The sort is stable, so of two orders for one slot the later gets the higher version.
         drafts.sort_by_cached_key(place_of);
         let mut drafts = drafts.into_iter().peekable();
 
@@ -369,7 +373,7 @@ impl Setting {
             while let Some(draft) = drafts.next_if(|draft| place_of(draft) == slot_id) {
                 self.take(draft, &mut neighbours, register, &mut signing)?;
             }
-            // Two bids with one place and version cannot share a sheet, so the second goes on
+            // Two bids with one slot and version cannot share a sheet, so the second goes on
             // another pile.
             neighbours.sort_by_key(|row| row.bid.version);
             let mut previous = None;
@@ -406,7 +410,7 @@ impl Setting {
         Ok(signing)
     }
 
-    /// Adds a row to those for its place, unless one of them or an earlier sheet says the very
+    /// Adds a row to those for its slot, unless one of them or an earlier sheet says the very
     /// same.
     fn take(
         &self,

@@ -1,8 +1,11 @@
-//! Fetching, verifying and decrypting results.
+//! Fetching, verifying and decrypting results: rule H5 of `docs/protocol.md`.
 //!
 //! A result is believed on the five signatures of its window's head. Each operator sends its own
 //! with its answer, and until there are five the answers are only kept: nothing is opened, and
 //! everyone is still asked.
+//!
+//! An operator's *excerpt* is those of a shard's results that concern this party, with their Merkle
+//! proof ([`ProvedResults`]).
 //!
 //! Signatures cannot show that nothing was left out or put in, so the bidder also waits until t + 1
 //! operators, one of which is honest, have each auction in their excerpts, or t + 1 have not. An

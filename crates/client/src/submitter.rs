@@ -1,4 +1,4 @@
-//! Getting sheets saved.
+//! Getting sheets saved: rules R1 and R5 of `docs/protocol.md`.
 //!
 //! A sheet goes to every operator, and the same bytes go again to each whose receipt does not
 //! stand, until its fate is known. It is *saved* once five receipts stand together. It is *refused*
@@ -85,7 +85,7 @@ pub(crate) enum Command {
 #[derive(Default)]
 struct Headway {
     heard: Instant,
-    /// The latest place of a sheet that it has answered.
+    /// The latest [position](Pending::position) of a sheet that it has answered.
     answered: u64,
 }
 

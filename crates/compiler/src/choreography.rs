@@ -6,6 +6,9 @@
 //! computes, and recipients finish what it sends them. Nobody branches, so nobody has to be told of
 //! another's choice; and all that a party waits for is the seal or a certified result, so no order
 //! of messages can cause a deadlock.
+//!
+//! To the compiler, *the seal* is one step. At run time it is the whole agreement on a window's
+//! inputs, which takes five operators' seals in every shard (section 5 of `docs/protocol.md`).
 
 use crate::Mechanism;
 use bulkhead_language::{

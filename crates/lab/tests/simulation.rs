@@ -99,7 +99,7 @@ fn seeds_281937_282192_and_287843_still_pass() {
 }
 
 /// One of only five voters had skipped a view, and waited minutes for its certificate.
-/// Staged in `log`: `the_fifth_voter_has_missed_a_view_and_two_that_saw_it_are_dead`.
+/// Staged in `consensus`: `the_fifth_voter_has_missed_a_view_and_two_that_saw_it_are_dead`.
 #[test]
 fn seeds_310868_and_316178_still_pass() {
     passes([310_868, 316_178]);
@@ -127,7 +127,7 @@ fn seed_345546_still_passes() {
 }
 
 /// With only five voters on a lossy network, view after view failed, and each took twice as long as
-/// the last. Staged in `log`:
+/// the last. Staged in `consensus`:
 /// `five_voters_are_not_held_up_for_long_by_a_network_that_loses_frames`.
 #[test]
 fn seeds_422126_and_425276_still_pass() {

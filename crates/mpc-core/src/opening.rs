@@ -4,6 +4,8 @@
 //! takes the value once the whole vectors of 2t + 1 operators lie on one polynomial of degree t. At
 //! least t + 1 of those are honest and fix the polynomial, and the honest vectors alone always
 //! suffice. So a cheater can neither change a value nor hold it back.
+//!
+//! This is rule M2 of `docs/protocol.md`.
 
 use crate::{
     CircuitsSerial, GROUP_WORDS, Shares,
@@ -23,7 +25,8 @@ pub struct VectorName {
     pub shard: Shard,
     pub epoch: SeedEpoch,
     pub serial: CircuitsSerial,
-    /// The hash of all that decides what is computed: the program and the agreed input set.
+    /// The hash of all that decides what is computed: the program, the agreed set, and where the
+    /// window starts in its stock of triples.
     pub inputs: Digest,
     pub stream: u8,
     pub index: u32,

@@ -26,7 +26,7 @@
 //! may have drawn on, and their [`Leftovers`] save making its blocks again. Nothing else passes
 //! from one computation to the next.
 //!
-//! Being named lowers no threshold. A named operator's word is looked at last, and only if the
+//! Being blamed lowers no threshold. A blamed operator's word is looked at last, and only if the
 //! others' does not suffice. It gets our vectors only once a stream has ended or stalled.
 //!
 //! What was sent is kept for laggards to ask for: a bit for each product and each opened bit. It

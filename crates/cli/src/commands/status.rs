@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-/// Show how operators are doing: peers, rounds, workers, triples and named cheaters
+/// Show how operators are doing: peers, rounds, workers, triples and blamed cheaters
 ///
 /// It asks every operator for which it has the administrator's key, and fails unless all of them
 /// are ready.

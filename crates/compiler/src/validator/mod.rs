@@ -10,8 +10,8 @@
 //! - **Secrecy and trust** ([`authority`]). Whoever can read or alter a value where it is held may
 //!   do so by its label. Whatever a sender sends, it may corrupt; whatever a recipient is sent, it
 //!   may read; whatever is kept in plaintext between stages is public.
-//! - **Shares stay shares.** Nothing clear follows from a shared value, except by a `Declassify`.
-//! - **Control is public.** Lengths, recipients and aborts follow from clear, public values.
+//! - **Shares stay shares.** No plaintext follows from a shared value, except by a `Declassify`.
+//! - **Control is public.** Lengths, recipients and aborts follow from public plaintext values.
 //! - **Order.** In each stage the senders are done before the seal, and the committee does nothing
 //!   before it.
 //! - **Messages match.** Every receive has its send, with the same types, and every send its
@@ -234,11 +234,11 @@ impl Validator<'_> {
         if let Location::Recipient(output) = at {
             self.authority.finished_by_recipient(output)?;
         }
-        let mpc = matches!(
+        let needs_committee = matches!(
             op,
             Op::Declassify { .. } | Op::Random | Op::Input { .. } | Op::Recall(_)
         );
-        require(!mpc && !results.is_empty(), Flaw::Order(at))
+        require(!needs_committee && !results.is_empty(), Flaw::Order(at))
     }
 
     fn define(&mut self, at: Location, var: Var) -> Verdict {

@@ -1,7 +1,7 @@
 //! Checks a record offline, trusting nothing but the operators' keys.
 //!
 //! It shows that five operators certified these results, in this order, for the very sets of signed
-//! sheets that the log fixed; that whoever is named is named on evidence; and that opened
+//! sheets that the log fixed; that whoever is blamed is blamed on evidence; and that opened
 //! commitments are what their bidders signed. That a secret computation was right rests on the five
 //! signatures, of which three are honest.
 

@@ -20,8 +20,8 @@ pub struct TwoFaced {
 }
 
 impl Meddler for TwoFaced {
-    /// Once it is named it gets no vectors in time to compute. So it votes on the results that its
-    /// peers show it.
+    /// Once it is blamed it gets no vectors in time to compute. So it votes on the results that
+    /// its peers show it.
     fn incoming(
         &mut self,
         insider: &mut Insider,

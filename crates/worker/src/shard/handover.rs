@@ -10,9 +10,12 @@
 //! disk, and so on back to a whole one. With them all, the new owner stands where any restarted
 //! worker does.
 //!
-//! A process that itself lived an incarnation has not restarted since, so its disk cannot be an old
+//! A process that itself ran an incarnation has not restarted since, so its disk cannot be an old
 //! copy. If that holds along the whole chain, the new owner goes on as after a grace period, even
 //! where that is turned off.
+//!
+//! Only the journals of intake are handed over. The new owner fetches the records of published
+//! windows from its counterparts, and does not say that it serves the shard until it has them all.
 
 use super::{
     ShardServer,
@@ -32,7 +35,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-/// Before each offer. Most heirs have no need of one by then.
+/// Before each offer. Most new owners have no need of one by then.
 const PAUSE: Duration = Duration::from_secs(2);
 
 /// The new owner's answer to an offer.

@@ -3,13 +3,13 @@
 //!
 //! A disk is *whole* if it was in use for every incarnation since it last caught up. Each
 //! announcement's nonce is synced before the announcement is sent, so an incarnation in the log
-//! with a nonce that the disk does not know was lived elsewhere: on a sibling, or on the disk of
+//! with a nonce that the disk does not know ran elsewhere: on a sibling, or on the disk of
 //! which this is an old copy. That is the most that a disk can tell. A copy taken during the latest
 //! incarnation looks whole, which is why even a whole disk recovers from its peers.
 //!
-//! A disk that is not whole still knows which lives it saw, and which it missed just before them.
-//! So the disks of a shard that has moved several times form a chain, back to one that was whole
-//! (`handover`).
+//! A disk that is not whole still knows which incarnations it saw, and which it missed just before
+//! them. So the disks of a shard that has moved several times form a chain, back to one that was
+//! whole (`handover`).
 
 use crate::{Error, worker::Worker};
 use bulkhead_host::Journal;
@@ -37,8 +37,7 @@ pub type IncarnationId = Option<[u8; 16]>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Gap {
     Nothing,
-    /// It may lack anything up to the end of this earlier incarnation, which was lived on another
-    /// disk.
+    /// It may lack anything up to the end of this earlier incarnation, which ran on another disk.
     UpTo(IncarnationId),
 }
 
@@ -70,8 +69,8 @@ impl DiskHistory {
         self.latest().gap
     }
 
-    /// What it lacks up to the end of that incarnation. `None` if the incarnation was not lived
-    /// here.
+    /// What it lacks up to the end of that incarnation. `None` if the incarnation did not run
+    /// on this disk.
     pub fn gap_after(&self, incarnation: IncarnationId) -> Option<Gap> {
         let first = match incarnation {
             Some(nonce) => self.0.iter().position(|run| run.nonces.contains(&nonce))?,
@@ -126,7 +125,7 @@ impl DiskHistoryJournal {
         Ok(Self { journal, history })
     }
 
-    /// The mark of a shard that this worker does not serve now, if it ever did.
+    /// The history of a shard that this worker does not serve now, if it ever did.
     pub async fn left_behind(
         worker: &Worker,
         deployment: DeploymentId,
