@@ -21,21 +21,14 @@ MACHINES = [
 ]
 APART = [
     ("Bulkhead, two operators dead", "bulkhead", "60ms-dead"),
-    ("Bulkhead, two slow", "bulkhead", "60ms-slow"),
     ("Bulkhead, two lying", "bulkhead", "60ms-lying"),
-    ("Bulkhead, a stalled leader and one dead", "bulkhead", "60ms-stalled"),
-    ("Bulkhead, all healthy", "bulkhead", "60ms-healthy"),
-    ("before wide gates (d88db87), two dead", "d88db87", "60ms-dead"),
+    ("with wider gates (931b3e5), two dead", "931b3e5", "60ms-dead"),
+    ("with wider gates (931b3e5), two lying", "931b3e5", "60ms-lying"),
     ("its first working version, two dead", "baseline", "60ms-dead"),
-    ("Bulkhead, 5x the bids, cold, two dead", "bulkhead", "60ms-5x-bids-dead"),
-    ("Bulkhead, 5x the bids, cold, two lying", "bulkhead", "60ms-5x-bids-lying"),
-    ("everything secret-shared (--naive)", "bulkhead", "60ms-naive"),
 ]
 TOGETHER = [
-    ("Bulkhead, all healthy", "bulkhead", "healthy"),
-    ("Bulkhead, two operators dead", "bulkhead", "dead"),
-    ("before wide gates (d88db87), two dead", "d88db87", "dead"),
-    ("its first working version, two dead", "baseline", "dead"),
+    ("Bulkhead, all healthy, bids at full speed", "bulkhead", "flat-out"),
+    ("931b3e5, the same", "931b3e5", "flat-out"),
     ("MP-SPDZ, all healthy, whole run", "mp-spdz", "flat-out"),
 ]
 # The heading of each column, its figure, its unit, and where it ends.
