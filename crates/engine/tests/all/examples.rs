@@ -41,6 +41,30 @@ pub fn engine_for(source: &str, network: Network) -> Engine {
     ))
 }
 
+/// What a deployment may declare. The first two get narrow gates, and the others wide ones.
+const DECLARED_NETWORKS: [Network; 5] = [
+    network(1, 10_000),
+    network(1, 10),
+    network(12, 10),
+    network(60, 1_000),
+    network(300, 100),
+];
+
+const fn network(round_trip_millis: u32, megabits_per_second: u32) -> Network {
+    Network {
+        round_trip_micros: 1_000 * round_trip_millis,
+        megabits_per_second,
+    }
+}
+
+/// The engine as a worker gets it: tuned to a declared network, and never given prices by hand.
+pub fn as_deployed(engine: &Engine) -> [Engine; 5] {
+    let engines = DECLARED_NETWORKS.map(|network| engine.for_network(network));
+    let is_wide = engines.each_ref().map(|engine| engine.shape().is_wide());
+    assert_eq!(is_wide, [false, false, true, true, true]);
+    engines
+}
+
 pub fn folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples")
 }
@@ -67,13 +91,18 @@ pub fn programs(folder: &Path) -> Vec<PathBuf> {
 
 fn check(name: &str, source: &str, draw: impl Fn(&Engine) -> Workload) {
     let central = bulkhead_language::lower(source).unwrap();
-    for (naive, shape) in [
-        (false, CostModel::SMALL),
-        (false, CostModel::SHALLOW),
-        (true, CostModel::narrow(20)),
-        (false, CostModel::wide(2_000_000, 2)),
+    let [.., between_regions, _] = as_deployed(&engine(source, false));
+    // The prices that are given by hand are extremes, which no network has.
+    for engine in [
+        engine(source, false),
+        between_regions,
+        engine(source, false).with_shape(CostModel::SMALL),
+        engine(source, false).with_shape(CostModel::SHALLOW),
+        engine(source, true).with_shape(CostModel::narrow(20)),
+        engine(source, false).with_shape(CostModel::wide(2_000_000, 2)),
     ] {
-        let engine = engine(source, naive).with_shape(shape);
+        let naive = engine.program().options.naive;
+        let shape = engine.shape();
         let workload = draw(&engine);
         let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask)
             .unwrap()

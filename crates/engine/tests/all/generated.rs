@@ -1,6 +1,6 @@
 //! The engine against the central interpreter, on random programs.
 
-use crate::{generator::Generator, scattered::Scattered};
+use crate::{examples::as_deployed, generator::Generator, scattered::Scattered};
 use bulkhead_engine::{CostModel, Engine, rehearse_with};
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 use std::{collections::BTreeMap, sync::Arc};
@@ -21,6 +21,20 @@ fn random_programs_give_the_central_results() {
             ..Arbitrary::default()
         };
         let workload = plan.generate(compiled.interface());
+        let expected = evaluate(&compiled.program, &workload, 0);
+        let run = |engine: &Engine| {
+            let rehearsal = rehearse_with(engine, &workload, Scattered::new, Scattered::unmask);
+            let lines = rehearsal.unwrap().lines;
+            if let Some(difference) = compare(&expected, &lines).first() {
+                panic!("seed {seed}, {:?}:\n{difference}", engine.shape());
+            }
+            lines
+        };
+        let engine = Engine::new(compiled.clone());
+        let deployed = as_deployed(&engine);
+        let lines = run(&deployed[seed as usize % deployed.len()]);
+        // No network has these prices, but they give a small batch forms that real prices keep for
+        // batches of other sizes.
         let shapes = [
             CostModel::SMALL,
             CostModel::SHALLOW,
@@ -28,16 +42,7 @@ fn random_programs_give_the_central_results() {
             CostModel::WIDEST,
             CostModel::wide(5_000, 4),
         ];
-        let shape = shapes[seed as usize % shapes.len()];
-        let engine = Engine::new(compiled.clone()).with_shape(shape);
-        let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask)
-            .unwrap()
-            .lines;
-        if let Some(difference) =
-            compare(&evaluate(&compiled.program, &workload, 0), &lines).first()
-        {
-            panic!("seed {seed}:\n{difference}");
-        }
+        run(&engine.with_shape(shapes[seed as usize % shapes.len()]));
 
         compiled.program.visit(|statement| {
             let name: String = format!("{:?}", statement.op)

@@ -5,7 +5,7 @@
 //! one pad on two values.
 
 use crate::{
-    examples::{engine, folder, programs},
+    examples::{as_deployed, engine, folder, programs},
     generator::Generator,
 };
 use bulkhead_compiler::Compiled;
@@ -96,8 +96,16 @@ fn assert_plans_agree(name: &str, engine: &Engine, workload: &Workload) {
         workload,
         usize::MAX,
     );
-    for (shape, batch_size) in [(CostModel::SHALLOW, 1), (CostModel::wide(2_000_000, 2), 2)] {
-        let found = endings(&engine.clone().with_shape(shape), workload, batch_size);
+    // A motion that retunes a deployment moves it between circuits like these two.
+    let [in_one_room, _, _, between_regions, _] = as_deployed(engine);
+    for (engine, batch_size) in [
+        (in_one_room, 3),
+        (between_regions, 4),
+        (engine.clone().with_shape(CostModel::SHALLOW), 1),
+        (engine.clone().with_shape(CostModel::wide(2_000_000, 2)), 2),
+    ] {
+        let shape = engine.shape();
+        let found = endings(&engine, workload, batch_size);
         assert!(
             found == expected,
             "{name} ends otherwise with {shape:?}, in batches of {batch_size}"

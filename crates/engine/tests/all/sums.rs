@@ -1,6 +1,9 @@
 //! Sums, running totals and searches over ragged lists, against the central interpreter.
 
-use crate::{examples::engine, scattered::Scattered};
+use crate::{
+    examples::{as_deployed, engine},
+    scattered::Scattered,
+};
 use bulkhead_engine::{CostModel, rehearse, rehearse_with};
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 
@@ -43,8 +46,11 @@ fn agrees_in_every_shape(answer: &str) {
         };
         let workload = plan.generate(engine.interface());
         let expected = evaluate(&central, &workload, 0);
-        for shape in shapes() {
-            let engine = engine.clone().with_shape(shape);
+        let by_hand = shapes()
+            .into_iter()
+            .map(|shape| engine.clone().with_shape(shape));
+        for engine in as_deployed(&engine).into_iter().chain(by_hand) {
+            let shape = engine.shape();
             let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask)
                 .unwrap()
                 .lines;

@@ -1,6 +1,9 @@
 //! Tournaments whose levels are played at once, against the central interpreter.
 
-use crate::{examples::engine, scattered::Scattered};
+use crate::{
+    examples::{as_deployed, engine},
+    scattered::Scattered,
+};
 use bulkhead_engine::{CostModel, rehearse, rehearse_with};
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 
@@ -66,8 +69,10 @@ fn every_shape_chooses_the_same_rows() {
             let expected = evaluate(&central, &workload, 0);
             let narrow = [0, 30, 100, 300, 1_000, u64::MAX].map(CostModel::narrow);
             let wide = [500, 5_000, 50_000, u64::MAX].map(|exchange| CostModel::wide(exchange, 2));
-            for shape in narrow.into_iter().chain(wide) {
-                let engine = engine.clone().with_shape(shape);
+            let shapes = narrow.into_iter().chain(wide);
+            let by_hand = shapes.map(|shape| engine.clone().with_shape(shape));
+            for engine in as_deployed(&engine).into_iter().chain(by_hand) {
+                let shape = engine.shape();
                 let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask)
                     .unwrap()
                     .lines;
