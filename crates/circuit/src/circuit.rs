@@ -2,7 +2,7 @@
 
 use crate::{
     CostModel, Route, Wire,
-    gate::{Gate, Key, WideCall, signed_id},
+    gate::{Gate, Key, Signed, WideCall, signed_id},
     kernels::{self, words},
     wire::{Moment, Node},
 };
@@ -106,12 +106,11 @@ impl Circuit {
             Some(Gate::Xor(a, b)) if b.id == older.id => Some(a.clone()),
             _ => None,
         };
-        cancelled
-            .map_or_else(
-                || self.gate(Gate::Xor(older.clone(), newer.clone())),
-                Wire::of,
-            )
-            .flipped(inverted)
+        let sum = match cancelled {
+            Some(node) => Wire::of(node),
+            None => self.gate(Gate::Xor(older.clone(), newer.clone())),
+        };
+        sum.flipped(inverted)
     }
 
     pub fn and(&mut self, x: &Wire, y: &Wire) -> Wire {
@@ -133,11 +132,12 @@ impl Circuit {
         let mut operands = [(a.clone(), x.inverted), (b.clone(), y.inverted)];
         operands.sort_by_key(|(node, _)| (!node.shared, node.id));
         let [first, second] = operands;
-        self.gate(if second.0.shared {
-            Gate::And(first, second)
+        // A public operand sorts last. An AND with one is linear, and takes no triple.
+        if second.0.shared {
+            self.gate(Gate::And(first, second))
         } else {
-            Gate::Mask(first, second)
-        })
+            self.gate(Gate::Mask(first, second))
+        }
     }
 
     pub fn or(&mut self, x: &Wire, y: &Wire) -> Wire {
@@ -205,14 +205,12 @@ impl Circuit {
             template,
             operands,
         });
-        (0..template.outputs())
-            .map(|output| {
-                self.gate(Gate::Wide {
-                    call: call.clone(),
-                    output,
-                })
-            })
-            .collect()
+        let mut outputs = Vec::with_capacity(template.outputs());
+        for output in 0..template.outputs() {
+            let call = call.clone();
+            outputs.push(self.gate(Gate::Wide { call, output }));
+        }
+        outputs
     }
 
     /// Moves a wire's lanes along a route.
@@ -234,9 +232,10 @@ impl Circuit {
         if route.is_identity() {
             return wire.clone();
         }
-        let placed = wire.node.clone().map_or(Wire::ZERO, |node| {
-            self.gate(Gate::Place(node, route.clone()))
-        });
+        let placed = match &wire.node {
+            Some(node) => self.gate(Gate::Place(node.clone(), route.clone())),
+            None => Wire::ZERO,
+        };
         if !wire.inverted {
             return placed;
         }
@@ -247,10 +246,10 @@ impl Circuit {
     /// In each lane, the XOR of the wire's lanes up to and including it. A constant does not know
     /// its `lanes`.
     pub fn running_parity(&mut self, wire: &Wire, lanes: usize) -> Wire {
-        let parity = wire
-            .node
-            .clone()
-            .map_or(Wire::ZERO, |node| self.gate(Gate::Parity(node)));
+        let parity = match &wire.node {
+            Some(node) => self.gate(Gate::Parity(node.clone())),
+            None => Wire::ZERO,
+        };
         if !wire.inverted {
             return parity;
         }
@@ -267,29 +266,31 @@ impl Circuit {
             [(only, _)] => return only.clone(),
             _ => parts.split_at(parts.len() / 2),
         };
-        let [(front, front_lanes), (back, back_lanes)] = [front, back].map(|half| {
-            (
-                self.concatenate(half),
-                half.iter().map(|(_, lanes)| lanes).sum::<usize>(),
-            )
-        });
-        let alike = front.as_constant().is_some() && front.as_constant() == back.as_constant();
-        if front_lanes == 0 || back_lanes == 0 || alike {
-            return if front_lanes == 0 { back } else { front };
+        let front_lanes: usize = front.iter().map(|(_, lanes)| lanes).sum();
+        let back_lanes: usize = back.iter().map(|(_, lanes)| lanes).sum();
+        let front = self.concatenate(front);
+        let back = self.concatenate(back);
+        if front_lanes == 0 {
+            return back;
         }
-        let [front, back] = [(front, front_lanes), (back, back_lanes)].map(|(wire, lanes)| {
-            let zeros = || {
-                self.node(
-                    lanes,
-                    false,
-                    Moment::default(),
-                    vec![0; words(lanes)].into(),
-                    None,
-                )
-            };
-            (wire.node.unwrap_or_else(zeros), wire.inverted)
-        });
+        let is_one_constant =
+            front.as_constant().is_some() && front.as_constant() == back.as_constant();
+        if back_lanes == 0 || is_one_constant {
+            return front;
+        }
+        let front = self.as_operand(front, front_lanes);
+        let back = self.as_operand(back, back_lanes);
         self.gate(Gate::Join(front, back))
+    }
+
+    /// A constant has no node, so it gets one of so many public zeros.
+    fn as_operand(&mut self, wire: Wire, lanes: usize) -> Signed {
+        if let Some(node) = wire.node {
+            return (node, wire.inverted);
+        }
+        let zeros = OnceLock::from(vec![0; words(lanes)]);
+        let node = self.node(lanes, false, Moment::default(), zeros, None);
+        (node, wire.inverted)
     }
 
     /// The same bits, held in shares even if they are known, so that nothing folds them any more.
@@ -353,6 +354,7 @@ impl Circuit {
         if !gate.operands().any(|node| node.shared) {
             return self.public(gate.compute(), lanes);
         }
+        // A gate that has been built before, and is still held, is not built again.
         let place = self.known.entry(gate.key()).or_insert(self.pending.len());
         if let Some(node) = self.pending.get(*place).and_then(Weak::upgrade) {
             return Wire::of(node);
@@ -361,13 +363,8 @@ impl Circuit {
         if let Gate::And(..) | Gate::Wide { .. } = gate {
             self.backlog += lanes as u64;
         }
-        let node = self.node(
-            lanes,
-            true,
-            gate.moment(self.now),
-            OnceLock::new(),
-            Some(gate),
-        );
+        let moment = gate.moment(self.now);
+        let node = self.node(lanes, true, moment, OnceLock::new(), Some(gate));
         self.pending.push(Arc::downgrade(&node));
         Wire::of(node)
     }

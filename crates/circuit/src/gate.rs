@@ -146,6 +146,7 @@ impl Gate {
                 layer: layer + 1,
                 step: 0,
             },
+            // A shuffle takes the next even step, and any other local gate the first odd one.
             _ if self.shuffle().is_some() => Moment {
                 layer,
                 step: (step | 1) + 1,
@@ -173,13 +174,9 @@ impl Gate {
             Self::Mask((x, flip), (mask, flip_mask)) => {
                 let mut bits = Vec::with_capacity(x.bits().len());
                 for (index, plane) in x.planes().enumerate() {
-                    kernels::mask(
-                        &mut bits,
-                        plane,
-                        fill(flip && index == 0),
-                        mask.bits(),
-                        fill(flip_mask),
-                    );
+                    // NOT touches plane 0 alone, but a public bit multiplies every plane.
+                    let flip = fill(flip && index == 0);
+                    kernels::mask(&mut bits, plane, flip, mask.bits(), fill(flip_mask));
                     kernels::trim(&mut bits, lanes);
                 }
                 bits
@@ -224,13 +221,10 @@ fn join(x: &Signed, y: &Signed, plane: usize) -> Vec<u64> {
     let mut length = 0;
     for (node, inverted) in [x, y] {
         match node.planes().nth(plane) {
-            Some(from) => kernels::append(
-                &mut bits,
-                length,
-                from,
-                node.lanes,
-                fill(*inverted && plane == 0),
-            ),
+            Some(from) => {
+                let flip = fill(*inverted && plane == 0);
+                kernels::append(&mut bits, length, from, node.lanes, flip);
+            }
             None => bits.resize(words(length + node.lanes), 0),
         }
         length += node.lanes;

@@ -116,7 +116,10 @@ kernel! {
     /// Appends `lanes` bits, each XORed with `flip`, to a vector of `length` bits.
     fn append(to: &mut Vec<u64>, length: usize, from: &[u64], lanes: usize, flip: u64) {
         let used = length % 64;
-        if let (Some(last), Some(first), true) = (to.last_mut(), from.first(), used > 0) {
+        if used > 0
+            && let Some(last) = to.last_mut()
+            && let Some(first) = from.first()
+        {
             *last |= (first ^ flip) << used;
         }
         let shift = (64 - used) % 64;
@@ -220,10 +223,8 @@ fn expand_planes<const WIDE: bool, const PLANES: usize>(
         }
         let high = (low + 1).min(stride - 1);
         for plane in 0..PLANES {
-            to[plane][index] = deposit::<WIDE>(
-                window(from[plane][low], from[plane][high], start % 64),
-                mask,
-            );
+            let packed = window(from[plane][low], from[plane][high], start % 64);
+            to[plane][index] = deposit::<WIDE>(packed, mask);
         }
         start += mask.count_ones() as usize;
     }
@@ -233,7 +234,9 @@ kernel! {
     /// Replaces each bit by the XOR of all bits up to it.
     fn accumulate(bits: &mut [u64]) {
         for word in bits.iter_mut() {
-            *word = [1, 2, 4, 8, 16, 32].iter().fold(*word, |word, shift| word ^ word << shift);
+            for shift in [1, 2, 4, 8, 16, 32] {
+                *word ^= *word << shift;
+            }
         }
         let mut before = 0;
         for word in bits {

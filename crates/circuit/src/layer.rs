@@ -47,6 +47,8 @@ impl Call {
 /// The calls for a layer's gates. Their order follows from the order in which the gates were built.
 pub(crate) fn calls(jobs: Vec<(Arc<Node>, Gate)>, shape: CostModel) -> Vec<Call> {
     let mut calls: Vec<Call> = Vec::with_capacity(jobs.len());
+    // The order of the calls decides which masks they take, and must be the same at every operator.
+    // So hash maps are only looked up here, and never iterated.
     let mut places = FxHashMap::default();
     for (node, gate) in jobs {
         match gate {
@@ -147,26 +149,16 @@ pub(crate) struct Batch {
 impl Batch {
     /// All of the calls have this template. Their operands are let go of.
     pub fn pack(template: Template, calls: Vec<Call>) -> (Self, Gates) {
-        let input = |index: usize| {
-            pack(
-                calls
-                    .iter()
-                    .map(move |call| (&*call.operands[index].0, call.operands[index].1)),
-            )
-        };
-        let gates = Gates {
-            template,
-            inputs: (0..template.inputs()).map(input).collect(),
-        };
-        (
-            Self {
-                results: calls
-                    .into_iter()
-                    .map(|call| (call.lanes(), call.results))
-                    .collect(),
-            },
-            gates,
-        )
+        let mut inputs = Vec::with_capacity(template.inputs());
+        for index in 0..template.inputs() {
+            let operands = calls.iter().map(|call| &call.operands[index]);
+            inputs.push(pack(operands.map(|(node, inverted)| (&**node, *inverted))));
+        }
+        let results = calls
+            .into_iter()
+            .map(|call| (call.lanes(), call.results))
+            .collect();
+        (Self { results }, Gates { template, inputs })
     }
 
     pub fn finish(self, outputs: &[Shares]) {
@@ -194,11 +186,9 @@ pub(crate) fn pack<'a>(nodes: impl Iterator<Item = (&'a Node, bool)> + Clone) ->
     let mut planes = [(); 3].map(|()| Vec::with_capacity(total));
     let mut length = 0;
     for (node, inverted) in nodes {
-        for ((to, from), flip) in planes
-            .iter_mut()
-            .zip(node.planes())
-            .zip([inverted, false, false])
-        {
+        // NOT touches plane 0 alone.
+        let flips = [inverted, false, false];
+        for ((to, from), flip) in planes.iter_mut().zip(node.planes()).zip(flips) {
             kernels::append(to, length, from, node.lanes, fill(flip));
         }
         length += node.lanes;

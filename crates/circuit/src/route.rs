@@ -59,8 +59,10 @@ impl Route {
     /// Keeps the lanes for which `keep` says so.
     pub fn keeping(keep: impl ExactSizeIterator<Item = bool>) -> Self {
         let sources = keep.len();
-        let (mut indices, mut kept) = (vec![0; sources], 0);
+        let mut indices = vec![0; sources];
+        let mut kept = 0;
         for (lane, keep) in keep.enumerate() {
+            // Every lane is written, and overwritten unless it is kept. That spares a branch.
             indices[kept] = lane as u32;
             kept += usize::from(keep);
         }
@@ -108,10 +110,14 @@ impl Route {
 
     pub(crate) fn selection(&self) -> &[u64] {
         self.0.selection.get_or_init(|| {
-            let (mut mask, mut word, mut place) = (vec![0; words(self.sources())], 0, 0);
+            let mut mask = vec![0; words(self.sources())];
+            let mut word = 0;
+            let mut place = 0;
             for &index in self.indices() {
                 debug_assert!(index / 64 >= place, "the route never falls");
-                word = word & kernels::fill(index / 64 == place) | 1 << (index % 64);
+                // This empties the word when the next one begins, without a branch.
+                word &= kernels::fill(index / 64 == place);
+                word |= 1 << (index % 64);
                 place = index / 64;
                 mask[place as usize] = word;
             }
@@ -133,12 +139,10 @@ impl Route {
             Method::Repeat(starts) => {
                 // A run of equal bits is one change followed by none, so only the changes have to
                 // move.
-                let (kept, mut bits) =
-                    (select(self.sources()), vec![0; planes.len() * starts.len()]);
-                for (kept, plane) in kept
-                    .chunks(words(self.sources()))
-                    .zip(bits.chunks_mut(starts.len()))
-                {
+                let kept = select(self.sources());
+                let mut bits = vec![0; planes.len() * starts.len()];
+                let kept_planes = kept.chunks(words(self.sources()));
+                for (kept, plane) in kept_planes.zip(bits.chunks_mut(starts.len())) {
                     kernels::expand(plane, &kernels::differences(kept), starts);
                     kernels::accumulate(plane);
                     kernels::trim(plane, self.lanes());
@@ -146,20 +150,18 @@ impl Route {
                 bits
             }
             Method::Sparse | Method::Shuffle => {
-                let fetch = |plane: &[u64], indices: &[u32]| {
-                    let bit = |index: u32| plane[index as usize / 64] >> (index % 64) & 1;
-                    indices
-                        .iter()
-                        .rev()
-                        .fold(0, |word, &index| word << 1 | bit(index))
-                };
-                planes
-                    .flat_map(|plane| {
-                        self.indices()
-                            .chunks(64)
-                            .map(move |indices| fetch(plane, indices))
-                    })
-                    .collect()
+                let mut bits = Vec::with_capacity(planes.len() * words(self.lanes()));
+                for plane in planes {
+                    for indices in self.indices().chunks(64) {
+                        let mut word = 0;
+                        for &index in indices.iter().rev() {
+                            let bit = plane[index as usize / 64] >> (index % 64) & 1;
+                            word = word << 1 | bit;
+                        }
+                        bits.push(word);
+                    }
+                }
+                bits
             }
         }
     }
@@ -178,10 +180,12 @@ impl Method {
         if indices.len() < sources / 64 {
             return Self::Sparse;
         }
-        let steps = || indices.iter().zip(indices.get(1..).unwrap_or_default());
-        let (falls, repeats) = steps().fold((false, false), |(falls, repeats), (a, b)| {
-            (falls | (b < a), repeats | (b == a))
-        });
+        let mut falls = false;
+        let mut repeats = false;
+        for (index, next) in indices.iter().zip(indices.get(1..).unwrap_or_default()) {
+            falls |= next < index;
+            repeats |= next == index;
+        }
         if falls {
             return Self::Shuffle;
         }
@@ -192,14 +196,15 @@ impl Method {
             return Self::Select;
         }
         let mut before = u32::MAX;
-        let starts = indices.chunks(64).map(|indices| {
-            let changes = indices
-                .iter()
-                .map(|&index| std::mem::replace(&mut before, index) != index);
-            changes.enumerate().fold(0, |word, (place, changes)| {
-                word | u64::from(changes) << place
-            })
-        });
-        Self::Repeat(starts.collect())
+        let mut starts = Vec::with_capacity(words(indices.len()));
+        for indices in indices.chunks(64) {
+            let mut word = 0;
+            for (place, &index) in indices.iter().enumerate() {
+                word |= u64::from(index != before) << place;
+                before = index;
+            }
+            starts.push(word);
+        }
+        Self::Repeat(starts)
     }
 }

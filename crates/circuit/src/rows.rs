@@ -76,13 +76,13 @@ pub fn share_values(number: &[Wire], lanes: usize) -> [Vec<u64>; 3] {
 }
 
 fn plane_values(number: &[Wire], lanes: usize, plane: usize) -> Vec<u64> {
-    let planes = number
-        .iter()
-        .map(|wire| wire.node.as_ref().and_then(|node| node.planes().nth(plane)));
-    let mut values = join(
-        &planes.map(Option::unwrap_or_default).collect::<Vec<_>>(),
-        lanes,
-    );
+    let mut planes = Vec::with_capacity(number.len());
+    for wire in number {
+        // A constant has no plane, and a public wire only plane 0. What is missing is zero.
+        let bits = wire.node.as_ref().and_then(|node| node.planes().nth(plane));
+        planes.push(bits.unwrap_or_default());
+    }
+    let mut values = join(&planes, lanes);
     if plane == 0 {
         // NOT adds a public 1, which is shared in plane 0 alone.
         let mut flips = 0;
@@ -121,7 +121,8 @@ pub(crate) fn split(lanes: usize, width: usize, value: impl Fn(usize) -> u64) ->
 
 fn split_onto(planes: &mut [Vec<u64>], lanes: usize, value: impl Fn(usize) -> u64) {
     for start in (0..lanes).step_by(TILE_LANES) {
-        let (mut tile, count): (Tile, _) = ([[0; ABREAST]; 64], TILE_LANES.min(lanes - start));
+        let mut tile: Tile = [[0; ABREAST]; 64];
+        let count = TILE_LANES.min(lanes - start);
         for lane in 0..count {
             tile[lane % 64][lane / 64] = value(start + lane);
         }
@@ -140,7 +141,8 @@ fn split_onto(planes: &mut [Vec<u64>], lanes: usize, value: impl Fn(usize) -> u6
 pub(crate) fn join(planes: &[&[u64]], lanes: usize) -> Vec<u64> {
     let mut values = Vec::with_capacity(lanes);
     for start in (0..lanes).step_by(TILE_LANES) {
-        let (mut tile, count): (Tile, _) = ([[0; ABREAST]; 64], TILE_LANES.min(lanes - start));
+        let mut tile: Tile = [[0; ABREAST]; 64];
+        let count = TILE_LANES.min(lanes - start);
         for (row, plane) in tile.iter_mut().zip(planes) {
             let rest = plane.get(start / 64..).unwrap_or_default();
             match rest.first_chunk() {

@@ -43,23 +43,29 @@ impl Circuit {
                 .filter_map(|wire| wire.node.as_ref())
                 .filter(|node| node.shared)
         };
+        // These bits go out under no mask. So the lanes after the last wire are zeros, and never
+        // leftovers of some other value.
         let reveal = pack(secrets().map(|node| (&**node, false)));
         let mut jobs = self.due(self.now + 1);
-        let local = jobs.split_off(jobs.partition_point(|(node, _)| node.moment.step == 0));
+        // Step 0 of a layer is its exchange. The later steps are local, and need its results.
+        let exchanged = jobs.partition_point(|(node, _)| node.moment.step == 0);
+        let local = jobs.split_off(exchanged);
         let opened = self.run_layer(jobs, reveal, mpc).await;
         self.run_jobs(local, mpc).await;
         self.now += 1;
 
         let mut start = 0;
-        let reveal = |wire: &Wire| {
+        let mut revealed = Vec::with_capacity(wires.len());
+        for wire in wires {
             if !wire.is_shared() {
-                return wire.clone();
+                revealed.push(wire.clone());
+                continue;
             }
             let bits = unpack(std::slice::from_ref(&opened), start, wire.lanes());
             start += wire.lanes();
-            self.public(bits, wire.lanes()).flipped(wire.inverted)
-        };
-        wires.iter().map(reveal).collect()
+            revealed.push(self.public(bits, wire.lanes()).flipped(wire.inverted));
+        }
+        revealed
     }
 
     /// Runs every live gate if so many have piled up that memory is at stake. Call it between steps
@@ -86,6 +92,8 @@ impl Circuit {
         let mut jobs = jobs.into_iter().peekable();
         while let Some((node, gate)) = jobs.next() {
             let moment = node.moment;
+            // Odd steps hold the local gates that run one by one. An even step is the exchange, or
+            // shuffles, and its gates run together.
             if moment.step % 2 == 1 {
                 node.finish(gate.compute());
                 continue;
@@ -101,7 +109,9 @@ impl Circuit {
             }
             match &route {
                 Some(route) => shuffle(together, route),
-                None => drop(self.run_layer(together, Shares::default(), mpc).await),
+                None => {
+                    self.run_layer(together, Shares::default(), mpc).await;
+                }
             }
         }
     }
@@ -118,17 +128,19 @@ impl Circuit {
                 return false;
             };
             if node.moment.layer > horizon {
-                self.backlog += if node.moment.step == 0 {
-                    node.lanes as u64
-                } else {
-                    0
-                };
+                if node.moment.step == 0 {
+                    self.backlog += node.lanes as u64;
+                }
                 return true;
             }
             let gate = node.gate().take();
-            jobs.extend(gate.map(|gate| (node, gate)));
+            if let Some(gate) = gate {
+                jobs.push((node, gate));
+            }
             false
         });
+        // The sort is stable, so gates of one moment stay in the order in which they were built.
+        // That order decides which masks they take.
         jobs.sort_by_cached_key(|(node, gate)| (node.moment, gate.shuffle().map(Route::id)));
         jobs
     }
@@ -162,10 +174,13 @@ impl Circuit {
     ) -> Vec<u64> {
         self.tally.exchanges += 1;
         self.tally.ands += calls.iter().map(|call| call.products() as u64).sum::<u64>();
-        let by_template = layer::by_template(calls).into_iter();
-        let (batches, gates): (Vec<_>, _) = by_template
-            .map(|(template, calls)| Batch::pack(template, calls))
-            .unzip();
+        let mut batches = Vec::new();
+        let mut gates = Vec::new();
+        for (template, calls) in layer::by_template(calls) {
+            let (batch, packed) = Batch::pack(template, calls);
+            batches.push(batch);
+            gates.push(packed);
+        }
         let outcome = mpc.exchange(Layer { gates, reveal }).await;
         for (batch, outputs) in batches.into_iter().zip(outcome.outputs) {
             batch.finish(&outputs);

@@ -49,9 +49,13 @@ const MEMBERS_MIN: u64 = 64;
 /// auctions.
 const NAMED_MEMBERS_MIN: u64 = 1024;
 
+/// What an auction may take by default, however short the windows are.
+const AUCTION_TIME_MIN: Duration = Duration::from_secs(60);
+
 /// What each shard has at an operator with so many workers, of so much memory each.
 pub fn memory_for_a_shard(worker_bytes: u64, workers: usize, shards: u16) -> u64 {
-    worker_bytes / usize::from(shards).div_ceil(workers.max(1)).max(1) as u64
+    let shards_a_worker = usize::from(shards).div_ceil(workers.max(1));
+    worker_bytes / shards_a_worker.max(1) as u64
 }
 
 pub fn default_auction_budget(memory_bytes: u64) -> u64 {
@@ -61,9 +65,10 @@ pub fn default_auction_budget(memory_bytes: u64) -> u64 {
 /// One window. Short windows are mostly for trials, where an auction that overruns does less harm
 /// than a lack of slots.
 pub fn default_auction_time(period: Option<Duration>) -> Duration {
-    period.map_or(crate::AUCTION_TIME, |period| {
-        period.max(Duration::from_secs(60))
-    })
+    match period {
+        Some(period) => period.max(AUCTION_TIME_MIN),
+        None => crate::AUCTION_TIME,
+    }
 }
 
 /// What so much memory for one shard pays for. An auction may take a quarter of it, so a larger
@@ -76,16 +81,17 @@ pub fn capacity(
     memory_bytes: u64,
     auction_budget_bytes: u64,
 ) -> Capacity {
-    let form = &program.form;
+    let schema = &program.form;
     let results = engine.result_price(program.max_auction_bids.unwrap_or(u64::MAX));
     let field_bytes = |input: &InputSpec| {
         MEMORY_A_CIPHERTEXT_BYTE * input.ciphertext_bytes as u64
             + MEMORY_A_PLAINTEXT_BYTE * input.plaintext_bytes as u64
     };
-    let fields_bytes = form.inputs.iter().map(field_bytes).max().unwrap_or(0);
+    let fields_bytes = schema.inputs.iter().map(field_bytes).max().unwrap_or(0);
     let result_bytes = results.bytes_a_bid.saturating_mul(MEMORY_A_RESULT_BYTE);
     let bid_bytes = result_bytes.max(MEMORY_A_BID_BYTES + fields_bytes);
-    let listing_bytes = MEMORY_AN_AUCTION_BYTES + MEMORY_A_PARAMETER_BYTES * form.parameters as u64;
+    let listing_bytes =
+        MEMORY_AN_AUCTION_BYTES + MEMORY_A_PARAMETER_BYTES * schema.parameters as u64;
     // Bids and auctions can both be at their limits, so what an auction gives without bids is
     // priced twice as high.
     let auction_bytes = results
@@ -93,7 +99,7 @@ pub fn capacity(
         .saturating_mul(2 * MEMORY_A_RESULT_BYTE)
         .saturating_add(listing_bytes);
     // All stages of a round are open together.
-    let stages_with_bids: BTreeSet<_> = form.inputs.iter().map(|input| input.stage).collect();
+    let stages_with_bids: BTreeSet<_> = schema.inputs.iter().map(|input| input.stage).collect();
     let divisible_bytes = memory_bytes
         .saturating_sub(FIXED_BYTES)
         .max(memory_bytes / 4);
@@ -130,22 +136,22 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: u64) 
     let mut members_min = 1;
     let mut is_open_to_all = false;
     for (input, sender) in sources(&program.form, role) {
-        bids_max = bids_max.max(if input.slots > 1 {
+        let input_bids_max = if input.slots > 1 {
             BIDS_MAX
         } else {
             SINGLE_SLOT_BIDS_MAX
-        });
+        };
+        bids_max = bids_max.max(input_bids_max);
         match sender {
             SenderRole::Role(_) => is_open_to_all = true,
             SenderRole::Parameter(_) => members_min = NAMED_MEMBERS_MIN,
             SenderRole::Only(_) => {}
         }
     }
-    let planned = round_up(members).max(if is_open_to_all {
-        MEMBERS_MIN
-    } else {
-        members_min
-    });
+    if is_open_to_all {
+        members_min = MEMBERS_MIN;
+    }
+    let planned = round_up(members).max(members_min);
 
     let mut slots = u64::from(Quota::UNLIMITED.slots);
     for (input, sender) in sources(&program.form, role) {
@@ -155,8 +161,9 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: u64) 
             1
         };
         let share = program.max_auction_bids.unwrap_or(u64::MAX) / input.senders.len() as u64;
-        if share / senders_in_an_auction < u64::from(input.slots) {
-            slots = slots.min(share / senders_in_an_auction);
+        let slots_each = share / senders_in_an_auction;
+        if slots_each < u64::from(input.slots) {
+            slots = slots.min(slots_each);
         }
     }
     let parts = planned * giving_roles(&program.form);
@@ -168,14 +175,14 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: u64) 
 }
 
 /// The inputs that a member of this role could give, and as what.
-fn sources(form: &InputSchema, role: u8) -> Vec<(&InputSpec, SenderRole)> {
+fn sources(schema: &InputSchema, role: u8) -> Vec<(&InputSpec, SenderRole)> {
     let mut sources = Vec::new();
-    for input in &form.inputs {
+    for input in &schema.inputs {
         for sender in &input.senders {
             let is_of_role = match *sender {
                 SenderRole::Role(giving) => giving == role,
                 SenderRole::Only(party) => party.role == role,
-                // The form does not say which role a parameter has.
+                // The schema does not say which role a parameter has.
                 SenderRole::Parameter(_) => true,
             };
             if is_of_role {
@@ -187,9 +194,9 @@ fn sources(form: &InputSchema, role: u8) -> Vec<(&InputSpec, SenderRole)> {
 }
 
 /// At most. Each parameter that gives an input is taken to have a role of its own.
-fn giving_roles(form: &InputSchema) -> u64 {
+fn giving_roles(schema: &InputSchema) -> u64 {
     let mut senders = Vec::new();
-    for sender in form.inputs.iter().flat_map(|input| &input.senders) {
+    for sender in schema.inputs.iter().flat_map(|input| &input.senders) {
         if !senders.contains(sender) {
             senders.push(*sender);
         }

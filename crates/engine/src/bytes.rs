@@ -4,7 +4,7 @@
 
 use crate::{Error, data::Data, segments::Segments};
 use bulkhead_language::{Value, ir::Type, scalar::Scalar};
-use bulkhead_mpc_core::{MpcBackend, Rows};
+use bulkhead_mpc_core::{MpcBackend, Rows, Shares};
 use std::sync::Arc;
 
 /// Says which output, or which input's openings, the next bytes of a result are.
@@ -22,18 +22,17 @@ pub fn put(to: &mut Vec<u8>, scalar: Scalar, word: u64) {
 
 /// The scalar at the start of these bytes.
 pub fn get(bytes: &[u8], scalar: Scalar) -> u64 {
-    let short = || {
-        bytes
-            .iter()
-            .rev()
-            .fold(0, |word, &byte| word << 8 | u64::from(byte))
-    };
-    bytes
-        .first_chunk()
-        .map_or_else(short, |word| u64::from_le_bytes(*word))
-        & scalar.mask()
+    if let Some(whole) = bytes.first_chunk() {
+        return u64::from_le_bytes(*whole) & scalar.mask();
+    }
+    let mut word = 0;
+    for &byte in bytes.iter().rev() {
+        word = word << 8 | u64::from(byte);
+    }
+    word & scalar.mask()
 }
 
+/// Appends a sharing of a word that every operator knows.
 pub fn put_public(to: &mut Rows, scalar: Scalar, word: u64) {
     for (plane, word) in to.planes.iter_mut().zip([word, 0, 0]) {
         put(plane, scalar, word);
@@ -51,11 +50,10 @@ pub async fn open(rows: &Rows, mpc: &mut impl MpcBackend) -> Vec<u8> {
             .map(|bytes| get(bytes, Scalar::Unsigned(64)))
             .collect()
     };
-    let opened = mpc
-        .open(&bulkhead_mpc_core::Shares {
-            planes: rows.planes.each_ref().map(words),
-        })
-        .await;
+    let shares = Shares {
+        planes: rows.planes.each_ref().map(words),
+    };
+    let opened = mpc.open(&shares).await;
     let mut bytes: Vec<u8> = opened.iter().flat_map(|word| word.to_le_bytes()).collect();
     bytes.truncate(rows.bytes());
     bytes
@@ -108,11 +106,9 @@ impl Finished {
 
     pub fn put_share(&self, place: usize, to: &mut Rows) {
         for (index, plane) in to.planes.iter_mut().enumerate() {
-            put(
-                plane,
-                self.scalar,
-                self.planes.get(index).map_or(0, |words| words[place]),
-            );
+            // A plaintext value has plane 0 alone, and its share is zero in the others.
+            let word = self.planes.get(index).map_or(0, |words| words[place]);
+            put(plane, self.scalar, word);
         }
     }
 

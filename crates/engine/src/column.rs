@@ -61,10 +61,14 @@ impl Column {
         let word = wires.iter().rev().try_fold(0, |word, wire| {
             Some(word << 1 | u64::from(wire.as_constant()?))
         });
+        let cells = match word {
+            Some(word) => Cells::Uniform(word),
+            None => Cells::Wires(wires.into()),
+        };
         Self {
             scalar,
             lanes,
-            cells: word.map_or_else(|| Cells::Wires(wires.into()), Cells::Uniform),
+            cells,
         }
     }
 
@@ -84,12 +88,13 @@ impl Column {
     pub fn varying_bits(&self) -> u64 {
         match &self.cells {
             Cells::Uniform(_) => 0,
-            Cells::Clear(clear) => clear
-                .words
-                .iter()
-                .fold(0, |varying, word| varying | (word ^ clear.words[0]))
-                .count_ones()
-                .into(),
+            Cells::Clear(clear) => {
+                let mut varying = 0;
+                for word in &clear.words {
+                    varying |= word ^ clear.words[0];
+                }
+                varying.count_ones().into()
+            }
             Cells::Wires(wires) => wires
                 .iter()
                 .filter(|wire| wire.as_constant().is_none())
@@ -177,7 +182,11 @@ impl Column {
         if self.as_uniform().is_some() && self.as_uniform() == new.as_uniform() {
             return self.clone();
         }
-        if let [Some(mut words), Some(new)] = Self::all_words([self, new]) {
+        if !self.is_shared()
+            && !new.is_shared()
+            && let Ok(mut words) = self.words()
+            && let Ok(new) = new.words()
+        {
             let cells = words.to_mut();
             for (&lane, &word) in route.indices().iter().zip(&*new) {
                 cells[lane as usize] = word;
@@ -202,26 +211,16 @@ impl Column {
             .iter()
             .map(|part| (part.wires(circuit), part.lanes))
             .collect();
-        let wires = (0..scalar.bits() as usize).map(|bit| {
+        let mut wires = Number::new();
+        for bit in 0..scalar.bits() as usize {
             let pieces: Vec<_> = numbers
                 .iter()
                 .map(|(number, lanes)| (number[bit].clone(), *lanes))
                 .collect();
-            circuit.concatenate(&pieces)
-        });
-        Self::from_wires(
-            scalar,
-            parts.iter().map(|part| part.lanes).sum(),
-            wires.collect(),
-        )
-    }
-
-    /// Each column's words, unless any of them is shared.
-    fn all_words<const N: usize>(columns: [&Self; N]) -> [Option<Cow<'_, [u64]>>; N] {
-        if columns.iter().any(|column| column.is_shared()) {
-            return [const { None }; N];
+            wires.push(circuit.concatenate(&pieces));
         }
-        columns.map(|column| column.words().ok())
+        let lanes = parts.iter().map(|part| part.lanes).sum();
+        Self::from_wires(scalar, lanes, wires)
     }
 
     fn rewire(

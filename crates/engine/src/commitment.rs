@@ -1,8 +1,8 @@
 //! Commitments: a hash of one bid's committed columns, its place and a nonce of its own.
 //!
-//! The hash travels in plaintext under the bidder's signature, and what it hashes travels sealed.
-//! The operators open that without the bidder, and publish it with the result. Anyone who has the
-//! bidder's sheet can then check it, and trusts no operator in doing so.
+//! The hash travels in plaintext under the bidder's signature, and what it hashes travels
+//! encrypted. The operators open that without the bidder, and publish it with the result. Anyone
+//! who has the bidder's sheet can then check it, and trusts no operator in doing so.
 
 use crate::{
     Engine, Error,
@@ -12,7 +12,7 @@ use crate::{
 use bulkhead_language::scalar::Scalar;
 use bulkhead_primitives::{AuctionId, Party, Window};
 
-/// What the operators found sealed in one bid.
+/// What the operators found in the ciphertext of one bid.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Opening<'a> {
     pub input: usize,
@@ -64,7 +64,7 @@ impl Engine {
     /// itself.
     ///
     /// An `honest` opening that passes is what the bidder committed to, whatever the operators did.
-    /// That a dishonest one is really what was sealed rests on the certificate of its result.
+    /// That a dishonest one is really what was encrypted rests on the certificate of its result.
     pub fn check_opening(
         &self,
         window: Window,
@@ -72,10 +72,13 @@ impl Engine {
         opening: &Opening,
         clear: &[u8],
     ) -> bool {
-        let layout = self.layouts.get(opening.input);
-        let commitment = layout.and_then(|layout| clear.get(layout.bytes(Part::Clear)..));
-        commitment.is_some_and(|commitment| {
-            (commitment == opening.hash(window, auction)) == opening.honest
-        })
+        let Some(layout) = self.layouts.get(opening.input) else {
+            return false;
+        };
+        let Some(commitment) = clear.get(layout.bytes(Part::Clear)..) else {
+            return false;
+        };
+        let matches = commitment == opening.hash(window, auction);
+        matches == opening.honest
     }
 }

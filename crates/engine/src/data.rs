@@ -79,12 +79,8 @@ impl Data {
         let mut nesting = Vec::new();
         let mut route = route.clone();
         for segments in &self.nesting {
-            check_rows(
-                route
-                    .indices()
-                    .iter()
-                    .map(|&lane| segments.run(lane as usize).len() as u64),
-            )?;
+            let lanes = route.indices().iter();
+            check_rows(lanes.map(|&lane| segments.run(lane as usize).len() as u64))?;
             let (taken, rows) = segments.take(&route);
             nesting.push(Arc::new(taken));
             route = rows;

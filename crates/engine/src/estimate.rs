@@ -122,10 +122,9 @@ pub fn shape(compiled: &Compiled, network: Network) -> CostModel {
     let usable_bits = bits_in_flight(compiled, network, megabits.min(FASTEST_MEGABITS));
     if usable_bits < WIDE_FROM_BITS && network.round_trip_micros < WIDE_FROM_MICROS {
         // An AND takes one bit for its triple, and two to use it.
-        return CostModel::narrow(
-            bits_in_flight(compiled, network, megabits)
-                / (3 * u64::from(Layout::STANDARD.streams())),
-        );
+        let bits = bits_in_flight(compiled, network, megabits);
+        let streams = u64::from(Layout::STANDARD.streams());
+        return CostModel::narrow(bits / (3 * streams));
     }
     let opened_bits = 2 * usable_bits / u64::from(WIDE_STREAMS);
     CostModel::wide(OVERLAP * opened_bits * CostModel::OPENED_BIT, PRODUCT_PRICE)
@@ -198,12 +197,13 @@ impl Engine {
         let prices = self.prices(round.auctions_a_batch(), round.bids);
         let sampled = self.sample(round, &prices, bids_per_input);
         let is_bound = sampled.is_none();
-        let counts = sampled.unwrap_or_else(|| {
-            prices
+        let counts = match sampled {
+            Some(counts) => counts,
+            None => prices
                 .iter()
                 .map(|price| self.bound(round, price))
-                .collect()
-        });
+                .collect(),
+        };
 
         // Openings are folded to half their size on any link that is slower than the default.
         let is_folded = self.network.megabits_per_second < Network::default().megabits_per_second;
@@ -213,12 +213,12 @@ impl Engine {
             footprint.memory_bytes as f64 * round.auctions_a_batch() as f64 / FOOTPRINT_SLACK;
         let mut estimates = Vec::new();
         for counts in counts {
-            let sent_bits = counts.products
-                + if is_folded {
-                    counts.opened_bits / 2.0
-                } else {
-                    counts.opened_bits
-                };
+            let opening_bits = if is_folded {
+                counts.opened_bits / 2.0
+            } else {
+                counts.opened_bits
+            };
+            let sent_bits = counts.products + opening_bits;
             let gate_bytes = counts.pending_gates * PENDING_GATE_BYTES;
             estimates.push(Estimate {
                 and_gates: counts.and_gates as u64,
@@ -235,7 +235,8 @@ impl Engine {
     }
 
     fn deal(&self, auctions: u64, bids_per_input: &[usize]) -> Round {
-        let bids = (bids_per_input.iter().copied().max().unwrap_or(0) as u64).div_ceil(auctions);
+        let most_bids = bids_per_input.iter().copied().max().unwrap_or(0) as u64;
+        let bids = most_bids.div_ceil(auctions);
         let all_bids = bids_per_input
             .iter()
             .fold(0, |sum: usize, &bids| sum.saturating_add(bids));
@@ -307,10 +308,9 @@ impl Engine {
         let mut times_smaller =
             round.auctions as f64 / round.batches() as f64 / sample_auctions as f64;
         if !has_loops {
-            times_smaller *= growth(
-                prices.iter().map(|it| it.ands).sum(),
-                sample_prices.iter().map(|it| it.ands).sum(),
-            );
+            let ands = prices.iter().map(|price| price.ands).sum();
+            let sample_ands = sample_prices.iter().map(|price| price.ands).sum();
+            times_smaller *= growth(ands, sample_ands);
         }
         // With fewer lanes and a cheaper exchange, gadgets take the forms that they would in a real
         // batch.
@@ -322,9 +322,8 @@ impl Engine {
         let count = |input: usize, weight: usize| {
             let in_round = bids_per_input.get(input).copied().unwrap_or(0) as u128;
             let in_sample = in_round * u128::from(sample_auctions * bids) * weight as u128;
-            in_sample
-                .div_ceil(u128::from(round.auctions * round.bids.max(1)) * u128::from(total_weight))
-                as usize
+            let divisor = u128::from(round.auctions * round.bids.max(1)) * u128::from(total_weight);
+            in_sample.div_ceil(divisor) as usize
         };
         let stages = engine.dry_run(&weights, count).ok()?;
 
@@ -336,8 +335,8 @@ impl Engine {
                 / sample_auctions as f64;
             let layers = growth(price.exchanges, sample_price.exchanges);
             let in_whole_groups = |used: u64, taken: u64| {
-                used as f64 * lanes
-                    + taken.saturating_sub(used) as f64 * layers * round.batches() as f64
+                let padding = taken.saturating_sub(used) as f64;
+                used as f64 * lanes + padding * layers * round.batches() as f64
             };
             let wide = if is_thinned {
                 self.wide_products_of(price) * round.batches() as f64
@@ -373,17 +372,16 @@ impl Engine {
         let is_affordable = |bids: u64| {
             let prices = self.prices(auctions.div_ceil(unevenness), bids * unevenness);
             let reading_s = (auctions * bids) as f64 * bid_bytes as f64 * SECONDS_A_BID_BYTE;
-            reading_s + prices.iter().map(|price| price.processor_s).sum::<f64>()
-                <= DRY_RUN_SECONDS_MAX
+            let running_s: f64 = prices.iter().map(|price| price.processor_s).sum();
+            reading_s + running_s <= DRY_RUN_SECONDS_MAX
         };
         if is_affordable(wanted) {
             return Some(wanted);
         }
         let halvings = (1..u64::BITS).map(|halvings| wanted >> halvings);
         let fewer: Vec<_> = halvings.take_while(|&bids| bids >= 2).collect();
-        fewer
-            .get(fewer.partition_point(|&bids| !is_affordable(bids)))
-            .copied()
+        let first_affordable = fewer.partition_point(|&bids| !is_affordable(bids));
+        fewer.get(first_affordable).copied()
     }
 
     /// Runs every stage on made-up auctions, one for each weight. `count` gives an input's bids in
@@ -404,11 +402,10 @@ impl Engine {
             for &weight in weights {
                 self.make_up_auction(&mut batch, |input| count(input, weight));
             }
-            let earlier = stages
-                .last_mut()
-                .map_or(&mut [][..], |earlier| &mut earlier.endings);
-            for (auction, ending) in batch.auctions.iter_mut().zip(earlier) {
-                auction.carry = std::mem::take(&mut ending.carry);
+            if let Some(earlier) = stages.last_mut() {
+                for (auction, ending) in batch.auctions.iter_mut().zip(&mut earlier.endings) {
+                    auction.carry = std::mem::take(&mut ending.carry);
+                }
             }
             let meter = Arc::new(Meter {
                 gates_max: Some(gates_left),
@@ -453,32 +450,27 @@ impl Engine {
             .map(|ty| word(ty.scalar, auction as usize))
             .collect();
         batch.begin(auction, &parameters, Vec::new());
-        for (index, input) in interface
-            .inputs
-            .iter()
-            .enumerate()
-            .filter(|(_, input)| input.stage == window.stage)
-        {
-            for (seed, (party, slot)) in
-                made_up_places(input, &parameters, count(index)).enumerate()
-            {
-                let seat = Participant {
+        for (index, input) in interface.inputs.iter().enumerate() {
+            if input.stage != window.stage {
+                continue;
+            }
+            let places = made_up_places(input, &parameters, count(index));
+            for (seed, (party, slot)) in places.enumerate() {
+                let participant = Participant {
                     window,
                     auction,
                     parameters: &parameters,
                     party,
                 };
-                if self.may_give(&seat, index, slot) {
-                    let fields = self.layouts[index].fields.iter();
-                    let sent: Vec<_> = fields
-                        .map(|field| word(field.scalar, seed + auction as usize))
-                        .collect();
-                    batch.inputs[index].push_unshared(
-                        party,
-                        slot,
-                        &self.pack(&seat, index, slot, &sent, &[0; 32]),
-                    );
+                if !self.may_give(&participant, index, slot) {
+                    continue;
                 }
+                let fields = self.layouts[index].fields.iter();
+                let sent: Vec<_> = fields
+                    .map(|field| word(field.scalar, seed + auction as usize))
+                    .collect();
+                let bid = self.pack(&participant, index, slot, &sent, &[0; 32]);
+                batch.inputs[index].push_unshared(party, slot, &bid);
             }
         }
     }
@@ -525,30 +517,18 @@ fn made_up_places(
     bids: usize,
 ) -> impl Iterator<Item = (Party, u8)> {
     let (first, members) = match input.senders.first() {
-        Some(SenderRole::Role(role)) => (
-            Party {
-                role: *role,
-                number: 0,
-            },
-            bids,
-        ),
-        Some(SenderRole::Parameter(word)) => (
-            Party::from_word(parameters.get(*word).copied().unwrap_or(0)),
-            1,
-        ),
+        Some(&SenderRole::Role(role)) => (Party { role, number: 0 }, bids),
+        Some(&SenderRole::Parameter(word)) => {
+            let word = parameters.get(word).copied().unwrap_or(0);
+            (Party::from_word(word), 1)
+        }
         None => (Party::from_word(0), 0),
     };
     let slots = move |rank: usize| (bids / 4 / (rank + 1)).clamp(1, input.slots.into());
     let places = (0..members).flat_map(move |rank| {
-        (0..slots(rank)).map(move |slot| {
-            (
-                Party {
-                    number: first.number + rank as u32,
-                    ..first
-                },
-                slot as u8,
-            )
-        })
+        let number = first.number + rank as u32;
+        let party = Party { number, ..first };
+        (0..slots(rank)).map(move |slot| (party, slot as u8))
     });
     places.take(bids)
 }

@@ -72,14 +72,16 @@ pub struct Extent {
 impl Engine {
     /// The most that an auction can cost in which no input has more than so many bids.
     pub fn footprint(&self, bids: u64) -> Footprint {
-        let unbounded = Footprint {
-            rows: u64::MAX,
-            memory_bytes: u64::MAX,
-            turns: u64::MAX,
-            result_bytes: u64::MAX,
-        };
-        self.analyse(bids)
-            .map_or(unbounded, |analysis| analysis.footprint)
+        match self.analyse(bids) {
+            Some(analysis) => analysis.footprint,
+            // A program that cannot be followed fits no budget.
+            None => Footprint {
+                rows: u64::MAX,
+                memory_bytes: u64::MAX,
+                turns: u64::MAX,
+                result_bytes: u64::MAX,
+            },
+        }
     }
 
     /// For auctions in which no input has more than `bids_max` bids.
@@ -390,6 +392,8 @@ impl Analysis<'_> {
         extent.result_rows = extent.result_rows.max(result_rows);
     }
 
+    /// The depth of the innermost map whose row a statement depends on. A draw or a release counts
+    /// as depending on all of them, since it may not be moved.
     fn deepest_use(&self, statement: &Statement) -> usize {
         if matches!(statement.op, Op::Random | Op::Declassify { .. }) {
             return usize::MAX;
@@ -461,17 +465,13 @@ impl Analysis<'_> {
     fn results(&mut self, Statement { results, op, .. }: &Statement) -> Vec<Size> {
         match op {
             Op::Input { input, .. } => {
-                self.senders.insert(
-                    results[0],
-                    self.compiled.interface().inputs[*input].slots.into(),
-                );
-                vec![
-                    Size::opaque(vec![Lists {
-                        longest: self.bids,
-                        rows: self.bids
-                    }]);
-                    results.len()
-                ]
+                let slots = self.compiled.interface().inputs[*input].slots;
+                self.senders.insert(results[0], slots.into());
+                let bids = Lists {
+                    longest: self.bids,
+                    rows: self.bids,
+                };
+                vec![Size::opaque(vec![bids]); results.len()]
             }
             Op::Map { lists, body } => self.map(lists, body),
             Op::Loop {
@@ -515,8 +515,8 @@ impl Analysis<'_> {
                 }]
             }
             Op::Index { list, index } => {
-                // A clear index reads the list where it lies. A secret one needs all of it in every
-                // lane.
+                // A plaintext index reads the list where it lies. A secret one needs all of it in
+                // every lane.
                 if self.compiled.mechanism(*index) == Mechanism::Shared {
                     self.read(*list);
                 }
@@ -611,13 +611,11 @@ impl Analysis<'_> {
         let mut grouped = self.read_all(lists);
         for list in &mut grouped {
             let groups = list.outer();
-            list.lists = vec![
-                groups,
-                Lists {
-                    longest: groups.longest.min(slots),
-                    ..groups
-                },
-            ];
+            let members = Lists {
+                longest: groups.longest.min(slots),
+                ..groups
+            };
+            list.lists = vec![groups, members];
         }
         grouped
     }
@@ -634,13 +632,11 @@ impl Analysis<'_> {
             list.largest = list.largest.max(item.largest);
             list.sum = list.sum.saturating_add(item.sum);
         }
-        list.lists.insert(
-            0,
-            Lists {
-                longest: length,
-                rows: length.saturating_mul(self.lanes()),
-            },
-        );
+        let outer = Lists {
+            longest: length,
+            rows: length.saturating_mul(self.lanes()),
+        };
+        list.lists.insert(0, outer);
         list
     }
 
@@ -651,12 +647,11 @@ impl Analysis<'_> {
         let yields = self.read_all(&body.yields);
         // The next turn of a loop around this body must not take its variables for ones from
         // outside.
-        for var in body
+        let results = body
             .statements
             .iter()
-            .flat_map(|statement| &statement.results)
-            .chain(&body.parameters)
-        {
+            .flat_map(|statement| &statement.results);
+        for var in results.chain(&body.parameters) {
             self.sizes[var.index()].depth = 0;
         }
         yields
@@ -696,9 +691,10 @@ impl Analysis<'_> {
             }
             let is_steady = growth == last_growth;
             if is_steady || turn == TURNS_FOLLOWED {
-                for (length, &added) in carried.iter_mut().flat_map(Size::lengths_mut).zip(&growth)
-                {
-                    let turns_left = if is_steady { turns - turn } else { u64::MAX };
+                // A list that grows at no steady rate has no bound.
+                let turns_left = if is_steady { turns - turn } else { u64::MAX };
+                let lengths = carried.iter_mut().flat_map(Size::lengths_mut);
+                for (length, &added) in lengths.zip(&growth) {
                     *length = length.saturating_add(added.saturating_mul(turns_left));
                 }
                 self.last_turns(body, &mut carried, &rows, &growth);
@@ -707,8 +703,8 @@ impl Analysis<'_> {
             last_growth = growth;
         }
         let inner_turns = if turns == 0 { 0 } else { self.footprint.turns };
-        self.footprint.turns =
-            turns_before.saturating_add(turns.saturating_mul(inner_turns.saturating_add(1)));
+        let all_turns = turns.saturating_mul(inner_turns.saturating_add(1));
+        self.footprint.turns = turns_before.saturating_add(all_turns);
         carried
     }
 

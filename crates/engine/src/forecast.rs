@@ -74,12 +74,12 @@ impl Engine {
             .exchanges
             .saturating_add(HOPS_TO_AGREE + HOPS_TO_CERTIFY);
         // Each product took one bit to prepare, and that was sent before the close.
-        let bytes_a_peer =
-            (estimate.sent_bytes as f64 / peers - estimate.usage.products() as f64 / 8.0).max(0.0);
+        let prepared_bytes = estimate.usage.products() as f64 / 8.0;
+        let bytes_a_peer = (estimate.sent_bytes as f64 / peers - prepared_bytes).max(0.0);
         let sending_s = bytes_a_peer * living_peers / bytes_a_second;
-        let arithmetic_s = (estimate.opened_bits as f64 * NANOS_AN_OPENED_BIT
-            + estimate.turns as f64 * NANOS_A_TURN)
-            / 1e9;
+        let opening_ns = estimate.opened_bits as f64 * NANOS_AN_OPENED_BIT;
+        let looping_ns = estimate.turns as f64 * NANOS_A_TURN;
+        let arithmetic_s = (opening_ns + looping_ns) / 1e9;
         // Each bidder gets its results from t + 1 operators at once.
         let share = committee.one_honest() as f64 / committee.size() as f64;
         let delivery_s = delivered_bytes * share / bytes_a_second;
@@ -126,7 +126,8 @@ impl Engine {
         let recipients = private.len().max(1);
         let private_bytes: usize = private.iter().map(|(_, bytes)| bytes.len()).sum();
         let path_bytes = 32 * recipients.ilog2() as usize;
-        Ok(public.len() - self.openings_bytes(public)? + private_bytes / recipients + path_bytes)
+        let public_bytes = public.len() - self.openings_bytes(public)?;
+        Ok(public_bytes + private_bytes / recipients + path_bytes)
     }
 }
 

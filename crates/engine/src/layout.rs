@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! plaintext part    the plaintext columns, then the commitment's hash
-//! ciphertext   the shared columns, then the committed columns and their nonce
+//! ciphertext        the shared columns, then the committed columns and their nonce
 //! ```
 //!
 //! A scalar takes whole bytes, least significant first. Its spare bits are ignored, so every string
@@ -53,10 +53,12 @@ impl Layout {
             .flatten()
             .find(|statement| is_ours(&statement.op));
         let mut layout = Self::default();
-        for &column in statement
-            .iter()
-            .flat_map(|statement| statement.results.iter().skip(2))
-        {
+        let Some(statement) = statement else {
+            return layout;
+        };
+        // The first two results say who gave the bid, and in which slot or whether at all. The
+        // bid's bytes do not hold those.
+        for &column in statement.results.iter().skip(2) {
             let part = match compiled.mechanism(column) {
                 Mechanism::Signed | Mechanism::Replicated => Part::Clear,
                 Mechanism::Shared | Mechanism::Local => Part::Shared,
@@ -86,8 +88,10 @@ impl Layout {
     }
 
     pub fn sizes(&self) -> Sizes {
+        let has_commitment = self.opening_bytes() > 0;
+        let hash_bytes = if has_commitment { HASH_BYTES } else { 0 };
         Sizes {
-            plaintext_bytes: self.bytes(Part::Clear) + self.opening_bytes().min(HASH_BYTES),
+            plaintext_bytes: self.bytes(Part::Clear) + hash_bytes,
             ciphertext_bytes: self.bytes(Part::Shared) + self.opening_bytes(),
         }
     }

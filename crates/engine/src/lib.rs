@@ -1,7 +1,7 @@
 //! Runs projected programs: a bidder's on one bid, the committee's on a whole batch of auctions.
 //!
 //! ```text
-//! sender       JSON --prepare--> plaintext bytes, ciphertext
+//! sender      JSON --prepare--> plaintext bytes, ciphertext
 //! committee   tables of those, the ciphertext in shares --clear--> an Outcome and a carry for each auction
 //! recipient   the Outcome's bytes --public, finish--> JSON
 //! ```

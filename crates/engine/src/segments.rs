@@ -29,12 +29,14 @@ pub struct Pairing {
 
 impl Segments {
     pub fn new(lengths: impl IntoIterator<Item = u32>) -> Self {
-        let mut offsets = vec![0];
+        let lengths = lengths.into_iter();
+        let mut offsets = Vec::with_capacity(1 + lengths.size_hint().0);
         let mut end = 0;
-        offsets.extend(lengths.into_iter().map(|length| {
+        offsets.push(end);
+        for length in lengths {
             end += length;
-            end
-        }));
+            offsets.push(end);
+        }
         Self::from_offsets(offsets)
     }
 
@@ -122,9 +124,11 @@ impl Segments {
     /// The rows of each segment whose places in it pass a test, which also gets the segment's
     /// length.
     pub fn rows_where(&self, test: impl Fn(u32, u32) -> bool) -> Route {
-        let (mut rows, mut kept) = (vec![0; self.rows()], 0);
+        let mut rows = vec![0; self.rows()];
+        let mut kept = 0;
         for run in self.runs() {
             for place in 0..run.end - run.start {
+                // Every row is written, and overwritten unless it passes. That spares a branch.
                 rows[kept] = run.start + place;
                 kept += usize::from(test(place, run.end - run.start));
             }

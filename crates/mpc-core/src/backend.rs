@@ -1,3 +1,5 @@
+//! What a circuit asks of the other operators.
+
 use crate::{Shares, Template};
 use bulkhead_primitives::{AuctionId, Digest, Party};
 

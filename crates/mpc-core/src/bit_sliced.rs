@@ -10,7 +10,7 @@ use std::{
     ops::{Add, BitAnd, BitOr, BitXor},
 };
 
-/// 512 bits. It needs no alignment, so a frame can be read where it lies.
+/// A *line*: 512 bits. It needs no alignment, so a frame can be read where it lies.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
 pub(crate) struct Bits512([u64; 8]);
@@ -56,7 +56,7 @@ macro_rules! lane_by_lane {
 }
 lane_by_lane!(BitXor bitxor, BitAnd bitand, BitOr bitor);
 
-/// 512 elements of GF(8), as three planes.
+/// A *slab*: 512 elements of GF(8), as three planes.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(transparent)]
 pub(crate) struct Gf8x512(pub [Bits512; 3]);
@@ -116,15 +116,12 @@ impl Gf8x512 {
     /// Σ αᵗ aₜ bₜ: the three products of each lane, packed.
     #[inline(always)]
     pub fn packed_products([first, second, third]: &ShareGroup, b: &ShareGroup) -> Self {
-        slab_dot(
-            [
-                *first,
-                second.times_alpha(),
-                third.times_alpha().times_alpha(),
-            ]
-            .iter()
-            .zip(b),
-        )
+        let scaled = [
+            *first,
+            second.times_alpha(),
+            third.times_alpha().times_alpha(),
+        ];
+        slab_dot(scaled.iter().zip(b))
     }
 }
 
@@ -163,8 +160,9 @@ impl Shares {
     }
 
     #[inline(always)]
-    pub(crate) fn store(&mut self, group: usize, trio: ShareGroup) {
-        let ([low, middle, high], lines) = (&mut self.planes, transpose(bytemuck::cast(trio)));
+    pub(crate) fn store(&mut self, group: usize, shares: ShareGroup) {
+        let [low, middle, high] = &mut self.planes;
+        let lines = transpose(bytemuck::cast(shares));
         store(low, group, lines[0]);
         store(middle, group, lines[1]);
         store(high, group, lines[2]);
@@ -177,8 +175,8 @@ fn load(plane: &[u64], group: usize) -> [Bits512; 3] {
     fn pad(rest: &[u64]) -> [u64; GROUP_WORDS] {
         from_fn(|index| rest.get(index).copied().unwrap_or(0))
     }
-    let (rest, padded);
-    rest = &plane[group * GROUP_WORDS..];
+    let rest = &plane[group * GROUP_WORDS..];
+    let padded;
     let words = match rest.first_chunk::<GROUP_WORDS>() {
         Some(words) => words,
         None => {
@@ -191,8 +189,8 @@ fn load(plane: &[u64], group: usize) -> [Bits512; 3] {
 
 #[inline(always)]
 fn store(plane: &mut [u64], group: usize, lines: [Bits512; 3]) {
-    let (rest, words): (_, [u64; GROUP_WORDS]) =
-        (&mut plane[group * GROUP_WORDS..], bytemuck::cast(lines));
+    let rest = &mut plane[group * GROUP_WORDS..];
+    let words: [u64; GROUP_WORDS] = bytemuck::cast(lines);
     match rest.first_chunk_mut() {
         Some(whole) => *whole = words,
         None => rest.copy_from_slice(&words[..rest.len()]),

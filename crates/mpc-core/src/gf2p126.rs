@@ -1,3 +1,5 @@
+//! The large field, whose size makes a false proof unlikely to pass.
+
 use crate::{gf8::Gf8, kernel};
 use bulkhead_primitives::codec;
 use bytemuck::{Pod, Zeroable};
@@ -23,7 +25,8 @@ impl Gf2p126 {
 
     pub(crate) fn reduced(self) -> u128 {
         let top = self.0 >> 126;
-        self.0 ^ top << 126 ^ top << 21 ^ top
+        // x¹²⁶ = x²¹ + 1
+        self.0 ^ (top << 126) ^ (top << 21) ^ top
     }
 
     pub(crate) fn powers<const N: usize>(self) -> [Self; N] {
@@ -42,10 +45,13 @@ impl From<Gf8> for Gf2p126 {
             1 << 21 | 1 << 42 | 1 << 63,
             1 | 1 << 21 | 1 << 42 | 1 << 84,
         ];
-        (0..3)
-            .filter(|&plane| small.bit(plane))
-            .map(|plane| Self(POWERS_OF_ALPHA[plane]))
-            .sum()
+        let mut element = Self::ZERO;
+        for (plane, power) in POWERS_OF_ALPHA.into_iter().enumerate() {
+            if small.bit(plane) {
+                element = element + Self(power);
+            }
+        }
+        element
     }
 }
 

@@ -33,9 +33,12 @@ impl Gf8 {
 
     /// The value at `self` of the least polynomial that is 1 at `one` and 0 at `zeros`.
     pub fn lagrange(self, one: Self, zeros: impl Iterator<Item = Self>) -> Self {
-        zeros.fold(Self::ONE, |product, zero| {
-            product * (self + zero) * (one + zero).inverse()
-        })
+        let mut product = Self::ONE;
+        for zero in zeros {
+            // Subtraction is addition in this field.
+            product = product * (self + zero) * (one + zero).inverse();
+        }
+        product
     }
 
     /// What to multiply a polynomial's values at `points` by, to get its value at `self`.
@@ -92,9 +95,15 @@ impl Mul for Gf8 {
     type Output = Self;
 
     fn mul(self, other: Self) -> Self {
-        let wide = (0..3)
-            .filter(|&k| other.bit(k))
-            .fold(0, |sum, k| sum ^ self.0 << k);
-        Self(wide & 7 ^ wide >> 3 ^ wide >> 3 << 1)
+        let mut wide = 0;
+        for power in 0..3 {
+            if other.bit(power) {
+                wide ^= self.0 << power;
+            }
+        }
+        // α³ is α + 1, so what lies above α² is added in twice: as it is, and times α.
+        let low = wide & 7;
+        let high = wide >> 3;
+        Self(low ^ high ^ (high << 1))
     }
 }

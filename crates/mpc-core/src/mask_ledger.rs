@@ -5,7 +5,7 @@
 //! makes it.
 //!
 //! - A mask of a block must always cover the same *shares*. It is known by the keys that were
-//!   derived for it and its place in their streams, so two labels that meet show up too.
+//!   derived for it and its place in their streams, so two domains that meet show up too.
 //! - All operators must put a gate's mask on shares of one value, which lie on one polynomial.
 //! - A pad outlives the circuits, and other circuits give other shares of the same result. That
 //!   shows nothing: the difference of the two sharings is zero at 0, so t operators know all of it
@@ -55,7 +55,7 @@ pub struct Uses {
 
 pub type Findings = BTreeMap<Purpose, Uses>;
 
-/// Names one operator's keys under one label.
+/// Names one operator's keys under one domain.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct KeysId([u8; 16]);
 

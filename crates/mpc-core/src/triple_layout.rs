@@ -1,3 +1,5 @@
+//! How triples are cut into groups, blocks and streams, and what a block is called.
+
 use crate::Template;
 use bulkhead_primitives::{Digest, SeedEpoch, Shard};
 use serde::{Deserialize, Serialize};

@@ -10,10 +10,8 @@ pub struct Usage(BTreeMap<Template, u64>);
 impl Usage {
     /// So many plain ANDs.
     pub fn of_ands(ands: u64) -> Self {
-        Self(BTreeMap::from([(
-            Template::AND,
-            ands.div_ceil(GROUP_BITS as u64),
-        )]))
+        let groups = ands.div_ceil(GROUP_BITS as u64);
+        Self(BTreeMap::from([(Template::AND, groups)]))
     }
 
     pub fn add_layer(&mut self, layer: &Layer) {
@@ -32,17 +30,12 @@ impl Usage {
 
     /// Times a fraction, rounded up.
     pub fn scaled(&self, numerator: u64, denominator: u64) -> Self {
-        let scale = |groups: u64| {
-            groups
-                .saturating_mul(numerator)
-                .div_ceil(denominator.max(1))
-        };
-        Self(
-            self.0
-                .iter()
-                .map(|(&template, &groups)| (template, scale(groups)))
-                .collect(),
-        )
+        let mut scaled = BTreeMap::new();
+        for (&template, &groups) in &self.0 {
+            let multiplied = groups.saturating_mul(numerator);
+            scaled.insert(template, multiplied.div_ceil(denominator.max(1)));
+        }
+        Self(scaled)
     }
 
     /// The same mix of templates, with about so many products in all.
@@ -54,8 +47,8 @@ impl Usage {
     pub fn products(&self) -> u64 {
         let mut products = 0u64;
         for (template, &groups) in &self.0 {
-            products = products
-                .saturating_add(groups.saturating_mul((template.products() * GROUP_BITS) as u64));
+            let products_a_group = (template.products() * GROUP_BITS) as u64;
+            products = products.saturating_add(groups.saturating_mul(products_a_group));
         }
         products
     }
@@ -64,8 +57,8 @@ impl Usage {
     pub fn opened_bits(&self) -> u64 {
         let mut bits = 0u64;
         for (template, &groups) in &self.0 {
-            bits =
-                bits.saturating_add(groups.saturating_mul((template.inputs() * GROUP_BITS) as u64));
+            let bits_a_group = (template.inputs() * GROUP_BITS) as u64;
+            bits = bits.saturating_add(groups.saturating_mul(bits_a_group));
         }
         bits
     }

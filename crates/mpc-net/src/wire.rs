@@ -175,15 +175,19 @@ impl Part {
                 triple_proof,
                 products,
             } => {
+                // A proof is filed under its sender, so nobody may pass on another operator's.
                 triple_proof.signer == from
                     && triple_proof.statement.steps.len() <= TripleProof::max_steps()
                     && products.len() == shape.block_bytes()
             }
             Self::Answers(answers) => {
-                answers.len() < Committee::Seven.size()
-                    && answers.iter().all(|(prover, answer)| {
-                        answer.signer == from && Committee::Seven.contains(*prover)
-                    })
+                // An answer's signature is not verified before the answer counts. So its signer
+                // must be the peer at the other end of the link, or one cheater could answer for
+                // everyone.
+                let is_own = |(prover, answer): &(OperatorId, Signed<VerifierShares>)| {
+                    answer.signer == from && Committee::Seven.contains(*prover)
+                };
+                answers.len() < Committee::Seven.size() && answers.iter().all(is_own)
             }
             Self::Want(_) | Self::Probe(_) | Self::Sent(_) => true,
         }

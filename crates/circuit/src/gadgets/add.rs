@@ -1,3 +1,5 @@
+//! Addition and subtraction, wrapping or saturating.
+
 use super::{CostModel, Number, complement, resize, sign};
 use crate::{Circuit, Cost, Wire};
 use bulkhead_mpc_core::Template;
@@ -10,7 +12,8 @@ impl CostModel {
             work: self.price(Template::AND, bits * lanes),
         };
         let shallow = if self.is_wide() {
-            self.cheapest_radix(bits, lanes).1
+            let (_, cost) = self.cheapest_radix(bits, lanes);
+            cost
         } else {
             let rounds = (bits + 1).next_power_of_two().ilog2();
             Cost {
@@ -75,10 +78,9 @@ impl Circuit {
     /// `-x` where `condition` holds, and `x` elsewhere.
     pub(super) fn negate_if(&mut self, condition: &Wire, x: &[Wire]) -> Number {
         let flipped = self.bitwise(x, &vec![condition.clone(); x.len()], Self::xor);
-        resize(
-            &self.sum(&flipped, &vec![Wire::ZERO; x.len()], condition.clone()),
-            x.len(),
-            false,
-        )
+        // In two's complement, -x is !x + 1.
+        let zero = vec![Wire::ZERO; x.len()];
+        let sum = self.sum(&flipped, &zero, condition.clone());
+        resize(&sum, x.len(), false)
     }
 }

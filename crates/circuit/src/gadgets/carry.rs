@@ -26,15 +26,28 @@ impl Stretch {
     }
 }
 
+/// How a carry would ripple through some columns.
+struct Ripple {
+    /// How many of them take an AND, because it is secret whether they decide.
+    columns: usize,
+    /// The layer after which all of those, and the carry that enters, are ready.
+    last_arrival: u32,
+    /// The layer after which the last carry is ready.
+    done: u32,
+}
+
 impl Circuit {
     pub(super) fn columns(&mut self, x: &[Wire], y: &[Wire]) -> Vec<Stretch> {
         assert_eq!(x.len(), y.len(), "operands have the same width");
         let secrecy = |wire: &&Wire| (wire.is_shared(), wire.as_constant().is_none());
-        let column = |(x, y)| Stretch {
-            decides: !self.xor(x, y),
-            carry: std::cmp::min_by_key(x, y, secrecy).clone(),
-        };
-        x.iter().zip(y).map(column).collect()
+        let mut columns = Vec::with_capacity(x.len());
+        for (x, y) in x.iter().zip(y) {
+            let decides = !self.xor(x, y);
+            // Where the column decides, either bit is the carry. The less secret one costs less.
+            let carry = std::cmp::min_by_key(x, y, secrecy).clone();
+            columns.push(Stretch { decides, carry });
+        }
+        columns
     }
 
     /// The carry that leaves the last column.
@@ -81,7 +94,8 @@ impl Circuit {
         prefixes.extend(columns);
         for half in (0..prefixes.len().next_power_of_two().ilog2()).map(|round| 1 << round) {
             for upper in (0..prefixes.len()).filter(|index| index & half != 0) {
-                prefixes[upper] = self.join(&prefixes[upper / half * half - 1], &prefixes[upper]);
+                let end_of_lower = upper / half * half - 1;
+                prefixes[upper] = self.join(&prefixes[end_of_lower], &prefixes[upper]);
             }
         }
         prefixes.into_iter().map(|prefix| prefix.carry).collect()
@@ -92,19 +106,12 @@ impl Circuit {
         if !self.shape.is_wide() {
             return None;
         }
-        let open = || columns.iter().filter(|column| column.decides.is_shared());
-        let last_arrival = open()
-            .map(|column| self.arrival(column))
-            .fold(self.ready(carry), u32::max);
-        let rippled = open().fold(self.ready(carry), |ready, column| {
-            ready.max(self.arrival(column)) + 1
-        });
-        let work = self
-            .shape
-            .price(Template::AND, open().count() * lanes(columns));
+        let ripple = self.ripple(columns, carry);
         let rippling = Cost {
-            layers: rippled - last_arrival,
-            work,
+            layers: ripple.done - ripple.last_arrival,
+            work: self
+                .shape
+                .price(Template::AND, ripple.columns * lanes(columns)),
         };
         // Columns of zeros above the numbers cost nothing.
         let top = columns
@@ -121,18 +128,28 @@ impl Circuit {
     /// A rippling carry keeps pace with operands that are themselves rippling, and then costs no
     /// layers.
     fn doubling_pays(&self, columns: &[Stretch], carry: &Wire) -> bool {
-        let open = || columns.iter().filter(|column| column.decides.is_shared());
-        let rippled = open().fold(self.ready(carry), |ready, column| {
-            ready.max(self.arrival(column)) + 1
-        });
-        let rounds = (open().count() + 1).next_power_of_two().ilog2();
-        let doubled = open()
-            .map(|column| self.arrival(column))
-            .fold(self.ready(carry), u32::max)
-            + rounds;
-        let extra_ands = open().count() * rounds.saturating_sub(2).max(1) as usize;
-        self.shape
-            .pays(rippled.saturating_sub(doubled), extra_ands * lanes(columns))
+        let ripple = self.ripple(columns, carry);
+        let rounds = (ripple.columns + 1).next_power_of_two().ilog2();
+        let layers_saved = ripple.done.saturating_sub(ripple.last_arrival + rounds);
+        let extra_ands = ripple.columns * rounds.saturating_sub(2).max(1) as usize;
+        self.shape.pays(layers_saved, extra_ands * lanes(columns))
+    }
+
+    fn ripple(&self, columns: &[Stretch], carry: &Wire) -> Ripple {
+        let mut ripple = Ripple {
+            columns: 0,
+            last_arrival: self.ready(carry),
+            done: self.ready(carry),
+        };
+        for column in columns {
+            if column.decides.is_shared() {
+                let arrival = self.arrival(column);
+                ripple.columns += 1;
+                ripple.last_arrival = ripple.last_arrival.max(arrival);
+                ripple.done = ripple.done.max(arrival) + 1;
+            }
+        }
+        ripple
     }
 
     /// Takes as many columns as can be joined into one stretch by a given layer.

@@ -1,3 +1,5 @@
+//! Comparisons, and the OR of many wires.
+
 use super::complement;
 use crate::{Circuit, Wire};
 use std::cmp::Reverse;
@@ -5,6 +7,7 @@ use std::cmp::Reverse;
 impl Circuit {
     /// Whether `x < y`, or where they are equal, `tie`. Both are unsigned.
     pub fn less(&mut self, x: &[Wire], y: &[Wire], tie: &Wire) -> Wire {
+        // The sum !x + y + tie carries out exactly where y + tie > x.
         let columns = self.columns(&complement(x), y);
         self.last_carry(columns, tie.clone())
     }

@@ -3,19 +3,21 @@
 use super::tree::Tree;
 use crate::{Circuit, Cost, CostModel, Wire, gate::Gate};
 use bulkhead_mpc_core::Template;
+use std::ops::Range;
 
 /// Through how many ANDs with public wires we look for a flag's factors. A loop can add one for
 /// each bid, and to follow them all in each turn would take quadratic time.
 const MASKS_MAX: usize = 16;
 
+fn template_for(merge: &Range<usize>) -> Template {
+    Template::symmetric(merge.len())
+}
+
 impl CostModel {
     /// What [`Circuit::all`] costs for so many secret flags.
     pub fn conjunction(self, flags: usize, lanes: usize) -> Cost {
         if self.is_wide() {
-            return Tree::cheapest(self, &vec![0; flags], lanes, |merge| {
-                Template::symmetric(merge.len())
-            })
-            .cost;
+            return Tree::cheapest(self, &vec![0; flags], lanes, template_for).cost;
         }
         let work = self.price(Template::AND, flags.saturating_sub(1) * lanes);
         Cost {
@@ -45,17 +47,16 @@ impl Circuit {
         }
         row.sort_by_key(|wire| self.ready(wire));
         let arrivals: Vec<_> = row.iter().map(|wire| self.ready(wire)).collect();
-        for merge in Tree::cheapest(shape, &arrivals, lanes, |merge| {
-            Template::symmetric(merge.len())
-        })
-        .merges
-        {
+        let tree = Tree::cheapest(shape, &arrivals, lanes, template_for);
+        for merge in tree.merges {
             let product = self.product(&row[merge.clone()]);
             row.splice(merge, [product]);
         }
-        row.iter()
-            .chain(&public)
-            .fold(Wire::ONE, |all, wire| self.and(&all, wire))
+        let mut all = Wire::ONE;
+        for wire in row.iter().chain(&public) {
+            all = self.and(&all, wire);
+        }
+        all
     }
 
     /// The AND of up to seven shared wires, in one gate.
@@ -134,11 +135,11 @@ impl Circuit {
         let (shared, public): (Vec<_>, Vec<_>) = wires.iter().cloned().partition(Wire::is_shared);
         let mut polynomials = vec![Wire::ONE];
         if !shared.is_empty() {
-            polynomials.push(
-                shared
-                    .iter()
-                    .fold(Wire::ZERO, |sum, wire| self.xor(&sum, wire)),
-            );
+            let mut parity = Wire::ZERO;
+            for wire in &shared {
+                parity = self.xor(&parity, wire);
+            }
+            polynomials.push(parity);
         }
         if shared.len() > 1 {
             polynomials.extend(self.apply(Template::symmetric(shared.len()), &shared));
@@ -160,10 +161,8 @@ impl Circuit {
         if counts == 1 && self.shape.is_wide() {
             // Few groups, so that a choice under this flag can take them for its own flags.
             let groups = wires.len().div_ceil(Template::FAN_IN_MAX).max(1);
-            let in_groups: Vec<_> = wires
-                .chunks(wires.len().div_ceil(groups).max(1))
-                .map(|it| self.any(it))
-                .collect();
+            let size = wires.len().div_ceil(groups).max(1);
+            let in_groups: Vec<_> = wires.chunks(size).map(|group| self.any(group)).collect();
             return vec![!self.any(&in_groups)];
         }
         if counts == 1 {
@@ -178,14 +177,15 @@ impl Circuit {
             let polynomials = self.symmetric(wires);
             // Over bits, [exactly m] = Σ C(j, m) eⱼ, and C(j, m) is odd when j has every bit of m
             // (Lucas).
-            let exactly = |count: usize| {
-                let terms = polynomials
-                    .iter()
-                    .enumerate()
-                    .filter(|(degree, _)| degree & count == count);
-                terms.fold(Wire::ZERO, |sum, (_, term)| self.xor(&sum, term))
-            };
-            return (0..counts).map(exactly).collect();
+            let mut flags = vec![Wire::ZERO; counts];
+            for (count, flag) in flags.iter_mut().enumerate() {
+                for (degree, polynomial) in polynomials.iter().enumerate() {
+                    if degree & count == count {
+                        *flag = self.xor(flag, polynomial);
+                    }
+                }
+            }
+            return flags;
         }
         let (front, back) = wires.split_at(wires.len() / 2);
         let front = self.exactly(front, counts);

@@ -8,7 +8,9 @@ impl CostModel {
     /// values: all but zero.
     pub fn cheapest_digit(self, bits: usize, widest: usize, step: impl Fn(usize) -> Cost) -> usize {
         let cost = |&digit_bits: &usize| {
-            bits.div_ceil(digit_bits) as u128 * self.total(step((1 << digit_bits) - 1))
+            let steps = bits.div_ceil(digit_bits);
+            let trials = (1 << digit_bits) - 1;
+            steps as u128 * self.total(step(trials))
         };
         let cheapest = (1..=widest).min_by_key(cost).unwrap_or(1);
         // Wider digits also take processor time, which the shape does not price. So they must save
@@ -53,7 +55,8 @@ impl Circuit {
         current: &mut Number,
         trials: &[(Wire, Number)],
     ) -> Number {
-        let mut count = vec![Wire::ZERO; (trials.len() + 1).next_power_of_two().ilog2() as usize];
+        let count_bits = (trials.len() + 1).next_power_of_two().ilog2() as usize;
+        let mut count = vec![Wire::ZERO; count_bits];
         let mut previous = &current.clone();
         for (place, (holds, number)) in (1usize..).zip(trials) {
             // Counting from one place to the next flips these bits.
@@ -105,10 +108,8 @@ impl Circuit {
         let mut so_far = wires.to_vec();
         let rounds = wires.len().next_power_of_two().ilog2();
         let extra_ands = wires.len() * rounds as usize / 2 * lanes(wires);
-        if !self
-            .shape
-            .pays((wires.len() as u32).saturating_sub(rounds), extra_ands)
-        {
+        let layers_saved = (wires.len() as u32).saturating_sub(rounds);
+        if !self.shape.pays(layers_saved, extra_ands) {
             for place in 1..wires.len() {
                 so_far[place] = self.or(&so_far[place - 1], &so_far[place]);
             }
@@ -117,7 +118,8 @@ impl Circuit {
         // Sklansky's network, as for carries.
         for half in (0..rounds).map(|round| 1 << round) {
             for upper in (0..wires.len()).filter(|place| place & half != 0) {
-                so_far[upper] = self.or(&so_far[upper / half * half - 1], &so_far[upper]);
+                let end_of_lower = upper / half * half - 1;
+                so_far[upper] = self.or(&so_far[end_of_lower], &so_far[upper]);
             }
         }
         so_far

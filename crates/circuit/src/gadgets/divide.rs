@@ -27,10 +27,9 @@ impl Circuit {
         let y = self.negate_if(&y_negative, y);
         let (quotient, remainder) = self.long_division(&x, &y);
         let signs_differ = self.xor(&x_negative, &y_negative);
-        (
-            self.negate_if(&signs_differ, &quotient),
-            self.negate_if(&x_negative, &remainder),
-        )
+        let quotient = self.negate_if(&signs_differ, &quotient);
+        let remainder = self.negate_if(&x_negative, &remainder);
+        (quotient, remainder)
     }
 
     /// The remainder starts empty and grows with each step, until it is as long as the divisor.
@@ -74,7 +73,8 @@ impl Circuit {
             let wide = resize(divisor, divisor.len() + factor_bits, false);
             let product = self.multiply(&wide, &super::constant(factor, wide.len()));
             let bits = resize(&product, width + 1, false);
-            let mut reaches = self.running_any(&bits.iter().rev().cloned().collect::<Number>());
+            let from_the_top: Number = bits.iter().rev().cloned().collect();
+            let mut reaches = self.running_any(&from_the_top);
             reaches.reverse();
             multiples.push(Multiple { bits, reaches });
         }
@@ -95,8 +95,11 @@ impl Circuit {
             pairs.push([flipped.clone(), cut]);
         }
         let sums = self.add_each(&pairs);
-        sums.iter()
-            .map(|sum| (!&sum[width + 1], complement(&sum[..width])))
-            .collect()
+        let mut trials = Vec::new();
+        for sum in &sums {
+            let fits = !&sum[width + 1];
+            trials.push((fits, complement(&sum[..width])));
+        }
+        trials
     }
 }

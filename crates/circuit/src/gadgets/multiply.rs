@@ -1,3 +1,5 @@
+//! Multiplication, by adding up columns of partial products.
+
 use super::{Number, resize};
 use crate::{Circuit, Wire};
 
@@ -26,6 +28,7 @@ impl Circuit {
             column.sort_by_key(|wire| self.lateness(wire));
             while let Some([c, b, a]) = column.last_chunk().cloned() {
                 column.truncate(column.len() - 3);
+                // A full adder with one AND: the carry is c where a and b differ, and otherwise a.
                 let differ = self.xor(&a, &b);
                 carries.push(self.pick(&differ, &c, &a));
                 let sum = self.xor(&differ, &c);

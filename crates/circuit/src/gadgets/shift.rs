@@ -1,3 +1,5 @@
+//! Shifts by an amount that may be secret.
+
 use super::{Number, lanes, sign};
 use crate::{Circuit, CostModel, Wire};
 
@@ -8,17 +10,15 @@ impl Circuit {
     /// A shift by the whole width or more leaves zero.
     pub fn shift_left(&mut self, x: &[Wire], amount: &[Wire]) -> Number {
         let reversed: Number = x.iter().rev().cloned().collect();
-        self.shift_right(&reversed, amount, false)
-            .into_iter()
-            .rev()
-            .collect()
+        let mut shifted = self.shift_right(&reversed, amount, false);
+        shifted.reverse();
+        shifted
     }
 
     /// A shift by the whole width or more leaves only the sign. The amount is unsigned.
     pub fn shift_right(&mut self, x: &[Wire], amount: &[Wire], signed: bool) -> Number {
-        let useful = amount
-            .len()
-            .min(x.len().next_power_of_two().ilog2() as usize);
+        let distance_bits = x.len().next_power_of_two().ilog2() as usize;
+        let useful = amount.len().min(distance_bits);
         let too_far = self.any(&amount[useful..]);
         let filler = sign(x, signed);
         let shifted = |x: &[Wire], distance: usize| -> Number {

@@ -60,7 +60,8 @@ impl Tree {
                     .take_while(|&&ready| ready <= now)
                     .count();
                 // Even sizes cost the fewest products.
-                let size = ready_run.div_ceil(ready_run.div_ceil(fan_in).max(1));
+                let gates = ready_run.div_ceil(fan_in).max(1);
+                let size = ready_run.div_ceil(gates);
                 if size > 1 {
                     merges.push(start..start + size);
                     row.drain(start + 1..start + size);

@@ -45,6 +45,7 @@ impl CostModel {
                 cost.layers += 1;
                 for place in 0..=columns {
                     let parts = place / span % radix + 1;
+                    // Only the first block begins with the incoming carry.
                     let start = usize::from(place >= span * radix);
                     if parts > 1 {
                         cost.work += self.price(template_for(&(start..start + parts)), lanes);
@@ -129,15 +130,13 @@ impl Circuit {
         let [highest, .., lowest] = parts[..] else {
             return parts.first().copied().unwrap_or(&stretches[0]).clone();
         };
-        if parts[..parts.len() - 1]
-            .iter()
-            .all(|it| !it.decides.is_shared())
-        {
-            return parts
-                .iter()
-                .rev()
-                .skip(1)
-                .fold(lowest.clone(), |lower, upper| self.join(&lower, upper));
+        let above_lowest = &parts[..parts.len() - 1];
+        if above_lowest.iter().all(|part| !part.decides.is_shared()) {
+            let mut joined = lowest.clone();
+            for upper in above_lowest.iter().rev() {
+                joined = self.join(&joined, upper);
+            }
+            return joined;
         }
 
         let always_decides = lowest.decides.as_constant() == Some(true);

@@ -254,12 +254,11 @@ pub struct Chains {
 impl Chains {
     pub fn new(lists: &Segments) -> Self {
         let chains = Segments::new(lists.lengths().filter(|&length| length > 0));
+        let firsts = chains.runs().map(|run| run.start).collect();
+        let lasts = chains.runs().map(|run| run.end - 1).collect();
         Self {
-            firsts: Route::new(chains.rows(), chains.runs().map(|run| run.start).collect()),
-            lasts: Route::new(
-                chains.rows(),
-                chains.runs().map(|run| run.end - 1).collect(),
-            ),
+            firsts: Route::new(chains.rows(), firsts),
+            lasts: Route::new(chains.rows(), lasts),
             owners: chains.owners().clone(),
         }
     }

@@ -71,12 +71,13 @@ impl Idempotent {
             Route::new(groups.rows(), rows.collect())
         };
         let mut members = Vec::new();
-        for route in (0..groups.longest()).map(member) {
-            members.push(
-                rows.iter()
-                    .map(|column| column.take(circuit, &route).wires(circuit))
-                    .collect(),
-            );
+        for place in 0..groups.longest() {
+            let route = member(place);
+            let mut numbers = Vec::with_capacity(rows.len());
+            for column in rows.iter() {
+                numbers.push(column.take(circuit, &route).wires(circuit));
+            }
+            members.push(numbers);
         }
         let combined = self.combine(circuit, members);
 

@@ -23,11 +23,10 @@ impl<J: MpcBackend> Machine<'_, J> {
         frame: &Arc<Frame>,
     ) -> Result<(Arc<Segments>, Vec<Data>), Error> {
         let lists = self.read_all(lists, frame)?;
-        let segments = lists
-            .first()
-            .ok_or(Error::Invalid("an operation has no list"))?
-            .segments()?
-            .clone();
+        let Some(first) = lists.first() else {
+            return Err(Error::Invalid("an operation has no list"));
+        };
+        let segments = first.segments()?.clone();
         Ok((segments, lists.iter().map(Data::rows).collect()))
     }
 
@@ -56,41 +55,32 @@ impl<J: MpcBackend> Machine<'_, J> {
         let length = items.len() as u32;
         check_rows([u64::from(lanes) * u64::from(length)])?;
         let items = self.read_all(items, frame)?;
-        let item_by_item = Data::concatenate(
-            self.circuit,
-            Type {
-                depth: ty.depth - 1,
-                ..ty
-            },
-            &items,
-        )?;
+        let item_type = Type {
+            depth: ty.depth - 1,
+            ..ty
+        };
+        let item_by_item = Data::concatenate(self.circuit, item_type, &items)?;
         let order = (0..lanes).flat_map(|lane| (0..length).map(move |item| item * lanes + lane));
-        let rows = item_by_item.take(
-            self.circuit,
-            &Route::new(item_by_item.lanes(), order.collect()),
-        )?;
-        Ok(rows.nested(&Arc::new(Segments::new((0..lanes).map(|_| length)))))
+        let lane_by_lane = Route::new(item_by_item.lanes(), order.collect());
+        let rows = item_by_item.take(self.circuit, &lane_by_lane)?;
+        let segments = Segments::new((0..lanes).map(|_| length));
+        Ok(rows.nested(&Arc::new(segments)))
     }
 
     pub(super) fn range(&mut self, count: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
         let count = self.read(count, frame)?.column;
         let counts = count.words()?;
         check_rows(counts.iter().copied())?;
-        let rows = Column::plaintext(
-            Scalar::COUNT,
-            counts.iter().flat_map(|&count| 0..count).collect(),
-        );
-        Ok(Data::from(rows).nested(&Arc::new(Segments::new(
-            counts.iter().map(|&count| count as u32),
-        ))))
+        let words = counts.iter().flat_map(|&count| 0..count).collect();
+        let rows = Column::plaintext(Scalar::COUNT, words);
+        let segments = Segments::new(counts.iter().map(|&count| count as u32));
+        Ok(Data::from(rows).nested(&Arc::new(segments)))
     }
 
     pub(super) fn length(&mut self, list: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
         let (list, depth) = self.at_home(list)?;
-        let lengths = Data::from(Column::plaintext(
-            Scalar::COUNT,
-            list.segments()?.lengths().map(u64::from).collect(),
-        ));
+        let words = list.segments()?.lengths().map(u64::from).collect();
+        let lengths = Data::from(Column::plaintext(Scalar::COUNT, words));
         match frame.route_from(depth) {
             Some(route) => lengths.take(self.circuit, route),
             None => Ok(lengths),
@@ -102,18 +92,13 @@ impl<J: MpcBackend> Machine<'_, J> {
         let outer = list.segments()?;
         let rows = list.rows();
         let inner = rows.segments()?.offsets();
-        let joined = Segments::from_offsets(
-            outer
-                .offsets()
-                .iter()
-                .map(|&row| inner[row as usize])
-                .collect(),
-        );
+        let offsets = outer.offsets().iter().map(|&row| inner[row as usize]);
+        let joined = Segments::from_offsets(offsets.collect());
         Ok(rows.rows().nested(&Arc::new(joined)))
     }
 
-    /// A clear index reads the list where it lies, so a `Map` of lookups does not copy it for every
-    /// row.
+    /// A plaintext index reads the list where it lies, so a `Map` of lookups does not copy it for
+    /// every row.
     pub(super) fn index(
         &mut self,
         list: Var,
@@ -149,7 +134,9 @@ impl<J: MpcBackend> Machine<'_, J> {
     /// Each bit of the index, from the lowest, halves the list, unless it is cheaper to match all
     /// of them at once.
     fn secret_index(&mut self, list: &Data, index: &Column) -> Result<Column, Error> {
-        let ([segments], circuit) = (&list.nesting[..], &mut *self.circuit) else {
+        let circuit = &mut *self.circuit;
+        // Lengths are public, so choosing among inner lists would show which one was chosen.
+        let [segments] = &list.nesting[..] else {
             return Err(Error::Invalid("a secret decides a length"));
         };
         if matching_pays(circuit.shape(), segments, &list.column) {
@@ -171,12 +158,8 @@ impl<J: MpcBackend> Machine<'_, J> {
         }
         let beyond = flag(circuit.any(bits.as_slice()));
         let row = rows.place(circuit, &segments.occupied());
-        scalars::select(
-            circuit,
-            &beyond,
-            &Column::uniform(row.scalar, row.lanes, 0),
-            &row,
-        )
+        let zero = Column::uniform(row.scalar, row.lanes, 0);
+        scalars::select(circuit, &beyond, &zero, &row)
     }
 }
 

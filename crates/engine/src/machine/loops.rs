@@ -21,7 +21,8 @@ impl<J: MpcBackend> Machine<'_, J> {
         let mut carried = self.read_all(initial, frame)?;
         let mut active = Route::new(frame.lanes, (0..frame.lanes as u32).collect());
         let mut turn = 0;
-        let (mut retired, mut retirement_order) = (vec![Vec::new(); carried.len()], Vec::new());
+        let mut retired = vec![Vec::new(); carried.len()];
+        let mut retirement_order = Vec::new();
         let length = |lane: &u32| segments.run(*lane as usize).len() as u32;
 
         let shape = self.circuit.shape();
@@ -36,34 +37,24 @@ impl<J: MpcBackend> Machine<'_, J> {
                     .indices()
                     .iter()
                     .map(|&lane| segments.run(lane as usize).start + turn);
-                carried.extend(take_all(
-                    self.circuit,
-                    &rows,
-                    &Route::new(segments.rows(), places.collect()),
-                )?);
+                let this_turn = Route::new(segments.rows(), places.collect());
+                carried.extend(take_all(self.circuit, &rows, &this_turn)?);
                 self.turns.push(turn);
                 carried = self.run_body(body, &inner, carried).await?;
                 self.turns.pop();
             }
             turn = shortest;
 
-            let [leaving, staying] = [true, false].map(|done| {
-                Route::keeping(
-                    active
-                        .indices()
-                        .iter()
-                        .map(|lane| (length(lane) == turn) == done),
-                )
-            });
+            let lanes = active.indices();
+            let leaving = Route::keeping(lanes.iter().map(|lane| length(lane) == turn));
+            let staying = Route::keeping(lanes.iter().map(|lane| length(lane) != turn));
             let results = take_all(self.circuit, &carried, &leaving)?;
             for (parts, part) in retired.iter_mut().zip(results) {
                 parts.push(part);
             }
             retirement_order.extend(leaving.apply(active.indices()));
-            (carried, active) = (
-                take_all(self.circuit, &carried, &staying)?,
-                active.then(&staying),
-            );
+            carried = take_all(self.circuit, &carried, &staying)?;
+            active = active.then(&staying);
         }
 
         self.circuit.set_shape(shape);
@@ -74,11 +65,12 @@ impl<J: MpcBackend> Machine<'_, J> {
         }
         let back_in_order = Route::new(frame.lanes, places);
         let program = &self.compiled.program;
-        let result = |(parts, &var): (&Vec<Data>, &Var)| {
-            Data::concatenate(self.circuit, program[var].ty, parts)?
-                .take(self.circuit, &back_in_order)
-        };
-        retired.iter().zip(initial).map(result).collect()
+        let mut results = Vec::new();
+        for (parts, &var) in retired.iter().zip(initial) {
+            let joined = Data::concatenate(self.circuit, program[var].ty, parts)?;
+            results.push(joined.take(self.circuit, &back_in_order)?);
+        }
+        Ok(results)
     }
 
     /// Wide gates halve a turn's exchanges, but their whole groups can take tens of times its

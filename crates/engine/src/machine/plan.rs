@@ -45,25 +45,27 @@ impl<'a> Plan<'a> {
         let mut live: BTreeSet<Var> = yields.iter().copied().collect();
         let own_yields = live.intersection(&own).copied().collect();
 
-        let mut steps: Vec<_> = openings_last(statements)
-            .into_iter()
-            .rev()
-            .filter_map(|statement| Step::new(statement, &own, &mut live))
-            .collect();
+        // From the last statement to the first, so that each step knows what is read after it.
+        let mut steps = Vec::new();
+        for statement in openings_last(statements).into_iter().rev() {
+            if let Some(step) = Step::new(statement, &own, &mut live) {
+                steps.push(step);
+            }
+        }
         steps.reverse();
-        let unused = parameters
-            .iter()
-            .copied()
-            .filter(|parameter| !live.remove(parameter))
-            .collect();
-        (
-            Self {
-                steps,
-                unused,
-                own_yields,
-            },
-            live,
-        )
+        let mut unused = Vec::new();
+        for &parameter in parameters {
+            let is_read = live.remove(&parameter);
+            if !is_read {
+                unused.push(parameter);
+            }
+        }
+        let plan = Self {
+            steps,
+            unused,
+            own_yields,
+        };
+        (plan, live)
     }
 }
 
@@ -92,11 +94,9 @@ fn openings_last(statements: &[Statement]) -> Vec<&Statement> {
             openings = openings.max(last_effect);
             last_effect = openings;
         }
+        let is_release = matches!(statement.op, Op::Declassify { .. });
         for &result in &statement.results {
-            defined.insert(
-                result,
-                (openings, matches!(statement.op, Op::Declassify { .. })),
-            );
+            defined.insert(result, (openings, is_release));
         }
         ordered.push((openings, statement));
     }
@@ -127,46 +127,43 @@ impl<'a> Step<'a> {
         own: &BTreeSet<Var>,
         live: &mut BTreeSet<Var>,
     ) -> Option<Self> {
-        let body = statement
-            .op
-            .body()
-            .map(|body| Plan::new(&body.parameters, &body.statements, &body.yields));
-        let (mut body, mut reads) = body.unwrap_or_default();
+        let (mut body, mut reads) = match statement.op.body() {
+            Some(body) => Plan::new(&body.parameters, &body.statements, &body.yields),
+            None => (Plan::default(), BTreeSet::new()),
+        };
         if let Op::Reduce { body: block, .. }
         | Op::Scan { body: block, .. }
         | Op::Loop { body: block, .. } = &statement.op
         {
-            for Step {
-                statement: Statement { results, op, .. },
-                chained,
-                ..
-            } in &mut body.steps
-            {
-                *chained = matches!(op, Op::Binary(Binary::Add | Binary::Subtract, ..))
-                    && block.yields.contains(&results[0]);
+            for step in &mut body.steps {
+                let Statement { results, op, .. } = step.statement;
+                let adds = matches!(op, Op::Binary(Binary::Add | Binary::Subtract, ..));
+                step.chained = adds && block.yields.contains(&results[0]);
             }
         }
         reads.extend(statement.op.operands());
 
         let movable = !matches!(statement.op, Op::Random | Op::Declassify { .. })
             && body.steps.iter().all(|step| step.movable);
-        if movable
-            && !statement.results.is_empty()
-            && !statement.results.iter().any(|result| live.contains(result))
-        {
+        // Outputs, aborts and the keeping of state have no result, and always run.
+        let is_effect = statement.results.is_empty();
+        let is_read = statement.results.iter().any(|result| live.contains(result));
+        if movable && !is_effect && !is_read {
             return None;
         }
-        let mut dying: Vec<_> = statement
-            .results
-            .iter()
-            .copied()
-            .filter(|result| !live.remove(result))
-            .collect();
-        dying.extend(
-            reads
-                .iter()
-                .filter(|&&var| live.insert(var) && own.contains(&var)),
-        );
+        let mut dying = Vec::new();
+        for &result in &statement.results {
+            let is_read_later = live.remove(&result);
+            if !is_read_later {
+                dying.push(result);
+            }
+        }
+        for &var in &reads {
+            let is_last_read = live.insert(var);
+            if is_last_read && own.contains(&var) {
+                dying.push(var);
+            }
+        }
         Some(Self {
             statement,
             reads: reads.into_iter().collect(),

@@ -21,6 +21,7 @@ use std::sync::Arc;
 const WIDEST_DIGIT: usize = 5;
 /// Bounds a step's memory: the bits that a row gives to all its sums together.
 const BITS_A_ROW_MAX: usize = 256;
+
 impl<J: MpcBackend> Machine<'_, J> {
     pub(super) async fn reach(
         &mut self,

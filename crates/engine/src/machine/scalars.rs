@@ -1,4 +1,4 @@
-//! Operations on scalars: on words if every operand is clear, and as gates if any is shared.
+//! Operations on scalars: on words if every operand is plaintext, and as gates if any is shared.
 
 use crate::{Error, column::Column};
 use bulkhead_circuit::{Circuit, Number, Wire, resize};
@@ -6,6 +6,7 @@ use bulkhead_language::{
     ir::Op,
     scalar::{Binary, Scalar},
 };
+use std::borrow::Cow;
 
 /// `operands` are in the order of [`Op::operands`], and `scalar` is the result's type.
 pub fn apply(
@@ -18,12 +19,11 @@ pub fn apply(
         (Op::Select { .. }, [condition, then, otherwise]) => {
             select(circuit, condition, then, otherwise)
         }
-        _ if operands.iter().any(Column::is_shared) => Ok(Column::from_wires(
-            scalar,
-            operands[0].lanes,
-            in_shares(circuit, op, scalar, operands)?,
-        )),
-        _ => in_the_clear(op, scalar, operands),
+        _ if operands.iter().any(Column::is_shared) => {
+            let wires = in_shares(circuit, op, scalar, operands)?;
+            Ok(Column::from_wires(scalar, operands[0].lanes, wires))
+        }
+        _ => in_plaintext(op, scalar, operands),
     }
 }
 
@@ -34,7 +34,8 @@ pub fn select(
     otherwise: &Column,
 ) -> Result<Column, Error> {
     if let Some(holds) = condition.as_uniform() {
-        return Ok(if holds != 0 { then } else { otherwise }.clone());
+        let chosen = if holds != 0 { then } else { otherwise };
+        return Ok(chosen.clone());
     }
     let operands = [condition, then, otherwise];
     if !operands.iter().any(|operand| operand.is_shared()) {
@@ -45,16 +46,13 @@ pub fn select(
         );
     }
     let [holds, yes, no] = operands.map(|operand| operand.wires(circuit));
-    Ok(Column::from_wires(
-        then.scalar,
-        then.lanes,
-        circuit.select(&holds[0], &yes, &no),
-    ))
+    let wires = circuit.select(&holds[0], &yes, &no);
+    Ok(Column::from_wires(then.scalar, then.lanes, wires))
 }
 
 const NOT_SCALAR: Error = Error::Invalid("an operation has the wrong operands");
 
-fn in_the_clear(op: &Op, scalar: Scalar, operands: &[Column]) -> Result<Column, Error> {
+fn in_plaintext(op: &Op, scalar: Scalar, operands: &[Column]) -> Result<Column, Error> {
     match (op, operands) {
         (Op::Not(_), [x]) => lane_by_lane(scalar, [x], |[x]| x ^ scalar.mask()),
         (Op::Cast(_), [x]) => lane_by_lane(scalar, [x], |[word]| x.scalar.cast(word, scalar)),
@@ -66,18 +64,16 @@ fn in_the_clear(op: &Op, scalar: Scalar, operands: &[Column]) -> Result<Column, 
             lane_by_lane(scalar, [x, y], |[x, y]| binary.apply(scalar, x, y))
         }
         (Op::Less(_), [first, ..]) => {
-            let tie = Column::uniform(scalar, first.lanes, 0);
-            operands
-                .as_chunks()
-                .0
-                .iter()
-                .rev()
-                .try_fold(tie, |tie, [left, right]| {
-                    let less = |x, y| left.scalar.rank(x) < left.scalar.rank(y);
-                    lane_by_lane(scalar, [left, right, &tie], |[x, y, tie]| {
-                        if x == y { tie } else { less(x, y).into() }
-                    })
-                })
+            // From the least significant pair up: each decides, unless its two are equal.
+            let mut is_less = Column::uniform(scalar, first.lanes, 0);
+            let (pairs, _) = operands.as_chunks();
+            for [left, right] in pairs.iter().rev() {
+                let less = |x, y| left.scalar.rank(x) < left.scalar.rank(y);
+                is_less = lane_by_lane(scalar, [left, right, &is_less], |[x, y, tie]| {
+                    if x == y { tie } else { less(x, y).into() }
+                })?;
+            }
+            Ok(is_less)
         }
         _ => Err(NOT_SCALAR),
     }
@@ -91,30 +87,22 @@ fn lane_by_lane<const N: usize>(
     let lanes = operands[0].lanes;
     let uniform = operands.map(Column::as_uniform);
     if uniform.iter().all(Option::is_some) {
-        return Ok(Column::uniform(
-            scalar,
-            lanes,
-            compute(uniform.map(Option::unwrap_or_default)),
-        ));
+        let word = compute(uniform.map(Option::unwrap_or_default));
+        return Ok(Column::uniform(scalar, lanes, word));
     }
-    let varying = |operand: &&'_ Column| operand.as_uniform().is_none();
-    let words =
-        operands.map(|operand| Some(operand).filter(varying).map(Column::words).transpose());
-    let mut slices = [&[][..]; N];
-    for (slice, words) in slices.iter_mut().zip(&words) {
-        *slice = words
-            .as_ref()
-            .map_err(Error::clone)?
-            .as_deref()
-            .unwrap_or_default();
+    // A uniform operand is not spread over the lanes, and keeps an empty slice.
+    let mut words: [Cow<[u64]>; N] = std::array::from_fn(|_| Cow::default());
+    for (index, operand) in operands.into_iter().enumerate() {
+        if uniform[index].is_none() {
+            words[index] = operand.words()?;
+        }
     }
+    let slices = words.each_ref().map(|words| &words[..]);
     let row = |lane: usize| {
         std::array::from_fn(|index| uniform[index].unwrap_or_else(|| slices[index][lane]))
     };
-    Ok(Column::plaintext(
-        scalar,
-        (0..lanes).map(|lane| compute(row(lane))).collect(),
-    ))
+    let results = (0..lanes).map(|lane| compute(row(lane))).collect();
+    Ok(Column::plaintext(scalar, results))
 }
 
 fn in_shares(
@@ -124,6 +112,8 @@ fn in_shares(
     operands: &[Column],
 ) -> Result<Number, Error> {
     if let Op::Less(_) = op {
+        // The operands alternate between left and right. Each side becomes one long number, with
+        // its first operand on top.
         let mut side = |first: usize| -> Number {
             operands
                 .iter()
@@ -165,7 +155,9 @@ fn arithmetic(
         Binary::SaturatingSubtract => circuit.saturating_subtract(x, y, signed),
         Binary::SaturatingMultiply => circuit.saturating_multiply(x, y, signed),
         Binary::Divide => {
-            let ((quotient, _), defined) = (circuit.divide(x, y, signed), circuit.any(y));
+            let (quotient, _) = circuit.divide(x, y, signed);
+            // A division by zero gives zero. An error would reveal that a secret is zero.
+            let defined = circuit.any(y);
             circuit.keep(&defined, &quotient)
         }
         Binary::Remainder => circuit.divide(x, y, signed).1,

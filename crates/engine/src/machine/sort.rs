@@ -14,7 +14,7 @@ impl<J: MpcBackend> Machine<'_, J> {
         lists: &[Var],
         frame: &Arc<Frame>,
     ) -> Result<Vec<Data>, Error> {
-        let segments = self.table(keys, frame)?.0;
+        let (segments, _) = self.table(keys, frame)?;
         let others: Vec<_> = lists
             .iter()
             .copied()
@@ -48,7 +48,7 @@ impl<J: MpcBackend> Machine<'_, J> {
         lists: &[Var],
         frame: &Arc<Frame>,
     ) -> Result<Vec<Data>, Error> {
-        let segments = self.table(keys, frame)?.0;
+        let (segments, _) = self.table(keys, frame)?;
         let keys = self.columns(keys, frame)?;
         let order = order(&segments, &keys)?;
 
@@ -58,19 +58,17 @@ impl<J: MpcBackend> Machine<'_, J> {
         }
         for key in &keys {
             let key = key.take(self.circuit, &order);
-            for (starts, [before, word]) in starts_group
-                .iter_mut()
-                .skip(1)
-                .zip(key.words()?.array_windows())
+            let words = key.words()?;
+            // A row starts a group if any of its keys differs from that of the row before.
+            for (starts, [before, word]) in starts_group[1..].iter_mut().zip(words.array_windows())
             {
                 *starts |= before != word;
             }
         }
         let starts = Route::keeping(starts_group.into_iter()).indices().to_vec();
         let groups_before = |row: &u32| starts.partition_point(|start| start < row) as u32;
-        let outer = Arc::new(Segments::from_offsets(
-            segments.offsets().iter().map(groups_before).collect(),
-        ));
+        let outer_offsets = segments.offsets().iter().map(groups_before).collect();
+        let outer = Arc::new(Segments::from_offsets(outer_offsets));
         let groups = Arc::new(Segments::from_offsets(starts));
 
         let lists = self.columns(lists, frame)?;
@@ -99,13 +97,13 @@ impl<J: MpcBackend> Machine<'_, J> {
             .lengths()
             .flat_map(|length| 0..length.into())
             .collect();
-        let mut wires = self
-            .circuit
-            .public_number(&places, if ties_show { merges as usize } else { 0 });
+        let place_bits = if ties_show { merges as usize } else { 0 };
+        let mut wires = self.circuit.public_number(&places, place_bits);
         wires.extend(keys.iter().rev().flat_map(|key| key.ranks(self.circuit)));
         let key_width = wires.len();
         wires.extend(lists.iter().flat_map(|list| list.wires(self.circuit)));
 
+        // Which rows are compared follows from the public lengths alone, so it reveals no order.
         for merge in 0..merges {
             for distance in (0..=merge).rev().map(|level| 1 << level) {
                 let [lows, highs] = comparators(segments, 1 << merge, distance);
@@ -114,14 +112,12 @@ impl<J: MpcBackend> Machine<'_, J> {
             }
         }
         let mut wires = wires.into_iter().skip(key_width);
-        let column = |list: &Column| {
-            Column::from_wires(
-                list.scalar,
-                list.lanes,
-                wires.by_ref().take(list.scalar.bits() as usize).collect(),
-            )
-        };
-        lists.iter().map(column).collect()
+        let mut sorted = Vec::with_capacity(lists.len());
+        for list in lists {
+            let number = wires.by_ref().take(list.scalar.bits() as usize).collect();
+            sorted.push(Column::from_wires(list.scalar, list.lanes, number));
+        }
+        sorted
     }
 }
 
@@ -136,10 +132,8 @@ fn comparators(segments: &Segments, half: u32, distance: u32) -> [Route; 2] {
         let merging = (block + half < length) & (partner < length.min(block + 2 * half));
         merging & ((place & distance == 0) == first_step)
     });
-    let highs = Route::new(
-        segments.rows(),
-        lows.indices().iter().map(|row| row + distance).collect(),
-    );
+    let partners = lows.indices().iter().map(|row| row + distance).collect();
+    let highs = Route::new(segments.rows(), partners);
     [lows, highs]
 }
 
@@ -162,17 +156,21 @@ fn exchange(
     let differences = circuit.bitwise(&low, &high, Circuit::xor);
     let changes = circuit.keep(&swap, &differences);
     circuit.bitwise(wires, &changes, |circuit, wire, change| {
-        [lows, highs].into_iter().fold(wire.clone(), |wire, ends| {
+        // XOR with their difference turns each end into the other.
+        let mut swapped = wire.clone();
+        for ends in [lows, highs] {
             let change = circuit.place(change, ends);
-            circuit.xor(&wire, &change)
-        })
+            swapped = circuit.xor(&swapped, &change);
+        }
+        swapped
     })
 }
 
 /// The route that sorts each segment stably by plaintext keys.
 fn order(segments: &Segments, keys: &[Column]) -> Result<Route, Error> {
-    let (mut order, mut ranked): (Vec<u32>, _) =
-        ((0..segments.rows() as u32).collect(), Vec::new());
+    let mut order: Vec<u32> = (0..segments.rows() as u32).collect();
+    let mut ranked = Vec::new();
+    // Each pass is stable, so the key that is sorted by last counts most.
     for key in keys.iter().rev().filter(|key| key.as_uniform().is_none()) {
         let words = key.words()?;
         let rank = |row: &u32| key.scalar.rank(words[*row as usize]);

@@ -38,11 +38,8 @@ pub fn totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column]) -> Op
     // A list's first row is where its running sum starts.
     let others = lists.runs().map(|run| run.end.min(run.start + 1)..run.end);
     let row_bits = numbers.iter().map(|rows| significant_bits(rows)).sum();
-    let counting = Counters::cheapest(
-        shape,
-        others.clone().map(|run| run.end - run.start),
-        row_bits,
-    );
+    let lengths = others.clone().map(|run| run.end - run.start);
+    let counting = Counters::cheapest(shape, lengths, row_bits);
     if !counters_pay(shape, counting, lists, &numbers) {
         return None;
     }
@@ -62,11 +59,8 @@ pub fn totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column]) -> Op
             .wires(circuit);
         let [running, last] = counters.compress(circuit, &start[..total_bits(lists, &rows)], &rows);
         let total = circuit.add(&running, &last);
-        totals.push(Column::from_wires(
-            column.scalar,
-            lists.lanes(),
-            resize(&total, rows.len(), false),
-        ));
+        let total = resize(&total, rows.len(), false);
+        totals.push(Column::from_wires(column.scalar, lists.lanes(), total));
     }
     Some(totals)
 }
@@ -84,16 +78,14 @@ fn counters_pay(shape: CostModel, counting: Cost, lists: &Segments, numbers: &[N
                 .lengths()
                 .map(|length| length.div_ceil(1 << level) as usize / 2)
                 .sum();
-            tree.work += shape.price(
-                Template::AND,
-                adders * total_bits.min(row_bits + level as usize),
-            );
+            let adder_bits = total_bits.min(row_bits + level as usize);
+            tree.work += shape.price(Template::AND, adders * adder_bits);
         }
         tree.layers = tree.layers.max(total_bits as u32);
         // Above the rows' own bits there are only carries, which are known early.
         let adder = shape.addition(row_bits, lists.lanes());
-        last_adder.work +=
-            adder.work + shape.price(Template::AND, lists.lanes() * (total_bits - row_bits));
+        let carries = lists.lanes() * (total_bits - row_bits);
+        last_adder.work += adder.work + shape.price(Template::AND, carries);
         last_adder.layers = last_adder.layers.max(adder.layers);
     }
     // Counters are never the deeper of the two: their last adder can ripple along with them, as a
@@ -113,6 +105,7 @@ pub fn running_totals(
     lists: &Segments,
     columns: &[Column],
 ) -> Option<Vec<Column>> {
+    // So many adders does the scan of Brent and Kung take for one list.
     let in_tree = |length: u32| u64::from(2 * length - 2 - length.ilog2());
     let tree_adders: u64 = lists
         .lengths()
@@ -135,11 +128,8 @@ pub fn running_totals(
             total.push(circuit.xor(&before, &differ));
             carry = circuit.pick(&differ, &before, bit);
         }
-        totals.push(Column::from_wires(
-            column.scalar,
-            column.lanes,
-            resize(&total, rows.len(), false),
-        ));
+        let total = resize(&total, rows.len(), false);
+        totals.push(Column::from_wires(column.scalar, column.lanes, total));
     }
     Some(totals)
 }

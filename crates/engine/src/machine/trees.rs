@@ -108,28 +108,21 @@ impl<J: MpcBackend> Machine<'_, J> {
                 .map(|rows| Data::from(rows).nested(&segments))
                 .collect());
         }
+        // Each step adds to every second block of `stride` rows the block before it. `first` is the
+        // first place that it changes.
         let strides = (0..segments.longest().max(1).ilog2()).map(|level| 1u32 << level);
         let up = strides.clone().map(|stride| (stride, 2 * stride - 1));
-        let steps: Vec<_> = up
-            .chain(strides.rev().map(|stride| (stride, 3 * stride - 1)))
-            .collect();
+        let down = strides.rev().map(|stride| (stride, 3 * stride - 1));
+        let steps: Vec<_> = up.chain(down).collect();
         for (stride, first) in steps {
             let targets = segments
                 .rows_where(|place, _| place >= first && (place - first) & (2 * stride - 1) == 0);
-            let sources = Route::new(
-                segments.rows(),
-                targets.indices().iter().map(|row| row - stride).collect(),
-            );
+            let sources = targets.indices().iter().map(|row| row - stride).collect();
+            let sources = Route::new(segments.rows(), sources);
             let earlier = self.take_columns(&rows, &sources);
             let later = self.take_columns(&rows, &targets);
-            let combined = self
-                .combine(
-                    body,
-                    &pair_frame(frame, &segments, &targets),
-                    &earlier,
-                    &later,
-                )
-                .await?;
+            let pairs = pair_frame(frame, &segments, &targets);
+            let combined = self.combine(body, &pairs, &earlier, &later).await?;
             self.replace_columns(&mut rows, &targets, &later, &combined);
         }
         Ok(rows
@@ -151,12 +144,8 @@ impl<J: MpcBackend> Machine<'_, J> {
             .cloned()
             .map(Data::from)
             .collect();
-        Ok(self
-            .run_body(body, frame, arguments)
-            .await?
-            .into_iter()
-            .map(|data| data.column)
-            .collect())
+        let results = self.run_body(body, frame, arguments).await?;
+        Ok(results.into_iter().map(|data| data.column).collect())
     }
 
     pub(super) fn take_columns(&mut self, columns: &[Column], route: &Route) -> Vec<Column> {

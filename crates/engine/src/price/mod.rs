@@ -260,14 +260,14 @@ impl Pricing<'_> {
 
         let mut price = match &statement.op {
             Op::Map { body, .. } => self.block(&body.statements, runs),
-            Op::Reduce { body, .. } => self.block(
-                &body.statements,
-                runs.repeated(depth, rows / depth.max(1.0)),
-            ),
-            Op::Scan { body, .. } => self.block(
-                &body.statements,
-                runs.repeated(2.0 * depth, rows / depth.max(1.0)),
-            ),
+            Op::Reduce { body, .. } => {
+                let tree = runs.repeated(depth, rows / depth.max(1.0));
+                self.block(&body.statements, tree)
+            }
+            Op::Scan { body, .. } => {
+                let up_and_down = runs.repeated(2.0 * depth, rows / depth.max(1.0));
+                self.block(&body.statements, up_and_down)
+            }
             Op::Loop { body, .. } => {
                 let turns = extent.longest as f64;
                 // A lane retires when its list runs out, so groups that share their rows cannot all
@@ -285,14 +285,9 @@ impl Pricing<'_> {
                 let key_bits = self.bits(keys) + depth;
                 let comparing = self.comparison(key_bits, steps.copies);
                 let swapped_bits = key_bits + self.bits(lists);
-                let step = Gadget::new(comparing.layers + 1.0, comparing.ands + swapped_bits);
-                self.gadget(
-                    Gadget {
-                        gates: 2.0 * step.gates,
-                        ..step
-                    },
-                    steps,
-                )
+                let mut step = Gadget::new(comparing.layers + 1.0, comparing.ands + swapped_bits);
+                step.gates *= 2.0;
+                self.gadget(step, steps)
             }
             &Op::Reach {
                 keys,
@@ -401,11 +396,8 @@ impl Pricing<'_> {
 
     fn comparison(&self, bits: f64, lanes: f64) -> Gadget {
         let lanes = whole(lanes);
-        Gadget::of(
-            self.shape.comparison(bits as usize, lanes, 0),
-            self.shape,
-            lanes,
-        )
+        let cost = self.shape.comparison(bits as usize, lanes, 0);
+        Gadget::of(cost, self.shape, lanes)
     }
 
     fn any_shared(&self, variables: &[Var]) -> bool {

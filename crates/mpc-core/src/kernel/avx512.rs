@@ -54,8 +54,8 @@ pub fn encrypt(keys: &[RoundKeys], counter: u128, out: &mut [[Bits512; 3]]) {
         _mm512_add_epi64(start, cast([8u128, 9, 10, 11])),
     ];
     // Nine vectors in flight hide a round's latency.
-    let ((threes, ones), (out_threes, out_ones)) =
-        (keys.as_chunks::<3>(), out[..keys.len()].as_chunks_mut());
+    let (threes, ones) = keys.as_chunks::<3>();
+    let (out_threes, out_ones) = out[..keys.len()].as_chunks_mut();
     for (keys, out) in threes.iter().zip(out_threes) {
         encrypt_together(keys, counters, out);
     }
@@ -114,29 +114,27 @@ fn four_dots(a: &[[Gf2p126; 4]], b: &[[Gf2p126; 4]]) -> __m512i {
 
 #[target_feature(enable = "avx512vbmi,vpclmulqdq")]
 pub fn dot(a: &[Gf2p126], b: &[Gf2p126]) -> Gf2p126 {
-    let ((a, a_rest), (b, b_rest)) = (a.as_chunks(), b.as_chunks());
-    cast::<_, [Gf2p126; 4]>(four_dots(a, b))
-        .into_iter()
-        .sum::<Gf2p126>()
-        + avx2::dot(a_rest, b_rest)
+    let (a, a_rest) = a.as_chunks();
+    let (b, b_rest) = b.as_chunks();
+    let sums: [Gf2p126; 4] = cast(four_dots(a, b));
+    sums.into_iter().sum::<Gf2p126>() + avx2::dot(a_rest, b_rest)
 }
 
 #[target_feature(enable = "avx512vbmi,vpclmulqdq")]
 pub fn add_scaled(sums: &mut [Gf2p126], terms: &[Gf2p126], scale: Gf2p126) {
-    let ((sums, sums_rest), (terms, terms_rest)) = (sums.as_chunks_mut::<4>(), terms.as_chunks());
+    let (sums, sums_rest) = sums.as_chunks_mut::<4>();
+    let (terms, terms_rest) = terms.as_chunks();
     for (sums, &terms) in sums.iter_mut().zip(terms) {
-        *sums = cast(_mm512_xor_si512(
-            cast(*sums),
-            four_dots(&[terms], &[[scale; 4]]),
-        ));
+        let scaled = four_dots(&[terms], &[[scale; 4]]);
+        *sums = cast(_mm512_xor_si512(cast(*sums), scaled));
     }
     avx2::add_scaled(sums_rest, terms_rest, scale);
 }
 
 #[target_feature(enable = "avx512vbmi,vpclmulqdq")]
 pub fn multiply_each(values: &mut [Gf2p126], factors: &[Gf2p126]) {
-    let ((values, values_rest), (factors, factors_rest)) =
-        (values.as_chunks_mut(), factors.as_chunks());
+    let (values, values_rest) = values.as_chunks_mut();
+    let (factors, factors_rest) = factors.as_chunks();
     for (values, &factors) in values.iter_mut().zip(factors) {
         *values = cast(four_dots(&[*values], &[factors]));
     }

@@ -23,7 +23,7 @@ pub fn slab_dot<'a>(pairs: impl Iterator<Item = (&'a Gf8x512, &'a Gf8x512)>) -> 
     let mut sums = [Bits512::ZERO; 5];
     for (a, b) in pairs {
         for (i, j) in PLANE_PAIRS {
-            sums[i + j] = sums[i + j] ^ a.0[i] & b.0[j];
+            sums[i + j] = sums[i + j] ^ (a.0[i] & b.0[j]);
         }
     }
     Gf8x512([
@@ -50,17 +50,21 @@ pub fn encrypt(ciphers: &[Aes128Enc], counter: u128, out: &mut [[Bits512; 3]]) {
 fn carryless(a: u64, b: u64) -> u128 {
     const FIFTHS: u128 = ((u128::MAX >> 3) / 31) << 5 | 1;
     let part = |word: u64, phase: usize| u128::from(word & (FIFTHS as u64) << phase);
-    (0..5).fold(0, |product, phase| {
-        let sum = (0..5).fold(0, |sum, left| {
-            sum ^ (part(a, left) * part(b, (5 + phase - left) % 5))
-        });
-        product | sum & FIFTHS << phase
-    })
+    let mut product = 0;
+    for phase in 0..5 {
+        let mut sum = 0;
+        for left in 0..5 {
+            sum ^= part(a, left) * part(b, (5 + phase - left) % 5);
+        }
+        product |= sum & (FIFTHS << phase);
+    }
+    product
 }
 
 pub fn multiply(a: Gf2p126, b: Gf2p126) -> Gf2p126 {
-    let ([a_low, a_high], [b_low, b_high]): ([u64; 2], [u64; 2]) =
-        (bytemuck::cast(a), bytemuck::cast(b));
+    // Karatsuba: three products of halves in place of four.
+    let [a_low, a_high]: [u64; 2] = bytemuck::cast(a);
+    let [b_low, b_high]: [u64; 2] = bytemuck::cast(b);
     let low = carryless(a_low, b_low);
     let high = carryless(a_high, b_high);
     let middle = carryless(a_low ^ a_high, b_low ^ b_high) ^ low ^ high;
@@ -105,10 +109,8 @@ pub fn apply(tables: &[Table], lines: &[Bits512], out: &mut [Gf2p126; LANES]) {
     assert_eq!(tables.len(), lines.len());
     *out = [Gf2p126::ZERO; LANES];
     for ([low, high], line) in tables.iter().zip(lines) {
-        for (index, byte) in bytemuck::cast_ref::<_, [u8; LANES]>(line)
-            .iter()
-            .enumerate()
-        {
+        let bytes: &[u8; LANES] = bytemuck::cast_ref(line);
+        for (index, byte) in bytes.iter().enumerate() {
             let lane = &mut out[index % 16 * 4 + index / 16];
             *lane = *lane + low[usize::from(byte & 15)] + high[usize::from(byte >> 4)];
         }

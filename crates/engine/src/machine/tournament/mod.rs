@@ -171,11 +171,12 @@ impl Meetings {
                 let others = (0..size).filter(|&other| other != own);
                 for (other, (entrants, views)) in others.zip(&mut rivals) {
                     entrants.push(heat.start + own);
-                    views.push(if other < own {
+                    let view = if other < own {
                         count + meeting(other, own)
                     } else {
                         meeting(own, other)
-                    });
+                    };
+                    views.push(view);
                 }
             }
         }
@@ -216,7 +217,8 @@ impl Meetings {
             }
             // A rival's row comes first only if those before it in its array do, which bounds how
             // many can.
-            counts.push(circuit.exactly(&flags, (distances - 1) / (rival_place + 1) + 1));
+            let most = (distances - 1) / (rival_place + 1);
+            counts.push(circuit.exactly(&flags, most + 1));
         }
         let mut falls = Vec::new();
         for distance in 0..distances {
@@ -242,12 +244,8 @@ fn ways_to_fall(counts: &[Vec<Wire>], distance: usize, most: usize) -> Vec<Vec<W
         return vec![vec![exactly[0].clone()]];
     }
     let mut ways = Vec::new();
-    for (here, flag) in exactly
-        .iter()
-        .enumerate()
-        .take(distance.min(most) + 1)
-        .skip(1)
-    {
+    let most_here = distance.min(most);
+    for (here, flag) in exactly.iter().enumerate().take(most_here + 1).skip(1) {
         for mut way in ways_to_fall(later_places, distance - here, here) {
             way.push(flag.clone());
             ways.push(way);

@@ -108,9 +108,8 @@ impl Merge {
         } else {
             ANDS_A_BID_MAX
         };
-        shape.exchange = shape
-            .exchange
-            .min(ands_a_bid * shape.price(Template::AND, bids.max(segments.rows())));
+        let exchange_max = ands_a_bid * shape.price(Template::AND, bids.max(segments.rows()));
+        shape.exchange = shape.exchange.min(exchange_max);
         let prices = Prices {
             shape,
             places: self.places,
@@ -126,15 +125,9 @@ impl Merge {
             .iter()
             .flat_map(|key| rows[key[0]].wires(circuit))
             .collect();
-        prices
-            .cheapest(
-                &lengths,
-                Entry {
-                    filled,
-                    lead: circuit.lead(&key),
-                },
-            )
-            .0
+        let lead = circuit.lead(&key);
+        let (stage, _) = prices.cheapest(&lengths, Entry { filled, lead });
+        stage
     }
 }
 
@@ -145,16 +138,13 @@ impl Prices {
             return (Stage::Pairs, Cost::default());
         };
         let (halved, field) = advance(lengths, |_| 2);
-        let rest = self
-            .cheapest(
-                &halved,
-                Entry {
-                    filled: self.places.min(2 * entry.filled),
-                    lead: 0,
-                },
-            )
-            .1;
-        let mut best = (Stage::Pairs, self.pairs(field.meetings, entry) + rest);
+        let next_entry = Entry {
+            filled: self.places.min(2 * entry.filled),
+            lead: 0,
+        };
+        let (_, rest) = self.cheapest(&halved, next_entry);
+        let mut best_stage = Stage::Pairs;
+        let mut best_cost = self.pairs(field.meetings, entry) + rest;
 
         for largest in LARGEST_HEATS {
             let fewest_stages = (longest - 1).ilog(largest) + 1;
@@ -163,15 +153,16 @@ impl Prices {
                 stages: fewest_stages,
             };
             if let Some(cost) = self.all_heats(heats, lengths, entry)
-                && self.shape.total(cost) < self.shape.total(best.1)
+                && self.shape.total(cost) < self.shape.total(best_cost)
             {
-                best = (Stage::Heats(heats), cost);
+                best_stage = Stage::Heats(heats);
+                best_cost = cost;
             }
             if largest >= longest {
                 break;
             }
         }
-        best
+        (best_stage, best_cost)
     }
 
     /// One level. The later places of a merge overlap with the next level, but for two layers.
@@ -205,10 +196,10 @@ impl Prices {
     }
 
     fn one_stage(&self, field: &Field, Entry { filled, lead }: Entry) -> Option<Cost> {
-        let comparisons = field.meetings
-            * (0..filled)
-                .map(|place| filled.min(self.places - place))
-                .sum::<usize>();
+        let in_a_meeting: usize = (0..filled)
+            .map(|place| filled.min(self.places - place))
+            .sum();
+        let comparisons = field.meetings * in_a_meeting;
         if (comparisons * self.key_bits) as u64 > COMPARED_BITS_MAX {
             return None;
         }
