@@ -13,7 +13,7 @@ use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, Peer, TappedLink},
     simulate::{Cluster, Fault, Member, Scenario, Staged, stage},
 };
-use bulkhead_primitives::{OperatorId, Time, codec};
+use bulkhead_primitives::{OperatorId, Shard, Time, codec};
 use bulkhead_protocol::{
     bidder::Request,
     close::{MoveClose, OutageReport},
@@ -23,6 +23,7 @@ use bulkhead_protocol::{
 use bulkhead_simulator::Machine;
 use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
+use parking_lot::Mutex;
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 const LANE: &str = include_str!("../../../examples/lane.bh");
@@ -681,5 +682,92 @@ fn proposals_of_a_far_close_neither_block_a_move_nor_get_into_it() {
             .iter()
             .flat_map(|moved| &moved.reports)
             .all(|report| report.signer.0 < 5)
+    );
+}
+
+/// Holds up the clearing of round 0 until a given time, and notes when shards are sealed.
+#[derive(Clone, Default)]
+struct SlowClearing(Arc<Mutex<SlowClearingState>>);
+
+#[derive(Default)]
+struct SlowClearingState {
+    stalled_until: Time,
+    sealed: BTreeSet<Shard>,
+    /// The longest time from a close that the ledger showed to the shard's first seal.
+    overrun: Duration,
+}
+
+impl Meddler for SlowClearing {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        let now = insider.host.wall_clock();
+        let mut state = self.0.lock();
+        match &message {
+            Message::Mpc(address, _)
+                if address.shard.window.round == 0 && now < state.stalled_until =>
+            {
+                return Vec::new();
+            }
+            Message::Note(Note::Intake(_, Intake::Sealed(seal))) => {
+                let shard = seal.statement.shard;
+                if state.sealed.insert(shard) {
+                    let close = insider.ledger.as_ref().unwrap().deployments()[0].close_of(shard);
+                    state.overrun = state.overrun.max(now.since(close));
+                }
+            }
+            _ => {}
+        }
+        vec![message]
+    }
+}
+
+/// Nothing of round 0 is cleared until so many seconds after its close. No shard may stay open
+/// unannounced.
+#[track_caller]
+fn stage_with_slow_clearing(mut scenario: Scenario, seconds: u64) -> Staged {
+    let slow = SlowClearing::default();
+    let meddler = slow.clone();
+    scenario
+        .meddlers
+        .push(Box::new(move || Box::new(meddler.clone())));
+    let script = async |cluster: &Cluster| {
+        let clock = Clock::of(cluster).await;
+        slow.0.lock().stalled_until = clock.close + Duration::from_secs(seconds);
+        clock.at(seconds as f64).await;
+    };
+    let staged = stage(0, scenario, script).unwrap();
+    let overrun = slow.0.lock().overrun;
+    assert!(
+        overrun < Duration::from_secs(1),
+        "a shard was sealed {overrun:?} after the close that was told"
+    );
+    staged
+}
+
+/// Round 3 is due 60 s after round 0, and cannot be sealed before that is stored.
+#[test]
+fn a_window_that_waits_for_a_backlog_of_clearing_closes_when_bidders_are_told() {
+    // Enough bids that round 0 has something to compute on shares.
+    let workload = Arbitrary {
+        rounds: 5,
+        auctions: 6,
+        members: 3,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = PERIOD;
+    let staged = stage_with_slow_clearing(scenario, 130);
+    assert_every_bid_got_in(&staged);
+    assert!(staged.took("told-of-moved-close") > 0);
+    assert!(
+        moves(&staged)
+            .iter()
+            .all(|moved| moved.shard.window.round >= 3)
     );
 }
