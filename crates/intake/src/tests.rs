@@ -718,6 +718,7 @@ fn an_operator_that_waits_for_a_move_neither_seals_nor_gives_receipts() {
     let mut bench = Bench::on(ledger, 0);
     let alone = &mut bench.nodes[0].intake;
     alone.set_time(Instant::default(), close, &bench.ledger);
+    alone.set_ready(&bench.ledger);
     alone.close_by_clock(&bench.ledger);
 
     let late = bench.sheet(0, 1);

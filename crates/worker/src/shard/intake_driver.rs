@@ -39,6 +39,8 @@ pub enum IntakeEvent {
     /// The journals that siblings kept of this window, before the shard moved here, and the grace
     /// period.
     Inherit(Vec<Vec<Bytes>>, Option<Duration>),
+    /// The earlier rounds that this window waits for have been stored.
+    Ready,
     /// The administrator has closed the window.
     Close,
     /// The clock has reached the window's close.
@@ -265,6 +267,7 @@ impl IntakeDriver {
                 }
             }
             IntakeEvent::Inherit(journals, grace) => self.intake.inherit(&journals, grace, ledger),
+            IntakeEvent::Ready => self.intake.set_ready(ledger),
             IntakeEvent::Close => self.intake.close(ledger),
             IntakeEvent::Due => self.intake.close_by_clock(ledger),
             IntakeEvent::Finish => self.finished = true,

@@ -150,6 +150,7 @@ impl WindowTask {
             journal,
             events,
         ));
+        let _readying = worker.host.spawn(self.clone().report_ready());
         let _closing = worker.host.spawn(self.clone().close_in_time());
 
         let mut attempts = Attempts::open(&self, start).await?;
@@ -170,6 +171,13 @@ impl WindowTask {
         stock::park_leftovers(&self);
         server.live.update(|live| live.remove(&self.window));
         Ok(())
+    }
+
+    /// If this comes too late for a whole rush, the intake has the log move the close, so that
+    /// bidders hear of it.
+    async fn report_ready(self) {
+        self.backlog_is_short().await;
+        self.mailbox.intake_driver.send(IntakeEvent::Ready).ok();
     }
 
     async fn close_in_time(self) {
@@ -223,7 +231,6 @@ impl WindowTask {
             });
             let wake_intake_driver = async {
                 worker.host.sleep_until_wall_clock(close).await;
-                self.backlog_is_short().await;
                 self.mailbox.intake_driver.send(IntakeEvent::Due).ok();
                 pending().await
             };
