@@ -178,6 +178,7 @@ Entries up to 203 use some words that the code has since dropped. The [glossary]
 | [191](191-attacking-the-stock-and-the-masks.md) | Attacking the stock and the masks |
 | [192](192-attacking-quic-quotas-and-the-report.md) | Attacking QUIC, the quotas and the report |
 | [194](194-an-independent-check-under-faults.md) | An independent check under faults |
+| [196](196-a-backlog-moves-the-close.md) | A backlog moves the close |
 | [197](197-a-new-schedule-and-the-seals.md) | A new schedule and the seals |
 | [199](199-what-a-round-can-take.md) | What a round can take |
 | [203](203-reports-that-went-stale.md) | Reports that went stale |
