@@ -8,65 +8,151 @@ use bulkhead_protocol::{
     admin::{DeploymentStatus, PeerStatus, Phase, Status},
     feed::Counters,
 };
-use std::fmt::{Display, Write};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text},
+    metrics::MetricType,
+    registry::Registry,
+};
+use std::fmt;
 
-#[derive(Default)]
-struct Page(String);
+/// The media type of a page. Prometheus picks its parser by it.
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The metrics of one reading, in the order in which they are shown.
+#[derive(Debug, Default)]
+struct Page(Vec<Family>);
+
+#[derive(Debug)]
+struct Family {
+    /// A name that ends in `_total` is a counter.
+    name: &'static str,
+    help: &'static str,
+    samples: Vec<Sample>,
+}
+
+#[derive(Debug)]
+struct Sample {
+    labels: Vec<(&'static str, String)>,
+    value: Value,
+}
+
+impl Family {
+    fn sample(&mut self, labels: &[(&'static str, &str)], value: impl Into<Value>) {
+        let labels = labels.iter().map(|&(label, key)| (label, key.to_owned()));
+        self.samples.push(Sample {
+            labels: labels.collect(),
+            value: value.into(),
+        });
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Value {
+    Whole(u64),
+    Real(f64),
+}
+
+impl From<f64> for Value {
+    fn from(value: f64) -> Self {
+        Self::Real(value)
+    }
+}
+
+macro_rules! whole {
+    ($($integer:ty),*) => {$(
+        impl From<$integer> for Value {
+            fn from(value: $integer) -> Self {
+                Self::Whole(value as u64)
+            }
+        }
+    )*};
+}
+whole!(u8, u16, u32, u64, usize);
+
+impl Value {
+    fn encode(self, kind: MetricType, encoder: &mut MetricEncoder) -> fmt::Result {
+        match (kind, self) {
+            (MetricType::Counter, Self::Whole(value)) => {
+                encoder.encode_counter::<NoLabelSet, _, u64>(&value, None)
+            }
+            (MetricType::Counter, Self::Real(value)) => {
+                encoder.encode_counter::<NoLabelSet, _, u64>(&value, None)
+            }
+            // The library's gauges are signed.
+            (_, Self::Whole(value)) => {
+                encoder.encode_gauge(&i64::try_from(value).unwrap_or(i64::MAX))
+            }
+            (_, Self::Real(value)) => encoder.encode_gauge(&value),
+        }
+    }
+}
+
+impl Collector for Page {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for family in &self.0 {
+            // The encoder puts the suffix back on each sample.
+            let (name, kind) = match family.name.strip_suffix("_total") {
+                Some(stem) => (stem, MetricType::Counter),
+                None => (family.name, MetricType::Gauge),
+            };
+            let mut encoder = encoder.encode_descriptor(name, family.help, None, kind)?;
+            for Sample { labels, value } in &family.samples {
+                if labels.is_empty() {
+                    value.encode(kind, &mut encoder)?;
+                } else {
+                    value.encode(kind, &mut encoder.encode_family(labels)?)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
 
 impl Page {
-    /// A name that ends in `_total` is a counter.
-    fn heading(&mut self, name: &str, help: &str) {
-        let kind = if name.ends_with("_total") {
-            "counter"
-        } else {
-            "gauge"
-        };
-        writeln!(
-            self.0,
-            "# HELP bulkhead_{name} {help}\n# TYPE bulkhead_{name} {kind}"
-        )
-        .ok();
+    fn text(self) -> String {
+        let mut registry = Registry::with_prefix("bulkhead");
+        registry.register_collector(Box::new(self));
+        let mut page = String::new();
+        text::encode(&mut page, &registry).expect("a string takes any text");
+        page
     }
 
-    fn one(&mut self, name: &str, help: &str, value: impl Display) {
-        self.heading(name, help);
-        writeln!(self.0, "bulkhead_{name} {value}").ok();
+    fn family(&mut self, name: &'static str, help: &'static str) -> &mut Family {
+        self.0.push(Family {
+            name,
+            help,
+            samples: Vec::new(),
+        });
+        self.0.last_mut().expect("it was just pushed")
     }
 
-    fn each<V: Display>(
+    fn one(&mut self, name: &'static str, help: &'static str, value: impl Into<Value>) {
+        self.family(name, help).sample(&[], value);
+    }
+
+    fn each<V: Into<Value>>(
         &mut self,
-        name: &str,
-        help: &str,
-        label: &str,
+        name: &'static str,
+        help: &'static str,
+        label: &'static str,
         values: impl Iterator<Item = (String, V)>,
     ) {
-        self.heading(name, help);
+        let family = self.family(name, help);
         for (key, value) in values {
-            self.sample(name, &[(label, &key)], value);
+            family.sample(&[(label, &key)], value);
         }
-    }
-
-    fn sample(&mut self, name: &str, labels: &[(&str, &str)], value: impl Display) {
-        let mut pairs = Vec::new();
-        for (label, key) in labels {
-            let key = key
-                .replace('\\', r"\\")
-                .replace('"', "\\\"")
-                .replace('\n', r"\n");
-            pairs.push(format!("{label}=\"{key}\""));
-        }
-        writeln!(self.0, "bulkhead_{name}{{{}}} {value}", pairs.join(",")).ok();
     }
 
     /// For the links of the control node, and of each worker that reports.
     fn each_link(
         &mut self,
-        name: &str,
-        help: &str,
+        name: &'static str,
+        help: &'static str,
         status: &Status,
         read: fn(&LinkStatus) -> Option<f64>,
     ) {
-        self.heading(name, help);
+        let family = self.family(name, help);
         let mut processes = vec![("control", &status.links)];
         for worker in status.workers.iter().filter(|worker| worker.alive) {
             processes.push((&worker.address, &worker.links));
@@ -82,7 +168,7 @@ impl Page {
                     ("kind", &link.kind),
                     ("transport", &transport),
                 ];
-                self.sample(name, &labels, value);
+                family.sample(&labels, value);
             }
         }
     }
@@ -121,7 +207,7 @@ impl Page {
         );
 
         let name = "link_share_of_period";
-        self.heading(name, "The time that a link would take over a window, as a share of the period. Above 1, rounds pile up.");
+        let family = self.family(name, "The time that a link would take over a window, as a share of the period. Above 1, rounds pile up.");
         for outlook in links::outlooks(status) {
             let peer = outlook.peer.0.to_string();
             let labels = [
@@ -129,13 +215,14 @@ impl Page {
                 ("operator", &peer),
                 ("deployment", &outlook.deployment.name),
             ];
-            self.sample(name, &labels, outlook.share_of_window);
+            family.sample(&labels, outlook.share_of_window);
         }
     }
 }
 
 pub fn of_control(status: &Status) -> Reading {
-    let (mut page, ready) = (Page::default(), status.phase == Phase::Ready);
+    let mut page = Page::default();
+    let ready = status.phase == Phase::Ready;
     page.one(
         "ready",
         "Whether this node has caught up and takes its full part.",
@@ -259,7 +346,7 @@ pub fn of_control(status: &Status) -> Reading {
     page.links(status);
     Reading {
         ready,
-        metrics: page.0,
+        metrics: page.text(),
     }
 }
 
@@ -318,7 +405,7 @@ pub fn of_worker(ready: bool, counters: &Counters) -> Reading {
     );
     Reading {
         ready,
-        metrics: page.0,
+        metrics: page.text(),
     }
 }
 
@@ -336,5 +423,26 @@ mod tests {
         ] {
             assert!(metrics.contains(sample), "{sample} is not in\n{metrics}");
         }
+    }
+
+    #[test]
+    fn a_page_has_whole_numbers_escaped_labels_and_counters_that_keep_their_suffix() {
+        let mut page = Page::default();
+        page.one("sent_bytes_total", "Bytes.", 7_u64);
+        page.each(
+            "rounds",
+            "Rounds.",
+            "deployment",
+            [("a\"\n".to_owned(), 1_u64)].into_iter(),
+        );
+        let expected = r#"# HELP bulkhead_sent_bytes Bytes.
+# TYPE bulkhead_sent_bytes counter
+bulkhead_sent_bytes_total 7
+# HELP bulkhead_rounds Rounds.
+# TYPE bulkhead_rounds gauge
+bulkhead_rounds{deployment="a\"\n"} 1
+# EOF
+"#;
+        assert_eq!(page.text(), expected);
     }
 }

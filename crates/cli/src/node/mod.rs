@@ -7,7 +7,11 @@ pub use metrics::{of_control, of_worker};
 
 use crate::files;
 use anyhow::{Context, Result, ensure};
-use axum::{Router, http::StatusCode, routing::get};
+use axum::{
+    Router,
+    http::{StatusCode, header::CONTENT_TYPE},
+    routing::get,
+};
 use bulkhead_agent::HttpPort;
 use bulkhead_host::{Host, PlainListener};
 use bulkhead_primitives::SecretKey;
@@ -52,7 +56,7 @@ pub fn is_retired(error: &anyhow::Error) -> bool {
 /// How a process is doing.
 pub struct Reading {
     pub ready: bool,
-    /// In Prometheus's text format.
+    /// In the OpenMetrics text format, which Prometheus reads.
     pub metrics: String,
 }
 
@@ -100,10 +104,11 @@ async fn monitor(
         true => (StatusCode::OK, "ready\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     };
+    let page = async move || ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], read().metrics);
     let routes = Router::new()
         .route("/health", get(async || "alive\n"))
         .route("/ready", get(readiness))
-        .route("/metrics", get(async move || read().metrics));
+        .route("/metrics", get(page));
     let listener = tokio::net::TcpListener::bind(address).await;
     let listener = listener.with_context(|| format!("cannot serve the monitor on {address}"))?;
     let port = HttpPort(PlainListener::new(listener, MONITOR_CONNECTIONS_MAX));
