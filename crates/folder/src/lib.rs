@@ -48,7 +48,15 @@ pub async fn read(host: &Host) -> Result<Option<Record>, Error> {
     codec::decode(record).map(Some).map_err(|_| Error::Damaged)
 }
 
-async fn write(host: &Host, record: Record) -> Result<(), Error> {
+async fn write(
+    host: &Host,
+    identity: Identity,
+    retired_by: Option<Generation>,
+) -> Result<(), Error> {
+    let record = Record {
+        identity,
+        retired_by,
+    };
     let (mut journal, _) = host.open_journal(JOURNAL).await?;
     journal.append(codec::encode(&record));
     Ok(journal.sync().await?)
@@ -61,14 +69,7 @@ pub async fn admit(host: &Host, generation: Option<Generation>) -> Result<Identi
         id: host.rng().random(),
         generation,
     };
-    write(
-        host,
-        Record {
-            identity,
-            retired_by: None,
-        },
-    )
-    .await?;
+    write(host, identity, None).await?;
     Ok(identity)
 }
 
@@ -105,14 +106,7 @@ impl OwnFolder {
             id: Folder::FOUNDER.id,
             generation: Some(Folder::FOUNDER.generation),
         };
-        write(
-            &self.host,
-            Record {
-                identity: self.identity,
-                retired_by: None,
-            },
-        )
-        .await
+        write(&self.host, self.identity, None).await
     }
 
     /// Compares this folder with the one that a ledger names, and syncs what follows from that.
@@ -123,14 +117,7 @@ impl OwnFolder {
             Role::Retired { by } => return Err(self.retire(by).await),
             Role::Holder(folder) if self.identity.generation.is_none() => {
                 self.identity.generation = Some(folder.generation);
-                write(
-                    &self.host,
-                    Record {
-                        identity: self.identity,
-                        retired_by: None,
-                    },
-                )
-                .await?;
+                write(&self.host, self.identity, None).await?;
             }
             Role::Holder(_) | Role::Claimant(_) | Role::Early => {}
         }
@@ -144,15 +131,7 @@ impl OwnFolder {
             by,
             "another folder holds this node's seat"
         );
-        match write(
-            &self.host,
-            Record {
-                identity: self.identity,
-                retired_by: Some(by),
-            },
-        )
-        .await
-        {
+        match write(&self.host, self.identity, Some(by)).await {
             Ok(()) => Error::Retired { by },
             Err(error) => error,
         }

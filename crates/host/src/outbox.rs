@@ -179,7 +179,8 @@ impl Sender {
     fn take_charged(&self) -> (Vec<Bytes>, Charge) {
         let mut queue = self.0.queue.lock();
         let charge = std::mem::take(&mut queue.charge);
-        (queue.bytes, queue.gathering.0) = (0, 0);
+        queue.bytes = 0;
+        queue.gathering.0 = 0;
         let frames = std::mem::take(&mut queue.frames);
         queue.taken += frames.len() as u64;
         drop(queue);

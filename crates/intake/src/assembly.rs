@@ -74,7 +74,7 @@ impl Intake {
         }
     }
 
-    /// An honest operator holds one seal for each incarnation of an author, so a holder's first
+    /// An honest operator acks one seal for each incarnation of an author, so a holder's first
     /// word stands.
     fn is_new_ack(&self, ack: &Signed<AvailabilityAck>, ledger: &Ledger) -> bool {
         let AvailabilityAck { author, seal, .. } = ack.statement;
@@ -111,7 +111,7 @@ impl Intake {
 
     /// Takes the acks that have stood longest. A cheater can void its own by restarting before the
     /// log has ordered the seal, but its next one then comes after the honest ones.
-    fn held_seal(
+    fn certified_seal(
         &self,
         author: OperatorId,
         may_sign: impl Fn(OperatorId) -> bool,
@@ -153,10 +153,10 @@ impl Intake {
         self.submit_own_seal(ledger);
     }
 
-    /// As soon as it is held, and again as soon as a void ack has been replaced.
+    /// As soon as it is certified, and again as soon as a void ack has been replaced.
     fn submit_own_seal(&mut self, ledger: &Ledger) {
         if self.is_seal_wanted(ledger)
-            && let Some(certified) = self.held_seal(self.seat.me, |_| true, ledger)
+            && let Some(certified) = self.certified_seal(self.seat.me, |_| true, ledger)
             && self.assembly.submitted.as_ref() != Some(&certified)
         {
             self.assembly.submitted = Some(certified.clone());
@@ -186,9 +186,12 @@ impl Intake {
         let is_wanted = |author: &OperatorId| logged.iter().all(|seal| seal.signer != *author);
         let authors = self.assembly.seals.keys().copied().filter(is_wanted);
         let certified: Vec<_> = authors
-            .filter_map(|author| self.held_seal(author, &may_sign, ledger))
+            .filter_map(|author| self.certified_seal(author, &may_sign, ledger))
             .take(lacking)
             .collect();
-        (certified.len() == lacking).then_some(certified)
+        if certified.len() < lacking {
+            return None;
+        }
+        Some(certified)
     }
 }

@@ -81,34 +81,46 @@ struct Peer {
     previous_incarnation: Option<(BookName, usize)>,
 }
 
-/// Keeps one request in flight. The default asks at once.
+/// Keeps one request in flight. One that is idle asks at once.
 #[derive(Default)]
-struct Retry {
-    at_tick: u64,
+enum Retry {
+    #[default]
+    Idle,
+    InFlight {
+        repeat_at_tick: u64,
+    },
 }
 
 impl Retry {
     fn is_unanswered(&self) -> bool {
-        self.at_tick > 0
+        matches!(self, Self::InFlight { .. })
     }
 
+    /// Whether to ask now. If so, the request counts as sent.
     fn is_due(&mut self, ticks: u64) -> bool {
-        let is_due = ticks >= self.at_tick;
-        if is_due {
-            self.at_tick = ticks + RETRY_TICKS;
+        if let Self::InFlight { repeat_at_tick } = *self
+            && ticks < repeat_at_tick
+        {
+            return false;
         }
-        is_due
+        *self = Self::InFlight {
+            repeat_at_tick: ticks + RETRY_TICKS,
+        };
+        true
     }
 }
 
 /// Adds what a page has beyond the end of a list, up to a limit. Returns whether that was anything.
 fn extend(list: &mut Vec<SheetId>, start: u32, page: &[SheetId], limit: usize) -> bool {
-    let new = list
-        .len()
-        .checked_sub(start as usize)
-        .and_then(|known| page.get(known..))
-        .unwrap_or(&[]);
-    let new = &new[..new.len().min(limit.saturating_sub(list.len()))];
+    // A page that starts beyond the end would leave a gap.
+    let Some(known) = list.len().checked_sub(start as usize) else {
+        return false;
+    };
+    let Some(new) = page.get(known..) else {
+        return false;
+    };
+    let room = limit.saturating_sub(list.len());
+    let new = &new[..new.len().min(room)];
     list.extend_from_slice(new);
     !new.is_empty()
 }
@@ -119,7 +131,8 @@ pub(crate) fn starts_with(list: &[SheetId], extent: BookPrefix) -> bool {
 }
 
 impl Copy {
-    pub fn acks(&self, sheets: u32) -> bool {
+    /// Whether we have so many sheets from the start of the book.
+    pub fn holds(&self, sheets: u32) -> bool {
         self.indexes.len() >= sheets as usize
     }
 
@@ -143,30 +156,31 @@ impl Copy {
         let sheets = extent.sheets as usize;
         self.ids.truncate(sheets);
         self.indexes.truncate(sheets);
-        (self.claimed, self.journaled, self.logged) = (sheets, self.journaled.min(sheets), true);
-        self.fetch_retry = Retry::default();
+        self.claimed = sheets;
+        self.journaled = self.journaled.min(sheets);
+        self.logged = true;
+        self.fetch_retry = Retry::Idle;
     }
 
     /// Moves past the sheets that have arrived. A book is never held beyond a repeat, or beyond the
     /// allowance.
     fn catch_up(&mut self, store: &Store, allowance: Allowance, ledger: &Ledger) {
-        while let Some(index) = self
-            .ids
-            .get(self.indexes.len())
-            .and_then(|id| store.index(id))
-        {
-            let fits = !self.members.contains(index)
-                && self
-                    .usage
-                    .has_room(store.at(index).summary(), allowance, ledger);
+        while let Some(id) = self.ids.get(self.indexes.len()) {
+            let Some(index) = store.index(id) else {
+                return;
+            };
+            let summary = store.at(index).summary();
+            let fits =
+                !self.members.contains(index) && self.usage.has_room(summary, allowance, ledger);
+            // A book under a seal in the log is part of the agreed set, so no limit applies to it.
             if !self.logged && !fits {
                 return;
             }
             self.members.insert(index);
-            self.usage.add(store.at(index).summary());
+            self.usage.add(summary);
             self.indexes.push(index);
             if self.indexes.len() == self.asked_until {
-                self.fetch_retry = Retry::default();
+                self.fetch_retry = Retry::Idle;
             }
         }
     }
@@ -189,13 +203,8 @@ impl Copy {
             return None;
         }
         self.asked_until = end;
-        Some(
-            ids.iter()
-                .filter(|id| store.index(id).is_none())
-                .take(count)
-                .copied()
-                .collect(),
-        )
+        let lacking = ids.iter().filter(|id| store.index(id).is_none());
+        Some(lacking.take(count).copied().collect())
     }
 }
 
@@ -223,13 +232,13 @@ impl Copies {
 
     /// How long we saw the book to be that its author kept just before this one.
     pub fn sheets_before(&self, book: BookName) -> u32 {
-        let previous = self
-            .peers
-            .get(&book.author)
-            .and_then(|peer| peer.previous_incarnation);
-        previous
-            .filter(|(name, _)| name.incarnation + 1 == book.incarnation)
-            .map_or(0, |(_, sheets)| sheets as u32)
+        let peer = self.peers.get(&book.author);
+        match peer.and_then(|peer| peer.previous_incarnation) {
+            Some((previous, sheets)) if previous.incarnation + 1 == book.incarnation => {
+                sheets as u32
+            }
+            _ => 0,
+        }
     }
 
     pub fn replay(
@@ -261,7 +270,8 @@ impl Copies {
 
     pub fn tick(&mut self) {
         for copy in self.books.values_mut() {
-            (copy.overdue, copy.due) = (copy.due, copy.ids.len());
+            copy.overdue = copy.due;
+            copy.due = copy.ids.len();
         }
         for peer in self.peers.values_mut() {
             peer.served_bytes = 0;
@@ -307,7 +317,8 @@ impl Intake {
     /// changes nothing.
     pub fn note_backlog(&mut self) {
         for copy in self.copies.books.values_mut() {
-            (copy.overdue, copy.due) = (0, 0);
+            copy.overdue = 0;
+            copy.due = 0;
         }
     }
 
@@ -387,25 +398,24 @@ impl Intake {
     }
 
     pub(crate) fn serve_page(&mut self, to: OperatorId, book: BookName, start: u32) {
-        let list = match self.copies.get(book) {
-            _ if (book.author, book.incarnation) == (self.seat.me, self.seat.incarnation) => {
-                &self.book.ids[..self.book.synced]
-            }
-            Some(copy) if copy.logged => &copy.ids,
-            _ => return,
-        };
-        let Some(remaining) = list
-            .len()
-            .checked_sub(start as usize)
-            .filter(|&ids| ids > 0)
-        else {
+        let is_ours = book.author == self.seat.me && book.incarnation == self.seat.incarnation;
+        let list = if is_ours {
+            &self.book.ids[..self.book.synced]
+        } else if let Some(copy) = self.copies.get(book)
+            && copy.logged
+        {
+            &copy.ids
+        } else {
+            // Any other copy is only what its author has told us.
             return;
         };
+        let remaining = list.len().saturating_sub(start as usize);
+        if remaining == 0 {
+            return;
+        }
         let page = page(book, list, start as usize);
-        if self
-            .copies
-            .may_serve(to, (size_of::<SheetId>() * remaining.min(PAGE_IDS)) as u64)
-        {
+        let page_bytes = size_of::<SheetId>() * remaining.min(PAGE_IDS);
+        if self.copies.may_serve(to, page_bytes as u64) {
             self.send(to, page);
         }
     }
@@ -423,12 +433,13 @@ impl Intake {
             let copy = self.copies.expect(book, sheets);
             let limit = copy.claimed.min(copy.indexes.len() + LEAD_IDS_MAX);
             if extend(&mut copy.ids, start, ids, limit) {
-                copy.page_retry = Retry::default();
+                copy.page_retry = Retry::Idle;
                 // Most searches are for a book whose last page was merely slower than its seal.
                 let Copies {
                     books, searches, ..
                 } = &mut self.copies;
-                if let Some((copy, search)) = books.get_mut(&book).zip(searches.get(&book))
+                if let Some(copy) = books.get_mut(&book)
+                    && let Some(search) = searches.get(&book)
                     && starts_with(&copy.ids, search.target)
                 {
                     copy.cut_to_seal(search.target);
@@ -440,7 +451,7 @@ impl Intake {
             && let Some((list, retry)) = lists.get_mut(&from)
             && extend(list, start, ids, target.sheets as usize)
         {
-            *retry = Retry::default();
+            *retry = Retry::Idle;
             if starts_with(list, *target) {
                 let list = std::mem::take(list);
                 self.copies.found(book, list);
@@ -485,36 +496,42 @@ impl Intake {
         if peer.has_forged {
             return;
         }
-        let (wanted, sealed): (Vec<_>, Vec<_>) = (sheets.into_iter().take(FETCH_SHEETS))
-            .filter(|sheet| sheet.header.shard == self.seat.shard)
-            .filter_map(|sheet| sheet.inspect(ledger).ok())
-            .filter_map(|sheet| {
-                peer.asked_for
-                    .remove(&sheet.id())
-                    .map(|is_sealed| (sheet, is_sealed))
-            })
-            .filter(|(sheet, _)| self.store.index(&sheet.id()).is_none())
-            .unzip();
+        let mut wanted = Vec::new();
+        let mut are_sealed = Vec::new();
+        for sheet in sheets.into_iter().take(FETCH_SHEETS) {
+            if sheet.header.shard != self.seat.shard {
+                continue;
+            }
+            let Ok(sheet) = sheet.inspect(ledger) else {
+                continue;
+            };
+            // Otherwise a peer could fill our store with sheets that are in no book.
+            let Some(is_sealed) = peer.asked_for.remove(&sheet.id()) else {
+                continue;
+            };
+            if self.store.index(&sheet.id()).is_none() {
+                wanted.push(sheet);
+                are_sealed.push(is_sealed);
+            }
+        }
         let allowance = Allowance::for_fetches(self.stalled_ticks);
         let sheets_before = self.store.sheets().len();
-        for (verdict, is_sealed) in InspectedSheet::verify_all(wanted, random)
-            .into_iter()
-            .zip(sealed)
-        {
+        let verdicts = InspectedSheet::verify_all(wanted, random);
+        for (verdict, is_sealed) in verdicts.into_iter().zip(are_sealed) {
             let peer = self.copies.peers.entry(from).or_default();
-            match verdict {
-                Err(_) => peer.has_forged = true,
-                Ok(sheet) if is_sealed => drop(self.keep(sheet)),
-                Ok(sheet)
-                    if peer
-                        .fetched
-                        .has_room(Summary::of(&sheet), allowance, ledger) =>
-                {
-                    peer.fetched.add(Summary::of(&sheet));
-                    self.keep(sheet);
+            let Ok(sheet) = verdict else {
+                peer.has_forged = true;
+                continue;
+            };
+            // A sheet under a seal in the log counts, so no allowance may keep it out.
+            if !is_sealed {
+                let summary = Summary::of(&sheet);
+                if !peer.fetched.has_room(summary, allowance, ledger) {
+                    continue;
                 }
-                Ok(_) => {}
+                peer.fetched.add(summary);
             }
+            self.keep(sheet);
         }
         // A copy whose request has been answered, by whomever, may ask for more at once.
         let is_new = |id: &SheetId| {
@@ -524,7 +541,7 @@ impl Intake {
         };
         for copy in self.copies.books.values_mut() {
             if copy.ids.get(copy.indexes.len()).is_some_and(is_new) {
-                copy.fetch_retry = Retry::default();
+                copy.fetch_retry = Retry::Idle;
             }
         }
     }
@@ -550,13 +567,8 @@ impl Intake {
         for (&book, copy) in books {
             let limit = copy.claimed.min(copy.indexes.len() + LEAD_IDS_MAX);
             if copy.ids.len() < limit && copy.page_retry.is_due(self.ticks) {
-                requests.push((
-                    book.author,
-                    Message::WantPage {
-                        book,
-                        start: copy.ids.len() as u32,
-                    },
-                ));
+                let start = copy.ids.len() as u32;
+                requests.push((book.author, Message::WantPage { book, start }));
             }
             let Some(mut ids) = copy.missing(is_urgent, &self.store, self.ticks) else {
                 continue;
@@ -571,10 +583,11 @@ impl Intake {
                     "no bidder has sent us these"
                 );
             }
-            for source in everyone
-                .clone()
-                .filter(|&peer| copy.logged || peer == book.author)
-            {
+            for source in everyone.clone() {
+                // Only its author answers for a book, until a quorum has signed that it holds it.
+                if !copy.logged && source != book.author {
+                    continue;
+                }
                 let asked_for = &mut peers.entry(source).or_default().asked_for;
                 if asked_for.len() > LEAD_IDS_MAX {
                     asked_for.clear();
@@ -588,13 +601,8 @@ impl Intake {
         for (&book, Search { target, lists }) in searches {
             for (&source, (list, retry)) in lists {
                 if list.len() < target.sheets as usize && retry.is_due(self.ticks) {
-                    requests.push((
-                        source,
-                        Message::WantPage {
-                            book,
-                            start: list.len() as u32,
-                        },
-                    ));
+                    let start = list.len() as u32;
+                    requests.push((source, Message::WantPage { book, start }));
                 }
             }
         }

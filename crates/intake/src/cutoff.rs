@@ -54,18 +54,16 @@ impl Intake {
     /// other.
     pub(crate) fn sufficient_seals(&self, ledger: &Ledger) -> Option<Vec<CertifiedSeal>> {
         let incarnations = self.cutoff.incarnations.as_ref()?;
-        self.lacking_seals(
-            |operator: OperatorId| {
-                self.book_of(operator, ledger).incarnation == incarnations[operator.index()]
-            },
-            ledger,
-        )
+        let has_not_restarted = |operator: OperatorId| {
+            self.book_of(operator, ledger).incarnation == incarnations[operator.index()]
+        };
+        self.lacking_seals(has_not_restarted, ledger)
     }
 
     /// Their authors may be cheaters, who never submit them.
     pub(crate) fn submit_sufficient_seals(&mut self, ledger: &Ledger) {
-        for held in self.sufficient_seals(ledger).unwrap_or_default() {
-            self.effects.push(Effect::ToLog(held));
+        for certified in self.sufficient_seals(ledger).unwrap_or_default() {
+            self.effects.push(Effect::ToLog(certified));
         }
     }
 }

@@ -60,9 +60,8 @@ impl KeptSheet {
     pub fn new(sheet: CheckedSheet, spool: &Spool) -> Self {
         let id = sheet.id();
         let summary = Summary::of(&sheet);
-        let location = match spool.spill(memory_bytes(&sheet), || {
-            codec::encode(&(sheet.header_digest(), &*sheet))
-        }) {
+        let encode = || codec::encode(&(sheet.header_digest(), &*sheet));
+        let location = match spool.spill(memory_bytes(&sheet), encode) {
             Some(extent) => Location::Disk(extent),
             None => Location::Memory(sheet),
         };

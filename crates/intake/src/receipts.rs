@@ -40,20 +40,18 @@ impl Intake {
     pub fn offer(&mut self, sheets: Vec<InspectedSheet>, ledger: &Ledger) -> Vec<InspectedSheet> {
         let mut unchecked = Vec::new();
         for sheet in sheets {
-            match self.store.index(&sheet.id()) {
-                _ if !self.is_receipting() => {
-                    self.put_off(sheet.party(), sheet.id());
-                    if self.wants_late_sheet(&sheet.id()) {
-                        unchecked.push(sheet);
-                    }
+            let id = sheet.id();
+            let stored = self.store.index(&id);
+            if !self.is_receipting() {
+                self.put_off(sheet.party(), id);
+                if self.wants_late_sheet(&id) {
+                    unchecked.push(sheet);
                 }
-                Some(index) => self.enter(
-                    sheet.id(),
-                    self.store.at(index).summary(),
-                    |_| index,
-                    ledger,
-                ),
-                None => unchecked.push(sheet),
+            } else if let Some(index) = stored {
+                let summary = self.store.at(index).summary();
+                self.enter(id, summary, |_| index, ledger);
+            } else {
+                unchecked.push(sheet);
             }
         }
         self.give_verdicts(ledger);
@@ -88,6 +86,7 @@ impl Intake {
         self.give_verdicts(ledger);
     }
 
+    /// A receipt promises that our seal will cover the sheet, so none is given after the close.
     pub(crate) fn is_receipting(&self) -> bool {
         self.recovery.is_none() && !self.sealing.closed && !self.outages.is_suspended
     }
@@ -99,7 +98,7 @@ impl Intake {
         }
     }
 
-    /// `keep` puts the sheet into the store, unless it is there, and gives its place.
+    /// `keep` puts the sheet into the store, unless it is there, and gives its index.
     fn enter(
         &mut self,
         id: SheetId,
@@ -108,20 +107,20 @@ impl Intake {
         ledger: &Ledger,
     ) {
         let party = sheet.party;
-        if !self
-            .store
-            .index(&id)
-            .is_some_and(|index| self.book.members.contains(index))
-        {
+        let stored = self.store.index(&id);
+        let is_booked = stored.is_some_and(|index| self.book.members.contains(index));
+        if !is_booked {
             if let Some(reason) = self.objection(sheet, &self.book.usage, ledger) {
                 // Another operator may take the sheet all the same, and then its sender must hear
                 // of it.
                 self.waiting.add(party, id);
-                return self.refuse(party, vec![id], reason);
+                self.refuse(party, vec![id], reason);
+                return;
             }
             let index = keep(self);
             self.book.push(index, self.store.at(index));
         }
+        // Even for a repeat the receipt waits for a commit, since the first may not be synced yet.
         self.next_commit.receipts.push((party, id));
     }
 
@@ -144,25 +143,18 @@ impl Intake {
     /// For sheets that are in the book and synced. The incarnations shown are those known now, at
     /// the signing.
     pub(crate) fn give_receipts(&mut self, sheets: Vec<(Party, SheetId)>, ledger: &Ledger) {
-        let announcement = |operator| {
-            ledger
-                .announcement(Scope::of(self.seat.shard), operator)
-                .cloned()
+        let scope = Scope::of(self.seat.shard);
+        let mut seen = Vec::new();
+        for operator in ledger.roster().committee().operators() {
+            if let Some(announcement) = ledger.announcement(scope, operator) {
+                seen.push(announcement.clone());
+            }
+        }
+        let basis = Basis::Book {
+            incarnation: self.seat.incarnation,
+            seen,
         };
-        let seen = ledger
-            .roster()
-            .committee()
-            .operators()
-            .filter_map(announcement)
-            .collect();
-        self.issue(
-            sheets,
-            Basis::Book {
-                incarnation: self.seat.incarnation,
-                seen,
-            },
-            ledger,
-        );
+        self.issue(sheets, basis, ledger);
     }
 
     pub(crate) fn give_verdicts(&mut self, ledger: &Ledger) {
@@ -171,9 +163,14 @@ impl Intake {
         }
         let mut saved = Vec::new();
         for (party, sheets) in std::mem::take(&mut self.waiting.0) {
-            let (counted, late): (Vec<_>, Vec<_>) =
-                sheets.into_iter().partition(|id| self.is_counted(id));
-            saved.extend(counted.into_iter().map(|id| (party, id)));
+            let mut late = Vec::new();
+            for id in sheets {
+                if self.is_counted(&id) {
+                    saved.push((party, id));
+                } else {
+                    late.push(id);
+                }
+            }
             if !late.is_empty() {
                 self.refuse(party, late, Refusal::Late);
             }
@@ -182,10 +179,10 @@ impl Intake {
     }
 
     fn is_counted(&self, id: &SheetId) -> bool {
-        self.store
-            .index(id)
-            .zip(self.sealing.counted.as_ref())
-            .is_some_and(|(index, set)| set.contains(index))
+        match (self.store.index(id), &self.sealing.counted) {
+            (Some(index), Some(counted)) => counted.contains(index),
+            _ => false,
+        }
     }
 
     fn issue(&mut self, sheets: Vec<(Party, SheetId)>, basis: Basis, ledger: &Ledger) {

@@ -99,7 +99,10 @@ impl Grounds {
 
 impl Recovery {
     pub fn after(start: Start) -> Option<Self> {
-        (start != Start::Fresh).then(|| Self {
+        if start == Start::Fresh {
+            return None;
+        }
+        Some(Self {
             start,
             heard: BTreeMap::new(),
             last_newcomer_tick: 0,
@@ -125,13 +128,12 @@ impl Intake {
     /// disks. The caller vouches that with our own they have all that was promised, so we no longer
     /// know of anything that we lack.
     pub fn inherit(&mut self, journals: &[Vec<Bytes>], grace: Option<Duration>, ledger: &Ledger) {
-        let Some(recovery) = self
-            .recovery
-            .as_mut()
-            .filter(|it| it.start == Start::Rebuilding)
-        else {
+        let Some(recovery) = &mut self.recovery else {
             return;
         };
+        if recovery.start != Start::Rebuilding {
+            return;
+        }
         let open =
             |journal: &Vec<Bytes>| Self::open(self.seat.clone(), Start::Fresh, journal, ledger);
         let Ok(incarnations) = journals.iter().map(open).collect::<Result<Vec<_>, _>>() else {
@@ -183,23 +185,23 @@ impl Intake {
         ledger: &Ledger,
     ) {
         let book = self.book_of(to, ledger);
-        if book.incarnation == incarnation {
-            let report = Report {
-                your_incarnation: incarnation,
-                asked_tick,
-                my_incarnation: self.seat.incarnation,
-                my_sheets: self.book.len() as u32,
-                rebuilding: self
-                    .recovery
-                    .as_ref()
-                    .is_some_and(|recovery| recovery.start == Start::Rebuilding),
-                recovering: self.is_recovering(),
-                your_sheets: self.copies.sheets_before(book),
-            };
-            self.next_commit
-                .effects
-                .push(Effect::ToPeer(to, Message::Report(report)));
+        if book.incarnation != incarnation {
+            return;
         }
+        let start = self.recovery.as_ref().map(|recovery| recovery.start);
+        let report = Report {
+            your_incarnation: incarnation,
+            asked_tick,
+            my_incarnation: self.seat.incarnation,
+            my_sheets: self.book.len() as u32,
+            rebuilding: start == Some(Start::Rebuilding),
+            recovering: self.is_recovering(),
+            your_sheets: self.copies.sheets_before(book),
+        };
+        // The report counts sheets that may not be synced yet, so it waits for their commit.
+        self.next_commit
+            .effects
+            .push(Effect::ToPeer(to, Message::Report(report)));
     }
 
     pub(crate) fn take_report(&mut self, from: OperatorId, report: Report, ledger: &Ledger) {
@@ -228,6 +230,7 @@ impl Intake {
         let Some(recovery) = &self.recovery else {
             return;
         };
+        // We may have acked these books, and the others count on us to have them.
         if self.sealed_books(ledger).is_none() {
             return;
         }
@@ -248,6 +251,7 @@ impl Intake {
         }
         tracing::info!(path = grounds.path(), shard = %self.seat.shard, "recovered a shard's intake");
 
+        // Two of a saved sheet's other signers are honest, but we may not have heard from both.
         let books_if_saved = if has_heard_everyone { 2 } else { 1 };
         for &index in self.copies.all().flat_map(|copy| &copy.indexes) {
             let sheet = self.store.at(index);
@@ -282,10 +286,12 @@ impl Intake {
                 my_sheets,
                 ..
             } = heard.report;
-            if let Some(copy) = self.copies.get(BookName {
+            let book = BookName {
                 author,
                 incarnation: my_incarnation,
-            }) && copy.acks(my_sheets)
+            };
+            if let Some(copy) = self.copies.get(book)
+                && copy.holds(my_sheets)
             {
                 books.push(ReportedBook {
                     heard,

@@ -20,9 +20,9 @@ pub struct AgreedSet {
     pub shard: Shard,
     /// In the order of the log.
     pub seals: Vec<Signed<Seal>>,
-    /// For each seal, its sheets in order, as places in [`Intake::sheets`].
+    /// For each seal, its sheets in order, as indexes into [`Intake::sheets`].
     pub books: Vec<Vec<u32>>,
-    /// The union, each with its place. The order differs from one operator to the next.
+    /// The union, each with its index. The order differs from one operator to the next.
     pub sheets: Vec<(u32, KeptSheet)>,
 }
 
@@ -35,7 +35,7 @@ pub(crate) struct Sealing {
     /// The ledger's count of moves. Seals with any other are void.
     pub moves: u64,
     own: Option<Signed<Seal>>,
-    claims: BTreeMap<OperatorId, AckRequest>,
+    requests: BTreeMap<OperatorId, AckRequest>,
     /// The agreed set of this shard, once it is fixed and all here.
     pub counted: Option<Indexes>,
     handed_over: bool,
@@ -44,11 +44,11 @@ pub(crate) struct Sealing {
 impl Sealing {
     /// How many peers have said that they have closed.
     pub fn peers_heard(&self) -> usize {
-        self.claims.len()
+        self.requests.len()
     }
 }
 
-/// A peer's request that we hold its book.
+/// A peer's request that we ack its seal.
 struct AckRequest {
     seal: Seal,
     answer: Answer,
@@ -56,7 +56,7 @@ struct AckRequest {
 
 enum Answer {
     NotYet,
-    Held(Signed<AvailabilityAck>),
+    Acked(Signed<AvailabilityAck>),
     Never,
 }
 
@@ -108,33 +108,30 @@ impl Intake {
         {
             return;
         }
-        if self
-            .sealing
-            .claims
-            .get(&from)
-            .is_some_and(|claim| claim.seal.incarnation == seal.incarnation)
+        // An author's first seal stands, so a cheater cannot get our ack for two books.
+        if let Some(earlier) = self.sealing.requests.get(&from)
+            && earlier.seal.incarnation == seal.incarnation
         {
             return;
         }
         self.copies.expect(book, seal.book.sheets);
-        self.sealing.claims.insert(
-            from,
-            AckRequest {
-                seal,
-                answer: Answer::NotYet,
-            },
-        );
-        // The link vouches for the claim. The signature matters only if we are to pass the seal on.
+        let request = AckRequest {
+            seal,
+            answer: Answer::NotYet,
+        };
+        self.sealing.requests.insert(from, request);
+        // The link vouches for the request. The signature matters only if we pass the seal on.
         if signed.signer == from && signed.verify(ledger.roster()) {
             self.assembly.add_seal(signed);
         }
     }
 
-    /// We hold no book before we have closed ourselves, so two cheaters cannot get a seal in early.
+    /// We ack no seal before we have closed ourselves, so two cheaters cannot get a seal in early.
     pub(crate) fn seal_and_ack(&mut self, ledger: &Ledger) {
         if !self.sealing.closed || self.is_fixed(ledger) {
             return;
         }
+        // A seal says that we hold the book, so all of it must be synced first.
         if self.sealing.own.is_none()
             && self.book.synced == self.book.len()
             && self.is_seal_wanted(ledger)
@@ -165,7 +162,7 @@ impl Intake {
         let Some(AckRequest {
             seal,
             answer: answer @ Answer::NotYet,
-        }) = self.sealing.claims.get_mut(&author)
+        }) = self.sealing.requests.get_mut(&author)
         else {
             return;
         };
@@ -173,17 +170,18 @@ impl Intake {
             author,
             incarnation: seal.incarnation,
         };
-        let Some(copy) = self
-            .copies
-            .get_mut(book)
-            .filter(|copy| copy.acks(seal.book.sheets))
-        else {
+        let Some(copy) = self.copies.get_mut(book) else {
             return;
         };
+        if !copy.holds(seal.book.sheets) {
+            return;
+        }
+        // The author has shown us one book and sealed another.
         if !starts_with(&copy.ids, seal.book) {
             *answer = Answer::Never;
             return;
         }
+        // The ack promises the list as well as the sheets, so the list goes into its commit.
         copy.journal(book, &mut self.next_commit);
         let ack = AvailabilityAck {
             author,
@@ -191,10 +189,11 @@ impl Intake {
             incarnation: self.seat.incarnation,
         };
         let ack = Signed::new(ack, ledger.roster(), self.seat.me, &self.seat.key);
-        *answer = Answer::Held(ack.clone());
+        *answer = Answer::Acked(ack.clone());
         self.broadcast_ack(&ack, ledger);
     }
 
+    /// An ack says what is on our disk, so it leaves only when the next commit is synced.
     fn broadcast_ack(&mut self, ack: &Signed<AvailabilityAck>, ledger: &Ledger) {
         for peer in self.peers(ledger) {
             self.next_commit
@@ -210,9 +209,9 @@ impl Intake {
         }
         for author in self.peers(ledger) {
             if let Some(AckRequest {
-                answer: Answer::Held(ack),
+                answer: Answer::Acked(ack),
                 ..
-            }) = self.sealing.claims.get(&author)
+            }) = self.sealing.requests.get(&author)
             {
                 self.broadcast_ack(&ack.clone(), ledger);
             }
@@ -244,23 +243,30 @@ impl Intake {
 
     /// Whether the log has all of this shard's seals.
     pub(crate) fn is_fixed(&self, ledger: &Ledger) -> bool {
-        let Shard { window, .. } = self.seat.shard;
         ledger.seals(self.seat.shard).len() == ledger.roster().committee().quorum()
-            || ledger
-                .deployment(window.deployment)
-                .is_some_and(|it| it.stand(window) == WindowState::Forgotten)
+            || self.window_state(ledger) == Some(WindowState::Forgotten)
+    }
+
+    fn window_state(&self, ledger: &Ledger) -> Option<WindowState> {
+        let window = self.seat.shard.window;
+        let deployment = ledger.deployment(window.deployment)?;
+        Some(deployment.stand(window))
     }
 
     /// The book of each seal in the log, if we hold them all.
     pub(crate) fn sealed_books(&self, ledger: &Ledger) -> Option<Vec<&[u32]>> {
-        let indexes = |seal: &Signed<Seal>| {
+        let mut books = Vec::new();
+        for seal in ledger.seals(self.seat.shard) {
             let copy = self.copies.get(BookName {
                 author: seal.signer,
                 incarnation: seal.statement.incarnation,
             })?;
-            copy.is_whole().then_some(copy.indexes.as_slice())
-        };
-        ledger.seals(self.seat.shard).iter().map(indexes).collect()
+            if !copy.is_whole() {
+                return None;
+            }
+            books.push(copy.indexes.as_slice());
+        }
+        Some(books)
     }
 
     /// Gives the bidders their verdicts once this shard is fixed, and hands the set over once all
@@ -271,29 +277,26 @@ impl Intake {
         if self.sealing.handed_over {
             return;
         }
-        let Some(books) = self
-            .sealed_books(ledger)
-            .filter(|books| books.len() == quorum)
-        else {
+        let Some(books) = self.sealed_books(ledger) else {
             return;
         };
-        let is_agreed = ledger
-            .deployment(shard.window.deployment)
-            .map(|it| it.stand(shard.window))
-            == Some(WindowState::Agreed);
+        if books.len() != quorum {
+            return;
+        }
+        // While another shard still takes bids, nothing may be computed on ours.
+        let is_agreed = self.window_state(ledger) == Some(WindowState::Agreed);
         if self.sealing.counted.is_some() && !is_agreed {
             return;
         }
 
         let mut counted = Indexes::default();
-        let union = books
-            .iter()
-            .copied()
-            .flatten()
-            .filter(|&&index| counted.insert(index));
-        let sheets = union
-            .map(|&index| (index, self.store.at(index).clone()))
-            .collect();
+        let mut sheets = Vec::new();
+        for &index in books.iter().copied().flatten() {
+            let is_new = counted.insert(index);
+            if is_new {
+                sheets.push((index, self.store.at(index).clone()));
+            }
+        }
         if is_agreed {
             let seals = ledger.seals(shard).to_vec();
             let books = books.into_iter().map(Vec::from).collect();
@@ -304,7 +307,8 @@ impl Intake {
                 sheets,
             }));
         }
-        (self.sealing.counted, self.sealing.handed_over) = (Some(counted), is_agreed);
+        self.sealing.counted = Some(counted);
+        self.sealing.handed_over = is_agreed;
         self.late = Default::default();
         self.give_verdicts(ledger);
     }

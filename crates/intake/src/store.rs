@@ -60,7 +60,7 @@ impl Indexes {
         self.0.get(index as usize) == Some(&true)
     }
 
-    /// Whether the place is new.
+    /// Whether the index is new.
     pub fn insert(&mut self, index: u32) -> bool {
         self.0.resize(self.0.len().max(index as usize + 1), false);
         !std::mem::replace(&mut self.0[index as usize], true)

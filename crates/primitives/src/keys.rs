@@ -172,9 +172,10 @@ type SignatureToCheck<'a> = (&'a PublicKey, Digest, Signature);
 
 /// Says of each signature whether it holds. Far cheaper than checking them singly when all do.
 pub fn verify_together(claims: &[SignatureToCheck], random: &mut impl CryptoRng) -> Vec<bool> {
-    let all_hold = match has_wide_multiplier() {
-        true => claims.len() >= SMALLEST_WIDE_BATCH && wide_batch_holds(claims, random),
-        false => claims.len() > 1 && narrow_batch_holds(claims, random),
+    let all_hold = if has_wide_multiplier() {
+        claims.len() >= SMALLEST_WIDE_BATCH && wide_batch_holds(claims, random)
+    } else {
+        claims.len() > 1 && narrow_batch_holds(claims, random)
     };
     let holds =
         |(key, digest, signature): &SignatureToCheck| all_hold || key.verify(digest, signature);

@@ -89,10 +89,11 @@ impl Proof {
                 .collect::<Option<_>>()?;
             width = width.div_ceil(2);
         }
-        siblings
-            .next()
-            .is_none()
-            .then(|| crown(self.leaves, &known[0].1))
+        // A proof with siblings to spare is not the proof of these leaves.
+        if siblings.next().is_some() {
+            return None;
+        }
+        Some(crown(self.leaves, &known[0].1))
     }
 }
 

@@ -30,7 +30,11 @@ impl Roster {
             .iter()
             .enumerate()
             .all(|(index, key)| !keys[..index].contains(key));
-        distinct.then_some(Self {
+        // One key in two positions would let its owner count twice towards a quorum.
+        if !distinct {
+            return None;
+        }
+        Some(Self {
             genesis,
             committee,
             keys,
@@ -121,7 +125,10 @@ impl<T: Statement> Certificate<T> {
         signatures.sort_unstable();
         signatures.dedup_by_key(|(signer, _)| *signer);
         signatures.truncate(committee.quorum());
-        (signatures.len() == committee.quorum()).then(|| Self {
+        if signatures.len() < committee.quorum() {
+            return None;
+        }
+        Some(Self {
             statement: statement.clone(),
             signatures,
         })

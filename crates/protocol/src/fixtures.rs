@@ -133,7 +133,8 @@ pub fn sign<T: Statement>(ledger: &Ledger, signer: OperatorId, statement: T) -> 
 }
 
 pub fn motion(ledger: &Ledger, change: Change) -> Entry {
-    let (motion, committee) = (Motion { serial: 0, change }, ledger.roster().committee());
+    let motion = Motion { serial: 0, change };
+    let committee = ledger.roster().committee();
     let votes: Vec<_> = committee
         .operators()
         .map(|signer| sign(ledger, signer, motion.clone()))

@@ -83,7 +83,11 @@ impl Policy {
     }
 
     pub fn grace(&self) -> Option<Duration> {
-        self.grace.then_some(Duration::from_millis(self.grace_ms))
+        if self.grace {
+            Some(Duration::from_millis(self.grace_ms))
+        } else {
+            None
+        }
     }
 }
 

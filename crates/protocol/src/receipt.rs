@@ -76,27 +76,24 @@ impl Receipt {
             signer,
             key,
         );
-        let mut indexes = 0..;
-        let receipt = |group: &[(To, SheetId)]| {
-            let placed = group
-                .iter()
-                .zip(&mut indexes)
-                .map(|((_, id), index)| (index, *id));
-            let sheets: Vec<_> = placed.collect();
-            let proof = tree.prove(sheets.iter().map(|(index, _)| *index));
-            (
-                group[0].0,
-                Self {
-                    promise: promise.clone(),
-                    sheets,
-                    proof,
-                },
-            )
-        };
-        sheets
-            .chunk_by(|one, other| one.0 == other.0)
-            .map(receipt)
-            .collect()
+        let mut receipts = Vec::new();
+        let mut next_index = 0;
+        for group in sheets.chunk_by(|one, other| one.0 == other.0) {
+            let (recipient, _) = group[0];
+            let mut indexed = Vec::with_capacity(group.len());
+            for (_, id) in group {
+                indexed.push((next_index, *id));
+                next_index += 1;
+            }
+            let proof = tree.prove(indexed.iter().map(|(index, _)| *index));
+            let receipt = Self {
+                promise: promise.clone(),
+                sheets: indexed,
+                proof,
+            };
+            receipts.push((recipient, receipt));
+        }
+        receipts
     }
 
     /// Whether the promise covers the sheets. Its signature is left to the caller, who may batch
@@ -115,10 +112,17 @@ impl Receipt {
 /// The receipts that stand for one sheet.
 #[derive(Debug, Clone, Default)]
 pub struct ReceiptTally {
-    /// The incarnation in which each signer promised; `None` for a promise that rests on the agreed
-    /// set.
-    promised: BTreeMap<OperatorId, Option<Incarnation>>,
+    promised: BTreeMap<OperatorId, Promised>,
+    /// The latest incarnation of each operator that any of the receipts has shown.
     latest: BTreeMap<OperatorId, Incarnation>,
+}
+
+/// What one signer's promise rests on.
+#[derive(Debug, Clone, Copy)]
+enum Promised {
+    /// The book that it kept in this incarnation.
+    InBook(Incarnation),
+    InAgreedSet,
 }
 
 impl ReceiptTally {
@@ -126,15 +130,18 @@ impl ReceiptTally {
     pub fn add(&mut self, promise: &Signed<Promise>, roster: &Roster) {
         let Promise { shard, basis, .. } = &promise.statement;
         let Basis::Book { incarnation, seen } = basis else {
-            self.promised.insert(promise.signer, None);
+            self.promised.insert(promise.signer, Promised::InAgreedSet);
             return;
         };
         if !self.counts(promise.signer) {
-            self.promised.insert(promise.signer, Some(*incarnation));
+            self.promised
+                .insert(promise.signer, Promised::InBook(*incarnation));
         }
         let scope = Scope::of(*shard);
         for news in seen.iter().take(roster.committee().size()) {
             let is_news = news.statement.incarnation > self.latest_incarnation(news.signer);
+            // Only an operator's own signature voids its receipt, or one cheater could void them
+            // all.
             if is_news && news.statement.scope == scope && news.verify(roster) {
                 self.latest.insert(news.signer, news.statement.incarnation);
             }
@@ -143,11 +150,15 @@ impl ReceiptTally {
 
     /// Whether this operator's receipt stands. If it does not, ask again.
     pub fn counts(&self, operator: OperatorId) -> bool {
-        let is_current =
-            |incarnation: Incarnation| incarnation >= self.latest_incarnation(operator);
-        self.promised
-            .get(&operator)
-            .is_some_and(|incarnation| incarnation.is_none_or(is_current))
+        match self.promised.get(&operator) {
+            None => false,
+            // The log has fixed the set, so no restart can undo this.
+            Some(Promised::InAgreedSet) => true,
+            // A signer that has restarted since may have lost the sheet.
+            Some(Promised::InBook(incarnation)) => {
+                *incarnation >= self.latest_incarnation(operator)
+            }
+        }
     }
 
     pub fn count(&self) -> usize {

@@ -20,13 +20,15 @@ use std::collections::BTreeSet;
 /// An encoded record travels in pieces of this size, all from one operator: two copies may differ
 /// in whose signatures certify them.
 pub const PIECE_BYTES: usize = 1 << 20;
+/// The bidders' signatures in a record are checked in batches of this many.
+const SIGNATURES_AT_ONCE_MAX: usize = 1024;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub publication: Publication,
     /// In the order of the log.
     pub seals: Vec<Signed<Seal>>,
-    /// The book under each seal, as places in `sheets`.
+    /// The book under each seal, as indexes into `sheets`.
     pub books: Vec<Vec<u32>>,
     /// The agreed set.
     pub sheets: Vec<Sheet>,
@@ -125,13 +127,8 @@ impl Record {
     /// Decodes a copy that may come from a cheater. Sheets take at most four times their length,
     /// and the rest of the budget is for the results.
     pub fn decode(bytes: &[u8]) -> Result<Self, codec::Malformed> {
-        codec::decode_within(
-            bytes,
-            bytes
-                .len()
-                .saturating_mul(4)
-                .saturating_add(REPLY_LIST_BYTES_MAX),
-        )
+        let sheets_bytes = bytes.len().saturating_mul(4);
+        codec::decode_within(bytes, sheets_bytes.saturating_add(REPLY_LIST_BYTES_MAX))
     }
 
     pub fn shard(&self) -> Shard {
@@ -185,17 +182,25 @@ impl Record {
     }
 
     fn is_union_of_books(&self, ids: &[SheetId]) -> bool {
-        let is_sealed = |(book, seal): (&Vec<u32>, &Signed<Seal>)| {
-            let blamed: Option<Vec<_>> = book
-                .iter()
-                .map(|&index| ids.get(index as usize).copied())
-                .collect();
-            blamed.is_some_and(|blamed| BookPrefix::of(&blamed) == seal.statement.book)
-        };
-        self.books.len() == self.seals.len()
-            && self.books.iter().zip(&self.seals).all(is_sealed)
-            && self.books.iter().flatten().collect::<BTreeSet<_>>().len() == ids.len()
-            && ids.iter().collect::<BTreeSet<_>>().len() == ids.len()
+        if self.books.len() != self.seals.len() {
+            return false;
+        }
+        for (book, seal) in self.books.iter().zip(&self.seals) {
+            let mut listed = Vec::new();
+            for &index in book {
+                let Some(id) = ids.get(index as usize) else {
+                    return false;
+                };
+                listed.push(*id);
+            }
+            if BookPrefix::of(&listed) != seal.statement.book {
+                return false;
+            }
+        }
+        // No seal vouches for a sheet that is in no book, or for a second copy of one.
+        let booked: BTreeSet<_> = self.books.iter().flatten().collect();
+        let distinct: BTreeSet<_> = ids.iter().collect();
+        booked.len() == ids.len() && distinct.len() == ids.len()
     }
 
     fn is_signed_by_bidders(
@@ -205,17 +210,19 @@ impl Record {
         random: &mut impl CryptoRng,
     ) -> bool {
         let deployment = ledger.deployment(self.shard().window.deployment);
-        let claim = |sheet: &SignedId| {
-            Some((
-                &deployment?.admission(sheet.party)?.key,
-                sheet.id,
-                sheet.signature,
-            ))
-        };
-        sheets.chunks(1024).all(|some| {
-            let claims: Option<Vec<_>> = some.iter().map(claim).collect();
-            claims.is_some_and(|claims| !verify_together(&claims, random).contains(&false))
-        })
+        for batch in sheets.chunks(SIGNATURES_AT_ONCE_MAX) {
+            let mut signatures = Vec::new();
+            for sheet in batch {
+                let Some(admission) = deployment.and_then(|it| it.admission(sheet.party)) else {
+                    return false;
+                };
+                signatures.push((&admission.key, sheet.id, sheet.signature));
+            }
+            if verify_together(&signatures, random).contains(&false) {
+                return false;
+            }
+        }
+        true
     }
 }
 

@@ -232,7 +232,11 @@ impl AuctionResult {
     fn size_showing(&self, shown: Range<usize>) -> u64 {
         let (_, _, private) = parts(&self.outcome);
         let (_, public) = self.openings_and_outputs();
-        let recipients = (private.len() > FEW_RECIPIENTS).then_some(private.len());
+        let recipients = if private.len() > FEW_RECIPIENTS {
+            Some(private.len())
+        } else {
+            None
+        };
         size_bytes(
             &self.parameters,
             &self.blamed,

@@ -1,6 +1,6 @@
 //! Results, and the chain that puts them in one order.
 //!
-//! A worker says what its shard has [`ShardResult`]. Each control node signs the window's [`Head`],
+//! A worker states its shard's [`ShardResult`]. Each control node signs the window's [`Head`],
 //! which covers every shard and the head before it, and five signatures certify it. A bidder
 //! gathers those itself, or is shown them together. It checks one head and a Merkle path to its own
 //! auctions, and never needs anybody else's.
@@ -191,7 +191,9 @@ impl ProvedResults {
             cleared,
             proof,
         } = &self.attestation;
-        head.statement.covers(cleared, proof)
-            && (self.results.is_empty() || self.proof.root(leaves) == Some(cleared.results))
+        if !head.statement.covers(cleared, proof) {
+            return false;
+        }
+        self.results.is_empty() || self.proof.root(leaves) == Some(cleared.results)
     }
 }

@@ -15,6 +15,8 @@ use std::{ops::Deref, sync::Arc};
 
 /// The most that one sheet may weigh.
 pub const SHEET_BYTES_MAX: u64 = 1 << 20;
+/// What a sheet's signature and the fixed part of its header count for in its weight.
+const FIXED_BYTES: usize = 256;
 
 /// Everything in a sheet that is public. The pad on the ciphertext is keyed by its digest.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +61,8 @@ pub struct Sheet {
 /// Names a sheet, whatever its signature. It is also what the bidder signs.
 pub type SheetId = Digest;
 
-fn identify(header: &Digest, sealed: &[u8]) -> SheetId {
-    Digest::of("sheet", &(header, sealed))
+fn identify(header: &Digest, ciphertext: &[u8]) -> SheetId {
+    Digest::of("sheet", &(header, ciphertext))
 }
 
 /// Why a sheet gets no receipt.
@@ -154,9 +156,9 @@ impl Sheet {
 
     /// About the size of the sheet itself, which is what counts in a frame or a queue.
     pub fn weight_bytes(&self) -> u64 {
-        (256 + size_of::<Bid>() * self.header.bids.len()
-            + self.header.clear.len()
-            + self.sealed.len()) as u64
+        let bids_bytes = size_of::<Bid>() * self.header.bids.len();
+        let values_bytes = self.header.clear.len() + self.sealed.len();
+        (FIXED_BYTES + bids_bytes + values_bytes) as u64
     }
 
     /// Checks everything but the signature, which is cheaper to check in company.
@@ -209,6 +211,7 @@ impl Sheet {
         if self.header.program != program.hash {
             return Err(Refusal::WrongProgram);
         }
+        // Operators would take another epoch's pad off, and compute on noise.
         if self.header.epoch != deployment.epoch_of(window.round) {
             return Err(Refusal::WrongEpoch);
         }
@@ -236,14 +239,21 @@ impl Sheet {
             if program.shard_of(auction) != *index {
                 return Err(Refusal::UnknownAuction(auction));
             }
-            let form = (program.form.inputs.get(usize::from(input)))
-                .filter(|form| form.stage == window.stage && u16::from(slot) < form.slots)
-                .filter(|form| form.may_come_from(*party, parameters))
-                .ok_or(Refusal::MayNotGive {
-                    auction,
-                    input,
-                    slot,
-                })?;
+            let may_not_give = Refusal::MayNotGive {
+                auction,
+                input,
+                slot,
+            };
+            let Some(form) = program.form.inputs.get(usize::from(input)) else {
+                return Err(may_not_give);
+            };
+            if form.stage != window.stage || u16::from(slot) >= form.slots {
+                return Err(may_not_give);
+            }
+            // The compiler's labels assume that an input comes only from its declared senders.
+            if !form.may_come_from(*party, parameters) {
+                return Err(may_not_give);
+            }
             // The check of the largest auction at admission rests on this.
             if u16::from(slot) >= quota.slots {
                 return Err(Refusal::BeyondSlots(quota.slots));
@@ -253,7 +263,8 @@ impl Sheet {
                 ciphertext_bytes += form.ciphertext_bytes;
             }
         }
-        if (plaintext_bytes, ciphertext_bytes) != (self.header.clear.len(), self.sealed.len()) {
+        // Workers cut both parts into bids by these sizes, after the sheet has been agreed.
+        if plaintext_bytes != self.header.clear.len() || ciphertext_bytes != self.sealed.len() {
             return Err(Refusal::Malformed);
         }
         Ok(admission)
@@ -292,16 +303,20 @@ impl InspectedSheet {
         sheets: Vec<Self>,
         random: &mut impl CryptoRng,
     ) -> Vec<Result<CheckedSheet, Refusal>> {
-        let claims: Vec<_> = sheets
+        let signatures: Vec<_> = sheets
             .iter()
             .map(|it| (&it.key, it.id(), it.facts.sheet.signature))
             .collect();
-        let verdicts = verify_together(&claims, random);
-        let judge = |(sheet, holds): (Self, bool)| match holds {
-            true => Ok(CheckedSheet(Arc::new(sheet.facts))),
-            false => Err(Refusal::BadSignature),
-        };
-        sheets.into_iter().zip(verdicts).map(judge).collect()
+        let verdicts = verify_together(&signatures, random);
+        let mut answers = Vec::with_capacity(sheets.len());
+        for (sheet, is_signed) in sheets.into_iter().zip(verdicts) {
+            if is_signed {
+                answers.push(Ok(CheckedSheet(Arc::new(sheet.facts))));
+            } else {
+                answers.push(Err(Refusal::BadSignature));
+            }
+        }
+        answers
     }
 }
 

@@ -104,7 +104,8 @@ impl Spawner for Context {
         let host = self.host.clone();
         let branch = self.branch.clone();
         let heavy = self.heavy;
-        (self.branch, self.heavy) = (branch.fork(), false);
+        self.branch = branch.fork();
+        self.heavy = false;
         let (task, handle) = branch.supervise(Box::pin(work(self)));
         if heavy {
             host.spawn_heavy(task)

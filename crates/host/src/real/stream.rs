@@ -155,9 +155,10 @@ impl Frames {
             let taken = bytes.len().min(length - frame.len());
             frame.extend_from_slice(&bytes[..taken]);
             bytes.advance(taken);
-            match frame.len() == length {
-                true => self.whole.push_back(frame.into()),
-                false => self.current = Some((frame, length)),
+            if frame.len() == length {
+                self.whole.push_back(frame.into());
+            } else {
+                self.current = Some((frame, length));
             }
         }
     }

@@ -131,7 +131,11 @@ impl Deployment {
 
     /// Once the deployment is retired, the last round that takes bids. No later one will ever open.
     pub fn last_round(&self) -> Option<u64> {
-        self.retired.then(|| self.first_future_round - 1)
+        if self.retired {
+            Some(self.first_future_round - 1)
+        } else {
+            None
+        }
     }
 
     /// Every window that is agreed or open, in order.
@@ -207,11 +211,8 @@ impl Deployment {
         if self.stand(shard.window) == WindowState::Forgotten {
             return None;
         }
-        match self
-            .continuations
-            .get(&shard)
-            .and_then(|logged| logged.confirmed.as_ref())
-        {
+        let logged = self.continuations.get(&shard);
+        match logged.and_then(|logged| logged.confirmed.as_ref()) {
             Some(confirmed) if confirmed.serial == serial => Some(confirmed.cursor.clone()),
             _ => Some(StockCursor::founding(shard.window)),
         }
@@ -236,6 +237,7 @@ impl Deployment {
         };
         let next_seal = self.seals.range(start.shard(0)..).next();
         let is_sealed = next_seal.is_some_and(|(shard, _)| shard.window.round == round);
+        // From the first seal on, sheets are being judged against this listing for good.
         require(
             start >= self.first_open && !is_sealed,
             "the round has closed",
@@ -379,6 +381,8 @@ impl Deployment {
             shard.window.stage < self.program.form.stages && shard.index < self.program.shards;
         require(exists, "there is no such shard")?;
         let seals = self.seals(shard);
+        // The first quorum of different signers makes the agreed set, and no later seal may add to
+        // it.
         let is_wanted =
             seals.len() < quorum && seals.iter().all(|logged| logged.signer != seal.signer);
         match self.stand(shard.window) {
@@ -405,6 +409,8 @@ impl Deployment {
             .entry(seal.statement.shard)
             .or_default()
             .push(seal);
+        // A window is agreed only when all its shards are fixed. Otherwise one shard's results
+        // could guide a bid in another.
         while (0..self.program.shards)
             .all(|index| self.seals(self.first_open.shard(index)).len() == quorum)
         {
@@ -414,6 +420,8 @@ impl Deployment {
             .drop_spent(&self.schedule, self.first_open, self.program.form.stages);
         let horizon = self.first_open.round + OPEN_ROUNDS;
         if horizon > self.first_future_round && !self.retired {
+            // New seeds apply only to rounds that open now. Bidders have used the open rounds'
+            // pads.
             if epoch != self.epoch_of(self.first_future_round) {
                 self.epochs.insert(self.first_future_round, epoch);
             }

@@ -24,12 +24,11 @@ pub(super) fn allows_announcement(
     new: &NewIncarnation,
     latest: Option<&NewIncarnation>,
 ) -> Result<(), Rejection> {
-    is_next(
-        new.incarnation,
-        latest.map_or(0, |latest| latest.incarnation),
-    )?;
+    let current = latest.map_or(0, |latest| latest.incarnation);
+    is_next(new.incarnation, current)?;
     let folder = new.folder.ok_or(Rejection::Invalid("it names no folder"))?;
     let holder = control_folder(latest);
+    // A folder that has been replaced must never get the seat back by restarting.
     if folder == holder || folder.succeeds(Some(holder)) {
         Ok(())
     } else {
@@ -232,7 +231,7 @@ mod tests {
     fn an_epoch_ends_exactly_where_the_ledger_names_another_process() {
         let mut random = StdRng::seed_from_u64(0);
         let mut ledger = ledger(1);
-        let mut succession = EpochBoundary::new(ledger.roster());
+        let mut boundary = EpochBoundary::new(ledger.roster());
         for _ in 0..900 {
             let before = ledger.control_incarnations();
             let mut block = vec![Bytes::from("no entry")];
@@ -242,13 +241,13 @@ mod tests {
                 block.push(codec::encode(&entry));
             }
             assert_eq!(
-                succession.ends_epoch(&block),
+                boundary.ends_epoch(&block),
                 ledger.control_incarnations() != before
             );
-            succession.apply(&block);
+            boundary.apply(&block);
             for operator in ledger.roster().committee().operators() {
                 assert_eq!(
-                    succession.latest[operator.index()].as_ref(),
+                    boundary.latest[operator.index()].as_ref(),
                     ledger.control_announcement(operator)
                 );
             }

@@ -253,11 +253,11 @@ impl Ledger {
             Entry::Motion(certificate) => self.allows_motion(&certificate.statement),
             Entry::Epoch(Unanimous { statement, .. }) => {
                 is_next(statement.epoch, self.epoch())?;
-                if statement.incarnations == self.control_incarnations() {
-                    Ok(())
-                } else {
-                    Err(Rejection::Superseded)
+                // An operator that has restarted since it signed may have lost the new seeds.
+                if statement.incarnations != self.control_incarnations() {
+                    return Err(Rejection::Superseded);
                 }
+                Ok(())
             }
             Entry::Incarnation(Signed {
                 statement, signer, ..
@@ -293,6 +293,7 @@ impl Ledger {
     }
 
     fn allows_motion(&self, motion: &Motion) -> Result<(), Rejection> {
+        // A certificate stays valid for ever, so anybody could put it into the log again.
         if self.has_enacted(&motion.digest(self.roster.genesis())) {
             return Err(Rejection::Repeated);
         }
@@ -353,32 +354,36 @@ impl Ledger {
         self.known(shard.window.deployment)?
             .allows_seal(seal, quorum)?;
 
-        let is_quorum = acks.len() + 1 == quorum
-            && acks.is_sorted_by(|earlier, later| earlier.signer < later.signer)
-            && acks.iter().all(|ack| ack.signer != seal.signer)
-            && acks.iter().all(|ack| {
-                (ack.statement.author, ack.statement.seal) == (seal.signer, seal.statement)
-            });
-        if !is_quorum {
+        // The author and its holders must be a quorum of different operators. Then t + 1 honest
+        // ones have every sheet, and the book can always be fetched.
+        let are_distinct = acks.is_sorted_by(|earlier, later| earlier.signer < later.signer)
+            && acks.iter().all(|ack| ack.signer != seal.signer);
+        if acks.len() + 1 != quorum || !are_distinct {
             return Err(Rejection::Unsigned);
         }
-        // An operator that has restarted since it signed may no longer have what it signed for.
-        let mut incarnations = acks
-            .iter()
-            .map(|ack| (ack.signer, ack.statement.incarnation))
-            .chain([(seal.signer, incarnation)]);
-        match incarnations
-            .all(|(signer, incarnation)| incarnation == self.incarnation(Scope::of(shard), signer))
-        {
-            true => Ok(()),
-            false => Err(Rejection::Superseded),
+        for ack in acks {
+            if ack.statement.author != seal.signer || ack.statement.seal != seal.statement {
+                return Err(Rejection::Unsigned);
+            }
         }
+        // An operator that has restarted since it signed may no longer have what it signed for.
+        let scope = Scope::of(shard);
+        for ack in acks {
+            if ack.statement.incarnation != self.incarnation(scope, ack.signer) {
+                return Err(Rejection::Superseded);
+            }
+        }
+        if incarnation != self.incarnation(scope, seal.signer) {
+            return Err(Rejection::Superseded);
+        }
+        Ok(())
     }
 
     fn known(&self, id: DeploymentId) -> Result<&Deployment, Rejection> {
         self.deployment(id).ok_or(Rejection::UnknownDeployment)
     }
 
+    /// The entry must have passed [`Ledger::allows`], which has checked every index used here.
     fn enact(&mut self, entry: &Entry) {
         let epoch = self.epoch();
         let state = &mut self.state;
@@ -415,7 +420,9 @@ impl Ledger {
                     &mut state.deployments[vote.statement.shard.window.deployment as usize];
                 deployment.add_continuation(vote, self.roster.committee().one_honest());
             }
-            Entry::Evidence(evidence) => drop(state.blamed.insert(evidence.accused())),
+            Entry::Evidence(evidence) => {
+                state.blamed.insert(evidence.accused());
+            }
         }
     }
 }

@@ -78,19 +78,18 @@ impl Deployment {
     pub fn load(&self, round: u64, changes: &[(Party, Quota)]) -> Load {
         let mut quotas = self.quotas(round);
         quotas.extend(changes.iter().copied());
-        let slots: Vec<_> = quotas
-            .iter()
-            .map(|(party, quota)| (*party, quota.slots))
-            .collect();
+        let mut bids: u64 = 0;
+        let mut sheets: u64 = 0;
+        let mut slots = Vec::new();
+        for (party, quota) in quotas {
+            // A sum that wrapped round could pass for one that fits the capacity.
+            bids = bids.saturating_add(quota.bids);
+            sheets = sheets.saturating_add(quota.sheets);
+            slots.push((party, quota.slots));
+        }
         Load {
-            bids: quotas
-                .values()
-                .map(|quota| quota.bids)
-                .fold(0, u64::saturating_add),
-            sheets: quotas
-                .values()
-                .map(|quota| quota.sheets)
-                .fold(0, u64::saturating_add),
+            bids,
+            sheets,
             largest_auction: self.program.form.largest_auction(&slots),
         }
     }
@@ -128,14 +127,11 @@ impl Deployment {
                 party.number <= Party::NUMBER_MAX,
                 "a party's number is too large",
             )?;
-            require(
-                self.admission(*party).is_none() && parties.insert(party),
-                "a party is admitted already",
-            )?;
-            require(
-                self.party_with_key(key).is_none() && keys.insert(key),
-                "a key belongs to another party",
-            )?;
+            let is_new_party = self.admission(*party).is_none() && parties.insert(party);
+            require(is_new_party, "a party is admitted already")?;
+            // A link is known only by its key, so a key must name one party.
+            let is_new_key = self.party_with_key(key).is_none() && keys.insert(key);
+            require(is_new_key, "a key belongs to another party")?;
         }
         self.fits(
             self.capacity,
