@@ -101,10 +101,12 @@ impl Archive {
 
     async fn append(&mut self, next: Final) -> Result<(), Error> {
         if self.last_volume_bytes >= VOLUME_BYTES {
+            // A volume is whole on the disk before the next exists, so a crash leaves no gap.
             self.journal.sync().await?;
             self.journal = self.host.open_journal(&name(self.tip)).await?.0;
             self.volumes.push(self.tip);
-            (self.last_volume, self.last_volume_bytes) = (Vec::new(), 0);
+            self.last_volume = Vec::new();
+            self.last_volume_bytes = 0;
         }
         let record = codec::encode(&next);
         self.last_volume_bytes += record.len();
@@ -120,9 +122,10 @@ impl Archive {
         };
         let started = self.volumes.partition_point(|&follows| follows <= after);
         match self.volumes[..started].last() {
-            Some(&volume) if started < self.volumes.len() => Ok(following(&decode(
-                &self.host.open_journal(&name(volume)).await?.1,
-            )?)),
+            Some(&volume) if started < self.volumes.len() => {
+                let (_, records) = self.host.open_journal(&name(volume)).await?;
+                Ok(following(&decode(&records)?))
+            }
             _ => Ok(following(&self.last_volume)),
         }
     }

@@ -140,7 +140,7 @@ impl Verifier {
         }
         // No signature covers where the sender cut the blocks.
         let chain = next.chain().cloned().collect();
-        if Final::cut(chain, next.certificate.clone(), &self.epoch.succession) != *next {
+        if Final::cut(chain, next.certificate.clone(), &self.epoch.boundary) != *next {
             return Err(Unproven::EpochEnd(last.view));
         }
         self.tip = last.block_ref();

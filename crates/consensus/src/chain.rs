@@ -120,6 +120,7 @@ impl Chain {
             return;
         }
         for block in offered.chain().rev() {
+            // Only the hashes that lead down from the certified block vouch for the others.
             if block.block_ref() != expected {
                 return;
             }
@@ -146,7 +147,7 @@ impl Chain {
 
     /// Moves the tip up to the lowest proof, or to the epoch's last block if that comes first, once
     /// all the blocks up to the proof are here.
-    pub fn advance(&mut self, succession: &EpochBoundary) -> Result<Step, Error> {
+    pub fn advance(&mut self, boundary: &EpochBoundary) -> Result<Step, Error> {
         let Some((&block_ref, certificate)) = self.proofs.first_key_value() else {
             return Ok(Step::Done);
         };
@@ -157,16 +158,19 @@ impl Chain {
         if root.view > self.tip.view {
             return Ok(Step::Missing(root));
         }
+        // A quorum has finalized a chain that leaves ours. More than t operators are faulty, and to
+        // go on could give two answers.
         if root != self.tip {
             return Err(Error::Fork(block_ref.view));
         }
         let mut blocks: Vec<_> = self.ancestry(block_ref).cloned().collect();
         blocks.reverse();
-        let delivered = Final::cut(blocks, certificate.clone(), succession);
-        self.tip = delivered
-            .descendants
-            .first()
-            .map_or(block_ref, |child| child.parent);
+        let delivered = Final::cut(blocks, certificate.clone(), boundary);
+        self.tip = match delivered.descendants.first() {
+            // The epoch ended below the certified block.
+            Some(child) => child.parent,
+            None => block_ref,
+        };
         self.certificate = Some(delivered.certificate.clone());
         let above = BlockRef {
             view: block_ref.view + 1,

@@ -21,16 +21,14 @@ impl ConsensusEpoch {
 
 impl Final {
     /// Makes a lot of blocks that a certificate proves, which are the next in the log after
-    /// `succession`.
+    /// `boundary`.
     ///
     /// Operators see different certificates, so the end of an epoch must not depend on which block
     /// has one. It is the first block that *holds* an announcement. Any later ones are kept only to
     /// prove it.
-    pub fn cut(mut blocks: Vec<Block>, certificate: Bytes, succession: &EpochBoundary) -> Self {
-        let descendants = match blocks
-            .iter()
-            .position(|block| succession.ends_epoch(&block.entries))
-        {
+    pub fn cut(mut blocks: Vec<Block>, certificate: Bytes, boundary: &EpochBoundary) -> Self {
+        let ends_epoch = |block: &Block| boundary.ends_epoch(&block.entries);
+        let descendants = match blocks.iter().position(ends_epoch) {
             Some(last) => blocks.split_off(last + 1),
             None => Vec::new(),
         };
@@ -45,14 +43,14 @@ impl Final {
 /// The epoch that the next block belongs to.
 pub(crate) struct Current {
     pub rules: Rules,
-    pub succession: EpochBoundary,
+    pub boundary: EpochBoundary,
 }
 
 impl Current {
     pub fn first(roster: &Roster) -> Self {
         Self {
             rules: Rules::new(roster),
-            succession: EpochBoundary::new(roster),
+            boundary: EpochBoundary::new(roster),
         }
     }
 
@@ -62,10 +60,10 @@ impl Current {
         let Some(last) = next.blocks.last() else {
             return false;
         };
-        if !self.succession.ends_epoch(&last.entries) {
+        if !self.boundary.ends_epoch(&last.entries) {
             return false;
         }
-        self.succession.apply(&last.entries);
+        self.boundary.apply(&last.entries);
         self.rules = self.rules.in_epoch(ConsensusEpoch { follows: last.view });
         true
     }

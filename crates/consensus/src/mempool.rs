@@ -119,7 +119,8 @@ impl Mempool {
             return true;
         }
         let refill = now.since(account.refilled).as_secs_f64() * REFILL_BYTES_PER_SECOND;
-        (account.debt, account.refilled) = (account.debt.saturating_sub(refill as usize), now);
+        account.debt = account.debt.saturating_sub(refill as usize);
+        account.refilled = now;
         let used = if from == self.me {
             account.bytes
         } else {
@@ -208,8 +209,11 @@ impl Mempool {
             .skip(self.me.index())
             .take(self.accounts.len())
         {
-            let left_out = draft.add_from(account, share);
-            oversized.extend(left_out.filter(|waiting| weight(&waiting.entry) > share));
+            if let Some(left_out) = draft.add_from(account, share)
+                && weight(&left_out.entry) > share
+            {
+                oversized.push(left_out);
+            }
         }
         draft.add_from(&self.accounts[self.me.index()], draft.room);
         for waiting in oversized {
@@ -227,17 +231,16 @@ impl Mempool {
 
     /// Counts a heartbeat, and gives those of our entries that are due to be sent again.
     pub fn overdue(&mut self) -> Vec<Bytes> {
-        let due = |waiting: &mut Waiting| {
+        let mut entries = Vec::new();
+        for waiting in &mut self.accounts[self.me.index()].queue {
             waiting.heartbeats = waiting.heartbeats.wrapping_add(1);
-            let due = matches!(waiting.heartbeats, 2 | 4)
+            let is_due = matches!(waiting.heartbeats, 2 | 4)
                 || waiting.heartbeats.is_multiple_of(RESEND_HEARTBEATS_MAX);
-            due.then(|| waiting.entry.clone())
-        };
-        self.accounts[self.me.index()]
-            .queue
-            .iter_mut()
-            .filter_map(due)
-            .collect()
+            if is_due {
+                entries.push(waiting.entry.clone());
+            }
+        }
+        entries
     }
 }
 

@@ -43,7 +43,7 @@ pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
 pub(crate) const RATE_LIMITER_BYTES: usize = 4 * BLOCK_BYTES_MAX;
 
 impl Message {
-    /// The ration that it counts against, and how many one peer may send in a period: many times
+    /// The limit that it counts against, and how many one peer may send in a period: many times
     /// what an honest one does. The rest are as good as lost.
     pub(crate) fn rate_limiter(&self) -> (&'static str, usize) {
         match self {

@@ -37,6 +37,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 const BARREN_VIEWS_MAX: View = 16;
 /// So many certificates are kept to be sent again. Later ones are left for the engine to fetch.
 const TRAIL_MAX: usize = 64;
+const READS_FOR_A_PEER_MAX: usize = 2;
 
 pub(crate) enum Command {
     Submit(Bytes),
@@ -52,10 +53,10 @@ pub(crate) struct Node {
     epoch: Current,
     mesh: Mesh,
     chain: Chain,
-    pool: Mempool,
+    mempool: Mempool,
     peers: Peers,
     rate_limiter: RateLimiter<(OperatorId, &'static str)>,
-    pace: Pacemaker,
+    pacemaker: Pacemaker,
     disk: Disk,
     /// The store that we found on starting, until an engine takes it or its epoch ends.
     store: Option<Store>,
@@ -105,7 +106,7 @@ struct Lead {
 /// Entries for a block of our own. See [`Log::offer`](crate::Log::offer).
 struct Offer {
     entries: Vec<Bytes>,
-    /// By then their submitters' copies are in the pool.
+    /// By then their submitters' copies are in the mempool.
     expires: Instant,
 }
 
@@ -130,13 +131,13 @@ impl Node {
         let committee = config.roster.committee();
         let mut epoch = Current::first(&config.roster);
         let mut chain = Chain::new(BlockRef::genesis(&config.roster));
-        let mut pool = Mempool::new(committee, config.me);
+        let mut mempool = Mempool::new(committee, config.me);
         let archive = Archive::open(host, |stored| {
             chain.restore(stored)?;
             if epoch.follow(stored) {
                 chain.begin_epoch();
             }
-            pool.settle(stored);
+            mempool.settle(stored);
             replay(stored);
             Ok(())
         })
@@ -154,7 +155,7 @@ impl Node {
             stopping: None,
             disk: Disk::start(host, &config, archive, pending_blocks, tip),
             peers: Peers::new(committee, config.me, config.timing),
-            pace: Pacemaker::new(committee, config.timing, tip + 1),
+            pacemaker: Pacemaker::new(committee, config.timing, tip + 1),
             status: watch::Sender::new(Status {
                 tip,
                 view: tip + 1,
@@ -177,7 +178,7 @@ impl Node {
             epoch,
             mesh,
             chain,
-            pool,
+            mempool,
             deliveries,
         })
     }
@@ -219,10 +220,8 @@ impl Node {
         let tip = self.chain.tip().view;
         match command {
             Command::Submit(entry) => {
-                if self
-                    .pool
-                    .add(self.config.me, tip, entry.clone(), self.host.now())
-                {
+                let now = self.host.now();
+                if self.mempool.add(self.config.me, tip, entry.clone(), now) {
                     self.broadcast(&Message::Entry { tip, entry });
                 } else {
                     tracing::warn!(
@@ -237,11 +236,9 @@ impl Node {
             Command::Read(after, answer) => {
                 let archive = self.disk.archive.clone();
                 let answer = |finals| drop(answer.send(finals));
-                self.host
-                    .spawn(
-                        async move { archive.send(Job::Read(after, Box::new(answer))).await.ok() },
-                    )
-                    .detach();
+                let job = Job::Read(after, Box::new(answer));
+                let read = async move { archive.send(job).await.ok() };
+                self.host.spawn(read).detach();
             }
         }
     }
@@ -254,7 +251,7 @@ impl Node {
             entries.extend(earlier.entries);
         }
         let round_trip = self.peers.round_trip();
-        let expires = now + round_trip / 2 + self.pace.gathering(round_trip);
+        let expires = now + round_trip / 2 + self.pacemaker.gathering(round_trip);
         if !entries.is_empty() {
             self.offer = Some(Offer { entries, expires });
         }
@@ -281,15 +278,15 @@ impl Node {
                 if view > self.chain.tip().view + 1 && self.trail.len() < TRAIL_MAX {
                     self.trail.insert((view, certificate.clone()));
                 }
-                self.pace.enter(view);
-                if view == self.pace.view() {
+                self.pacemaker.enter(view);
+                if view == self.pacemaker.view() {
                     self.ticket = Some(certificate);
                 }
             }
             Call::Voted(frame) => self.votes = [self.votes[1].take(), Some(frame)],
             Call::Finalized(proof) => self.chain.add_proof(proof),
-            Call::Quit { view, voter } => self.pace.quit(view, voter),
-            Call::Flushed(span) => self.pace.flushed(span),
+            Call::Quit { view, voter } => self.pacemaker.quit(view, voter),
+            Call::Flushed(span) => self.pacemaker.flushed(span),
             Call::Misbehaved(peer) => self.shun(peer),
         }
     }
@@ -305,6 +302,7 @@ impl Node {
             return;
         };
         let done = match question {
+            // Answered once the block is synced, since our vote to finalize follows from it.
             Question::Certify { answer } => Some(answer),
             Question::Verify { parent, answer } => {
                 // A child of an epoch's last block is as good as any. That block may be notarized
@@ -332,10 +330,11 @@ impl Node {
 
     async fn deliver(&mut self) -> Result<(), Error> {
         loop {
-            let delivered = match self.chain.advance(&self.epoch.succession)? {
+            let delivered = match self.chain.advance(&self.epoch.boundary)? {
                 Step::Final(delivered) => delivered,
                 Step::Missing(block_ref) => {
-                    if self.gap.replace(block_ref) != Some(block_ref) {
+                    if self.gap != Some(block_ref) {
+                        self.gap = Some(block_ref);
                         self.want(block_ref);
                     }
                     return Ok(());
@@ -346,9 +345,9 @@ impl Node {
                 }
             };
             self.deliveries.send(delivered.clone()).await.ok();
-            self.pool.settle(&delivered);
+            self.mempool.settle(&delivered);
             for block in &delivered.blocks {
-                self.pace.finalized(block.view);
+                self.pacemaker.finalized(block.view);
             }
             self.trail.retain(|(view, _)| *view > delivered.view() + 1);
             self.questions
@@ -378,28 +377,31 @@ impl Node {
             self.propose(in_flight);
             return Instant::NEVER;
         }
-        if self.pool.len() == 0
+        if self.mempool.len() == 0
             && turn.view.saturating_sub(self.chain.tip().view) <= BARREN_VIEWS_MAX
         {
-            (*gathering, *stalled) = (None, None);
+            *gathering = None;
+            *stalled = None;
             return Instant::NEVER;
         }
         let now = self.host.now();
         let round_trip = self.peers.round_trip();
         let in_flight = self.chain.in_flight(turn.parent);
-        let timeout = self.pace.least_timeout(self.peers.round_trips());
+        let timeout = self.pacemaker.least_timeout(self.peers.round_trips());
         // An empty block is only for when the one before it has not become final by itself.
-        let (due, wait) = match self.pool.submitters_of_any_but(&in_flight)[..] {
+        let (deadline, wait) = match self.mempool.submitters_of_any_but(&in_flight)[..] {
             [] => (stalled, timeout / 2),
-            [only] if only == self.config.me => {
-                (gathering, self.pace.gathering(round_trip) + round_trip / 2)
-            }
+            [only] if only == self.config.me => (
+                gathering,
+                self.pacemaker.gathering(round_trip) + round_trip / 2,
+            ),
             // They have had a whole view to gather in.
-            _ if in_flight.is_empty() && self.pace.has_missed() => (gathering, Duration::ZERO),
-            _ => (gathering, self.pace.gathering(round_trip)),
+            _ if in_flight.is_empty() && self.pacemaker.has_missed() => (gathering, Duration::ZERO),
+            _ => (gathering, self.pacemaker.gathering(round_trip)),
         };
         // The second bound is for a clock that was set back.
-        let due = *due.insert(due.unwrap_or(now + wait).min(now + timeout));
+        let due = deadline.unwrap_or(now + wait).min(now + timeout);
+        *deadline = Some(due);
         if now < due {
             return due;
         }
@@ -412,7 +414,7 @@ impl Node {
             return;
         };
         let offered = self.offer.take().map_or(Vec::new(), |offer| offer.entries);
-        let entries = self.pool.fill_block(offered, in_flight);
+        let entries = self.mempool.fill_block(offered, in_flight);
         let block = Block {
             view: turn.view,
             parent: turn.parent,
@@ -438,12 +440,12 @@ impl Node {
             return Instant::NEVER;
         };
         let now = self.host.now();
-        let view = self.pace.view();
+        let view = self.pacemaker.view();
         let has_block = self.chain.has_candidate_for(view);
         let leader = leader(self.config.roster.committee(), view);
-        let outlook = PacemakerInput {
+        let input = PacemakerInput {
             now,
-            has_work: has_block || self.pool.len() > 0,
+            has_work: has_block || self.mempool.len() > 0,
             has_block,
             leader_is_suspect: self.peers.is_suspect(leader, now),
             leader_last_voted: self.peers.get(leader).map_or(now, |peer| peer.last_voted),
@@ -452,16 +454,16 @@ impl Node {
             absent: self
                 .peers
                 .absent()
-                .filter(|&peer| !self.pace.has_quit(peer))
+                .filter(|&peer| !self.pacemaker.has_quit(peer))
                 .count(),
             round_trips: self.peers.round_trips(),
         };
         loop {
-            match self.pace.poll(outlook) {
+            match self.pacemaker.poll(input) {
                 Ok(()) => engine.tick(view),
                 Err(due) => return due,
             }
-            tracing::debug!(view, outlook.leader_is_suspect, "tick");
+            tracing::debug!(view, input.leader_is_suspect, "tick");
         }
     }
 
@@ -469,10 +471,10 @@ impl Node {
         let tip = self.chain.tip().view;
         self.status.send_replace(Status {
             tip,
-            view: self.pace.view().max(tip + 1),
+            view: self.pacemaker.view().max(tip + 1),
             epoch: self.epoch.rules.epoch(),
             voting: self.engine.is_some(),
-            pending_entries: self.pool.len(),
+            pending_entries: self.mempool.len(),
             forgot_votes: self.forgot_votes,
             peers: self.peers.status(self.host.now()),
             round_trip: self.peers.measured_round_trip(),
@@ -513,7 +515,7 @@ impl Disk {
             .roster
             .committee()
             .peers(config.me)
-            .map(|peer| (peer, Arc::new(Semaphore::new(2))));
+            .map(|peer| (peer, Arc::new(Semaphore::new(READS_FOR_A_PEER_MAX))));
         Self {
             archive: archive_jobs,
             archived,

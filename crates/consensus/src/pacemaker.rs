@@ -31,7 +31,7 @@ use std::{
     time::Duration,
 };
 
-/// For so many turns of a drought, views are still given up on a guess.
+/// For so many turns without a sure sign of an honest block, views are still given up on a guess.
 const GUESSING_TURNS: usize = 2;
 const DOUBLINGS_MAX: usize = 8;
 const FLUSH_MAX: Duration = Duration::from_secs(1);
@@ -99,8 +99,8 @@ impl Pacemaker {
         }
     }
 
-    /// A new engine starts in this view. What we know of our disk carries over. So does a drought,
-    /// since a cheater can end the epoch in each block of its own.
+    /// A new engine starts in this view. What we know of our disk carries over. So does the count
+    /// since an honest block, because a cheater can end the epoch in each block of its own.
     pub fn restart(&mut self, view: View) {
         let since_honest_block = std::mem::take(&mut self.since_honest_block);
         *self = Self {
@@ -121,7 +121,9 @@ impl Pacemaker {
         self.follows_failure = self.ticks > 0 && self.waiting_since.is_some();
         self.misses += usize::from(self.waiting_since.is_some());
         self.since_honest_block.views += usize::from(self.waiting_since.is_some());
-        (self.view, self.ticks, self.waiting_since) = (view, 0, None);
+        self.view = view;
+        self.ticks = 0;
+        self.waiting_since = None;
         self.quitters = self.quitters.split_off(&view);
     }
 
@@ -141,7 +143,7 @@ impl Pacemaker {
         }
     }
 
-    /// How many full turns of leaders the drought has lasted.
+    /// How many full turns of leaders have passed without a sure sign of an honest block.
     fn dry_turns(&self) -> usize {
         self.since_honest_block.views / self.committee.size()
     }
@@ -197,29 +199,32 @@ impl Pacemaker {
     }
 
     /// Whether to tick now. If not, when to ask again at the latest.
-    pub fn poll(&mut self, outlook: PacemakerInput) -> Result<(), Instant> {
-        let PacemakerInput { now, has_work, .. } = outlook;
-        // `min` is for a clock that was set back.
-        self.waiting_since =
-            has_work.then(|| self.waiting_since.map_or(now, |since| since.min(now)));
-        self.working_since =
-            has_work.then(|| self.working_since.map_or(now, |since| since.min(now)));
+    pub fn poll(&mut self, input: PacemakerInput) -> Result<(), Instant> {
+        let PacemakerInput { now, has_work, .. } = input;
+        if has_work {
+            // `min` is for a clock that was set back.
+            self.waiting_since = Some(self.waiting_since.unwrap_or(now).min(now));
+            self.working_since = Some(self.working_since.unwrap_or(now).min(now));
+        } else {
+            self.waiting_since = None;
+            self.working_since = None;
+        }
         let due = self
             .waiting_since
-            .map_or(Instant::NEVER, |since| since + self.span(outlook));
-        if !self.is_hopeless(outlook) && now < due {
+            .map_or(Instant::NEVER, |since| since + self.span(input));
+        if !self.is_hopeless(input) && now < due {
             return Err(due);
         }
         self.ticks = self.ticks.saturating_add(1);
         self.ticked = now;
-        self.waiting_since = has_work.then_some(now);
+        self.waiting_since = if has_work { Some(now) } else { None };
         Ok(())
     }
 
     /// How long it is from the last tick to the next.
-    fn span(&self, outlook: PacemakerInput) -> Duration {
-        let margin = self.margin(outlook.round_trips);
-        let timeout = self.least_timeout(outlook.round_trips);
+    fn span(&self, input: PacemakerInput) -> Duration {
+        let margin = self.margin(input.round_trips);
+        let timeout = self.least_timeout(input.round_trips);
         let doublings = self.misses.saturating_sub(self.committee.faults());
         let doublings = doublings.max(self.dry_turns()).min(DOUBLINGS_MAX);
         // Only while the failures may all be the leaders' own, so that a wrong guess here costs one
@@ -229,15 +234,15 @@ impl Pacemaker {
         // An honest leader voted against the last view at about the time that a quorum did.
         let has_sat_out = self
             .working_since
-            .is_some_and(|since| outlook.leader_last_voted < since);
+            .is_some_and(|since| input.leader_last_voted < since);
         // If ours was the last vote against that view, we are in this one a hop before its leader
         // can be.
-        let hop = outlook.round_trips.shortest / 2;
+        let hop = input.round_trips.shortest / 2;
         let head_start = (self.ticked + hop)
-            .since(self.waiting_since.unwrap_or(outlook.now))
+            .since(self.waiting_since.unwrap_or(input.now))
             .min(hop);
         let span = match self.ticks {
-            0 if outlook.has_block => timeout.saturating_add(margin),
+            0 if input.has_block => timeout.saturating_add(margin),
             0 if is_second_try && has_sat_out => margin,
             0 if is_second_try => margin.saturating_add(hop).saturating_add(head_start),
             _ => timeout,
@@ -250,16 +255,16 @@ impl Pacemaker {
         }
     }
 
-    fn is_hopeless(&self, outlook: PacemakerInput) -> bool {
+    fn is_hopeless(&self, input: PacemakerInput) -> bool {
         let may_guess = self.misses < self.committee.size() && self.dry_turns() < GUESSING_TURNS;
-        if self.ticks == 0 && outlook.leader_is_suspect && may_guess {
+        if self.ticks == 0 && input.leader_is_suspect && may_guess {
             return true;
         }
         // With t operators away, one that has given up leaves the view a vote short.
-        let counts_absent = may_guess && outlook.has_work && self.quitters() > 0;
-        let absent = if counts_absent { outlook.absent } else { 0 };
+        let counts_absent = may_guess && input.has_work && self.quitters() > 0;
+        let absent = if counts_absent { input.absent } else { 0 };
         // An engine that has the leader's vote gives up only at the second tick.
-        let ticks_needed = if outlook.has_block { 2 } else { 1 };
+        let ticks_needed = if input.has_block { 2 } else { 1 };
         self.ticks < ticks_needed && self.quitters() + absent >= self.committee.one_honest()
     }
 
@@ -345,22 +350,16 @@ mod tests {
     #[test]
     fn with_two_away_one_that_gives_up_ends_the_view() {
         let mut pace = pace();
-        let outlook = PacemakerInput {
+        let input = PacemakerInput {
             has_block: true,
             absent: 2,
             ..BUSY
         };
-        assert!(pace.poll(outlook).is_err());
+        assert!(pace.poll(input).is_err());
         pace.quit(1, OperatorId(0));
-        assert!(
-            pace.poll(PacemakerInput {
-                absent: 1,
-                ..outlook
-            })
-            .is_err()
-        );
+        assert!(pace.poll(PacemakerInput { absent: 1, ..input }).is_err());
         assert_eq!(
-            [(); 3].map(|()| pace.poll(outlook).is_ok()),
+            [(); 3].map(|()| pace.poll(input).is_ok()),
             [true, true, false]
         );
     }

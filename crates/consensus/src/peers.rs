@@ -41,7 +41,7 @@ pub(crate) struct Peer {
     pub early_frames: VecDeque<(ConsensusEpoch, Channel, Bytes)>,
     /// The latest first. Empty while there is no connection.
     round_trips: VecDeque<Duration>,
-    pulsed: Instant,
+    last_heartbeat: Instant,
     silent_since: Option<Instant>,
     shunned_until: Instant,
 }
@@ -54,15 +54,20 @@ impl Peer {
         self.early_frames.push_back((epoch, channel, frame));
     }
 
-    pub fn pulsed(&mut self, now: Instant) {
-        self.pulsed = now;
+    pub fn sent_heartbeat(&mut self, now: Instant) {
+        self.last_heartbeat = now;
         self.silent_since.get_or_insert(now);
     }
 
     pub fn echoed(&mut self, sent: Instant, now: Instant) {
         self.round_trips.push_front(now.since(sent));
         self.round_trips.truncate(SAMPLES);
-        self.silent_since = (sent < self.pulsed).then_some(self.pulsed);
+        // The echo of an older heartbeat leaves the latest one unanswered.
+        self.silent_since = if sent < self.last_heartbeat {
+            Some(self.last_heartbeat)
+        } else {
+            None
+        };
     }
 
     pub fn disconnected(&mut self) {

@@ -104,10 +104,8 @@ impl PendingBlocks {
     }
 
     async fn forget(&mut self, archived: View) -> Result<(), Error> {
-        while let Some(oldest) = self
-            .kept
-            .first_entry()
-            .filter(|oldest| oldest.key().view <= archived)
+        while let Some(oldest) = self.kept.first_entry()
+            && oldest.key().view <= archived
         {
             self.waste_bytes += oldest.remove().len();
         }
@@ -119,7 +117,8 @@ impl PendingBlocks {
                 &[self.generation],
             )
             .await?;
-            (self.generation, self.waste_bytes) = (self.generation + 1, 0);
+            self.generation += 1;
+            self.waste_bytes = 0;
         }
         Ok(())
     }
@@ -136,6 +135,7 @@ async fn write_afresh(
         journal.append(record.clone());
     }
     journal.sync().await?;
+    // Only now, so that a crash leaves every block in one journal or the other.
     for &old in replaced {
         host.destroy_journal(&name(old)).await?;
     }

@@ -84,6 +84,7 @@ impl Ceremony {
         let commit = |(holders, seed): (&Holders, &Seed)| seed.commitment(self.epoch, *holders);
         Part {
             nonce: self.draw.nonce,
+            // Secrecy rests on this: a peer gets contributions only to the seeds that it holds.
             contributions: self
                 .shared_with(peer)
                 .map(|holders| self.draw.contributions[&holders].clone())
@@ -116,46 +117,44 @@ impl Ceremony {
             return false;
         }
         let seeds = self.combine();
-        std::mem::replace(&mut self.seeds, seeds) != self.seeds
+        let has_changed = seeds != self.seeds;
+        self.seeds = seeds;
+        has_changed
     }
 
     fn combine(&self) -> Option<HeldSeeds> {
-        let contribution = |holders: Holders, member: OperatorId| match member == self.me {
-            true => self.draw.contributions.get(&holders),
-            false => self.parts.get(&member)?.contributions.get(
-                self.shared_with(member)
-                    .position(|other| other == holders)?,
-            ),
-        };
-        let seed = |holders: Holders| {
-            let contributions: Option<Vec<_>> = holders
-                .members()
-                .map(|member| contribution(holders, member))
-                .collect();
-            Some((holders, Seed::combine(contributions?)))
-        };
-        Holders::including(self.committee, self.me)
-            .map(seed)
-            .collect()
+        let mut seeds = HeldSeeds::new();
+        for holders in Holders::including(self.committee, self.me) {
+            // Every holder must contribute, or the one honest holder might be left out.
+            let mut contributions = Vec::new();
+            for member in holders.members() {
+                contributions.push(self.contribution(holders, member)?);
+            }
+            seeds.insert(holders, Seed::combine(contributions));
+        }
+        Some(seeds)
+    }
+
+    fn contribution(&self, holders: Holders, member: OperatorId) -> Option<&Seed> {
+        if member == self.me {
+            return self.draw.contributions.get(&holders);
+        }
+        let part = self.parts.get(&member)?;
+        let index = self
+            .shared_with(member)
+            .position(|other| other == holders)?;
+        part.contributions.get(index)
     }
 
     fn commitment(&self, holders: Holders, member: OperatorId) -> Option<Digest> {
         if member == self.me {
-            return Some(
-                self.seeds
-                    .as_ref()?
-                    .get(&holders)?
-                    .commitment(self.epoch, holders),
-            );
+            let seed = self.seeds.as_ref()?.get(&holders)?;
+            return Some(seed.commitment(self.epoch, holders));
         }
         let index =
             Holders::including(self.committee, member).position(|other| other == holders)?;
-        self.parts
-            .get(&member)?
-            .commitments
-            .as_ref()?
-            .get(index)
-            .copied()
+        let commitments = self.parts.get(&member)?.commitments.as_ref()?;
+        commitments.get(index).copied()
     }
 
     /// `Some` once every seed's holders agree, until we have signed.
@@ -164,22 +163,24 @@ impl Ceremony {
             return None;
         }
         let seeds = self.seeds.clone()?;
-        let agreed = |holders: Holders| {
-            let mut claims = holders
-                .members()
-                .map(|member| self.commitment(holders, member));
-            claims
-                .next()?
-                .filter(|first| claims.all(|claim| claim == Some(*first)))
-        };
+        let mut commitments = Vec::new();
+        for holders in Holders::all(self.committee) {
+            let mut members = holders.members();
+            let first = self.commitment(holders, members.next()?)?;
+            for member in members {
+                // A cheater may have given two honest holders different contributions.
+                if self.commitment(holders, member)? != first {
+                    return None;
+                }
+            }
+            commitments.push(first);
+        }
         let nonce = |operator| {
             self.parts
                 .get(&operator)
                 .map_or(self.draw.nonce, |part| part.nonce)
         };
-        let commitments = Holders::all(self.committee)
-            .map(agreed)
-            .collect::<Option<_>>()?;
+
         Some(Outcome {
             nonces: self.committee.operators().map(nonce).collect(),
             commitments,
@@ -216,7 +217,10 @@ impl Ceremony {
     /// Everybody's, in their order.
     pub fn signatures(&self) -> Option<Vec<Signature>> {
         let signatures = &self.signed.as_ref()?.signatures;
-        (signatures.len() == self.committee.size()).then(|| signatures.values().copied().collect())
+        if signatures.len() != self.committee.size() {
+            return None;
+        }
+        Some(signatures.values().copied().collect())
     }
 
     /// The peers whose part in the current step is missing, or at odds with ours. That is no proof

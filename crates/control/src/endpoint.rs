@@ -52,7 +52,7 @@ pub(crate) struct Endpoint {
     inbox: Inbox,
     host: Host,
     rate_limiter: RateLimiter<(OperatorId, &'static str)>,
-    visits: mpsc::Receiver<Inbound>,
+    queue: mpsc::Receiver<Inbound>,
     _acceptor: Task,
 }
 
@@ -63,19 +63,19 @@ struct Acceptor {
     admin: PublicKey,
     control: Mesh,
     log: Mesh,
-    visits: mpsc::Sender<Inbound>,
+    queue: mpsc::Sender<Inbound>,
 }
 
 impl Endpoint {
     /// Also gives the links for the log.
-    pub async fn open(seat: &NodeContext) -> Result<(Self, (Mesh, Inbox)), Error> {
+    pub async fn open(context: &NodeContext) -> Result<(Self, (Mesh, Inbox)), Error> {
         let NodeContext {
             host,
             config,
             key,
             me,
             ..
-        } = seat;
+        } = context;
         let listener = host.listen(&config.listen, key).await;
         let listener = listener.map_err(|source| Error::Listen {
             address: config.listen.clone(),
@@ -86,7 +86,7 @@ impl Endpoint {
             // An honest peer asks little of a control node, and each vote passes through several
             // tasks that need a core.
             inbox.cap_peers();
-            for peer in seat.peers() {
+            for peer in context.peers() {
                 let contact = &config.cluster.operators[peer.index()];
                 mesh.route(peer, &contact.control, &contact.key);
             }
@@ -94,7 +94,7 @@ impl Endpoint {
         };
         let (mesh, inbox) = connect(Greeting::Control, message::LIMITS);
         let log = connect(Greeting::Log, bulkhead_consensus::LIMITS);
-        let (sender, visits) = mpsc::channel(64);
+        let (sender, queue) = mpsc::channel(64);
         let acceptor = Acceptor {
             host: host.clone(),
             me: *me,
@@ -102,7 +102,7 @@ impl Endpoint {
             admin: config.admin.clone(),
             control: mesh.clone(),
             log: log.0.clone(),
-            visits: sender,
+            queue: sender,
         };
         let rate_limiter = RateLimiter::new(RATE_LIMITER_PERIOD);
         Ok((
@@ -111,7 +111,7 @@ impl Endpoint {
                 inbox,
                 host: host.clone(),
                 rate_limiter,
-                visits,
+                queue,
                 _acceptor: host.spawn(acceptor.run(listener)),
             },
             log,
@@ -128,32 +128,32 @@ impl Endpoint {
             loop {
                 let (from, event) = tokio::select! {
                     biased;
-                    Some(visit) = self.visits.recv() => return visit,
+                    Some(inbound) = self.queue.recv() => return inbound,
                     heard = self.inbox.recv() => heard,
                 };
-                if let Some(visit) = self.visit_of(from, event) {
-                    return visit;
+                if let Some(inbound) = self.inbound_of(from, event) {
+                    return inbound;
                 }
             }
         }
     }
 
-    /// A visit that is waiting already, unless the deadline has come.
+    /// Something that is waiting already, unless the deadline has come.
     pub fn waiting_before(&mut self, deadline: Instant) -> Option<Inbound> {
         self.inbox.end_turn();
         while self.host.now() < deadline {
-            if let Ok(visit) = self.visits.try_recv() {
-                return Some(visit);
+            if let Ok(inbound) = self.queue.try_recv() {
+                return Some(inbound);
             }
             let (from, event) = self.inbox.try_recv()?;
-            if let Some(visit) = self.visit_of(from, event) {
-                return Some(visit);
+            if let Some(inbound) = self.inbound_of(from, event) {
+                return Some(inbound);
             }
         }
         None
     }
 
-    fn visit_of(&mut self, from: OperatorId, event: Event) -> Option<Inbound> {
+    fn inbound_of(&mut self, from: OperatorId, event: Event) -> Option<Inbound> {
         match event {
             Event::Connected => Some(Inbound::Connected(from)),
             Event::Disconnected => None,
@@ -163,15 +163,18 @@ impl Endpoint {
 
     fn admit(&mut self, from: OperatorId, frame: &[u8]) -> Option<Box<Message>> {
         let now = self.host.now();
-        let frame = self
+        if !self
             .rate_limiter
             .take(now, (from, "bytes"), frame.len(), RATE_LIMITER_BYTES)
-            .then_some(frame)?;
+        {
+            return None;
+        }
         let message: Box<Message> = message::LIMITS.decode(frame).ok()?;
         let (kind, limit) = message.rate_limiter();
-        self.rate_limiter
-            .take(now, (from, kind), 1, limit)
-            .then_some(message)
+        if !self.rate_limiter.take(now, (from, kind), 1, limit) {
+            return None;
+        }
+        Some(message)
     }
 
     pub fn send(&self, to: OperatorId, message: &Message) {
@@ -203,12 +206,12 @@ impl Acceptor {
 
     /// The task that serves a caller, and how many such that caller may have.
     fn admit(&self, incoming: Incoming, number: u64) -> Option<(Task, usize)> {
-        let visits = self.visits.clone();
+        let queue = self.queue.clone();
         if *incoming.peer() == self.admin {
             incoming.recognise();
             return Some((
                 self.host
-                    .spawn(hear_admin(incoming.admit(ADMIN_LIMITS), visits)),
+                    .spawn(hear_admin(incoming.admit(ADMIN_LIMITS), queue)),
                 ADMIN_LINKS_MAX,
             ));
         }
@@ -217,7 +220,7 @@ impl Acceptor {
         if operator == self.me {
             let task = self
                 .host
-                .spawn(hear_worker(incoming.admit(WORKER_LIMITS), number, visits));
+                .spawn(hear_worker(incoming.admit(WORKER_LIMITS), number, queue));
             return Some((task, WORKER_LINKS_MAX));
         }
         let kind = incoming.kind();
@@ -240,14 +243,14 @@ impl Acceptor {
     }
 }
 
-async fn hear_admin(mut link: Link, visits: mpsc::Sender<Inbound>) {
+async fn hear_admin(mut link: Link, queue: mpsc::Sender<Inbound>) {
     while let Some(Ok(request)) = link
         .receiver
         .recv()
         .await
         .map(|frame| codec::decode(&frame))
     {
-        visits
+        queue
             .send(Inbound::Admin(request, link.sender.clone()))
             .await
             .ok();
@@ -261,7 +264,7 @@ async fn hear_worker(
         ..
     }: Link,
     number: u64,
-    visits: mpsc::Sender<Inbound>,
+    queue: mpsc::Sender<Inbound>,
 ) {
     let hello = receiver.recv().await.map(|frame| codec::decode(&frame));
     let Some(Ok(Report::Hello {
@@ -272,7 +275,7 @@ async fn hear_worker(
     else {
         return;
     };
-    visits
+    queue
         .send(Inbound::Worker(WorkerLink {
             number,
             address,
@@ -283,10 +286,7 @@ async fn hear_worker(
         .await
         .ok();
     while let Some(Ok(report)) = receiver.recv().await.map(|frame| codec::decode(&frame)) {
-        visits
-            .send(Inbound::Report(number, Some(report)))
-            .await
-            .ok();
+        queue.send(Inbound::Report(number, Some(report))).await.ok();
     }
-    visits.send(Inbound::Report(number, None)).await.ok();
+    queue.send(Inbound::Report(number, None)).await.ok();
 }

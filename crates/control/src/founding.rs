@@ -52,13 +52,13 @@ pub(crate) struct Founded {
 }
 
 pub(crate) async fn found(
-    seat: &NodeContext,
+    context: &NodeContext,
     folder: &mut OwnFolder,
     vault: &mut Vault,
     endpoint: &mut Endpoint,
 ) -> Result<Founded, Error> {
     if let Some(genesis) = vault.contents.genesis.clone() {
-        if genesis.statement.keys != seat.config.cluster.keys() {
+        if genesis.statement.keys != context.config.cluster.keys() {
             return Err(Error::Config(
                 "this disk belongs to a cluster with other keys than the cluster file's",
             ));
@@ -71,21 +71,21 @@ pub(crate) async fn found(
     }
     let drew = vault.contents.founding.is_none();
     let progress = vault.contents.founding.clone().unwrap_or_else(|| Progress {
-        draw: Draw::new(seat.committee, seat.me, &mut seat.host.rng()),
+        draw: Draw::new(context.committee, context.me, &mut context.host.rng()),
         signed: Vec::new(),
         locked: None,
     });
-    let ceremony = Ceremony::new(seat.committee, seat.me, 0, progress.draw.clone());
-    let (reports, workers) = Default::default();
+    let ceremony = Ceremony::new(context.committee, context.me, 0, progress.draw.clone());
+
     let mut founding = Founding {
-        seat,
+        context,
         endpoint,
         vault,
         progress,
         ceremony,
         signing: None,
-        reports,
-        workers,
+        reports: BTreeMap::new(),
+        workers: BTreeMap::new(),
     };
     founding.save().await?;
     let genesis = founding.run().await?;
@@ -99,7 +99,9 @@ pub(crate) async fn found(
         folder.become_founder().await?;
     }
     vault.contents.founding = None;
-    vault.contents.seeds.extend(seeds.map(|seeds| (0, seeds)));
+    if let Some(seeds) = seeds {
+        vault.contents.seeds.insert(0, seeds);
+    }
     vault.contents.rebuilding = !took_part;
     vault.contents.genesis = Some(genesis.clone());
     vault.save().await?;
@@ -126,7 +128,7 @@ impl Progress {
 }
 
 struct Founding<'a> {
-    seat: &'a NodeContext,
+    context: &'a NodeContext,
     endpoint: &'a mut Endpoint,
     vault: &'a mut Vault,
     progress: Progress,
@@ -145,16 +147,16 @@ struct Report {
 
 impl Founding<'_> {
     async fn run(&mut self) -> Result<Unanimous<Genesis>, Error> {
-        let mut heartbeat = self.seat.host.sleep(self.seat.heartbeat());
+        let mut heartbeat = self.context.host.sleep(self.context.heartbeat());
         loop {
             tokio::select! {
                 biased;
                 () = &mut heartbeat => {
-                    heartbeat = self.seat.host.sleep(self.seat.heartbeat());
-                    self.tell(self.seat.peers());
-                    self.seat.status.send_replace(self.status());
+                    heartbeat = self.context.host.sleep(self.context.heartbeat());
+                    self.tell(self.context.peers());
+                    self.context.status.send_replace(self.status());
                 }
-                visit = self.endpoint.next() => self.receive(visit),
+                inbound = self.endpoint.next() => self.receive(inbound),
             }
             if self.progress.locked.is_none() {
                 self.sign().await?;
@@ -171,8 +173,8 @@ impl Founding<'_> {
         self.vault.save().await
     }
 
-    fn receive(&mut self, visit: Inbound) {
-        match visit {
+    fn receive(&mut self, inbound: Inbound) {
+        match inbound {
             Inbound::Connected(peer) => self.tell([peer]),
             Inbound::Peer(from, message) => match *message {
                 Message::Founding(part) => self.hear_part(from, part),
@@ -202,22 +204,21 @@ impl Founding<'_> {
     }
 
     fn hear_part(&mut self, from: OperatorId, part: Part) {
-        if self
-            .signing
-            .take_if(|genesis| genesis.nonces[from.index()] != part.nonce)
-            .is_some()
+        if let Some(genesis) = &self.signing
+            && genesis.nonces[from.index()] != part.nonce
         {
+            self.signing = None;
             tracing::info!(path = "founding-again", %from, "a peer has drawn afresh");
             self.ceremony.reopen();
         }
         if self.ceremony.hear(from, part) {
-            self.tell(self.seat.peers());
+            self.tell(self.context.peers());
         }
     }
 
     fn hear_report(&mut self, from: OperatorId, report: Report) {
         let Report { genesis, .. } = &report;
-        if genesis.statement.keys == self.seat.config.cluster.keys()
+        if genesis.statement.keys == self.context.config.cluster.keys()
             && genesis
                 .statement
                 .roster()
@@ -229,11 +230,11 @@ impl Founding<'_> {
 
     fn tell(&self, peers: impl IntoIterator<Item = OperatorId>) {
         for peer in peers {
-            let locked = self.progress.locked.clone().map(Message::Locked);
-            self.endpoint.send(
-                peer,
-                &locked.unwrap_or_else(|| Message::Founding(self.ceremony.part_for(peer))),
-            );
+            let message = match &self.progress.locked {
+                Some(genesis) => Message::Locked(genesis.clone()),
+                None => Message::Founding(self.ceremony.part_for(peer)),
+            };
+            self.endpoint.send(peer, &message);
         }
     }
 
@@ -241,7 +242,7 @@ impl Founding<'_> {
         let Some(outcome) = self.ceremony.outcome() else {
             return Ok(());
         };
-        let keys = self.seat.config.cluster.keys();
+        let keys = self.context.config.cluster.keys();
         let genesis = Genesis {
             format: FORMAT,
             keys,
@@ -260,18 +261,18 @@ impl Founding<'_> {
             .expect("the keys were checked at the start");
         let digest = genesis.digest(roster.genesis());
         self.ceremony
-            .signed(roster, digest, self.seat.key.sign(&digest));
+            .signed(roster, digest, self.context.key.sign(&digest));
         self.signing = Some(genesis);
-        self.tell(self.seat.peers());
+        self.tell(self.context.peers());
         Ok(())
     }
 
     /// One that we do not remember signing may be that of an earlier cluster with the same keys, so
-    /// it takes more witnesses than can be cheaters.
+    /// it takes more backers than can be cheaters.
     async fn lock(&mut self) -> Result<(), Error> {
         let is_credible = |Unanimous { statement, .. }: &&Unanimous<Genesis>| {
             self.progress.outcome_of(statement).is_some()
-                || self.backers(statement).count() >= self.seat.committee.one_honest()
+                || self.backers(statement).count() >= self.context.committee.one_honest()
         };
         let shown = self
             .reports
@@ -279,14 +280,20 @@ impl Founding<'_> {
             .map(|report| &report.genesis)
             .find(is_credible)
             .cloned();
-        let complete = self.signing.clone().zip(self.ceremony.signatures());
-        self.progress.locked = shown.or(complete.map(|(statement, signatures)| Unanimous {
-            statement,
-            signatures,
-        }));
+        self.progress.locked = shown;
+        if self.progress.locked.is_none()
+            && let Some(statement) = self.signing.clone()
+            && let Some(signatures) = self.ceremony.signatures()
+        {
+            self.progress.locked = Some(Unanimous {
+                statement,
+                signatures,
+            });
+        }
+        // Synced before anybody hears of it, or after a crash we could lock on a second genesis.
         if self.progress.locked.is_some() {
             self.save().await?;
-            self.tell(self.seat.peers());
+            self.tell(self.context.peers());
         }
         Ok(())
     }
@@ -298,20 +305,20 @@ impl Founding<'_> {
     }
 
     fn settled(&self) -> Option<&Unanimous<Genesis>> {
-        let committee = self.seat.committee;
+        let committee = self.context.committee;
         let ours = self.progress.locked.as_ref();
-        self.reports.values().map(|report| &report.genesis).find(
-            |Unanimous { statement, .. }| {
-                let locks = self.backers(statement).count()
-                    + usize::from(ours.is_some_and(|ours| ours.statement == *statement));
-                locks >= committee.quorum()
-                    || self
-                        .backers(statement)
-                        .filter(|report| report.has_founded)
-                        .count()
-                        >= committee.one_honest()
-            },
-        )
+        for Report { genesis, .. } in self.reports.values() {
+            let statement = &genesis.statement;
+            let mut locks = self.backers(statement).count();
+            if ours.is_some_and(|ours| ours.statement == *statement) {
+                locks += 1;
+            }
+            let founders = self.backers(statement).filter(|report| report.has_founded);
+            if locks >= committee.quorum() || founders.count() >= committee.one_honest() {
+                return Some(genesis);
+            }
+        }
+        None
     }
 
     fn status(&self) -> Status {
@@ -322,14 +329,14 @@ impl Founding<'_> {
                         .get(peer)
                         .is_some_and(|report| report.genesis.statement == ours.statement)
                 };
-                self.seat.peers().filter(|peer| !agrees(peer)).collect()
+                self.context.peers().filter(|peer| !agrees(peer)).collect()
             }
             None => self.ceremony.awaited(),
         };
         Status {
-            operator: Some(self.seat.me),
+            operator: Some(self.context.me),
             ceremony_awaits: Some(awaited),
-            worker_memory_bytes: self.seat.config.policy.memory_bytes(),
+            worker_memory_bytes: self.context.config.policy.memory_bytes(),
             ..Status::default()
         }
     }

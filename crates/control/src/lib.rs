@@ -96,19 +96,19 @@ pub async fn run_watched(
     key: SecretKey,
     status: watch::Sender<Status>,
 ) -> Result<Infallible, Error> {
-    let seat = NodeContext::new(host, config, key, status)?;
-    let address = &seat.config.cluster.operators[seat.me.index()].control;
+    let context = NodeContext::new(host, config, key, status)?;
+    let address = &context.config.cluster.operators[context.me.index()].control;
     tracing::info!(
-        operator = seat.me.0,
+        operator = context.me.0,
         address,
-        listen = seat.config.listen,
+        listen = context.config.listen,
         "the control node has started"
     );
-    let mut folder = OwnFolder::open(&seat.host).await?;
-    let mut vault = vault::Vault::open(&seat.host).await?;
-    let (mut endpoint, log_links) = endpoint::Endpoint::open(&seat).await?;
-    let founded = founding::found(&seat, &mut folder, &mut vault, &mut endpoint).await?;
-    node::Node::open(seat, folder, vault, endpoint, log_links, founded)
+    let mut folder = OwnFolder::open(&context.host).await?;
+    let mut vault = vault::Vault::open(&context.host).await?;
+    let (mut endpoint, log_links) = endpoint::Endpoint::open(&context).await?;
+    let founded = founding::found(&context, &mut folder, &mut vault, &mut endpoint).await?;
+    node::Node::open(context, folder, vault, endpoint, log_links, founded)
         .await?
         .run()
         .await

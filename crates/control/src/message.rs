@@ -64,8 +64,8 @@ pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
 pub(crate) const RATE_LIMITER_BYTES: usize = 4 << 20;
 
 impl Message {
-    /// The ration that it counts against, and how many one peer may send in a period. The rest are
-    /// as good as lost. What a cheater can provoke from an honest peer never shares a ration with
+    /// The limit that it counts against, and how many one peer may send in a period. The rest are
+    /// as good as lost. What a cheater can provoke from an honest peer never shares a limit with
     /// that peer's results.
     pub(crate) fn rate_limiter(&self) -> (&'static str, usize) {
         match self {

@@ -70,28 +70,33 @@ impl Layout {
     /// Gives a home to a shard that has none, if there is any worker. With nothing amiss the
     /// outcome depends only on the configuration, so a control node that has lost its disk puts
     /// shards back where they were.
-    pub fn settle(&mut self, post: ShardKey, survey: &Survey) -> bool {
-        if self.homes.contains_key(&post) {
+    pub fn settle(&mut self, shard: ShardKey, survey: &Survey) -> bool {
+        if self.homes.contains_key(&shard) {
             return false;
         }
         let Some(home) = self.least_loaded(survey, |health| health != Health::Lost) else {
             return false;
         };
-        self.homes.insert(post, home.into());
+        self.homes.insert(shard, home.into());
         true
     }
 
     /// Where a shard had better be, and whether it is out of service where it is.
-    fn better_home<'a>(&self, post: ShardKey, survey: &Survey<'a>) -> Option<(&'a str, bool)> {
-        let home = self.homes.get(&post)?;
+    fn better_home<'a>(&self, shard: ShardKey, survey: &Survey<'a>) -> Option<(&'a str, bool)> {
+        let home = self.homes.get(&shard)?;
         let target = self.least_loaded(survey, |health| health == Health::Alive)?;
         match survey.workers.iter().find(|(worker, _)| worker == home)?.1 {
             Health::Lost => Some((target, true)),
             Health::Awaited => None,
-            Health::Alive if !(survey.is_at_home)(post) => None,
-            Health::Alive => (self.draining.contains(home)
-                || self.load(home) > self.load(target) + 1)
-                .then_some((target, false)),
+            Health::Alive if !(survey.is_at_home)(shard) => None,
+            Health::Alive => {
+                let is_overloaded = self.load(home) > self.load(target) + 1;
+                if self.draining.contains(home) || is_overloaded {
+                    Some((target, false))
+                } else {
+                    None
+                }
+            }
         }
     }
 }
@@ -114,8 +119,8 @@ impl Mover {
     }
 
     /// If so, peers must be told that we do not serve it.
-    pub fn is_leaving(&self, post: ShardKey) -> bool {
-        self.leaving.contains(&post)
+    pub fn is_leaving(&self, shard: ShardKey) -> bool {
+        self.leaving.contains(&shard)
     }
 
     /// Moves what is due to move, and says which.
@@ -126,8 +131,8 @@ impl Mover {
         random: &mut impl Rng,
     ) -> Vec<ShardKey> {
         let is_due = survey.now >= self.due;
-        let moved = rearrange(layout, survey, |post, stranded| {
-            stranded || is_due && self.is_leaving(post)
+        let moved = rearrange(layout, survey, |shard, stranded| {
+            stranded || is_due && self.is_leaving(shard)
         });
         if is_due && self.leaving.is_empty() {
             self.leaving = rearrange(&mut layout.clone(), survey, |_, _| true)
@@ -147,15 +152,15 @@ fn rearrange(
     survey: &Survey,
     allowed: impl Fn(ShardKey, bool) -> bool,
 ) -> Vec<ShardKey> {
-    let mut posts: Vec<ShardKey> = layout.homes.keys().copied().collect();
-    posts.retain(|&post| match layout.better_home(post, survey) {
-        Some((target, stranded)) if allowed(post, stranded) && (survey.may_move)(post) => {
-            layout.homes.insert(post, target.into());
+    let mut shards: Vec<ShardKey> = layout.homes.keys().copied().collect();
+    shards.retain(|&shard| match layout.better_home(shard, survey) {
+        Some((target, stranded)) if allowed(shard, stranded) && (survey.may_move)(shard) => {
+            layout.homes.insert(shard, target.into());
             true
         }
         _ => false,
     });
-    posts
+    shards
 }
 
 #[cfg(test)]

@@ -65,7 +65,9 @@ impl ResultStore {
                 .or_insert_with(|| Self::empty(host, deployment));
             if result_store.last.is_none() {
                 let (journal, windows) = open_volume(host, deployment, volume).await?;
-                result_store.last = (!windows.is_empty()).then_some((volume, journal, windows));
+                if !windows.is_empty() {
+                    result_store.last = Some((volume, journal, windows));
+                }
             }
         }
         Ok(all)

@@ -99,6 +99,7 @@ impl Vault {
         let (mut journal, _) = self.host.open_journal(&name(self.generation + 1)).await?;
         journal.append(codec::encode(&(FORMAT.to_le_bytes(), &self.contents)));
         journal.sync().await?;
+        // Only after the sync, so that a crash leaves one whole vault or the other.
         self.host.destroy_journal(&name(self.generation)).await?;
         self.generation += 1;
         Ok(())

@@ -124,7 +124,7 @@ impl Intake {
         self.took_grace
     }
 
-    /// Takes over the journals of this operator's earlier incarnations, which were lived on other
+    /// Takes over the journals of this operator's earlier incarnations, which ran on other
     /// disks. The caller vouches that with our own they have all that was promised, so we no longer
     /// know of anything that we lack.
     pub fn inherit(&mut self, journals: &[Vec<Bytes>], grace: Option<Duration>, ledger: &Ledger) {

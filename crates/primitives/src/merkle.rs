@@ -12,7 +12,7 @@ pub struct Tree {
     levels: Vec<Vec<Digest>>,
 }
 
-/// Shows that some leaves are at their places in a tree.
+/// Shows that some leaves are at their indexes in a tree.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proof {
     pub leaves: u32,
@@ -23,7 +23,9 @@ pub struct Proof {
 impl Tree {
     pub fn new(leaves: Vec<Digest>) -> Self {
         let mut levels = vec![leaves];
-        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+        while let Some(level) = levels.last()
+            && level.len() > 1
+        {
             let parent =
                 |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| join(&pair[0], right));
             levels.push(level.chunks(2).map(parent).collect());
@@ -63,7 +65,7 @@ impl Tree {
 }
 
 impl Proof {
-    /// The root of the tree that has these leaves at these rising places; `None` if the proof has
+    /// The root of the tree that has these leaves at these rising indexes; `None` if the proof has
     /// the wrong shape. The caller compares it with a root that it trusts.
     pub fn root(&self, shown: impl IntoIterator<Item = (u32, Digest)>) -> Option<Digest> {
         let mut known: Vec<(u32, Digest)> = shown.into_iter().collect();

@@ -137,14 +137,16 @@ impl<T: Statement> Certificate<T> {
     #[must_use]
     pub fn verify(&self, roster: &Roster) -> bool {
         let digest = self.statement.digest(roster.genesis());
-        self.signatures.len() == roster.committee().quorum()
-            && self
-                .signatures
-                .is_sorted_by(|(earlier, _), (later, _)| earlier < later)
-            && self
-                .signatures
-                .iter()
-                .all(|(signer, signature)| roster.verify(*signer, &digest, signature))
+        // The order is strict, so that no operator can be counted twice.
+        let are_distinct = self
+            .signatures
+            .is_sorted_by(|(earlier, _), (later, _)| earlier < later);
+        if self.signatures.len() != roster.committee().quorum() || !are_distinct {
+            return false;
+        }
+        self.signatures
+            .iter()
+            .all(|(signer, signature)| roster.verify(*signer, &digest, signature))
     }
 }
 

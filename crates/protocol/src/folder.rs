@@ -74,7 +74,7 @@ pub enum Role {
     Claimant(Folder),
     /// It is to replace a folder that the ledger has not heard of.
     Early,
-    /// No longer ledger says anything else.
+    /// It has been replaced, and no later entry of the log can undo that.
     Retired {
         by: Generation,
     },

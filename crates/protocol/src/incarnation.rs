@@ -38,7 +38,7 @@ pub struct NewIncarnation {
     /// Fresh, so that a node can tell its own announcement from one that an earlier incarnation
     /// left in flight.
     pub nonce: [u8; 16],
-    /// The folder on which a control node lives this incarnation. A worker's is in a
+    /// The folder on which a control node runs this incarnation. A worker's is in a
     /// [`NewGeneration`](crate::folder::NewGeneration).
     pub folder: Option<Folder>,
 }

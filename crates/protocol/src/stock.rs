@@ -44,13 +44,9 @@ impl Continuations {
     pub fn add(&mut self, vote: &Signed<Continuation>, votes_needed: usize) {
         let digest = Digest::of("continuation vote", &vote.statement);
         self.votes.insert(vote.signer, digest);
-        if self
-            .votes
-            .values()
-            .filter(|&&other| other == digest)
-            .count()
-            >= votes_needed
-        {
+        let equal_votes = self.votes.values().filter(|&&other| other == digest);
+        // A false position could use a triple twice, which leaks. So one vote must be honest.
+        if equal_votes.count() >= votes_needed {
             self.confirmed = Some(Arc::new(vote.statement.clone()));
         }
     }

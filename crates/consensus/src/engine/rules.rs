@@ -204,15 +204,18 @@ impl Rules {
             &self.members.verifier,
             &Sequential,
         );
-        holds.then(|| Proof::of(&finalization, self))
+        if !holds {
+            return None;
+        }
+        Some(Proof::of(&finalization, self))
     }
 
     /// The vote that `voter` cast, if it is one of those that make up this proof.
     pub fn vote_in(&self, proof: &Proof, voter: OperatorId) -> Option<Vote> {
-        proof
-            .signers
-            .contains(&self.participant(voter))
-            .then_some(Vote::Finalize(proof.block_ref.view))
+        if !proof.signers.contains(&self.participant(voter)) {
+            return None;
+        }
+        Some(Vote::Finalize(proof.block_ref.view))
     }
 
     /// The vote that `voter` cast, if these bytes are one of this epoch.
@@ -242,7 +245,11 @@ impl Rules {
                 Vote::Finalize(view),
             ),
         };
-        (holds && signer == self.participant(voter)).then_some(vote)
+        // On any less, a cheater could persuade a node that its disk is old, and keep it out.
+        if !holds || signer != self.participant(voter) {
+            return None;
+        }
+        Some(vote)
     }
 }
 

@@ -104,12 +104,11 @@ impl Store {
         let mut files = Files::new();
         for &generation in &old {
             for record in host.open_journal(&journal_name(epoch, generation)).await?.1 {
-                let change = codec::decode::<Change>(&record)
-                    .ok()
-                    .filter(|change| change.is_sane(&files));
-                change
-                    .ok_or_else(|| Error::Damaged("a vote cannot be read".into()))?
-                    .apply(&mut files);
+                // A record that we skipped could be a vote, which we might then contradict.
+                match codec::decode::<Change>(&record) {
+                    Ok(change) if change.is_sane(&files) => change.apply(&mut files),
+                    _ => return Err(Error::Damaged("a vote cannot be read".into())),
+                }
             }
         }
         let generation = old.last().map_or(0, |last| last + 1);
@@ -120,14 +119,12 @@ impl Store {
             &names,
         )
         .await?;
-        let folder = Folder(Arc::new(
-            Contents {
-                files,
-                unflushed: Vec::new(),
-                change_bytes: 0,
-            }
-            .into(),
-        ));
+        let contents = Contents {
+            files,
+            unflushed: Vec::new(),
+            change_bytes: 0,
+        };
+        let folder = Folder(Arc::new(Mutex::new(contents)));
         Ok(Self {
             host: host.clone(),
             folder,
@@ -175,7 +172,8 @@ impl Store {
     pub(super) async fn compact(&mut self) -> Result<(), DiskError> {
         let files = {
             let mut contents = self.folder.0.lock();
-            (contents.unflushed, contents.change_bytes) = (Vec::new(), 0);
+            contents.unflushed = Vec::new();
+            contents.change_bytes = 0;
             contents.files.clone()
         };
         let replaced = journal_name(self.epoch, self.generation);
@@ -192,13 +190,13 @@ impl Change {
         match self {
             Self::Write {
                 name,
-                offset: block_ref,
+                offset: position,
                 ..
             }
             | Self::Resize {
                 name,
-                length: block_ref,
-            } => *block_ref <= files.get(name).map_or(0, Vec::len) + JOURNAL_BYTES_MAX,
+                length: position,
+            } => *position <= files.get(name).map_or(0, Vec::len) + JOURNAL_BYTES_MAX,
             Self::Start(_) | Self::Remove { .. } => true,
         }
     }

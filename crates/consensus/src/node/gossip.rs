@@ -53,9 +53,10 @@ impl Node {
         }
         let message: Message = crate::LIMITS.decode(frame).ok()?;
         let (kind, limit) = message.rate_limiter();
-        self.rate_limiter
-            .take(now, (from, kind), 1, limit)
-            .then_some(message)
+        if !self.rate_limiter.take(now, (from, kind), 1, limit) {
+            return None;
+        }
+        Some(message)
     }
 
     async fn consider(&mut self, from: OperatorId, message: Message) -> Result<(), Error> {
@@ -64,7 +65,7 @@ impl Node {
             Message::Engine(epoch, channel, frame) => {
                 self.pass_to_engine(from, epoch, channel, frame)
             }
-            Message::Entry { tip, entry } => drop(self.pool.add(from, tip, entry, now)),
+            Message::Entry { tip, entry } => drop(self.mempool.add(from, tip, entry, now)),
             Message::Block(block) => self.consider_block(from, block),
             Message::Want { block_ref, tip } => self.supply_block(from, block_ref, tip),
             Message::Since(view) => self.read_for(from, view, |finals| {
@@ -83,10 +84,8 @@ impl Node {
 
     pub(super) fn shun(&mut self, operator: OperatorId) {
         let now = self.host.now();
-        if let Some(peer) = self
-            .peers
-            .get(operator)
-            .filter(|peer| !peer.is_shunned(now))
+        if let Some(peer) = self.peers.get(operator)
+            && !peer.is_shunned(now)
         {
             tracing::warn!(%operator, "ignoring a peer for a while: it sent the log something invalid");
             peer.shun(now);
@@ -120,8 +119,9 @@ impl Node {
 
     fn consider_block(&mut self, from: OperatorId, block: Block) {
         let block_ref = block.block_ref();
+        // Unasked, we keep one block for each view that is near, so no peer can fill our memory.
         let proposed = from == leader(self.config.roster.committee(), block.view)
-            && block.view <= self.pace.view() + VIEWS_AHEAD_MAX
+            && block.view <= self.pacemaker.view() + VIEWS_AHEAD_MAX
             && !self.chain.has_candidate_for(block.view);
         let wanted = self.gap == Some(block_ref) || self.questions.contains_key(&block_ref);
         if block.is_well_formed() && (proposed || wanted) {
@@ -181,10 +181,12 @@ impl Node {
                 continue;
             }
             let certified = offered.certified().map(|block| block.view);
-            let proof = self.epoch.rules.check(&offered.certificate);
-            let Some(proof) = proof.filter(|proof| Some(proof.block_ref.view) == certified) else {
-                self.shun(from);
-                break;
+            let proof = match self.epoch.rules.check(&offered.certificate) {
+                Some(proof) if Some(proof.block_ref.view) == certified => proof,
+                _ => {
+                    self.shun(from);
+                    break;
+                }
             };
             self.recall(self.epoch.rules.vote_in(&proof, self.config.me));
             let tip = self.chain.tip();
@@ -216,8 +218,15 @@ impl Node {
 
     /// Compares a vote of ours that a peer has shown with what our disk held when we started.
     fn recall(&mut self, shown: Option<Vote>) {
-        self.forgot_votes |=
-            self.engine.is_none() && shown.is_some_and(|vote| self.memory.has_forgotten(vote));
+        // Once our engine runs, the vote may be one that it has cast since.
+        if self.engine.is_some() {
+            return;
+        }
+        if let Some(vote) = shown
+            && self.memory.has_forgotten(vote)
+        {
+            self.forgot_votes = true;
+        }
     }
 
     /// Followers run no engine, and would otherwise hear of a block only with the next heartbeat.
@@ -243,13 +252,16 @@ impl Node {
             self.recall(self.epoch.rules.check_vote(&vote, self.config.me));
         }
         if let Some(peer) = self.peers.get(from) {
-            (peer.tip, peer.voting) = (Some(heartbeat.tip), heartbeat.view.is_some());
+            peer.tip = Some(heartbeat.tip);
+            peer.voting = heartbeat.view.is_some();
         }
         let tip = self.chain.tip().view;
         if heartbeat.tip > tip {
             self.send(from, &Message::Since(tip));
         }
-        let is_behind = heartbeat.view.is_some_and(|view| view < self.pace.view());
+        let is_behind = heartbeat
+            .view
+            .is_some_and(|view| view < self.pacemaker.view());
         if is_behind && let Some(ticket) = self.ticket.clone() {
             self.send(
                 from,
@@ -261,7 +273,7 @@ impl Node {
     fn greet(&mut self, peer: OperatorId) {
         self.send_heartbeat(peer);
         let tip = self.chain.tip().view;
-        for entry in self.pool.ours() {
+        for entry in self.mempool.ours() {
             self.send(
                 peer,
                 &Message::Entry {
@@ -278,7 +290,7 @@ impl Node {
             self.send_heartbeat(peer);
         }
         let tip = self.chain.tip().view;
-        for entry in self.pool.overdue() {
+        for entry in self.mempool.overdue() {
             self.broadcast(&Message::Entry { tip, entry });
         }
         self.questions.retain(|_, questions| {
@@ -292,14 +304,14 @@ impl Node {
         for &block_ref in self.questions.keys().chain(&self.gap) {
             self.want(block_ref);
         }
-        if self.pace.has_missed() && self.pool.len() > 0 {
+        if self.pacemaker.has_missed() && self.mempool.len() > 0 {
             self.repeat_for_engine();
         }
         if let Some(engine) = &self.engine {
             // A full gate may have dropped the news, and then no tick would count.
-            self.pace.enter(engine.view());
-            if self.pace.tidy() {
-                engine.tick(self.pace.view());
+            self.pacemaker.enter(engine.view());
+            if self.pacemaker.tidy() {
+                engine.tick(self.pacemaker.view());
             }
         }
     }
@@ -318,10 +330,10 @@ impl Node {
     fn is_idle(&self) -> bool {
         self.host.wall_clock() < self.quiet_until
             && self.engine.is_some()
-            && self.pool.len() == 0
+            && self.mempool.len() == 0
             && self.questions.is_empty()
             && self.gap.is_none()
-            && !self.pace.is_spoiled()
+            && !self.pacemaker.is_spoiled()
             && self.peers.are_all_in_step(self.chain.tip().view)
     }
 
@@ -346,11 +358,15 @@ impl Node {
     fn send_heartbeat(&mut self, to: OperatorId) {
         let sent = self.host.now();
         let tip = self.chain.tip().view;
-        let view = self.engine.is_some().then_some(self.pace.view());
+        let view = if self.engine.is_some() {
+            Some(self.pacemaker.view())
+        } else {
+            None
+        };
         let Some(peer) = self.peers.get(to) else {
             return;
         };
-        peer.pulsed(sent);
+        peer.sent_heartbeat(sent);
         let your_vote = peer.last_vote.clone();
         self.send(
             to,
@@ -369,14 +385,18 @@ impl Node {
 fn fit_in_frame(mut finals: Vec<Final>) -> Vec<Final> {
     const OVERHEAD_BYTES: usize = 1024;
     let mut room = BLOCK_BYTES_MAX + OVERHEAD_BYTES;
-    let fits = |next: &&Final| {
-        let weight = next
+    let mut count = 0;
+    for next in &finals {
+        let weight: usize = next
             .chain()
             .map(|block| block.weight() + OVERHEAD_BYTES)
             .sum();
-        room.checked_sub(weight).map(|left| room = left).is_some()
-    };
-    let count = finals.iter().take_while(fits).count();
+        if weight > room {
+            break;
+        }
+        room -= weight;
+        count += 1;
+    }
     finals.truncate(count.max(1));
     if count == 0
         && let Some(first) = finals.first_mut()

@@ -28,7 +28,7 @@ impl Node {
         // An epoch's store is made only once the archive has its genesis, so this disk has none
         // yet.
         self.memory = Memory::empty(tip);
-        self.pace.restart(tip + 1);
+        self.pacemaker.restart(tip + 1);
         self.ticket = None;
         self.lead = None;
         self.gap = None;
@@ -73,7 +73,7 @@ impl Node {
             }
         }
         self.engine = Some(engine);
-        self.pace.restart(tip.view + 1);
+        self.pacemaker.restart(tip.view + 1);
         self.heartbeat();
         Ok(())
     }

@@ -43,10 +43,12 @@ impl Node {
     fn close(&mut self, window: Window) -> Option<Reply> {
         let deployment = self.ledger.deployment(window.deployment)?;
         let exists = window.stage < deployment.program.form.stages;
-        (exists && window.round < deployment.first_future_round() + CLOSED_AHEAD_MAX).then(|| {
-            self.workers.feed_close(window);
-            Reply::Closing(window)
-        })
+        let is_near = window.round < deployment.first_future_round() + CLOSED_AHEAD_MAX;
+        if !exists || !is_near {
+            return None;
+        }
+        self.workers.feed_close(window);
+        Some(Reply::Closing(window))
     }
 
     async fn drain(&mut self, worker: String, drain: bool) -> Result<(), Error> {
@@ -70,13 +72,9 @@ impl Node {
         self.readers.retain(|reader| !reader.is_finished());
         if self.readers.len() < READERS_MAX {
             let history = self.log.history();
-            self.readers.push(self.seat.host.spawn(async move {
-                let finals = history
-                    .after(after)
-                    .await
-                    .iter()
-                    .map(codec::encode)
-                    .collect();
+            self.readers.push(self.context.host.spawn(async move {
+                let stored = history.after(after).await;
+                let finals = stored.iter().map(codec::encode).collect();
                 admin.send(codec::encode(&Reply::Log { after, finals }));
             }));
         }
@@ -92,20 +90,20 @@ impl Node {
             log_tip: peer.tip,
         };
         Status {
-            operator: Some(self.seat.me),
+            operator: Some(self.context.me),
             phase: self.phase(),
             genesis: Some(*self.ledger.roster().genesis()),
-            folder: Some(self.ledger.control_folder(self.seat.me).generation),
+            folder: Some(self.ledger.control_folder(self.context.me).generation),
             epoch: self.ledger.epoch(),
             seeds: self.epochs.held.keys().copied().collect(),
             ceremony_awaits: self.epochs.awaited(),
-            leader: Some(bulkhead_consensus::leader(self.seat.committee, log.view)),
+            leader: Some(bulkhead_consensus::leader(self.context.committee, log.view)),
             log_tip: log.tip,
             log_view: log.view,
             log_pending: log.pending_entries as u64,
             peers: log.peers.iter().map(peer).collect(),
             round_trip_us: log.round_trip.map(|span| span.as_micros() as u64),
-            links: self.seat.host.link_statuses(self.ledger.roster()),
+            links: self.context.host.link_statuses(self.ledger.roster()),
             workers: self.workers_status(),
             deployments: self
                 .ledger
@@ -115,15 +113,15 @@ impl Node {
                 .collect(),
             motions: self.motions.status(),
             blamed: self.ledger.blamed().iter().copied().collect(),
-            worker_memory_bytes: self.seat.config.policy.memory_bytes(),
+            worker_memory_bytes: self.context.config.policy.memory_bytes(),
             grace_ms: self
-                .seat
+                .context
                 .config
                 .policy
                 .grace()
                 .map(|grace| grace.as_millis() as u64),
             grace_used: self.vault.contents.grace_used.clone().into_iter().collect(),
-            sent_bytes: self.seat.host.sent_bytes(),
+            sent_bytes: self.context.host.sent_bytes(),
         }
     }
 
@@ -133,14 +131,17 @@ impl Node {
             .schedule
             .close_of(open, deployment.program.form.stages);
         let last_close = deployment.closes_of(open).max().unwrap_or(scheduled);
+        let closes = if last_close == Time::NEVER {
+            None
+        } else {
+            Some(last_close.unix_micros)
+        };
         DeploymentStatus {
             id: deployment.id,
             name: deployment.program.name.clone(),
             circuits: deployment.circuits(),
             open,
-            closes: Some(last_close)
-                .filter(|close| *close != Time::NEVER)
-                .map(|close| close.unix_micros),
+            closes,
             period_ms: deployment.schedule.period.as_millis() as u64,
             close_moved_ms: last_close.since(scheduled).as_millis() as u64,
             last_round: deployment.last_round(),

@@ -11,7 +11,7 @@
 //! Seeds that no window needs are kept a while for bidders, whose private results cannot be read
 //! without them. So those are fetched back too, unless t + 1 peers say that they have erased them.
 
-use super::{Node, workers::posts};
+use super::{Node, workers::shard_keys};
 use crate::{
     Error,
     ceremony::{Ceremony, Draw, HeldSeeds},
@@ -96,15 +96,19 @@ fn attempt(ledger: &Ledger) -> Digest {
 
 fn opens_commitment(ledger: &Ledger, epoch: SeedEpoch, holders: Holders, seed: &Seed) -> bool {
     let commitments = ledger.seed_commitments(epoch).unwrap_or_default();
-    let mut blamed = Holders::all(ledger.roster().committee()).zip(commitments);
-    blamed
-        .any(|(name, commitment)| name == holders && *commitment == seed.commitment(epoch, holders))
+    for (set, commitment) in Holders::all(ledger.roster().committee()).zip(commitments) {
+        if set == holders {
+            return *commitment == seed.commitment(epoch, holders);
+        }
+    }
+    false
 }
 
 impl Node {
     pub(super) fn epoch_began(&mut self, epoch: SeedEpoch) {
         tracing::info!(path = "new-epoch", epoch, "the log has fixed new seeds");
-        (self.epochs.began, self.epochs.renewal) = (self.seat.host.now(), None);
+        self.epochs.began = self.context.host.now();
+        self.epochs.renewal = None;
     }
 
     pub(super) fn call_for_epoch(&mut self, epoch: SeedEpoch) {
@@ -118,7 +122,7 @@ impl Node {
             attempt, ceremony, ..
         }) = &self.epochs.renewal
         {
-            for peer in self.seat.peers() {
+            for peer in self.context.peers() {
                 self.endpoint.send(
                     peer,
                     &Message::Renewing {
@@ -135,32 +139,23 @@ impl Node {
         let attempt = attempt(&self.ledger);
         let next = self.ledger.epoch() + 1;
         let epochs = &mut self.epochs;
-        let committee = self.seat.committee;
-        let me = self.seat.me;
-        let host = &self.seat.host;
+        let committee = self.context.committee;
+        let me = self.context.me;
+        let host = &self.context.host;
         epochs.renewal.take_if(|renewal| renewal.attempt != attempt);
-        let is_old =
-            host.now().since(epochs.began) >= Duration::from_secs(self.seat.config.policy.epoch_s);
-        if is_old
-            || epochs
-                .callers
-                .values()
-                .filter(|theirs| **theirs == attempt)
-                .count()
-                >= committee.one_honest()
-        {
+        let is_old = host.now().since(epochs.began)
+            >= Duration::from_secs(self.context.config.policy.epoch_s);
+        let callers = epochs.callers.values().filter(|theirs| **theirs == attempt);
+        // One of t + 1 callers is honest, so cheaters alone cannot start a ceremony.
+        if is_old || callers.count() >= committee.one_honest() {
             epochs.called = Some(next);
         }
         // Until the log has this incarnation, an earlier one may have signed in this attempt.
         let begins =
             epochs.renewal.is_none() && epochs.called == Some(next) && self.rejoin.is_recorded();
         if begins {
-            let ceremony = Ceremony::new(
-                committee,
-                me,
-                next,
-                Draw::new(committee, me, &mut host.rng()),
-            );
+            let draw = Draw::new(committee, me, &mut host.rng());
+            let ceremony = Ceremony::new(committee, me, next, draw);
             epochs.renewal = Some(Renewal {
                 attempt,
                 ceremony,
@@ -178,18 +173,17 @@ impl Node {
     ) -> Result<(), Error> {
         self.epochs.callers.insert(from, attempt);
         let mut changed = self.join_renewal();
-        let Some(renewal) = self
-            .epochs
-            .renewal
-            .as_mut()
-            .filter(|renewal| renewal.attempt == attempt)
-        else {
+        let Some(renewal) = &mut self.epochs.renewal else {
             return Ok(());
         };
+        if renewal.attempt != attempt {
+            return Ok(());
+        }
         changed |= renewal.ceremony.hear(from, part);
         if let Some(outcome) = renewal.ceremony.outcome() {
             let epoch = self.ledger.epoch() + 1;
             let roster = self.ledger.roster().clone();
+            // Our signature says that we hold the new seeds, so they are synced before we sign.
             self.vault.contents.seeds.insert(epoch, outcome.seeds);
             self.vault.save().await?;
             let statement = NewEpoch {
@@ -200,8 +194,9 @@ impl Node {
             let digest = statement.digest(roster.genesis());
             renewal
                 .ceremony
-                .signed(roster, digest, self.seat.key.sign(&digest));
-            (renewal.signed, changed) = (Some(statement), true);
+                .signed(roster, digest, self.context.key.sign(&digest));
+            renewal.signed = Some(statement);
+            changed = true;
         }
         if let Some(signatures) = renewal.ceremony.signatures()
             && let Some(statement) = renewal.signed.take()
@@ -218,8 +213,8 @@ impl Node {
     }
 
     pub(super) fn first_unstored_here(&self, deployment: &Deployment) -> Window {
-        let of_shard = |post| self.epochs.unstored.get(&post).copied();
-        posts(deployment)
+        let of_shard = |shard| self.epochs.unstored.get(&shard).copied();
+        shard_keys(deployment)
             .map(of_shard)
             .min()
             .flatten()
@@ -233,16 +228,15 @@ impl Node {
     fn first_unfinished(&self, deployment: &Deployment) -> Window {
         let mut claims = vec![self.first_unstored_here(deployment)];
         for (_, standings) in self.standings.values() {
-            claims.extend(
-                standings
-                    .get(deployment.id as usize)
-                    .map(|standing| standing.unstored),
-            );
+            if let Some(standing) = standings.get(deployment.id as usize) {
+                claims.push(standing.unstored);
+            }
         }
         claims.sort_unstable();
 
         let mut first = deployment.first_in_backlog();
-        if let Some(&stored_by_quorum) = claims.iter().nth_back(self.seat.committee.quorum() - 1) {
+        if let Some(&stored_by_quorum) = claims.iter().nth_back(self.context.committee.quorum() - 1)
+        {
             first = first.max(stored_by_quorum);
         }
         first.min(self.unpublished(deployment))
@@ -250,20 +244,18 @@ impl Node {
 
     /// A window needs its own epoch, and that of the window before, whose carried secrets it opens.
     fn oldest_needed_epoch(&self) -> SeedEpoch {
-        let needs = |deployment: &Deployment| {
+        let mut needed = Vec::new();
+        for deployment in self.ledger.deployments() {
             let next = self.first_unfinished(deployment);
-            let previous = next
-                .previous(deployment.program.form.stages)
-                .unwrap_or(next);
-            (next.round < deployment.first_future_round())
-                .then(|| deployment.epoch_of(previous.round))
-        };
-        self.ledger
-            .deployments()
-            .iter()
-            .filter_map(needs)
-            .min()
-            .unwrap_or(self.ledger.epoch())
+            // A retired deployment that has finished its last round needs no seeds.
+            if next.round >= deployment.first_future_round() {
+                continue;
+            }
+            let stages = deployment.program.form.stages;
+            let previous = next.previous(stages).unwrap_or(next);
+            needed.push(deployment.epoch_of(previous.round));
+        }
+        needed.into_iter().min().unwrap_or(self.ledger.epoch())
     }
 
     /// The latest first.
@@ -290,15 +282,10 @@ impl Node {
         self.age_unused_epochs().await?;
         let before = self.first_epoch_to_keep();
         if before > self.vault.contents.kept_from {
-            self.vault.contents.kept_from = before;
-            self.vault
-                .contents
-                .seeds
-                .retain(|epoch, _| *epoch >= before);
-            self.vault
-                .contents
-                .unused_for
-                .retain(|epoch, _| *epoch >= before);
+            let contents = &mut self.vault.contents;
+            contents.kept_from = before;
+            contents.seeds.retain(|epoch, _| *epoch >= before);
+            contents.unused_for.retain(|epoch, _| *epoch >= before);
             self.vault.save().await?;
             self.epochs.held.retain(|epoch, _| *epoch >= before);
             self.workers.feed_erasure(before);
@@ -310,15 +297,14 @@ impl Node {
     /// Only time in which bidders could fetch their keys counts. It is saved now and then, or a
     /// node that keeps restarting would never erase anything.
     async fn age_unused_epochs(&mut self) -> Result<(), Error> {
-        let now = self.seat.host.now();
+        let now = self.context.host.now();
         let needed = self.oldest_needed_epoch();
-        let longest_heartbeat = self.resting_period() + self.seat.heartbeat();
-        let passed = now
-            .since(mem::replace(&mut self.epochs.aged, now))
-            .min(longest_heartbeat);
-        if self.vault.contents.seeds.range(..needed).next().is_none()
-            || !self.a_quorum_has_workers(now)
-        {
+        let longest_heartbeat = self.resting_period() + self.context.heartbeat();
+        let last_aged = mem::replace(&mut self.epochs.aged, now);
+        // A longer gap means that we stood still, and served no bidder meanwhile.
+        let passed = now.since(last_aged).min(longest_heartbeat);
+        let has_unused = self.vault.contents.seeds.range(..needed).next().is_some();
+        if !has_unused || !self.a_quorum_has_workers(now) {
             return Ok(());
         }
         let Contents {
@@ -331,9 +317,8 @@ impl Node {
                 .or_default();
         }
         self.epochs.unsaved += passed;
-        if self.epochs.unsaved
-            > Duration::from_secs(self.seat.config.policy.old_seeds_s) / AGE_SAVES
-        {
+        let keep_for = Duration::from_secs(self.context.config.policy.old_seeds_s);
+        if self.epochs.unsaved > keep_for / AGE_SAVES {
             self.epochs.unsaved = Duration::ZERO;
             self.vault.save().await?;
         }
@@ -350,12 +335,12 @@ impl Node {
         let all = recent.map(|(_, theirs)| theirs).chain([&ours]);
         let with_worker =
             all.filter(|its| its.is_empty() || its.iter().any(|it| it.serving.contains(&true)));
-        with_worker.count() >= self.seat.committee.quorum()
+        with_worker.count() >= self.context.committee.quorum()
     }
 
     /// An epoch that no window needs goes when its time is up here, or at an honest peer.
     fn first_epoch_to_keep(&self) -> SeedEpoch {
-        let keep_for = Duration::from_secs(self.seat.config.policy.old_seeds_s);
+        let keep_for = Duration::from_secs(self.context.config.policy.old_seeds_s);
         let expired = self
             .vault
             .contents
@@ -368,7 +353,7 @@ impl Node {
         claims.sort_unstable();
         let theirs = claims
             .into_iter()
-            .nth_back(self.seat.committee.one_honest() - 1)
+            .nth_back(self.context.committee.one_honest() - 1)
             .unwrap_or(0);
         // An honest peer that has erased an epoch knew that it was not needed, though we may not
         // know that yet.
@@ -388,8 +373,8 @@ impl Node {
         let sound = sound.map(|(holders, seed)| (*holders, seed.clone()));
         Seeds::new(
             *self.ledger.roster().genesis(),
-            self.seat.committee,
-            self.seat.me,
+            self.context.committee,
+            self.context.me,
             epoch,
             sound,
         )
@@ -411,6 +396,7 @@ impl Node {
     /// A peer gets only the seeds of which it is a holder.
     pub(super) fn lend_seeds(&self, to: OperatorId, epoch: SeedEpoch) {
         if let Some(held) = self.epochs.held.get(&epoch) {
+            // Secrecy rests on this: any t operators together must lack one seed.
             let shared = held.iter().filter(|(holders, _)| holders.contains(to));
             let seeds = shared
                 .map(|(holders, seed)| (holders, seed.clone()))
@@ -434,9 +420,11 @@ impl Node {
         if !self.missing_epochs().any(|missing| missing == epoch) {
             return Ok(());
         }
-        seeds.truncate(Holders::including(self.seat.committee, self.seat.me).count());
+        seeds.truncate(Holders::including(self.context.committee, self.context.me).count());
+        // A cheater could send a false seed, or a true one that we must not know.
         seeds.retain(|(holders, seed)| {
-            holders.contains(self.seat.me) && opens_commitment(&self.ledger, epoch, *holders, seed)
+            holders.contains(self.context.me)
+                && opens_commitment(&self.ledger, epoch, *holders, seed)
         });
         self.vault
             .contents

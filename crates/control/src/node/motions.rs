@@ -45,7 +45,7 @@ struct Pending {
     check: Option<Task<Verdict>>,
     /// Checked.
     approvals: BTreeMap<OperatorId, Signature>,
-    /// Beats since it had a quorum and its turn had come.
+    /// Heartbeats since it had a quorum and its turn had come.
     ripe_heartbeats: u8,
     submitted: bool,
 }
@@ -70,10 +70,8 @@ impl Motions {
     pub async fn next_verdict(&mut self) -> (Digest, Verdict) {
         poll_fn(|context| {
             for (digest, pending) in &mut self.pending {
-                if let Some(Poll::Ready(verdict)) = pending
-                    .check
-                    .as_mut()
-                    .map(|check| Pin::new(check).poll(context))
+                if let Some(check) = &mut pending.check
+                    && let Poll::Ready(verdict) = Pin::new(check).poll(context)
                 {
                     pending.check = None;
                     return Poll::Ready((*digest, verdict));
@@ -112,14 +110,16 @@ fn check(motion: &Motion, committee: Committee) -> Verdict {
         ));
     }
     let engine = bulkhead_deployment::load(program).map_err(|error| error.to_string())?;
-    match engine.interface().committee {
-        declared if declared == committee => Ok(()),
-        declared => Err(format!(
+    let declared = engine.interface().committee;
+    // The compiler has judged the program's secrecy for that many operators and no other number.
+    if declared != committee {
+        return Err(format!(
             "the program is for {} operators, not {}",
             declared.size(),
             committee.size()
-        )),
+        ));
     }
+    Ok(())
 }
 
 /// Whether this operator's workers have the memory for the capacity that a motion states, if it
@@ -168,21 +168,21 @@ impl Node {
                 reason: "too many motions are waiting already".into(),
             });
         }
-        let worker_bytes = self.seat.config.policy.memory_bytes();
-        let workers = self.seat.config.workers.len();
+        let worker_bytes = self.context.config.policy.memory_bytes();
+        let workers = self.context.config.workers.len();
         if let Err(reason) = check_memory(&motion.change, &self.ledger, workers, worker_bytes) {
             return Some(Reply::Declined { serial, reason });
         }
         let pending = self.motions.pending.entry(digest).or_insert_with(|| {
             let copy = motion.clone();
-            let committee = self.seat.committee;
-            let (listeners, approvals) = Default::default();
-            let check = Some(self.seat.host.compute(move || check(&copy, committee)));
+            let committee = self.context.committee;
+
+            let check = Some(self.context.host.compute(move || check(&copy, committee)));
             Pending {
                 motion,
-                listeners,
+                listeners: VecDeque::new(),
                 check,
-                approvals,
+                approvals: BTreeMap::new(),
                 ripe_heartbeats: 0,
                 submitted: false,
             }
@@ -196,31 +196,26 @@ impl Node {
         let Some(mut pending) = self.motions.pending.remove(&digest) else {
             return;
         };
-        let verdict =
-            verdict.and_then(
-                |()| match self.ledger.allows_change(&pending.motion.change) {
-                    Err(Rejection::Invalid(reason)) => Err(reason.into()),
-                    _ => Ok(()),
-                },
-            );
         if let Err(reason) = verdict {
-            return pending.decline(reason);
+            pending.decline(reason);
+            return;
         }
-        let signature = self.seat.key.sign(&digest);
-        pending.approvals.insert(self.seat.me, signature);
+        // Any other rejection may pass once the log has taken an earlier motion.
+        if let Err(Rejection::Invalid(reason)) = self.ledger.allows_change(&pending.motion.change) {
+            pending.decline(reason.into());
+            return;
+        }
+        let signature = self.context.key.sign(&digest);
+        pending.approvals.insert(self.context.me, signature);
         self.endpoint
             .broadcast(&Message::Approvals(vec![(digest, signature)]));
         for (&peer, heard) in &self.motions.heard {
-            let theirs = heard
-                .iter()
-                .rev()
-                .find(|(other, _)| *other == digest)
-                .map(|(_, signature)| (peer, *signature));
-            pending
-                .approvals
-                .extend(theirs.filter(|(_, signature)| {
-                    self.ledger.roster().verify(peer, &digest, signature)
-                }));
+            let latest = heard.iter().rfind(|(other, _)| *other == digest);
+            if let Some((_, signature)) = latest
+                && self.ledger.roster().verify(peer, &digest, signature)
+            {
+                pending.approvals.insert(peer, *signature);
+            }
         }
         self.motions.pending.insert(digest, pending);
         self.press_motions();
@@ -236,6 +231,7 @@ impl Node {
                     pending.approvals.insert(from, signature);
                     news = true;
                 }
+                // A forgery. The rest of a cheater's message is not worth checking.
                 Some(_) => break,
                 None => heard.push_back((digest, signature)),
             }
@@ -249,8 +245,8 @@ impl Node {
     /// Answers for the motions whose fate is settled, and submits those that are ready.
     pub(super) fn press_motions(&mut self) {
         let ledger = &self.ledger;
-        let me = self.seat.me;
-        let quorum = self.seat.committee.quorum();
+        let me = self.context.me;
+        let quorum = self.context.committee.quorum();
         self.motions.pending.retain(|digest, pending| {
             if ledger.has_enacted(digest) {
                 pending.tell(&Reply::Enacted {
@@ -263,15 +259,15 @@ impl Node {
                     pending.decline(reason.into());
                     return false;
                 }
-                Ok(())
-                    if pending.check.is_none()
-                        && !pending.submitted
-                        && pending.approvals.len() >= quorum => {}
-                _ => return true,
+                Err(_) => return true,
+                Ok(()) => {}
             }
-            if pending.approvals.keys().next() == Some(&me)
-                || pending.ripe_heartbeats >= HEARTBEATS_OF_DEFERENCE
-            {
+            let is_ready = pending.check.is_none() && pending.approvals.len() >= quorum;
+            if !is_ready || pending.submitted {
+                return true;
+            }
+            let is_lowest = pending.approvals.keys().next() == Some(&me);
+            if is_lowest || pending.ripe_heartbeats >= HEARTBEATS_OF_DEFERENCE {
                 let signatures = pending
                     .approvals
                     .iter()
@@ -291,15 +287,14 @@ impl Node {
     pub(super) fn repeat_approvals(&mut self) {
         let mut ours = Vec::new();
         for (digest, pending) in &mut self.motions.pending {
-            let is_ripe = pending.approvals.len() >= self.seat.committee.quorum()
+            let is_ripe = pending.approvals.len() >= self.context.committee.quorum()
                 && self.ledger.allows_change(&pending.motion.change).is_ok();
-            pending.ripe_heartbeats = pending.ripe_heartbeats.saturating_add(is_ripe.into());
-            ours.extend(
-                pending
-                    .approvals
-                    .get(&self.seat.me)
-                    .map(|signature| (*digest, *signature)),
-            );
+            if is_ripe {
+                pending.ripe_heartbeats = pending.ripe_heartbeats.saturating_add(1);
+            }
+            if let Some(signature) = pending.approvals.get(&self.context.me) {
+                ours.push((*digest, *signature));
+            }
         }
         if !ours.is_empty() {
             self.endpoint.broadcast(&Message::Approvals(ours));

@@ -47,7 +47,7 @@ pub(super) struct Series {
     /// Checked, our own among them.
     votes: BTreeMap<Window, BTreeMap<OperatorId, Signed<Head>>>,
     /// Who has sent a false certificate since the last publication. Checking all that a peer's
-    /// ration allows would take all our time.
+    /// rate limit allows would take all our time.
     forgers: BTreeSet<OperatorId>,
 }
 
@@ -120,7 +120,7 @@ impl Node {
         for Deployment { id, .. } in self.ledger.deployments() {
             self.series
                 .entry(*id)
-                .or_insert_with(|| Series::new(ResultStore::empty(&self.seat.host, *id)));
+                .or_insert_with(|| Series::new(ResultStore::empty(&self.context.host, *id)));
         }
     }
 
@@ -152,7 +152,7 @@ impl Node {
         &mut self,
         cleared: ShardResult,
     ) -> Result<Option<Attestation>, Error> {
-        let me = self.seat.me;
+        let me = self.context.me;
         let shard = cleared.shard;
         let Some(series) = self.awaiting(shard) else {
             return Ok(None);
@@ -160,6 +160,7 @@ impl Node {
         if let Some(attestation) = series.attestations(me, shard.window) {
             return Ok(attestation(shard.index));
         }
+        // What a quorum has certified stands, whatever our own worker says.
         series.cleared.entry(shard).or_insert(cleared);
         self.publish(shard.window.deployment).await?;
         Ok(None)
@@ -170,7 +171,7 @@ impl Node {
         &mut self,
         certificate: Certificate<ShardResult>,
     ) -> Result<(), Error> {
-        let me = self.seat.me;
+        let me = self.context.me;
         let shard = certificate.statement.shard;
         let Some(series) = self.awaiting(shard) else {
             return Ok(());
@@ -185,7 +186,7 @@ impl Node {
         from: OperatorId,
         certificate: Certificate<ShardResult>,
     ) -> Result<(), Error> {
-        let me = self.seat.me;
+        let me = self.context.me;
         let shard = certificate.statement.shard;
         let roster = self.ledger.roster().clone();
         let Some(series) = self.awaiting(shard) else {
@@ -241,7 +242,11 @@ impl Node {
     fn due(&self, id: DeploymentId) -> Option<(&Deployment, Window)> {
         let deployment = self.ledger.deployment(id)?;
         let window = self.unpublished(deployment);
-        (deployment.stand(window) == WindowState::Agreed).then_some((deployment, window))
+        // The head counts the round's auctions, which are not final before this.
+        if deployment.stand(window) != WindowState::Agreed {
+            return None;
+        }
+        Some((deployment, window))
     }
 
     /// Signs the next head if it can be made, and gives the window if a quorum has signed.
@@ -249,8 +254,8 @@ impl Node {
         let window = self.sign_next_head(id)?;
         let series = self.series.get(&id)?;
         let votes = series.votes.get(&window)?;
-        let ours = votes.get(&self.seat.me)?;
-        let head = Certificate::gather(&ours.statement, votes.values(), self.seat.committee)?;
+        let ours = votes.get(&self.context.me)?;
+        let head = Certificate::gather(&ours.statement, votes.values(), self.context.committee)?;
         Some(Published {
             head,
             shards: series.shards(window).cloned().collect(),
@@ -259,15 +264,13 @@ impl Node {
 
     /// Gives the window if its head has our signature, from now or from before.
     fn sign_next_head(&mut self, id: DeploymentId) -> Option<Window> {
-        let me = self.seat.me;
+        let me = self.context.me;
         // Only the first unpublished window. So whoever gathers five signatures knows that the
         // window before is on the disks of three honest operators.
         let (deployment, window) = self.due(id)?;
         let series = self.series.get(&id)?;
-        if series
-            .votes
-            .get(&window)
-            .is_some_and(|votes| votes.contains_key(&me))
+        if let Some(votes) = series.votes.get(&window)
+            && votes.contains_key(&me)
         {
             return Some(window);
         }
@@ -299,6 +302,7 @@ impl Node {
         let Some(series) = self.series.get_mut(&window.deployment) else {
             return Ok(());
         };
+        // This syncs. Workers drop what they computed from once they hear of the publication.
         series.result_store.append(published.clone()).await?;
         let publication = published.publications();
         let feed = |index| Some(Feed::Published(publication(index)?.into()));
@@ -319,7 +323,7 @@ impl Node {
             .series
             .values()
             .flat_map(|series| series.votes.values())
-            .filter_map(|votes| votes.get(&self.seat.me));
+            .filter_map(|votes| votes.get(&self.context.me));
         for vote in ours {
             self.endpoint.broadcast(&Message::Head(vote.clone()));
         }
@@ -330,10 +334,10 @@ impl Node {
     }
 
     async fn read_published(&self, from: Window) -> Result<Vec<Published>, Error> {
-        let (Some(deployment), Some(series)) = (
-            self.ledger.deployment(from.deployment),
-            self.series.get(&from.deployment),
-        ) else {
+        let Some(deployment) = self.ledger.deployment(from.deployment) else {
+            return Ok(Vec::new());
+        };
+        let Some(series) = self.series.get(&from.deployment) else {
             return Ok(Vec::new());
         };
         let skipped = from
@@ -350,12 +354,12 @@ impl Node {
         from: Window,
         index: u16,
     ) -> Result<Vec<Publication>, Error> {
-        Ok(self
-            .read_published(from)
-            .await?
-            .iter()
-            .filter_map(|published| published.publications()(index))
-            .collect())
+        let mut publications = Vec::new();
+        for published in self.read_published(from).await? {
+            let publication_of = published.publications();
+            publications.extend(publication_of(index));
+        }
+        Ok(publications)
     }
 
     /// Old windows come from the disk, and all else waits meanwhile. So a peer has only a share of
@@ -365,18 +369,15 @@ impl Node {
         to: OperatorId,
         from: Window,
     ) -> Result<(), Error> {
-        let start = self.seat.host.now();
+        let start = self.context.host.now();
+        // The cost is known only afterwards, so we first ask whether the peer is within its share.
         if !self.reading.take(start, to, 0, READING_MICROS_MAX) {
             return Ok(());
         }
         let windows = self.read_published(from).await?;
-        let end = self.seat.host.now();
-        _ = self.reading.take(
-            end,
-            to,
-            end.since(start).as_micros() as usize,
-            READING_MICROS_MAX,
-        );
+        let end = self.context.host.now();
+        let spent_micros = end.since(start).as_micros() as usize;
+        _ = self.reading.take(end, to, spent_micros, READING_MICROS_MAX);
         if !windows.is_empty() {
             self.endpoint.send(to, &Message::Published(windows));
         }
@@ -404,6 +405,8 @@ impl Node {
             if !is_next || series.forgers.contains(&from) {
                 continue;
             }
+            // The signatures cover only the root, so the shards' results must be checked against
+            // it.
             if !published.head.verify(self.ledger.roster())
                 || tree(&published.shards).root() != shards
             {

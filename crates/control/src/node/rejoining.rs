@@ -13,7 +13,7 @@
 //!
 //! A node whose ledger names a later folder than its own has been replaced. It stops for good.
 
-use super::{Node, workers::posts};
+use super::{Node, workers::shard_keys};
 use crate::Error;
 use bulkhead_consensus::{ConsensusEpoch, View};
 use bulkhead_host::Host;
@@ -59,7 +59,7 @@ impl Rejoin {
             incarnations: genesis.control_incarnations(),
             announced: None,
             level_since: None,
-            deployments_before: first_incarnation.then_some(0),
+            deployments_before: if first_incarnation { Some(0) } else { None },
             has_grace: false,
             voting: false,
             caught_up: first_incarnation,
@@ -97,13 +97,14 @@ impl Rejoin {
 
 impl Node {
     pub(super) fn phase(&self) -> Phase {
-        match self.rejoin {
-            Rejoin { voting: false, .. } if self.vault.contents.rebuilding => Phase::Rebuilding,
-            Rejoin { voting: false, .. } => Phase::Rejoining,
-            Rejoin {
-                caught_up: true, ..
-            } if self.missing_epochs().next().is_none() => Phase::Ready,
-            _ => Phase::CatchingUp,
+        if !self.rejoin.voting && self.vault.contents.rebuilding {
+            Phase::Rebuilding
+        } else if !self.rejoin.voting {
+            Phase::Rejoining
+        } else if self.rejoin.caught_up && self.missing_epochs().next().is_none() {
+            Phase::Ready
+        } else {
+            Phase::CatchingUp
         }
     }
 
@@ -117,14 +118,14 @@ impl Node {
             nonce,
             ..
         } = announcement.statement;
-        if scope != Scope::Control || announcement.signer != self.seat.me {
+        if scope != Scope::Control || announcement.signer != self.context.me {
             return Ok(());
         }
         self.check_disk().await?;
         if self.rejoin.is_recorded() {
             // Our own folder's id, and an incarnation after ours: a copy of this folder has taken
             // over.
-            let by = self.ledger.control_folder(self.seat.me).generation;
+            let by = self.ledger.control_folder(self.context.me).generation;
             return Err(self.folder.retire(by).await.into());
         }
         if self.rejoin.process != Process::Successor(nonce) {
@@ -145,7 +146,7 @@ impl Node {
     pub(super) async fn check_disk(&mut self) -> Result<(), Error> {
         self.role().await?;
         if self.ledger.refutes_disk(
-            self.seat.me,
+            self.context.me,
             self.folder.id(),
             &self.vault.contents.announced,
         ) {
@@ -157,19 +158,17 @@ impl Node {
     }
 
     async fn role(&mut self) -> Result<Role, Error> {
-        Ok(self
-            .folder
-            .learn_holder(Some(self.ledger.control_folder(self.seat.me)))
-            .await?)
+        let holder = self.ledger.control_folder(self.context.me);
+        Ok(self.folder.learn_holder(Some(holder)).await?)
     }
 
     /// The log never starts an epoch's engine by itself, so this is asked once for each.
     pub(super) fn vote_if_entitled(&mut self) {
-        let is_blamed = self.ledger.names(self.seat.me, self.rejoin.process);
+        let is_named = self.ledger.names(self.context.me, self.rejoin.process);
         // Grace outlasts an epoch, since the one after may be as short of voters, but not proof of
         // an old disk.
         let trusts_disk = self.rejoin.has_grace && !self.vault.contents.rebuilding;
-        if is_blamed || trusts_disk {
+        if is_named || trusts_disk {
             self.rejoin.voting = true;
             self.log.vote(self.rejoin.epoch);
         }
@@ -182,7 +181,8 @@ impl Node {
     }
 
     async fn distrust_disk(&mut self) -> Result<(), Error> {
-        if !std::mem::replace(&mut self.vault.contents.rebuilding, true) {
+        if !self.vault.contents.rebuilding {
+            self.vault.contents.rebuilding = true;
             tracing::warn!(
                 path = "control-disk-old",
                 "this disk has forgotten things that it signed"
@@ -197,10 +197,9 @@ impl Node {
             self.announce().await?;
         } else if self.vault.contents.rebuilding && self.is_epoch_on_disk() {
             self.vault.contents.rebuilding = false;
-            self.vault
-                .contents
-                .served
-                .extend(self.ledger.deployments().iter().flat_map(posts));
+            // This disk cannot say which shards we have served, so it takes it that we served all.
+            let shards = self.ledger.deployments().iter().flat_map(shard_keys);
+            self.vault.contents.served.extend(shards);
             self.vault.save().await?;
         }
         if self.rejoin.voting && !self.rejoin.caught_up && self.has_results_of_a_quorum() {
@@ -216,7 +215,7 @@ impl Node {
             return Ok(());
         };
         let status = self.log.status();
-        let now = self.seat.host.now();
+        let now = self.context.host.now();
         if status.forgot_votes {
             self.distrust_disk().await?;
         }
@@ -225,11 +224,12 @@ impl Node {
             .peers
             .iter()
             .filter(|peer| peer.tip.is_some_and(|theirs| theirs <= tip));
-        if level.count() + 1 < self.seat.committee.quorum() {
+        if level.count() + 1 < self.context.committee.quorum() {
             return Ok(());
         }
-        let incarnation = self.ledger.incarnation(Scope::Control, self.seat.me) + 1;
-        if self.rejoin.announced.replace(incarnation) != Some(incarnation) {
+        let incarnation = self.ledger.incarnation(Scope::Control, self.context.me) + 1;
+        if self.rejoin.announced != Some(incarnation) {
+            self.rejoin.announced = Some(incarnation);
             if let Role::Holder(folder) | Role::Claimant(folder) = self.role().await? {
                 let announcement = NewIncarnation {
                     scope: Scope::Control,
@@ -237,6 +237,8 @@ impl Node {
                     nonce,
                     folder: Some(folder),
                 };
+                // Synced first, or after a crash the log's record of it would make this disk seem
+                // old.
                 self.vault.contents.announced.note(&announcement);
                 self.vault.save().await?;
                 self.submit(&Entry::Incarnation(self.sign(announcement)));
@@ -253,10 +255,10 @@ impl Node {
                 path = "control-grace",
                 "the log cannot move without us, so we trust our own disk"
             );
-            let address = self.seat.config.cluster.operators[self.seat.me.index()]
+            let address = self.context.config.cluster.operators[self.context.me.index()]
                 .control
                 .clone();
-            self.note_grace(address, self.seat.host.wall_clock().unix_micros)
+            self.note_grace(address, self.context.host.wall_clock().unix_micros)
                 .await?;
             self.rejoin.has_grace = true;
             self.vote_if_entitled();
@@ -269,7 +271,7 @@ impl Node {
         if self.rejoin.voting || self.vault.contents.rebuilding {
             return Instant::NEVER;
         }
-        match (self.rejoin.level_since, self.seat.config.policy.grace()) {
+        match (self.rejoin.level_since, self.context.config.policy.grace()) {
             (Some(since), Some(grace)) => since + grace,
             _ => Instant::NEVER,
         }
@@ -300,6 +302,6 @@ impl Node {
                 .zip(&ours)
                 .all(|(theirs, ours)| theirs.unpublished <= *ours)
         });
-        level.count() + 1 >= self.seat.committee.quorum()
+        level.count() + 1 >= self.context.committee.quorum()
     }
 }

@@ -15,16 +15,16 @@ impl Node {
         if self.is_at_rest() {
             self.resting_period()
         } else {
-            self.seat.heartbeat()
+            self.context.heartbeat()
         }
     }
 
     pub(super) fn resting_period(&self) -> Duration {
-        timing::HEARTBEAT.max(self.seat.heartbeat())
+        timing::HEARTBEAT.max(self.context.heartbeat())
     }
 
     fn is_at_rest(&self) -> bool {
-        self.seat.host.wall_clock() < self.quiet_until()
+        self.context.host.wall_clock() < self.quiet_until()
             && self.rejoin.is_caught_up()
             && !self.has_something_to_repeat()
             && self.all_serve_and_are_level()

@@ -18,7 +18,7 @@ impl Node {
     /// Offers a window's seals to the log once they would fix every shard. A block with only some
     /// of them would leave the rest to the next leader, two hops later.
     pub(super) fn take_seals(&mut self, seals: Vec<CertifiedSeal>) {
-        let Some(shard) = seals.first().map(|held| held.seal.statement.shard) else {
+        let Some(shard) = seals.first().map(|first| first.seal.statement.shard) else {
             return;
         };
         let Some(deployment) = self.ledger.deployment(shard.window.deployment) else {

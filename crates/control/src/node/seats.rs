@@ -48,7 +48,7 @@ impl Node {
             sender,
         }: WorkerLink,
     ) {
-        self.workers.expect(&address, self.seat.host.now());
+        self.workers.expect(&address, self.context.host.now());
         self.workers.waiting.push(Caller {
             number,
             address,
@@ -62,7 +62,7 @@ impl Node {
 
     pub(super) fn worker_folder(&self, address: &str) -> Option<Folder> {
         self.ledger
-            .worker_folder(self.seat.me, worker_seat(address))
+            .worker_folder(self.context.me, worker_seat(address))
     }
 
     /// Feeds the links that hold their seats and no others, and tells each that was not fed before
@@ -76,10 +76,8 @@ impl Node {
             return;
         }
         self.workers.unseat(|link| {
-            link.is_on(
-                self.ledger
-                    .worker_folder(self.seat.me, worker_seat(&link.address)),
-            )
+            let seat = worker_seat(&link.address);
+            link.is_on(self.ledger.worker_folder(self.context.me, seat))
         });
         for mut link in std::mem::take(&mut self.workers.waiting) {
             let holder = self.worker_folder(&link.address);

@@ -67,7 +67,7 @@ impl Worker {
     }
 }
 
-pub(super) fn posts(deployment: &Deployment) -> impl Iterator<Item = ShardKey> + use<> {
+pub(super) fn shard_keys(deployment: &Deployment) -> impl Iterator<Item = ShardKey> + use<> {
     let id = deployment.id;
     (0..deployment.program.shards).map(move |index| (id, index))
 }
@@ -78,11 +78,19 @@ fn routes_feed(operator: OperatorId, deployment: &Deployment, routes: &[String])
         && routes
             .iter()
             .all(|address| (1..=ADDRESS_BYTES_MAX).contains(&address.len()));
-    fit.then(|| Feed::Routes {
+    if !fit {
+        return None;
+    }
+    Some(Feed::Routes {
         operator,
         deployment: deployment.id,
         workers: routes.to_vec(),
     })
+}
+
+/// Whether the shard is new, and no process has been told to serve it yet.
+fn is_untouched(fresh: &BTreeMap<ShardKey, Option<Digest>>, shard: ShardKey) -> bool {
+    fresh.get(&shard) == Some(&None)
 }
 
 fn seeds_feed(seeds: &Seeds) -> Feed {
@@ -93,43 +101,40 @@ fn seeds_feed(seeds: &Seeds) -> Feed {
 }
 
 impl Workers {
-    pub fn new(seat: &NodeContext, layout: &Layout) -> Self {
-        let (fresh, closed) = Default::default();
-        let mover = Mover::new(5 * seat.heartbeat());
-        let tended = seat.host.now();
-        let last_in_touch = seat.host.now();
+    pub fn new(context: &NodeContext, layout: &Layout) -> Self {
+        let mover = Mover::new(5 * context.heartbeat());
+        let tended = context.host.now();
+        let last_in_touch = context.host.now();
         let mut workers = Self {
             all: Vec::new(),
             waiting: Vec::new(),
             deployments_placed: 0,
-            fresh,
-            closed,
+            fresh: BTreeMap::new(),
+            closed: BTreeSet::new(),
             mover,
             tended,
             last_in_touch,
         };
-        for address in seat.config.workers.iter().chain(layout.homes.values()) {
+        for address in context.config.workers.iter().chain(layout.homes.values()) {
             workers.enrol(address, tended);
         }
         workers
     }
 
     fn enrol(&mut self, address: &str, now: Instant) -> usize {
-        self.all
-            .iter()
-            .position(|worker| worker.address == address)
-            .unwrap_or_else(|| {
-                self.all.push(Worker {
-                    address: address.into(),
-                    link: None,
-                    heard: now,
-                    serving: BTreeSet::new(),
-                    counters: Counters::default(),
-                    computing: Computing::default(),
-                    links: Vec::new(),
-                });
-                self.all.len() - 1
-            })
+        if let Some(index) = self.all.iter().position(|worker| worker.address == address) {
+            return index;
+        }
+        self.all.push(Worker {
+            address: address.into(),
+            link: None,
+            heard: now,
+            serving: BTreeSet::new(),
+            counters: Counters::default(),
+            computing: Computing::default(),
+            links: Vec::new(),
+        });
+        self.all.len() - 1
     }
 
     /// A worker has called. New shards may be placed on it from now on, though it is not fed yet.
@@ -140,8 +145,9 @@ impl Workers {
     /// Stops feeding each link that `holds_seat` refuses, and has it wait.
     pub fn unseat(&mut self, holds_seat: impl Fn(&Caller) -> bool) {
         for worker in &mut self.all {
-            self.waiting
-                .extend(worker.link.take_if(|link| !holds_seat(link)));
+            if let Some(link) = worker.link.take_if(|link| !holds_seat(link)) {
+                self.waiting.push(link);
+            }
         }
     }
 
@@ -169,8 +175,8 @@ impl Workers {
         deployment: &Deployment,
         routes: &[String],
     ) {
-        for feed in routes_feed(operator, deployment, routes).iter() {
-            self.feed(feed);
+        if let Some(feed) = routes_feed(operator, deployment, routes) {
+            self.feed(&feed);
         }
     }
 
@@ -200,25 +206,29 @@ impl Workers {
     }
 
     /// Tells one worker whether a shard is its own.
-    fn assign(&mut self, worker: usize, post: ShardKey, vault: &Contents) {
+    fn assign(&mut self, worker: usize, shard: ShardKey, vault: &Contents) {
         let worker = &mut self.all[worker];
-        let (deployment, index) = post;
-        let is_home = vault.layout.homes.get(&post) == Some(&worker.address);
+        let (deployment, index) = shard;
+        let is_home = vault.layout.homes.get(&shard) == Some(&worker.address);
         let Some(link) = worker.fed() else { return };
         if !is_home {
             return link.send(&Feed::Release { deployment, index });
         }
-        let fresh = self
-            .fresh
-            .get_mut(&post)
-            .is_some_and(|first| *first.get_or_insert(link.process) == link.process);
-        if !fresh {
-            self.fresh.remove(&post);
+        // Only the first process that is given a new shard may skip recovery. A later one cannot
+        // know what receipts the first has given.
+        let is_first = match self.fresh.get_mut(&shard) {
+            Some(first) => *first.get_or_insert(link.process) == link.process,
+            None => false,
+        };
+        if !is_first {
+            self.fresh.remove(&shard);
         }
-        let served = match fresh {
-            true => Served::Never,
-            false if vault.rebuilding || vault.served.contains(&post) => Served::Perhaps,
-            false => Served::NotThatWeKnow,
+        let served = if is_first {
+            Served::Never
+        } else if vault.rebuilding || vault.served.contains(&shard) {
+            Served::Perhaps
+        } else {
+            Served::NotThatWeKnow
         };
         link.send(&Feed::Assign {
             deployment,
@@ -234,11 +244,15 @@ impl Workers {
                 .iter()
                 .any(|link| link.address == worker.address)
         };
-        let health = |worker: &Worker| match now.since(worker.heard) {
-            _ if worker.is_alive(now) => Health::Alive,
-            _ if is_waiting(worker) => Health::Awaited,
-            silence if silence < lost_after.max(2 * timing::SUSPECT_AFTER) => Health::Awaited,
-            _ => Health::Lost,
+        let lost_after = lost_after.max(2 * timing::SUSPECT_AFTER);
+        let health = |worker: &Worker| {
+            if worker.is_alive(now) {
+                Health::Alive
+            } else if is_waiting(worker) || now.since(worker.heard) < lost_after {
+                Health::Awaited
+            } else {
+                Health::Lost
+            }
         };
         self.all
             .iter()
@@ -250,7 +264,7 @@ impl Workers {
 impl Node {
     /// Feeds a link that holds its seat, in the place of any earlier one.
     pub(super) fn start_feed(&mut self, link: Caller) {
-        let now = self.seat.host.now();
+        let now = self.context.host.now();
         let index = self.workers.enrol(&link.address, now);
         let worker = &mut self.workers.all[index];
         // An old link's greeting may come late, but a link that came later always wins.
@@ -267,7 +281,7 @@ impl Node {
         worker.serving.clear();
 
         let mut opening = vec![Feed::Start {
-            me: self.seat.me,
+            me: self.context.me,
             ledger: self.ledger.snapshot().clone().into(),
         }];
         opening.push(Feed::Erase {
@@ -286,8 +300,8 @@ impl Node {
         for feed in opening.iter() {
             link.send(feed);
         }
-        for post in self.ledger.deployments().iter().flat_map(posts) {
-            self.workers.assign(index, post, &self.vault.contents);
+        for shard in self.ledger.deployments().iter().flat_map(shard_keys) {
+            self.workers.assign(index, shard, &self.vault.contents);
         }
         if let Some(link) = self.workers.all[index].fed() {
             for window in &self.workers.closed {
@@ -297,42 +311,37 @@ impl Node {
     }
 
     fn all_routes(&self, deployment: &Deployment) -> Vec<Feed> {
-        let theirs = self.standings.iter().filter_map(|(peer, (_, standings))| {
-            routes_feed(
-                *peer,
-                deployment,
-                &standings.get(deployment.id as usize)?.routes,
-            )
-        });
-        theirs
-            .chain(routes_feed(
-                self.seat.me,
-                deployment,
-                &self.routes(deployment).0,
-            ))
-            .collect()
+        let mut feeds = Vec::new();
+        for (peer, (_, standings)) in &self.standings {
+            if let Some(standing) = standings.get(deployment.id as usize) {
+                feeds.extend(routes_feed(*peer, deployment, &standing.routes));
+            }
+        }
+        let (ours, _) = self.routes(deployment);
+        feeds.extend(routes_feed(self.context.me, deployment, &ours));
+        feeds
     }
 
     /// For each shard: its worker's address, and whether peers can count on it.
     pub(super) fn routes(&self, deployment: &Deployment) -> (Vec<String>, Vec<bool>) {
-        let now = self.seat.host.now();
-        let route = |post| {
+        let now = self.context.host.now();
+        let route = |shard| {
             let home = self
                 .vault
                 .contents
                 .layout
                 .homes
-                .get(&post)
+                .get(&shard)
                 .cloned()
                 .unwrap_or_default();
             let serves = |worker: &Worker| {
-                worker.address == home && worker.is_alive(now) && worker.serving.contains(&post)
+                worker.address == home && worker.is_alive(now) && worker.serving.contains(&shard)
             };
             let serving =
-                self.workers.all.iter().any(serves) && !self.workers.mover.is_leaving(post);
+                self.workers.all.iter().any(serves) && !self.workers.mover.is_leaving(shard);
             (home, serving)
         };
-        posts(deployment).map(route).unzip()
+        shard_keys(deployment).map(route).unzip()
     }
 
     pub(super) async fn take_report(
@@ -351,7 +360,7 @@ impl Node {
             return Ok(());
         };
         let worker = &mut self.workers.all[index];
-        worker.heard = self.seat.host.now();
+        worker.heard = self.context.host.now();
         match report {
             None => worker.link = None,
             Some(Report::Hello { .. } | Report::Claim(_)) => {}
@@ -364,8 +373,8 @@ impl Node {
             }
             Some(Report::Computing(computing)) => worker.computing = computing,
             Some(Report::Links(links)) => worker.links = links,
-            Some(Report::Serving(posts)) => {
-                worker.serving = posts.into_iter().collect();
+            Some(Report::Serving(shards)) => {
+                worker.serving = shards.into_iter().collect();
                 if !worker.serving.is_subset(&self.vault.contents.served) {
                     self.vault.contents.served.extend(&worker.serving);
                     self.vault.save().await?;
@@ -405,36 +414,39 @@ impl Node {
             .enumerate()
             .skip(self.workers.deployments_placed)
         {
-            self.workers.fresh.extend(
-                posts(deployment)
-                    .filter(|_| self.rejoin.predates(number))
-                    .map(|post| (post, None)),
-            );
+            // An earlier incarnation may have had an older deployment's shards served.
+            if !self.rejoin.predates(number) {
+                continue;
+            }
+            for shard in shard_keys(deployment) {
+                self.workers.fresh.insert(shard, None);
+            }
         }
         self.workers.deployments_placed = deployments.len();
-        let now = self.seat.host.now();
+        let now = self.context.host.now();
         let layout = &mut self.vault.contents.layout;
-        let mut homeless: Vec<ShardKey> = deployments
+        let homeless: Vec<ShardKey> = deployments
             .iter()
-            .flat_map(posts)
-            .filter(|post| !layout.homes.contains_key(post))
+            .flat_map(shard_keys)
+            .filter(|shard| !layout.homes.contains_key(shard))
             .collect();
         let workers = self.workers.health(
             now,
-            Duration::from_millis(self.seat.config.policy.worker_lost_ms),
+            Duration::from_millis(self.context.config.policy.worker_lost_ms),
         );
-        homeless.retain(|&post| {
-            layout.settle(
-                post,
-                &Survey {
-                    now,
-                    workers: &workers,
-                    may_move: &|_| true,
-                    is_at_home: &|_| true,
-                },
-            )
-        });
-        self.announce_homes(&homeless).await
+        let mut placed = Vec::new();
+        for shard in homeless {
+            let survey = Survey {
+                now,
+                workers: &workers,
+                may_move: &|_| true,
+                is_at_home: &|_| true,
+            };
+            if layout.settle(shard, &survey) {
+                placed.push(shard);
+            }
+        }
+        self.announce_homes(&placed).await
     }
 
     async fn announce_homes(&mut self, changed: &[ShardKey]) -> Result<(), Error> {
@@ -447,31 +459,31 @@ impl Node {
             .ledger
             .deployments()
             .iter()
-            .filter(|deployment| changed.iter().any(|post| post.0 == deployment.id))
+            .filter(|deployment| changed.iter().any(|shard| shard.0 == deployment.id))
         {
             for feed in self.all_routes(deployment).iter() {
                 self.workers.feed(feed);
             }
         }
         for worker in 0..self.workers.all.len() {
-            for &post in changed.iter() {
-                self.workers.assign(worker, post, &self.vault.contents);
+            for &shard in changed.iter() {
+                self.workers.assign(worker, shard, &self.vault.contents);
             }
         }
         Ok(())
     }
 
     pub(super) async fn tend_workers(&mut self) -> Result<(), Error> {
-        let now = self.seat.host.now();
+        let now = self.context.host.now();
         // If it is we who stood still, or our clock that jumped, the workers' silence means
         // nothing.
         let last = std::mem::replace(&mut self.workers.tended, now);
-        if now.since(last) > timing::SUSPECT_AFTER + self.seat.heartbeat() {
+        if now.since(last) > timing::SUSPECT_AFTER + self.context.heartbeat() {
             for worker in &mut self.workers.all {
                 worker.heard = now;
             }
         }
-        let now = self.seat.host.now();
+        let now = self.context.host.now();
         if self.is_in_touch(now) {
             self.workers.last_in_touch = now;
         }
@@ -494,19 +506,19 @@ impl Node {
             return Ok(());
         }
         let moved = self.move_shards(now);
-        for post in &moved {
-            let to = &self.vault.contents.layout.homes[post];
+        for shard in &moved {
+            let to = &self.vault.contents.layout.homes[shard];
             tracing::info!(
                 path = "shard-moved",
-                deployment = post.0,
-                shard = post.1,
+                deployment = shard.0,
+                shard = shard.1,
                 to,
                 "a shard has moved"
             );
-            if self.workers.fresh.get(post) != Some(&None) {
-                self.workers.fresh.remove(post);
+            if !is_untouched(&self.workers.fresh, *shard) {
+                self.workers.fresh.remove(shard);
                 // Its old worker may have been giving receipts, and been unable to tell us.
-                self.vault.contents.served.insert(*post);
+                self.vault.contents.served.insert(*shard);
             }
         }
         self.announce_homes(&moved).await
@@ -517,13 +529,13 @@ impl Node {
             .standings
             .values()
             .filter(|(heard, _)| now.since(*heard) < timing::SUSPECT_AFTER);
-        heard.count() + 1 >= self.seat.committee.quorum()
+        heard.count() + 1 >= self.context.committee.quorum()
     }
 
     fn move_shards(&mut self, now: Instant) -> Vec<ShardKey> {
         let health = self.workers.health(
             now,
-            Duration::from_millis(self.seat.config.policy.worker_lost_ms),
+            Duration::from_millis(self.context.config.policy.worker_lost_ms),
         );
         let health: Vec<_> = health
             .into_iter()
@@ -533,28 +545,28 @@ impl Node {
             .iter()
             .map(|(address, health)| (&**address, *health))
             .collect();
-        let quorum = self.seat.committee.quorum();
+        let quorum = self.context.committee.quorum();
         let resting_period = self.resting_period();
-        let says_it_serves = |standings: &[DeploymentProgress], post: ShardKey| {
+        let says_it_serves = |standings: &[DeploymentProgress], shard: ShardKey| {
             standings
-                .get(post.0 as usize)
-                .and_then(|it| it.serving.get(usize::from(post.1)))
+                .get(shard.0 as usize)
+                .and_then(|it| it.serving.get(usize::from(shard.1)))
                 == Some(&true)
         };
-        let may_move = |post: ShardKey| {
+        let may_move = |shard: ShardKey| {
             // While we say that we serve the shard, our peers may be resting, and we can only give
             // notice of a move. That wakes them, so the move itself goes by standings that are
             // younger than any peer's notice.
-            let mut recent = 4 * self.seat.heartbeat();
-            if says_it_serves(&self.announced, post) {
+            let mut recent = 4 * self.context.heartbeat();
+            if says_it_serves(&self.announced, shard) {
                 recent += resting_period;
             }
             let standings = self
                 .standings
                 .values()
                 .filter(|(heard, _)| now.since(*heard) <= recent);
-            let serving = standings.filter(|(_, standings)| says_it_serves(standings, post));
-            self.workers.fresh.get(&post) == Some(&None) || serving.count() >= quorum
+            let serving = standings.filter(|(_, standings)| says_it_serves(standings, shard));
+            is_untouched(&self.workers.fresh, shard) || serving.count() >= quorum
         };
         let homes = &self.vault.contents.layout.homes;
         let served: BTreeSet<ShardKey> = (self.workers.all.iter())
@@ -562,12 +574,12 @@ impl Node {
                 worker
                     .serving
                     .iter()
-                    .filter(|post| homes.get(post) == Some(&worker.address))
+                    .filter(|shard| homes.get(shard) == Some(&worker.address))
             })
             .copied()
             .collect();
         let is_at_home =
-            |post| served.contains(&post) || self.workers.fresh.get(&post) == Some(&None);
+            |shard| served.contains(&shard) || is_untouched(&self.workers.fresh, shard);
         let survey = Survey {
             now,
             workers: &workers,
@@ -577,19 +589,19 @@ impl Node {
         self.workers.mover.step(
             &mut self.vault.contents.layout,
             &survey,
-            &mut self.seat.host.rng(),
+            &mut self.context.host.rng(),
         )
     }
 
     pub(super) fn workers_status(&self) -> Vec<WorkerStatus> {
-        let now = self.seat.host.now();
+        let now = self.context.host.now();
         let layout = &self.vault.contents.layout;
         let describe = |worker: &Worker| {
             let shards: Vec<ShardKey> = layout
                 .homes
                 .iter()
                 .filter(|(_, home)| **home == worker.address)
-                .map(|(post, _)| *post)
+                .map(|(shard, _)| *shard)
                 .collect();
             let alive = worker.is_alive(now);
             WorkerStatus {
@@ -601,7 +613,7 @@ impl Node {
                 draining: layout.draining.contains(&worker.address),
                 serving: shards
                     .iter()
-                    .filter(|post| alive && worker.serving.contains(post))
+                    .filter(|shard| alive && worker.serving.contains(shard))
                     .count() as u64,
                 shards,
                 counters: worker.counters,

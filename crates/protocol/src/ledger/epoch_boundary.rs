@@ -131,7 +131,7 @@ impl Ledger {
     }
 
     /// Whether this ledger shows that a control node's disk is not the one on which its operator
-    /// last lived. Such a node gets no grace period.
+    /// last ran. Such a node gets no grace period.
     #[must_use]
     pub fn refutes_disk(
         &self,
