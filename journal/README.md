@@ -200,7 +200,7 @@ Entries up to 203 use some words that the code has since dropped. The [glossary]
 | --- | --- |
 | [201](201-one-word-one-meaning.md) | One word, one meaning |
 | [202](202-the-cost-of-a-cold-build.md) | The cost of a cold build |
-| [206](206-three-libraries-considered.md) | Three libraries considered |
+| [206](206-four-libraries-considered.md) | Four libraries considered |
 | [203](203-reports-that-went-stale.md) | Reports that went stale |
 | [200](200-small-rounds-take-fewer-streams.md) | Small rounds take fewer streams |
 | [201](201-one-word-one-meaning.md) | One word, one meaning |

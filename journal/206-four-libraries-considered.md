@@ -1,7 +1,16 @@
-# Three libraries considered
+# Four libraries considered
 
-Three parts of the runtime were written by hand although a library exists for each. Code of our own is code that nobody else tests, so each part needs a reason
-to stay. All three were kept. Only one was measured.
+Four parts of the runtime were written by hand although a library exists for each. Code of our own is code that nobody else tests, so each part needs a reason
+to stay. One was replaced and three were kept. Only one of the three was measured.
+
+## Replaced: the metrics' text, by `prometheus-client`
+Commonware already brings this library in. It now writes the headings, the escapes and the numbers. We implement its `Collector` and do not use its `Family`,
+because a page is made from one reading of the status, and a `Family` would list its samples in a hash map's order. The file did not get shorter: it
+grew by about 85 lines, not counting its new test. What we gain is that the format's rules are no longer ours to keep.
+
+Samples keep their names and labels. The library writes OpenMetrics, so a counter's `TYPE` line lacks `_total`, a whole number in a real-valued metric ends in
+`.0`, and the page ends in `# EOF`. The response names that media type, since Prometheus picks its parser by it. A test pins the text, and the runbook's drill
+reads it from running nodes. No Prometheus server has read the new page.
 
 ## Kept: `RangeProof`, and not `bao`
 Both prove that a part of a string belongs to its plain BLAKE3 hash, so `bao` could replace the 127 lines of `mpc-core/src/range_proof.rs`. We timed the proof
