@@ -69,12 +69,8 @@ impl LinkBudget {
             last_within_share: number,
             links: Vec::new(),
         };
-        state
-            .accounts
-            .entry(number)
-            .or_insert_with(new)
-            .links
-            .push(link);
+        let account = state.accounts.entry(number).or_insert_with(new);
+        account.links.push(link);
         Share {
             budget: self.clone(),
             number,

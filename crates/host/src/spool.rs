@@ -123,16 +123,20 @@ impl Spool {
     }
 
     fn write(&self, disk: &dyn Disk, bytes: &[u8]) -> std::io::Result<Extent> {
-        let file = match &mut *self.0.file.lock() {
+        let mut opened = self.0.file.lock();
+        let file = match &*opened {
             Some(file) => file.clone(),
-            none => {
+            None => {
                 tracing::info!(
                     path = "scratch-opened",
                     "memory is short, so a scratch file takes the rest"
                 );
-                none.insert(disk.scratch()?).clone()
+                let file = disk.scratch()?;
+                *opened = Some(file.clone());
+                file
             }
         };
+        drop(opened);
         let offset = file.append(bytes)?;
         Ok(Extent {
             file,

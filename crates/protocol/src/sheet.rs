@@ -38,7 +38,7 @@ impl Header {
     }
 }
 
-/// Where a bid stands. A higher version replaces a lower one in the same place.
+/// Where a bid stands. A higher version replaces a lower one in the same slot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Bid {
     pub auction: AuctionId,

@@ -1,7 +1,7 @@
 //! Which bids of an agreed set stand.
 //!
-//! A party's highest version in a place stands, unless it is a withdrawal. A party with two sheets
-//! in the set that give the same version in the same place has equivocated, and none of its bids in
+//! A party's highest version in a slot stands, unless it is a withdrawal. A party with two sheets
+//! in the set that give the same version in the same slot has equivocated, and none of its bids in
 //! that auction stands. What else follows from that is for the program to say.
 
 use bulkhead_primitives::Party;
@@ -23,18 +23,19 @@ pub fn resolve<Content>(
     lines: &[BidEntry<Content>],
     mut stands: impl FnMut(&BidEntry<Content>),
 ) -> Vec<Party> {
-    let same_place =
+    let same_slot =
         |one: &BidEntry<_>, other: &BidEntry<_>| (one.input, one.slot) == (other.input, other.slot);
     let mut equivocators = Vec::new();
     for own in lines.chunk_by(|one, other| one.party == other.party) {
-        if own
+        let has_equivocated = own
             .windows(2)
-            .any(|pair| same_place(&pair[0], &pair[1]) && pair[0].version == pair[1].version)
-        {
+            .any(|pair| same_slot(&pair[0], &pair[1]) && pair[0].version == pair[1].version);
+        // To choose between the two would let the order of the sheets decide a result.
+        if has_equivocated {
             equivocators.push(own[0].party);
             continue;
         }
-        let latest = own.chunk_by(same_place).filter_map(<[_]>::last);
+        let latest = own.chunk_by(same_slot).filter_map(<[_]>::last);
         for line in latest {
             if !line.withdrawn {
                 stands(line);
