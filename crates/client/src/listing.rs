@@ -9,6 +9,7 @@ use crate::{
     Client,
     quorum_rpc::{Answers, repeated},
 };
+use bulkhead_host::{Fetch, Fetcher, Overlap};
 use bulkhead_primitives::{AuctionId, Committee, Digest, OperatorId, SeedEpoch};
 use bulkhead_protocol::{
     bidder::{Interest, Listed, Reply, Request, Selection, selection_digest},
@@ -16,9 +17,15 @@ use bulkhead_protocol::{
     page::listing_page_length,
     timing,
 };
-use futures::{StreamExt, stream::FuturesUnordered};
-use rand::seq::SliceRandom;
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::Notify;
 
 /// A round that opens late, after a stall, may have little of its window left.
 const LISTING_PAUSES: RangeInclusive<Duration> =
@@ -255,84 +262,120 @@ impl Client {
 
     /// One page, from the first operator that sends what t + 1 vouch for.
     async fn select(&self, selection: Selection) -> Vec<Listed> {
-        let name = selection.name();
-        let is_vouching = move |reply: &Reply| matches!(reply, Reply::SelectionDigest { name: of, .. } if *of == name);
-        let mut vouching = self
-            .0
-            .board
-            .ask_all(&Request::SelectionDigest(selection.clone()), is_vouching)
-            .pausing(DIGEST_PAUSES);
-        let request = Request::Selection(selection);
-        let mut digests: BTreeMap<OperatorId, Digest> = BTreeMap::new();
-        let mut asked = Vec::new();
-        let mut fetching = FuturesUnordered::new();
-        let mut hedge = self.0.host.sleep(self.0.board.timeout(timing::HEDGE));
-        let mut is_source_wanted = true;
-        loop {
-            let agreed = repeated(digests.values().copied(), self.committee().one_honest());
-            if agreed == Some(selection_digest(&[])) {
-                return Vec::new();
-            }
-            // Those who gave the right hash are up, and have the page. One of them is honest.
-            let mut sources: Vec<OperatorId> = digests.keys().copied().collect();
-            sources
-                .retain(|operator| Some(digests[operator]) == agreed && !asked.contains(operator));
-            sources.shuffle(&mut self.0.host.rng());
-            if is_source_wanted && let Some(source) = sources.pop() {
-                asked.push(source);
-                fetching.push(self.page_from(source, &request, name));
-                hedge = self.0.host.sleep(self.0.board.timeout(timing::HEDGE));
-                is_source_wanted = false;
-            }
-            tokio::select! {
-                biased;
-                Some(page) = fetching.next() => {
-                    let digest = selection_digest(&page);
-                    let vouched_by = digests.values().filter(|vouched| **vouched == digest).count();
-                    if vouched_by >= self.committee().one_honest() {
-                        return page;
-                    }
-                    is_source_wanted = true;
-                    // The honest may have forgotten the round meanwhile, and have another hash now.
-                    if sources.is_empty() && fetching.is_empty() {
-                        self.0.host.sleep(self.0.board.timeout(timing::HEDGE)).await;
-                        asked.clear();
-                    }
-                }
-                () = &mut hedge, if !is_source_wanted => is_source_wanted = true,
-                (operator, reply) = vouching.next() => {
-                    if let Reply::SelectionDigest { digest, .. } = &*reply {
-                        digests.insert(operator, *digest);
-                    }
-                }
+        let download = PageDownload {
+            client: self,
+            selection,
+            digests: Mutex::default(),
+            vouched: Notify::new(),
+        };
+        tokio::select! {
+            biased;
+            page = Fetcher::new(&self.0.host, &download).run() => page,
+            () = download.gather_digests_until_empty() => Vec::new(),
+        }
+    }
+}
+
+/// The page of one [`Selection`].
+struct PageDownload<'a> {
+    client: &'a Client,
+    selection: Selection,
+    /// The hash that each operator last gave for the page.
+    digests: Mutex<BTreeMap<OperatorId, Digest>>,
+    /// Tells of each new entry in `digests`.
+    vouched: Notify,
+}
+
+impl PageDownload<'_> {
+    /// Keeps asking everyone for the page's hash, since the honest may forget the round meanwhile
+    /// and then have another. Ends only if t + 1 say that the page is empty.
+    async fn gather_digests_until_empty(&self) {
+        let name = self.selection.name();
+        let is_answer = move |reply: &Reply| match reply {
+            Reply::SelectionDigest { name: of, .. } => *of == name,
+            _ => false,
+        };
+        let request = Request::SelectionDigest(self.selection.clone());
+        let board = &self.client.0.board;
+        let mut inquiry = board.ask_all(&request, is_answer).pausing(DIGEST_PAUSES);
+        let empty = selection_digest(&[]);
+        while self.agreed_digest() != Some(empty) {
+            let (operator, reply) = inquiry.next().await;
+            if let Reply::SelectionDigest { digest, .. } = &*reply {
+                self.digests.lock().insert(operator, *digest);
+                self.vouched.notify_one();
             }
         }
     }
 
-    async fn page_from(
-        &self,
-        operator: OperatorId,
-        request: &Request,
-        name: Digest,
-    ) -> Vec<Listed> {
-        let is_page =
-            move |reply: &Reply| matches!(reply, Reply::Selection { name: of, .. } if *of == name);
-        let (_, reply) = self
-            .0
-            .board
-            .ask([operator], request, is_page)
-            .pausing(PAGE_PAUSES)
-            .next()
-            .await;
-        match &*reply {
-            // A longer page is false, and not worth copying.
-            Reply::Selection { auctions, .. }
-                if auctions.len() <= listing_page_length(&self.program().form) =>
-            {
-                auctions.clone()
+    /// A hash that t + 1 operators give, and so an honest one.
+    fn agreed_digest(&self) -> Option<Digest> {
+        let one_honest = self.client.committee().one_honest();
+        repeated(self.digests.lock().values().copied(), one_honest)
+    }
+
+    fn vouchers_for(&self, digest: Digest) -> Vec<OperatorId> {
+        let mut vouchers = Vec::new();
+        for (operator, given) in self.digests.lock().iter() {
+            if *given == digest {
+                vouchers.push(*operator);
             }
-            _ => Vec::new(),
         }
+        vouchers
+    }
+}
+
+impl Fetch for PageDownload<'_> {
+    type Data = Vec<Listed>;
+    type Offer = ();
+
+    fn overlap(&self) -> Overlap {
+        Overlap::HedgedAfter(self.client.0.board.timeout(timing::HEDGE))
+    }
+
+    fn pause(&self) -> Duration {
+        self.client.0.board.timeout(timing::HEDGE)
+    }
+
+    /// Those who gave the agreed hash are up and have the page, and one of them is honest.
+    async fn choose(&self, _lap: u32, asked: &BTreeSet<OperatorId>) -> Option<(OperatorId, ())> {
+        let agreed = loop {
+            if let Some(digest) = self.agreed_digest() {
+                break digest;
+            }
+            self.vouched.notified().await;
+        };
+        let mut sources = self.vouchers_for(agreed);
+        sources.retain(|operator| !asked.contains(operator));
+        let source = sources.choose(&mut self.client.0.host.rng())?;
+        Some((*source, ()))
+    }
+
+    async fn attempt(&self, _lap: u32, operator: OperatorId, (): ()) -> Option<Vec<Listed>> {
+        let name = self.selection.name();
+        let is_answer = move |reply: &Reply| match reply {
+            Reply::Selection { name: of, .. } => *of == name,
+            _ => false,
+        };
+        let request = Request::Selection(self.selection.clone());
+        let board = &self.client.0.board;
+        let mut inquiry = board
+            .ask([operator], &request, is_answer)
+            .pausing(PAGE_PAUSES);
+        let (_, reply) = inquiry.next().await;
+        let Reply::Selection { auctions, .. } = &*reply else {
+            return None;
+        };
+        // A longer page is false, and not worth hashing or copying.
+        if auctions.len() > listing_page_length(&self.client.program().form) {
+            return None;
+        }
+        // Fewer could all be cheaters, who would then choose which auctions we see.
+        let vouchers = self.vouchers_for(selection_digest(auctions));
+        if vouchers.len() < self.client.committee().one_honest() {
+            return None;
+        }
+        Some(auctions.clone())
     }
 }
 

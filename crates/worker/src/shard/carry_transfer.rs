@@ -10,13 +10,12 @@ use crate::{
     gateway::TokenBucket,
     wire::{CARRY_LIMITS, Greeting},
 };
-use bulkhead_host::Link;
+use bulkhead_host::{Fetch, Fetcher, Link, Overlap};
 use bulkhead_language::interface::StateKey;
 use bulkhead_primitives::{Committee, Digest, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{record::Carry, results::Publication, timing};
 use bytes::Bytes;
-use futures::future::select_all;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 use tokio::sync::Semaphore;
 
 /// How many transfers one operator may have under way with one shard.
@@ -47,25 +46,54 @@ pub async fn fetch(
     shard: Shard,
     wanted: &BTreeSet<StateKey>,
 ) -> Vec<Vec<u8>> {
-    let worker = &server.worker;
-    let size = worker.roster.committee().size();
-    let keep_asking = |turn: usize| async move {
-        let operator = OperatorId(((worker.me.index() + turn) % size) as u8);
-        // Our own operator is asked first, and one more each time that this passes.
-        worker.host.sleep(timing::RETRY * turn as u32).await;
-        loop {
-            if let Some(carries) = fetch_from(server, operator, shard, wanted).await {
-                if operator != worker.me {
-                    tracing::info!(path = "carry-from-peer", %shard, "read a carry from another operator");
-                }
-                return carries;
-            }
-            worker.host.sleep(timing::HEDGE).await;
-        }
+    let download = CarryDownload {
+        server,
+        shard,
+        wanted,
     };
-    let attempts: Vec<_> = (0..size).map(keep_asking).map(Box::pin).collect();
-    let (carries, ..) = select_all(attempts).await;
-    carries
+    Fetcher::new(&server.worker.host, &download).run().await
+}
+
+struct CarryDownload<'a> {
+    server: &'a ShardServer,
+    shard: Shard,
+    wanted: &'a BTreeSet<StateKey>,
+}
+
+impl Fetch for CarryDownload<'_> {
+    type Data = Vec<Vec<u8>>;
+    type Offer = ();
+
+    fn overlap(&self) -> Overlap {
+        Overlap::HedgedAfter(timing::RETRY)
+    }
+
+    fn pause(&self) -> Duration {
+        timing::HEDGE
+    }
+
+    /// Our own operator is the nearest, so it is asked first. Going on from there spreads the
+    /// readers over the others.
+    async fn choose(&self, _lap: u32, asked: &BTreeSet<OperatorId>) -> Option<(OperatorId, ())> {
+        let worker = &self.server.worker;
+        let size = worker.roster.committee().size();
+        for turn in 0..size {
+            let operator = OperatorId(((worker.me.index() + turn) % size) as u8);
+            if !asked.contains(&operator) {
+                return Some((operator, ()));
+            }
+        }
+        None
+    }
+
+    async fn attempt(&self, _lap: u32, operator: OperatorId, (): ()) -> Option<Vec<Vec<u8>>> {
+        let shard = self.shard;
+        let carries = fetch_from(self.server, operator, shard, self.wanted).await?;
+        if operator != self.server.worker.me {
+            tracing::info!(path = "carry-from-peer", %shard, "read a carry from another operator");
+        }
+        Some(carries)
+    }
 }
 
 /// `None` unless the operator gives us the whole of the certified carry.

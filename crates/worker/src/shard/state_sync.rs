@@ -10,6 +10,7 @@ use super::{
     results::Audience,
 };
 use crate::{Error, wire::Note};
+use bulkhead_host::{Fetch, Fetcher, Overlap};
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::{
     record::{PIECE_BYTES, Piece, SignedId},
@@ -57,19 +58,14 @@ impl Downloads {
 struct Download<'a> {
     server: &'a Arc<ShardServer>,
     window: Window,
-    pieces: mpsc::Receiver<(OperatorId, Piece)>,
-    passed_over: BTreeSet<OperatorId>,
-    laps: u32,
+    /// Never contended, since there is one attempt at a time.
+    pieces: tokio::sync::Mutex<mpsc::Receiver<(OperatorId, Piece)>>,
 }
 
 /// Fetches and announces a window's record, however long that takes.
 pub async fn adopt(server: &Arc<ShardServer>, window: Window) -> EncodedRecord {
-    let mut download = Download::new(server, window, 1);
-    loop {
-        if let Some(record) = download.lap().await {
-            return record;
-        }
-    }
+    let download = Download::new(server, window);
+    Fetcher::new(&server.worker.host, &download).run().await
 }
 
 /// Fetches the records that the archive lacks and no live window will bring. One that nobody has
@@ -80,9 +76,14 @@ pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
     loop {
         let mut is_stuck = true;
         for window in server.archive.missing().await {
-            if server.mailbox(window).is_none()
-                && let Some(record) = Download::new(&server, window, laps).lap().await
-            {
+            if server.mailbox(window).is_some() {
+                continue;
+            }
+            let fetched = {
+                let download = Download::new(&server, window);
+                Fetcher::new(host, &download).run_lap(laps).await
+            };
+            if let Some(record) = fetched {
                 let (unfinished, _) = host.open_journal(&intake_journal(record.shard)).await?;
                 server.archive.store(record).await?;
                 unfinished.destroy().await?;
@@ -95,7 +96,7 @@ pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
 }
 
 impl<'a> Download<'a> {
-    fn new(server: &'a Arc<ShardServer>, window: Window, laps: u32) -> Self {
+    fn new(server: &'a Arc<ShardServer>, window: Window) -> Self {
         let (sender, pieces) = mpsc::channel(4 * PIECES_AT_ONCE);
         let mut downloads = server.downloads.0.lock();
         downloads.retain(|_, download| !download.is_closed());
@@ -103,53 +104,49 @@ impl<'a> Download<'a> {
         Self {
             server,
             window,
-            pieces,
-            passed_over: BTreeSet::new(),
-            laps,
+            pieces: pieces.into(),
         }
     }
+}
 
-    /// Tries each peer that offers the record, once.
-    async fn lap(&mut self) -> Option<EncodedRecord> {
-        while let Some((peer, first)) = self.choose().await {
-            let time = PIECE_TIME.saturating_mul(first.of.saturating_mul(self.laps));
-            let host = &self.server.worker.host;
-            if let Some(encoded) = host.timeout(time, self.fetch(peer, first)).await
-                && let Some(record) = self.check(encoded).await
-            {
-                return Some(record);
-            }
-            tracing::info!(path = "record-refused", peer = peer.0, window = %self.window, "a peer's record was no good");
-            self.passed_over.insert(peer);
-        }
-        self.passed_over.clear();
-        self.laps = self.laps.saturating_add(1);
-        None
+impl Fetch for Download<'_> {
+    type Data = EncodedRecord;
+    /// The record's first piece, which says how many there are.
+    type Offer = Piece;
+
+    fn overlap(&self) -> Overlap {
+        Overlap::OneAtATime
+    }
+
+    /// A lap ends with a wait for offers, which is pause enough.
+    fn pause(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Asks everyone for the first piece, and picks the shortest record on offer.
-    async fn choose(&mut self) -> Option<(OperatorId, Piece)> {
+    async fn choose(&self, lap: u32, asked: &BTreeSet<OperatorId>) -> Option<(OperatorId, Piece)> {
         let worker = &self.server.worker;
         let committee = self.server.worker.roster.committee();
         for peer in committee
             .peers(worker.me)
-            .filter(|peer| !self.passed_over.contains(peer))
+            .filter(|peer| !asked.contains(peer))
         {
             self.server.tell(peer, &Note::WantPiece(self.window, 0));
         }
+        let mut arrivals = self.pieces.lock().await;
         let mut offers = BTreeMap::new();
         let gather = async {
             while offers.len() < committee.one_honest()
-                && let Some((peer, piece)) = self.pieces.recv().await
+                && let Some((peer, piece)) = arrivals.recv().await
             {
-                if piece.number == 0 && piece.of > 0 && !self.passed_over.contains(&peer) {
+                if piece.number == 0 && piece.of > 0 && !asked.contains(&peer) {
                     offers.insert(peer, piece);
                 }
             }
         };
         worker
             .host
-            .timeout(timing::HEDGE * self.laps.min(8), gather)
+            .timeout(timing::HEDGE * lap.min(8), gather)
             .await;
         let is_confirmed = offers.len() >= committee.one_honest();
         let (peer, first) = offers.into_iter().min_by_key(|(_, piece)| piece.of)?;
@@ -160,6 +157,20 @@ impl<'a> Download<'a> {
         Some((peer, first))
     }
 
+    async fn attempt(&self, lap: u32, peer: OperatorId, first: Piece) -> Option<EncodedRecord> {
+        let time = PIECE_TIME.saturating_mul(first.of.saturating_mul(lap));
+        let host = &self.server.worker.host;
+        if let Some(encoded) = host.timeout(time, self.fetch(peer, first)).await
+            && let Some(record) = self.check(encoded).await
+        {
+            return Some(record);
+        }
+        tracing::info!(path = "record-refused", peer = peer.0, window = %self.window, "a peer's record was no good");
+        None
+    }
+}
+
+impl Download<'_> {
     /// Perhaps only one honest peer has the record, while the rest are too few to compute it again.
     /// So its length must not need confirming merely because the window had many bids.
     fn plausible_pieces(&self) -> u32 {
@@ -178,10 +189,11 @@ impl<'a> Download<'a> {
         sheet_pieces.saturating_add(UNCONFIRMED_PIECES_MAX)
     }
 
-    async fn fetch(&mut self, peer: OperatorId, first: Piece) -> EncodedRecord {
+    async fn fetch(&self, peer: OperatorId, first: Piece) -> EncodedRecord {
         let server = self.server;
         let window = self.window;
         let count = first.of;
+        let mut arrivals = self.pieces.lock().await;
         let mut record = EncodedRecord::new(server.shard(window), server.worker.spool());
         record.push(first.bytes);
         // Those that have overtaken an earlier one.
@@ -194,7 +206,7 @@ impl<'a> Download<'a> {
             }
             let receive = async {
                 while !wanted.is_empty()
-                    && let Some((from, piece)) = self.pieces.recv().await
+                    && let Some((from, piece)) = arrivals.recv().await
                 {
                     if from == peer && wanted.contains(&piece.number) {
                         wanted.retain(|&number| number != piece.number);
