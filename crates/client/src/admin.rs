@@ -17,7 +17,11 @@ use bulkhead_protocol::{
     genesis::{Cluster, Genesis, Unanimous},
     motion::{Change, Motion},
 };
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 const LIMITS: Limits = Limits {
     kind: LinkKind::Admin,
@@ -31,7 +35,8 @@ const POLL: Duration = Duration::from_millis(25);
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("the motion was declined: {reason}")]
 pub struct Declined {
-    /// The reason that t + 1 operators gave, or any one's if they differ.
+    /// The reason that t + 1 operators gave alike. If their reasons differ it is one of them, which
+    /// may be a cheater's. A motion that is too large is declined without asking anyone.
     pub reason: String,
 }
 
@@ -42,8 +47,8 @@ pub struct Admin {
     cluster: Arc<Cluster>,
     committee: Committee,
     operators: Vec<OperatorId>,
-    board: Arc<QuorumRpc<Reply>>,
-    _lines: Arc<Vec<Task>>,
+    rpc: Arc<QuorumRpc<Reply>>,
+    _connections: Arc<Vec<Task>>,
 }
 
 impl Admin {
@@ -54,9 +59,9 @@ impl Admin {
         keys: BTreeMap<OperatorId, SecretKey>,
     ) -> Result<Self, Error> {
         let committee = Committee::of_size(cluster.operators.len()).ok_or(Error::Cluster)?;
-        let board = QuorumRpc::new(host.clone(), committee);
+        let rpc = QuorumRpc::new(host.clone(), committee);
         let operators = keys.keys().copied().collect();
-        let mut lines = Vec::new();
+        let mut connections = Vec::new();
         for (operator, key) in keys {
             let contact = cluster
                 .operators
@@ -71,7 +76,7 @@ impl Admin {
                 limits: LIMITS,
                 greeting: None,
             };
-            lines.push(host.spawn(keep_line(host.clone(), dial, operator, board.clone())));
+            connections.push(host.spawn(keep_connected(host.clone(), dial, operator, rpc.clone())));
         }
         let host = host.clone();
         let cluster = Arc::new(cluster.clone());
@@ -80,21 +85,18 @@ impl Admin {
             cluster,
             committee,
             operators,
-            board,
-            _lines: Arc::new(lines),
+            rpc,
+            _connections: Arc::new(connections),
         })
     }
 
     /// Speaks for every operator with one key.
     pub fn of_all(host: &Host, cluster: &Cluster, key: &SecretKey) -> Result<Self, Error> {
-        let operators = (0..)
-            .map(OperatorId)
-            .take(cluster.operators.len().min(u8::MAX.into()));
-        Self::new(
-            host,
-            cluster,
-            operators.map(|operator| (operator, key.clone())).collect(),
-        )
+        let mut keys = BTreeMap::new();
+        for (number, _) in (0..u8::MAX).zip(&cluster.operators) {
+            keys.insert(OperatorId(number), key.clone());
+        }
+        Self::new(host, cluster, keys)
     }
 
     /// The operators' addresses and public keys.
@@ -102,7 +104,7 @@ impl Admin {
         &self.cluster
     }
 
-    /// Those that it speaks for.
+    /// The operators that this administrator speaks for.
     pub fn operators(&self) -> &[OperatorId] {
         &self.operators
     }
@@ -113,7 +115,8 @@ impl Admin {
     }
 
     /// Approves a motion, and waits until the log has enacted it. Repeating it does no harm.
-    /// Motions that are under way together need different serial numbers.
+    /// Motions that are under way together need different serial numbers. The outcome is taken on
+    /// the word of t + 1 operators, or of all of ours if they are fewer.
     pub async fn enact(&self, motion: Motion) -> Result<(), Declined> {
         if codec::encode(&motion).len() > MOTION_BYTES_MAX {
             return Err(Declined {
@@ -121,26 +124,32 @@ impl Admin {
             });
         }
         let wanted = motion.serial;
-        let is_answer = move |reply: &Reply| matches!(reply, Reply::Enacted { serial } | Reply::Declined { serial, .. } if *serial == wanted);
+        let is_answer = move |reply: &Reply| match reply {
+            Reply::Enacted { serial } | Reply::Declined { serial, .. } => *serial == wanted,
+            _ => false,
+        };
         let judge = |answers: &Answers<Reply>| {
-            let reasons = answers.values().filter_map(|reply| match &**reply {
-                Reply::Declined { reason, .. } => Some(reason),
-                _ => None,
-            });
-            let declines = reasons.clone().count();
-            if answers.len() - declines >= self.one_honest() {
+            let mut reasons = Vec::new();
+            for reply in answers.values() {
+                if let Reply::Declined { reason, .. } = &**reply {
+                    reasons.push(reason);
+                }
+            }
+            let enacted = answers.len() - reasons.len();
+            if enacted >= self.one_honest() {
                 return Some(Ok(()));
             }
-            let reason = repeated(reasons.clone(), self.one_honest()).or(reasons.clone().next())?;
             // Fewer refusals could all be from cheaters.
-            if declines < self.one_honest() {
+            if reasons.len() < self.one_honest() {
                 return None;
             }
+            let first = *reasons.first()?;
+            let reason = repeated(reasons, self.one_honest()).unwrap_or(first);
             Some(Err(Declined {
                 reason: reason.clone(),
             }))
         };
-        self.board
+        self.rpc
             .ask(self.operators.clone(), &Request::Approve(motion), is_answer)
             .until(judge)
             .await
@@ -165,7 +174,8 @@ impl Admin {
         parameters: impl IntoIterator<Item = Vec<u64>>,
     ) -> Result<(), Declined> {
         let parameters: Vec<_> = parameters.into_iter().collect();
-        let at_once = WORDS_IN_A_MOTION.div_ceil(1 + parameters.first().map_or(0, Vec::len));
+        let auction_words = 1 + parameters.first().map_or(0, Vec::len);
+        let at_once = WORDS_IN_A_MOTION.div_ceil(auction_words);
         for (chunk, some) in parameters.chunks(at_once).enumerate() {
             let first = first.saturating_add((chunk * at_once) as AuctionId);
             self.change(Change::List {
@@ -181,21 +191,26 @@ impl Admin {
 
     /// The serial number under which [`Self::change`] enacts this change.
     pub fn serial_of(change: &Change) -> u64 {
-        Digest::of("motion serial", change).0[..6]
-            .iter()
-            .fold(0, |serial, byte| serial << 8 | u64::from(*byte))
+        let digest = Digest::of("motion serial", change);
+        let mut serial = 0;
+        for byte in &digest.0[..6] {
+            serial = serial << 8 | u64::from(*byte);
+        }
+        serial
     }
 
-    /// Closes a window now. Of a quorum that says it will, enough are honest to carry the rest
-    /// along.
+    /// Has the operators close a window now, and returns once a quorum (or all of ours, if they are
+    /// fewer) say that they will. Of a quorum, enough are honest to carry the rest along.
     pub async fn close(&self, window: Window) {
         let is_answer = move |reply: &Reply| *reply == Reply::Closing(window);
-        let inquiry = self
-            .board
+        let mut inquiry = self
+            .rpc
             .ask(self.operators.clone(), &Request::Close(window), is_answer);
-        inquiry
-            .until(|answers| (answers.len() >= self.quorum()).then_some(()))
-            .await;
+        let mut closing = BTreeSet::new();
+        while closing.len() < self.quorum() {
+            let (operator, _) = inquiry.next().await;
+            closing.insert(operator);
+        }
     }
 
     /// What each operator that answers in time says of itself.
@@ -213,7 +228,7 @@ impl Admin {
         timeout: Duration,
     ) -> BTreeMap<OperatorId, Status> {
         let is_answer = |reply: &Reply| matches!(reply, Reply::Status(_));
-        let mut inquiry = self.board.ask(self.operators.clone(), request, is_answer);
+        let mut inquiry = self.rpc.ask(self.operators.clone(), request, is_answer);
         let mut statuses = BTreeMap::new();
         let gather = async {
             while statuses.len() < enough.min(self.operators.len()) {
@@ -234,7 +249,8 @@ impl Admin {
         self.until(self.one_honest(), read).await
     }
 
-    /// Waits until so many operators' latest statuses give the same answer.
+    /// Waits until the latest statuses of `times` operators give the same answer, or those of all
+    /// of ours if they are fewer.
     pub async fn until<T: PartialEq>(
         &self,
         times: usize,
@@ -242,7 +258,7 @@ impl Admin {
     ) -> T {
         let is_answer = |reply: &Reply| matches!(reply, Reply::Status(_));
         let mut inquiry = self
-            .board
+            .rpc
             .ask(self.operators.clone(), &Request::Status, is_answer);
         let mut latest = BTreeMap::new();
         loop {
@@ -254,10 +270,8 @@ impl Admin {
                 continue;
             };
             latest.insert(operator, (**status).clone());
-            if let Some(answer) = repeated(
-                latest.values().filter_map(&read),
-                times.min(self.operators.len()),
-            ) {
+            let answers = latest.values().filter_map(&read);
+            if let Some(answer) = repeated(answers, times.min(self.operators.len())) {
                 return answer;
             }
         }
@@ -273,15 +287,19 @@ impl Admin {
     pub async fn genesis(&self) -> Unanimous<Genesis> {
         let is_answer = |reply: &Reply| matches!(reply, Reply::Genesis(_));
         let mut inquiry = self
-            .board
+            .rpc
             .ask(self.operators.clone(), &Request::Genesis, is_answer);
         loop {
-            if let Reply::Genesis(genesis) = &*inquiry.next().await.1
-                && genesis.statement.keys == self.cluster.keys()
-                && genesis
-                    .statement
-                    .roster()
-                    .is_some_and(|roster| genesis.verify(&roster))
+            let (_, reply) = inquiry.next().await;
+            let Reply::Genesis(genesis) = &*reply else {
+                continue;
+            };
+            // A cheater can make a genesis that verifies, under keys of its own.
+            if genesis.statement.keys != self.cluster.keys() {
+                continue;
+            }
+            if let Some(roster) = genesis.statement.roster()
+                && genesis.verify(&roster)
             {
                 return genesis.clone();
             }
@@ -296,7 +314,7 @@ impl Admin {
         'pages: loop {
             let is_answer =
                 move |reply: &Reply| matches!(reply, Reply::Log { after, .. } if *after == tip);
-            let mut inquiry = self.board.ask(
+            let mut inquiry = self.rpc.ask(
                 self.operators.clone(),
                 &Request::Log { after: tip },
                 is_answer,
@@ -307,7 +325,14 @@ impl Admin {
                 let Reply::Log { finals, .. } = &*reply else {
                     continue;
                 };
-                if let Some(reached) = finals.iter().map_while(|lot| take(lot)).last() {
+                let mut reached = None;
+                for lot in finals {
+                    let Some(view) = take(lot) else {
+                        break;
+                    };
+                    reached = Some(view);
+                }
+                if let Some(reached) = reached {
                     tip = reached;
                     continue 'pages;
                 }
@@ -325,15 +350,17 @@ impl Admin {
     }
 }
 
-async fn keep_line(host: Host, dial: Dial, operator: OperatorId, board: Arc<QuorumRpc<Reply>>) {
+async fn keep_connected(host: Host, dial: Dial, operator: OperatorId, rpc: Arc<QuorumRpc<Reply>>) {
     let (sender, mut events) = host.dial(dial);
     loop {
         match events.recv().await {
-            Event::Connected => board.connected(operator, sender.clone()),
-            Event::Disconnected => board.disconnected(operator),
-            Event::Frame(frame) => LIMITS
-                .decode(&frame)
-                .map_or((), |reply| board.deliver(operator, reply)),
+            Event::Connected => rpc.connected(operator, sender.clone()),
+            Event::Disconnected => rpc.disconnected(operator),
+            Event::Frame(frame) => {
+                if let Ok(reply) = LIMITS.decode(&frame) {
+                    rpc.deliver(operator, reply);
+                }
+            }
         }
     }
 }

@@ -6,7 +6,7 @@
 
 use crate::{
     Client, Error, Listing, Verdict,
-    journal::{JournalCommand, JournalRecord, SheetWithValues},
+    journal::{JournalRecord, SheetWithValues},
     submitter::Command,
 };
 use bulkhead_engine::{Participant, PreparedBid};
@@ -65,6 +65,7 @@ impl Ticket {
     }
 }
 
+/// A window, an auction, an input, and one of the party's slots for that input.
 type SlotId = (Window, AuctionId, u8, u8);
 
 /// All that this party is known to have signed in the rounds that matter.
@@ -85,6 +86,7 @@ struct Row {
     orders: Vec<usize>,
 }
 
+/// A row whose version may be still to choose.
 struct Draft {
     row: Row,
     needs_version: bool,
@@ -99,8 +101,10 @@ struct Setting {
     pad_keys: Arc<PadKeys>,
 }
 
+/// The sheets that carry some orders.
 #[derive(Default)]
 struct Signing {
+    /// Those that the register does not have yet.
     fresh: Vec<Arc<SheetWithValues>>,
     orders_by_sheet: BTreeMap<SheetId, Vec<usize>>,
 }
@@ -110,7 +114,7 @@ impl Client {
     /// False if some are not listed yet.
     pub async fn get_ready(&self, round: u64, auctions: &[AuctionId]) -> bool {
         if !auctions.is_empty() {
-            self.0.journal_writer.send(JournalCommand::Open(round)).ok();
+            self.0.journal.open(round);
         }
         let (epoch, listing) = self.listing(round, auctions).await;
         self.pad_keys(epoch).await;
@@ -163,24 +167,16 @@ impl Client {
     }
 
     /// Writes the sheets down, and has them sent once they are durable.
-    fn post(
-        &self,
-        round: u64,
-        Signing {
+    fn post(&self, round: u64, signing: Signing, register: &mut Register) -> Vec<Ticket> {
+        let Signing {
             fresh,
             orders_by_sheet,
-        }: Signing,
-        register: &mut Register,
-    ) -> Vec<Ticket> {
+        } = signing;
         for sheet in &fresh {
             self.0.subscription.note_sheet(round);
             self.0
-                .journal_writer
-                .send(JournalCommand::Note(
-                    round,
-                    JournalRecord::Sheet(sheet.clone()),
-                ))
-                .ok();
+                .journal
+                .append(round, JournalRecord::Sheet(sheet.clone()));
         }
         let mut commands = vec![Command::Post(fresh.clone())];
         let mut tickets = Vec::new();
@@ -199,10 +195,9 @@ impl Client {
                 submitter.send(command).ok();
             }
         };
-        self.0
-            .journal_writer
-            .send(JournalCommand::Sync(Box::new(send)))
-            .ok();
+        // If a sheet left before it was durable, a crash could make us sign another under the same
+        // version, which is equivocation.
+        self.0.journal.after_sync(send);
         // The disk can work meanwhile. No other sheet is signed before this is done, since we hold
         // the register.
         for sheet in &fresh {
@@ -242,30 +237,21 @@ impl Client {
             for _ in &fresh {
                 tracing::info!(path = "sheet-recovered", %shard, "took back a sheet that the disk lacked");
             }
-            self.post(
-                shard.window.round,
-                Signing {
-                    fresh,
-                    orders_by_sheet: BTreeMap::new(),
-                },
-                &mut register,
-            );
+            let recovered = Signing {
+                fresh,
+                orders_by_sheet: BTreeMap::new(),
+            };
+            self.post(shard.window.round, recovered, &mut register);
         }
         let highest = register
             .in_window(shard.window)
             .map(|(it, row)| it.sheet.header.bids[*row].version)
             .max();
-        let by_clock = self
-            .0
-            .host
-            .wall_clock()
-            .unix_micros
-            .saturating_mul(VERSIONS_A_MICROSECOND);
+        let now = self.0.host.wall_clock();
+        let by_clock = now.unix_micros.saturating_mul(VERSIONS_A_MICROSECOND);
         let jump = register.random.random_range(1..=JUMP_MAX);
-        register.floors.insert(
-            shard,
-            highest.unwrap_or(0).max(by_clock).saturating_add(jump),
-        );
+        let floor = highest.unwrap_or(0).max(by_clock).saturating_add(jump);
+        register.floors.insert(shard, floor);
     }
 }
 
@@ -317,7 +303,7 @@ impl Setting {
     }
 
     fn draft(&self, index: usize, order: Order, random: &mut Rng) -> Result<Draft, String> {
-        let seat = self.seat(&order)?;
+        let participant = self.participant(&order)?;
         let Order {
             auction,
             input,
@@ -325,16 +311,12 @@ impl Setting {
             version,
             value,
         } = order;
-        let prepare = |value| {
-            self.client
-                .engine()
-                .prepare(&seat, input.into(), slot, value, &random.random())
-        };
-        let prepared = value
-            .as_ref()
-            .map(prepare)
-            .transpose()
-            .map_err(|error| error.to_string())?;
+        let mut prepared = None;
+        if let Some(value) = &value {
+            let engine = self.client.engine();
+            let outcome = engine.prepare(&participant, input.into(), slot, value, &random.random());
+            prepared = Some(outcome.map_err(|error| error.to_string())?);
+        }
         let bid = Bid {
             auction,
             input,
@@ -356,21 +338,20 @@ impl Setting {
 
     fn sign(&self, mut drafts: Vec<Draft>, register: &mut Register) -> Result<Signing, Error> {
         let mut signing = Signing::default();
-        let place_of = |draft: &Draft| {
-            (
-                draft.row.bid.auction,
-                draft.row.bid.input,
-                draft.row.bid.slot,
-            )
+        let slot_of = |draft: &Draft| {
+            let bid = &draft.row.bid;
+            (bid.auction, bid.input, bid.slot)
         };
         // The sort is stable, so of two orders for one slot the later gets the higher version.
-        drafts.sort_by_cached_key(place_of);
+        drafts.sort_by_cached_key(slot_of);
         let mut drafts = drafts.into_iter().peekable();
 
+        // By shard, and by the number of the pile there.
         let mut piles: BTreeMap<(u16, usize), Vec<Row>> = BTreeMap::new();
+        // The rows for one slot.
         let mut neighbours = Vec::new();
-        while let Some(slot_id) = drafts.peek().map(place_of) {
-            while let Some(draft) = drafts.next_if(|draft| place_of(draft) == slot_id) {
+        while let Some(slot_id) = drafts.peek().map(slot_of) {
+            while let Some(draft) = drafts.next_if(|draft| slot_of(draft) == slot_id) {
                 self.take(draft, &mut neighbours, register, &mut signing)?;
             }
             // Two bids with one slot and version cannot share a sheet, so the second goes on
@@ -379,23 +360,18 @@ impl Setting {
             let mut previous = None;
             let mut pile = 0;
             for row in neighbours.drain(..) {
-                pile = if previous.replace(row.bid.version) == Some(row.bid.version) {
-                    pile + 1
+                if previous == Some(row.bid.version) {
+                    pile += 1;
                 } else {
-                    0
-                };
-                piles
-                    .entry((self.client.program().shard_of(row.bid.auction), pile))
-                    .or_default()
-                    .push(row);
+                    pile = 0;
+                }
+                previous = Some(row.bid.version);
+                let shard = self.client.program().shard_of(row.bid.auction);
+                piles.entry((shard, pile)).or_default().push(row);
             }
         }
-        let inputs = self.client.program().form.inputs.iter();
-        let heaviest = inputs
-            .map(|input| input.plaintext_bytes + input.ciphertext_bytes)
-            .max()
-            .unwrap_or(0);
-        let rows_max = (SHEET_BYTES_MAX as usize / 2 / (heaviest + size_of::<Bid>())).max(1);
+
+        let rows_max = self.rows_max();
         for ((shard, _), mut pile) in piles {
             for rows in pile.chunks_mut(rows_max) {
                 let sheet =
@@ -408,6 +384,16 @@ impl Setting {
             }
         }
         Ok(signing)
+    }
+
+    /// How many rows of the heaviest input fill half of the largest sheet that operators take.
+    fn rows_max(&self) -> usize {
+        let mut heaviest = 0;
+        for input in &self.client.program().form.inputs {
+            heaviest = heaviest.max(input.plaintext_bytes + input.ciphertext_bytes);
+        }
+        let row_bytes = heaviest + size_of::<Bid>();
+        (SHEET_BYTES_MAX as usize / 2 / row_bytes).max(1)
     }
 
     /// Adds a row to those for its slot, unless one of them or an earlier sheet says the very
@@ -429,96 +415,97 @@ impl Setting {
             slot,
             ..
         } = row.bid;
-        let earlier = register
-            .signed
-            .get(&(self.window, auction, input, slot))
-            .map_or(&[][..], Vec::as_slice);
+        let earlier = register.versions((self.window, auction, input, slot));
         if needs_version {
-            let signed = earlier
-                .iter()
-                .map(|(filled, slot_id)| filled.sheet.header.bids[*slot_id].version);
-            let floor = register.floors.get(&self.shard_of(auction)).copied();
-            let highest = signed
-                .chain(neighbours.iter().map(|other| other.bid.version))
-                .chain(floor)
-                .max();
-            let exhausted = || {
-                Error::Orders(vec![(
-                    row.orders[0],
-                    "this slot has run out of versions".into(),
-                )])
+            // The highest version counts, and a second bid under a used one would be equivocation.
+            let mut highest = register
+                .floors
+                .get(&self.shard_of(auction))
+                .copied()
+                .unwrap_or(0);
+            for (signed, index) in earlier {
+                highest = highest.max(signed.sheet.header.bids[*index].version);
+            }
+            for other in neighbours.iter() {
+                highest = highest.max(other.bid.version);
+            }
+            let Some(version) = highest.checked_add(1) else {
+                let complaint = (row.orders[0], "this slot has run out of versions".into());
+                return Err(Error::Orders(vec![complaint]));
             };
-            row.bid.version = highest.unwrap_or(0).checked_add(1).ok_or_else(exhausted)?;
+            row.bid.version = version;
         }
-        let is_same = |bid: &Bid, value: &Option<String>| (bid, value) == (&row.bid, &row.value);
-        if let Some((filled, _)) = earlier
-            .iter()
-            .find(|(it, at)| is_same(&it.sheet.header.bids[*at], &it.values[*at]))
-        {
-            signing
-                .orders_by_sheet
-                .entry(filled.id)
-                .or_default()
-                .extend(row.orders);
-        } else if let Some(other) = neighbours
-            .iter_mut()
-            .find(|other| is_same(&other.bid, &other.value))
-        {
-            other.orders.extend(row.orders);
-        } else {
-            neighbours.push(row);
+
+        // The same order again must share the first one's sheet. A new sheet would have a new pad,
+        // and so look like another bid under the same version.
+        for (signed, index) in earlier {
+            if signed.sheet.header.bids[*index] == row.bid && signed.values[*index] == row.value {
+                let orders = signing.orders_by_sheet.entry(signed.id).or_default();
+                orders.extend(row.orders);
+                return Ok(());
+            }
         }
+        for other in neighbours.iter_mut() {
+            if other.bid == row.bid && other.value == row.value {
+                other.orders.extend(row.orders);
+                return Ok(());
+            }
+        }
+        neighbours.push(row);
         Ok(())
     }
 
-    fn seat(
-        &self,
-        &Order {
-            auction,
-            input,
-            slot,
-            ..
-        }: &Order,
-    ) -> Result<Participant<'_>, String> {
+    /// This party in the order's auction, or why it may not give that order.
+    fn participant(&self, order: &Order) -> Result<Participant<'_>, String> {
+        let auction = order.auction;
         let window = self.window;
         let party = self.client.party();
         let Some(parameters) = self.listing.get(&auction) else {
             // Operators forget the listing of a round that is over, so the auction may well have
             // been in it.
-            if self
-                .client
-                .known_calendar()
-                .is_some_and(|calendar| calendar.open > window)
+            if let Some(calendar) = self.client.known_calendar()
+                && calendar.open > window
             {
                 return Err(format!("round {} has closed for this input", window.round));
             }
             return Err(format!("round {} has no auction {auction}", window.round));
         };
-        let form = self.client.program().form.inputs.get(usize::from(input));
-        match form.ok_or("the program has no such input")? {
-            form if form.stage != window.stage => Err("this input belongs to another stage".into()),
-            form if !form.may_come_from(party, parameters) => Err(format!(
-                "this party may not give this input in auction {auction}"
-            )),
-            form if form.slots == 1 && slot != 0 => Err("this input has only slot 0".into()),
-            form if u16::from(slot) >= form.slots => {
-                Err(format!("this input has only slots 0 to {}", form.slots - 1))
-            }
-            _ => Ok(Participant {
-                window,
-                auction,
-                parameters,
-                party,
-            }),
+        let inputs = &self.client.program().form.inputs;
+        let Some(input) = inputs.get(usize::from(order.input)) else {
+            return Err("the program has no such input".into());
+        };
+        if input.stage != window.stage {
+            return Err("this input belongs to another stage".into());
         }
+        if !input.may_come_from(party, parameters) {
+            return Err(format!(
+                "this party may not give this input in auction {auction}"
+            ));
+        }
+        if input.slots == 1 && order.slot != 0 {
+            return Err("this input has only slot 0".into());
+        }
+        if u16::from(order.slot) >= input.slots {
+            return Err(format!(
+                "this input has only slots 0 to {}",
+                input.slots - 1
+            ));
+        }
+        Ok(Participant {
+            window,
+            auction,
+            parameters,
+            party,
+        })
     }
 
+    /// Encrypts and signs the rows as one sheet.
     fn fill(&self, shard: Shard, rows: &mut [Row], random: &mut Rng) -> SheetWithValues {
-        let mut clear = Vec::new();
-        let mut sealed = Vec::new();
+        let mut plaintext = Vec::new();
+        let mut secret = Vec::new();
         for prepared in rows.iter().filter_map(|row| row.prepared.as_ref()) {
-            clear.extend_from_slice(&prepared.clear);
-            sealed.extend_from_slice(&prepared.sealed);
+            plaintext.extend_from_slice(&prepared.clear);
+            secret.extend_from_slice(&prepared.sealed);
         }
         let header = Header {
             program: self.client.program().hash,
@@ -527,11 +514,12 @@ impl Setting {
             party: self.client.party(),
             salt: random.random(),
             bids: rows.iter().map(|row| row.bid).collect(),
-            clear: clear.into(),
+            clear: plaintext.into(),
         };
         let genesis = self.client.roster().genesis();
-        self.pad_keys.encrypt(&header.digest(genesis), &mut sealed);
-        let sheet = Sheet::sign(header, sealed.into(), genesis, &self.client.0.key);
+        // The pad follows from the header, whose salt is fresh, so no two sheets share a pad.
+        self.pad_keys.encrypt(&header.digest(genesis), &mut secret);
+        let sheet = Sheet::sign(header, secret.into(), genesis, &self.client.0.key);
         SheetWithValues {
             id: sheet.id(genesis),
             sheet,
@@ -549,14 +537,14 @@ impl Register {
         }
     }
 
-    pub fn remember(&mut self, filled: &Arc<SheetWithValues>) {
-        let Header { shard, bids, .. } = &filled.sheet.header;
+    pub fn remember(&mut self, signed: &Arc<SheetWithValues>) {
+        let Header { shard, bids, .. } = &signed.sheet.header;
         for (row, bid) in bids.iter().enumerate() {
             let slot_id = (shard.window, bid.auction, bid.input, bid.slot);
             self.signed
                 .entry(slot_id)
                 .or_insert_with(|| Vec::with_capacity(1))
-                .push((filled.clone(), row));
+                .push((signed.clone(), row));
         }
     }
 
@@ -568,6 +556,14 @@ impl Register {
     pub fn forget_before(&mut self, window: Window) {
         self.signed = self.signed.split_off(&(window, 0, 0, 0));
         self.floors = self.floors.split_off(&window.shard(0));
+    }
+
+    /// What has been signed in one slot: each sheet, and the row in it.
+    fn versions(&self, slot_id: SlotId) -> &[(Arc<SheetWithValues>, usize)] {
+        match self.signed.get(&slot_id) {
+            Some(versions) => versions,
+            None => &[],
+        }
     }
 
     fn sheet_ids(&self, window: Window) -> BTreeSet<SheetId> {

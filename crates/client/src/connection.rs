@@ -1,8 +1,8 @@
 //! The bidder's one connection to one operator, through whichever of its gateways works.
 //!
-//! A line is patient, unless the prober finds its operator silent while a quorum is lacking. It
-//! then does not wait for TCP, which backs off for many seconds after an outage, but dials afresh
-//! every second, or less often if a handshake takes longer than that.
+//! A connection is *patient*, unless the prober finds its operator unresponsive while a quorum is
+//! lacking. It is then *eager*: it does not wait for TCP, which backs off for many seconds after an
+//! outage, but dials afresh every second, or less often if a handshake takes longer than that.
 
 use crate::{
     probe::Unresponsive, quorum_rpc::QuorumRpc, submitter::News, subscription::Subscription,
@@ -39,9 +39,9 @@ pub(crate) struct Connection {
     pub contact: Contact,
     pub key: SecretKey,
     pub hello: Bytes,
-    pub board: Arc<QuorumRpc<Reply>>,
+    pub rpc: Arc<QuorumRpc<Reply>>,
     pub submitter: mpsc::Sender<(OperatorId, News)>,
-    pub silence: Arc<Unresponsive>,
+    pub unresponsive: Arc<Unresponsive>,
     pub subscription: Arc<Subscription>,
 }
 
@@ -62,28 +62,27 @@ impl Connection {
                     pause = timing::BACKOFF_MIN;
                 }
             }
-            self.host
-                .sleep(self.shortened(random.random_range(pause / 2..=pause)))
-                .await;
+            let blurred = random.random_range(pause / 2..=pause);
+            self.host.sleep(self.shortened(blurred)).await;
             pause = timing::BACKOFF_MAX.min(pause * 3 / 2);
         }
     }
 
-    /// The longest that an eager line waits before it tries again.
+    /// The longest that an eager connection waits before it tries again.
     fn eager_pause(&self) -> Duration {
-        self.board.timeout(timing::HEARTBEAT)
+        self.rpc.timeout(timing::HEARTBEAT)
     }
 
     fn shortened(&self, pause: Duration) -> Duration {
-        if self.silence.includes(self.operator) {
+        if self.unresponsive.includes(self.operator) {
             pause.min(self.eager_pause())
         } else {
             pause
         }
     }
 
-    /// Tries the next address. While the line is eager, it tries later ones beside it, each for a
-    /// moment. The first attempt is not cut short, since a slow handshake may be all that the
+    /// Tries the next address. While the connection is eager, it tries later ones beside it, each
+    /// for a moment. The first attempt is not cut short, since a slow handshake may be all that the
     /// network allows.
     async fn connect<'a>(
         &self,
@@ -96,7 +95,7 @@ impl Connection {
                 .connect(address, &self.key, &self.contact.key, LIMITS);
             let link = self.host.timeout(timeout, connecting).await?.ok()?;
             // One round trip is TCP's, and one is TLS's.
-            self.board
+            self.rpc
                 .note_round_trip(self.operator, self.host.now().since(dialled) / 2);
             Some((address, link))
         };
@@ -105,7 +104,7 @@ impl Connection {
             let mut pause = self.host.sleep(self.eager_pause());
             loop {
                 pause.await;
-                self.silence.of(self.operator).await;
+                self.unresponsive.of(self.operator).await;
                 pause = self.host.sleep(self.eager_pause());
                 if let Some(connected) = dial(addresses.next()?, self.eager_pause()).await {
                     return Some(connected);
@@ -128,7 +127,7 @@ impl Connection {
                 _ = self.converse(link) => None,
                 replacement = self.replacement(address) => Some(replacement),
             };
-            self.board.disconnected(self.operator);
+            self.rpc.disconnected(self.operator);
             let Some(replacement) = replacement else {
                 return;
             };
@@ -147,15 +146,15 @@ impl Connection {
             self.host.sleep_until(connected + self.eager_pause()).await;
         }
         loop {
-            self.silence.of(self.operator).await;
+            self.unresponsive.of(self.operator).await;
             let pause = self.host.sleep(self.eager_pause());
             if let Some((_, mut link)) = self.connect(&mut std::iter::repeat(address)).await {
-                match self
+                let counted = self
                     .host
                     .timeout(timing::STEP_TIMEOUT, self.count_links(&mut link))
-                    .await
-                    .flatten()
-                {
+                    .await;
+                match counted.flatten() {
+                    // The new link is the only one.
                     Some(1) => return link,
                     Some(_) => {
                         // The gateway is there, and busy. More handshakes would not help it.
@@ -184,7 +183,8 @@ impl Connection {
     /// Ends when the link breaks, falls silent or carries nonsense.
     async fn converse(&self, mut link: Link) -> Option<()> {
         self.greet(&mut link).await?;
-        self.board.connected(self.operator, link.sender.clone());
+        self.rpc.connected(self.operator, link.sender.clone());
+        // No frame brought this news, so it has no size.
         self.tell_submitter(News::Connected, 0).await?;
         // Looking is not free for a gateway with hundreds of bidders, and gains little if it is the
         // only one.
@@ -198,27 +198,35 @@ impl Connection {
             .sleep(self.host.rng().random_range(Duration::ZERO..silence));
         let mut silences = 0;
         let mut idle = 0;
-        let mut heard_at_business = self.board.business();
+        let mut heard_at_business = self.rpc.business();
         loop {
             tokio::select! {
                 biased;
                 frame = link.receiver.recv() => {
-                    (silences, idle, heard_at_business) = (0, 0, self.board.business());
+                    silences = 0;
+                    idle = 0;
+                    heard_at_business = self.rpc.business();
                     let frame = frame?;
                     self.dispatch(decode(&frame)?, frame.len()).await?;
                 }
                 () = &mut check => {
-                    match silences {
-                        0 => {}
-                        SILENCES_MAX => return None,
-                        _ if idle < IDLE_SILENCES && heard_at_business == self.board.business() => {
-                            (idle, check) = (idle + 1, self.host.sleep(SILENCE));
-                            continue;
-                        }
-                        _ => drop(link.sender.send(codec::encode(&Request::Calendar))),
+                    if silences == SILENCES_MAX {
+                        return None;
                     }
-                    silences += 1;
-                    check = self.host.sleep(if silences == 1 { silence } else { SILENCE });
+                    // The first check after a frame only begins the count.
+                    if silences == 0 {
+                        silences = 1;
+                        check = self.host.sleep(silence);
+                        continue;
+                    }
+                    let owes_nothing = heard_at_business == self.rpc.business();
+                    if owes_nothing && idle < IDLE_SILENCES {
+                        idle += 1;
+                    } else {
+                        link.sender.send(codec::encode(&Request::Calendar));
+                        silences += 1;
+                    }
+                    check = self.host.sleep(SILENCE);
                 }
             }
         }
@@ -235,11 +243,11 @@ impl Connection {
                 loop {
                     let reply = decode(&link.receiver.recv().await?)?;
                     if let Some(asked) = unanswered_since.take() {
-                        self.board
+                        self.rpc
                             .note_round_trip(self.operator, self.host.now().since(asked));
                     }
                     let is_welcome = matches!(reply, Reply::Welcome(_));
-                    self.board.deliver(self.operator, reply);
+                    self.rpc.deliver(self.operator, reply);
                     if is_welcome {
                         return Some(());
                     }
@@ -265,11 +273,11 @@ impl Connection {
             }
             Reply::Calendar(calendar) => {
                 self.subscription.hear(self.operator, calendar.clone());
-                self.board.deliver(self.operator, Reply::Calendar(calendar));
+                self.rpc.deliver(self.operator, Reply::Calendar(calendar));
                 Some(())
             }
             reply => {
-                self.board.deliver(self.operator, reply);
+                self.rpc.deliver(self.operator, reply);
                 Some(())
             }
         }
@@ -288,7 +296,8 @@ async fn enqueue<T>(queue: &mpsc::Sender<T>, message: T, frame_bytes: usize) -> 
     } else {
         1
     };
-    queue.reserve_many(places).await.ok()?.next()?.send(message);
+    let mut permits = queue.reserve_many(places).await.ok()?;
+    permits.next()?.send(message);
     Some(())
 }
 
@@ -320,7 +329,7 @@ mod tests {
     }
 
     #[test]
-    fn the_couriers_queue_holds_one_large_message_at_a_time() {
+    fn the_submitters_queue_holds_one_large_message_at_a_time() {
         let (queue, mut submitter) = mpsc::channel(64);
         let is_taken = |frame_bytes| enqueue(&queue, (), frame_bytes).now_or_never().is_some();
         assert!(is_taken(LIMITS.frame_bytes));

@@ -8,6 +8,9 @@
 //!
 //! At least t + 1 operators are always kept busy, at the end with copies of the last pages. One of
 //! them is honest, so those that hold their pages back make nobody wait for a timer.
+//!
+//! This shares out many pages over all operators at once, and so is not a
+//! [`Fetcher`](bulkhead_host::Fetcher), which gets one thing from as few as it can.
 
 use crate::{Error, Opened, opener::Opener};
 use bulkhead_host::{Rng, Task};
@@ -35,12 +38,11 @@ pub(crate) struct Room(Vec<Semaphore>);
 
 impl Room {
     pub fn new(committee: Committee) -> Self {
-        Self(
-            committee
-                .operators()
-                .map(|_| Semaphore::new(PAGES_IN_FLIGHT * PAGE_BYTES as usize))
-                .collect(),
-        )
+        let mut room = Vec::new();
+        for _ in committee.operators() {
+            room.push(Semaphore::new(PAGES_IN_FLIGHT * PAGE_BYTES as usize));
+        }
+        Self(room)
     }
 }
 
@@ -113,6 +115,7 @@ impl Download {
             tokio::select! {
                 biased;
                 Some((number, fetched)) = self.finished.recv() => {
+                    // A second copy of a page may have been queued before its attempt was stopped.
                     if self.pending.remove(&number).is_some() {
                         return fetched;
                     }
@@ -149,34 +152,31 @@ impl Download {
             let is_free = |(operator, load): &&mut (OperatorId, usize)| {
                 *load < PAGES_IN_FLIGHT && !pending.attempts.contains_key(operator)
             };
-            if let Some((operator, load)) = loads
-                .iter_mut()
-                .filter(is_free)
-                .min_by_key(|(_, load)| *load)
-            {
+            let free = loads.iter_mut().filter(is_free);
+            if let Some((operator, load)) = free.min_by_key(|(_, load)| *load) {
                 *load += 1;
                 self.attempt(number, *operator, now);
             }
         }
 
+        // With only t operators at work, all could be cheaters, and we would wait for a timer.
         let busy = loads.iter().filter(|(_, load)| *load > 0).count();
-        let lacking = self
-            .opener
-            .client
-            .committee()
-            .one_honest()
-            .saturating_sub(busy);
-        for (operator, _) in loads.iter().filter(|(_, load)| *load == 0).take(lacking) {
+        let one_honest = self.opener.client.committee().one_honest();
+        let lacking = one_honest.saturating_sub(busy);
+        let idle = loads.iter().filter(|(_, load)| *load == 0);
+        for (operator, _) in idle.take(lacking) {
             for &number in numbers.iter().take(PAGES_IN_FLIGHT) {
                 self.attempt(number, *operator, now);
             }
         }
-        self.pending
-            .values()
-            .map(|pending| pending.due)
-            .filter(|due| *due > now)
-            .min()
-            .unwrap_or(Instant::NEVER)
+
+        let mut next_due = Instant::NEVER;
+        for pending in self.pending.values() {
+            if pending.due > now {
+                next_due = next_due.min(pending.due);
+            }
+        }
+        next_due
     }
 
     fn attempt(&mut self, number: usize, operator: OperatorId, now: Instant) {
@@ -194,8 +194,9 @@ impl Download {
             finish.send((number, attempt.run().await)).ok();
         });
         pending.attempts.insert(operator, task);
+        // A page of one huge result has many pieces, and gets time for each flight of them.
         let flights = page::piece_count(pending.page.size_bytes).div_ceil(PAGES_IN_FLIGHT as u64);
-        pending.due = now + self.opener.client.0.board.timeout(HEDGE) * flights as u32;
+        pending.due = now + self.opener.client.0.rpc.timeout(HEDGE) * flights as u32;
     }
 }
 
@@ -219,10 +220,8 @@ impl Attempt {
                 let valid = is_as_asked && self.opener.verify(&excerpt);
                 self.opener.report(self.operator, &excerpt, valid);
                 if valid {
-                    return Ok((
-                        excerpt.attestation.cleared,
-                        self.opener.open_all(excerpt.results).await?,
-                    ));
+                    let opened = self.opener.open_all(excerpt.results).await?;
+                    return Ok((excerpt.attestation.cleared, opened));
                 }
             }
             // It may be honest, and have restarted between two pieces.
@@ -241,7 +240,8 @@ impl Attempt {
         }
         // True results take a small multiple of their size in memory, and a cheater's may take no
         // more.
-        codec::decode_within(&bytes, 4 * self.page.size_bytes as usize + PIECE_BYTES_MAX).ok()
+        let memory_max = 4 * self.page.size_bytes as usize + PIECE_BYTES_MAX;
+        codec::decode_within(&bytes, memory_max).ok()
     }
 
     async fn piece(&self, number: u64) -> Option<Bytes> {
@@ -261,7 +261,7 @@ impl Attempt {
         let is_answer =
             move |reply: &Reply| matches!(reply, Reply::Page { name, .. } if *name == asked);
         let (_, reply) = client
-            .board
+            .rpc
             .ask([self.operator], &request, is_answer)
             .pausing(FETCH_PAUSES)
             .next()

@@ -3,7 +3,6 @@
 
 use crate::{
     Client, Error,
-    journal::JournalCommand,
     quorum_rpc::{Answers, Inquiry, repeated},
 };
 use bulkhead_host::Host;
@@ -29,13 +28,21 @@ pub(crate) async fn welcome(
             _ => None,
         });
         let denials = answers.len() - welcomes.clone().count();
-        match repeated(welcomes, committee.one_honest()) {
-            Some(welcome) => Some(Ok(welcome.clone())),
-            None => (denials >= committee.quorum() && host.now() > give_up)
-                .then_some(Err(Error::Unknown)),
+        if let Some(welcome) = repeated(welcomes, committee.one_honest()) {
+            return Some(Ok(welcome.clone()));
         }
+        if denials >= committee.quorum() && host.now() > give_up {
+            return Some(Err(Error::Unknown));
+        }
+        None
     };
     hello.until(judge).await
+}
+
+/// What the operators say of an epoch's pad keys.
+enum KeysVerdict {
+    Agreed(Arc<PadKeys>),
+    Erased,
 }
 
 impl Client {
@@ -49,30 +56,31 @@ impl Client {
         let host = &self.0.host;
         let give_up = host.now() + timing::SUSPECT_AFTER;
         let judge = |answers: &Answers<Reply>| {
-            let held = |reply: &Reply| match reply {
-                Reply::PadKeys { keys, .. } => codec::decode::<HeldPadKeys>(keys).ok(),
-                _ => None,
-            };
-            let held: Vec<_> = answers
-                .iter()
-                .filter_map(|(from, reply)| Some((*from, held(reply)?)))
-                .collect();
-            let is_gone = answers.len() - held.len() >= committee.quorum() && host.now() > give_up;
-            let keys = PadKeys::agreed(
-                committee,
-                held.iter().map(|(operator, keys)| (*operator, keys)),
-            );
-            (keys.is_some() || is_gone).then_some(keys)
+            let mut held = Vec::new();
+            for (operator, reply) in answers {
+                if let Reply::PadKeys { keys, .. } = &**reply
+                    && let Ok(keys) = codec::decode::<HeldPadKeys>(keys)
+                {
+                    held.push((*operator, keys));
+                }
+            }
+            let shown = held.iter().map(|(operator, keys)| (*operator, keys));
+            if let Some(keys) = PadKeys::agreed(committee, shown) {
+                return Some(KeysVerdict::Agreed(Arc::new(keys)));
+            }
+            // As with a welcome, operators that are only behind deny it too, so a denial must last.
+            let denials = answers.len() - held.len();
+            if denials >= committee.quorum() && host.now() > give_up {
+                return Some(KeysVerdict::Erased);
+            }
+            None
         };
         let is_answer =
             move |reply: &Reply| matches!(reply, Reply::PadKeys { epoch: of, .. } if *of == epoch);
-        let keys = Arc::new(
-            self.0
-                .board
-                .ask_all(&Request::PadKeys { epoch }, is_answer)
-                .until(judge)
-                .await?,
-        );
+        let inquiry = self.0.rpc.ask_all(&Request::PadKeys { epoch }, is_answer);
+        let KeysVerdict::Agreed(keys) = inquiry.until(judge).await else {
+            return None;
+        };
         self.keep_pad_keys(epoch, &keys);
         Some(keys)
     }
@@ -86,10 +94,7 @@ impl Client {
     /// seeds are long gone.
     pub(crate) fn keep_pad_keys(&self, epoch: SeedEpoch, keys: &Arc<PadKeys>) {
         if let Entry::Vacant(entry) = self.0.pad_keys.lock().entry(epoch) {
-            self.0
-                .journal_writer
-                .send(JournalCommand::PadKeys(epoch, keys.clone()))
-                .ok();
+            self.0.journal.keep_pad_keys(epoch, keys.clone());
             entry.insert(keys.clone());
         }
     }

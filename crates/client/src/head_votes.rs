@@ -62,6 +62,7 @@ impl HeadVotes {
         roster: &Roster,
     ) -> Option<Certificate<Head>> {
         let statement = shown.statement.clone();
+        // A single signature is its sender's vote. Any other number must be a whole certificate.
         let [(signer, signature)] = shown.signatures[..] else {
             let certificate = Certificate {
                 statement,

@@ -16,7 +16,7 @@ use bulkhead_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::Arc,
     time::Duration,
 };
@@ -95,19 +95,17 @@ impl JournalNames {
     }
 
     pub async fn open(&self, round: u64) -> Result<(Journal, Vec<JournalRecord>), DiskError> {
-        let journal = self.name(round);
-        let (opened, records) = self.host.open_journal(&journal).await?;
-        let notes = records
-            .iter()
-            .map(|record| codec::decode(record))
-            .collect::<Result<_, _>>();
-        Ok((
-            opened,
-            notes.map_err(|error| DiskError {
-                journal,
+        let name = self.name(round);
+        let (journal, encoded) = self.host.open_journal(&name).await?;
+        let mut records = Vec::new();
+        for bytes in &encoded {
+            let record = codec::decode(bytes).map_err(|error| DiskError {
+                journal: name.clone(),
                 reason: error.to_string(),
-            })?,
-        ))
+            })?;
+            records.push(record);
+        }
+        Ok((journal, records))
     }
 
     fn name(&self, round: u64) -> String {
@@ -115,34 +113,83 @@ impl JournalNames {
     }
 }
 
-pub(crate) type AfterSync = Box<dyn FnOnce() + Send>;
+type AfterSync = Box<dyn FnOnce() + Send>;
 
 pub(crate) enum JournalCommand {
-    /// Makes a round's journal ahead of its first note.
     Open(u64),
-    Note(u64, JournalRecord),
-    /// These are durable before any later errand is begun.
-    PadKeys(SeedEpoch, Arc<PadKeys>),
-    /// Runs once everything before it is durable, and never if the disk fails.
+    Append(u64, JournalRecord),
+    KeepPadKeys(SeedEpoch, Arc<PadKeys>),
     Sync(AfterSync),
-    /// Closes the journals before this round, and destroys those before `destroy_before`.
-    Shelve {
-        before: u64,
-        destroy_before: u64,
-    },
+    Close { before: u64, destroy_before: u64 },
+}
+
+/// The way to the [`JournalWriter`], which does what it is told in order. No call waits, and none
+/// has any effect once the disk has failed.
+#[derive(Clone)]
+pub(crate) struct JournalHandle(mpsc::UnboundedSender<JournalCommand>);
+
+impl JournalHandle {
+    /// Also gives the commands, for [`JournalWriter::run`].
+    pub fn new() -> (Self, mpsc::UnboundedReceiver<JournalCommand>) {
+        let (sender, commands) = mpsc::unbounded_channel();
+        (Self(sender), commands)
+    }
+
+    /// Makes a round's journal ahead of time, so that its first sheet need not wait for that.
+    pub fn open(&self, round: u64) {
+        self.send(JournalCommand::Open(round));
+    }
+
+    /// The record becomes durable with the next sync.
+    pub fn append(&self, round: u64, record: JournalRecord) {
+        self.send(JournalCommand::Append(round, record));
+    }
+
+    /// The keys are durable before any later command is begun.
+    pub fn keep_pad_keys(&self, epoch: SeedEpoch, keys: Arc<PadKeys>) {
+        self.send(JournalCommand::KeepPadKeys(epoch, keys));
+    }
+
+    /// Runs `action` once everything before it is durable, and never if the disk fails.
+    pub fn after_sync(&self, action: impl FnOnce() + Send + 'static) {
+        self.send(JournalCommand::Sync(Box::new(action)));
+    }
+
+    /// Closes the journals of the rounds before `before`, and destroys those of them that are also
+    /// before `destroy_before`.
+    pub fn close(&self, before: u64, destroy_before: u64) {
+        self.send(JournalCommand::Close {
+            before,
+            destroy_before,
+        });
+    }
+
+    fn send(&self, command: JournalCommand) {
+        // A failed disk shows where it matters: nothing that waits for a sync is ever done.
+        self.0.send(command).ok();
+    }
+}
+
+/// Why the writer has stopped waiting.
+#[derive(PartialEq)]
+enum Wakeup {
+    Commands,
+    /// Some records have been left unsynced, and nothing has come for [`LAZY_SYNC`].
+    Quiet,
+    ClientDropped,
 }
 
 /// The one task that writes. Whatever piles up during a sync goes into the next.
 pub(crate) struct JournalWriter {
-    shelf: JournalNames,
+    names: JournalNames,
     journals: BTreeMap<u64, Journal>,
     unsynced: BTreeSet<u64>,
 }
 
 impl JournalWriter {
-    pub fn new(shelf: JournalNames, journals: BTreeMap<u64, Journal>) -> Self {
+    pub fn new(names: JournalNames, journals: BTreeMap<u64, Journal>) -> Self {
         Self {
-            shelf,
+            names,
             journals,
             unsynced: BTreeSet::new(),
         }
@@ -154,35 +201,34 @@ impl JournalWriter {
 
     pub async fn run(
         mut self,
-        mut errands: mpsc::UnboundedReceiver<JournalCommand>,
+        mut commands: mpsc::UnboundedReceiver<JournalCommand>,
     ) -> Result<(), DiskError> {
-        let host = self.shelf.host.clone();
+        let host = self.names.host.clone();
         let mut batch = Vec::new();
         loop {
-            let next = errands.recv_many(&mut batch, usize::MAX);
-            let received = match self.unsynced.is_empty() {
-                true => Some(next.await),
-                false => host.timeout(LAZY_SYNC, next).await,
-            };
+            let wakeup = self.wait(&mut commands, &mut batch).await;
             let mut waiting = Vec::new();
             for command in batch.drain(..) {
                 match command {
-                    JournalCommand::Open(round) => drop(self.journal(round).await?),
-                    JournalCommand::Note(round, note) => {
-                        self.journal(round).await?.append(codec::encode(&note));
+                    JournalCommand::Open(round) => {
+                        self.journal(round).await?;
+                    }
+                    JournalCommand::Append(round, record) => {
+                        self.journal(round).await?.append(codec::encode(&record));
                         self.unsynced.insert(round);
                     }
-                    JournalCommand::PadKeys(epoch, keys) => {
-                        self.shelf.keep_pad_keys(epoch, &keys).await?
+                    JournalCommand::KeepPadKeys(epoch, keys) => {
+                        self.names.keep_pad_keys(epoch, &keys).await?
                     }
-                    JournalCommand::Sync(then) => waiting.push(then),
-                    JournalCommand::Shelve {
+                    JournalCommand::Sync(on_durable) => waiting.push(on_durable),
+                    JournalCommand::Close {
                         before,
                         destroy_before,
-                    } => self.shelve(before, destroy_before).await?,
+                    } => self.close(before, destroy_before).await?,
                 }
             }
-            if !waiting.is_empty() || received.is_none() {
+            // Sheets are sent by those who wait here, so they must not run before the sync is done.
+            if !waiting.is_empty() || wakeup == Wakeup::Quiet {
                 let spacing = host.sleep(SYNC_SPACING);
                 self.sync().await?;
                 for on_durable in waiting {
@@ -190,18 +236,40 @@ impl JournalWriter {
                 }
                 spacing.await;
             }
-            if received == Some(0) {
+            if wakeup == Wakeup::ClientDropped {
                 return self.sync().await;
             }
         }
     }
 
+    /// Moves all the commands that have come into `batch`.
+    async fn wait(
+        &self,
+        commands: &mut mpsc::UnboundedReceiver<JournalCommand>,
+        batch: &mut Vec<JournalCommand>,
+    ) -> Wakeup {
+        let receive = commands.recv_many(batch, usize::MAX);
+        if self.unsynced.is_empty() {
+            receive.await;
+        } else if self.names.host.timeout(LAZY_SYNC, receive).await.is_none() {
+            return Wakeup::Quiet;
+        }
+        // Only a closed channel gives nothing.
+        if batch.is_empty() {
+            Wakeup::ClientDropped
+        } else {
+            Wakeup::Commands
+        }
+    }
+
     async fn journal(&mut self, round: u64) -> Result<&mut Journal, DiskError> {
-        use std::collections::btree_map::Entry;
-        Ok(match self.journals.entry(round) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(self.shelf.open(round).await?.0),
-        })
+        match self.journals.entry(round) {
+            Entry::Occupied(entry) => Ok(entry.into_mut()),
+            Entry::Vacant(entry) => {
+                let (journal, _) = self.names.open(round).await?;
+                Ok(entry.insert(journal))
+            }
+        }
     }
 
     async fn sync(&mut self) -> Result<(), DiskError> {
@@ -211,19 +279,13 @@ impl JournalWriter {
         Ok(())
     }
 
-    async fn shelve(&mut self, before: u64, destroy_before: u64) -> Result<(), DiskError> {
+    async fn close(&mut self, before: u64, destroy_before: u64) -> Result<(), DiskError> {
         self.sync().await?;
         self.journals = self.journals.split_off(&before);
-        for round in self
-            .shelf
-            .rounds()
-            .await?
-            .range(..destroy_before.min(before))
-        {
-            self.shelf
-                .host
-                .destroy_journal(&self.shelf.name(*round))
-                .await?;
+        let rounds = self.names.rounds().await?;
+        for round in rounds.range(..destroy_before.min(before)) {
+            let name = self.names.name(*round);
+            self.names.host.destroy_journal(&name).await?;
         }
         Ok(())
     }

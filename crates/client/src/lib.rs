@@ -95,7 +95,7 @@ use bulkhead_protocol::{
     results::Head,
 };
 use connection::Connection;
-use journal::{JournalCommand, JournalNames, JournalRecord, JournalWriter};
+use journal::{JournalHandle, JournalNames, JournalRecord, JournalWriter};
 use observer::Reporter;
 use parking_lot::Mutex;
 use probe::{Prober, Unresponsive};
@@ -153,13 +153,13 @@ pub enum Error {
     /// This release cannot load the deployed program, for the given reason.
     #[error("cannot run the deployed program: {0}")]
     Program(String),
-    /// The place of each bad order, and what is wrong with it.
-    #[error("{}", .0.iter().map(|(at, why)| format!("order {at}: {why}")).collect::<Vec<_>>().join("; "))]
+    /// The index of each bad order, and what is wrong with it.
+    #[error("{}", describe_orders(.0))]
     Orders(Vec<(usize, String)>),
+    /// This window's certified head conflicts with another certified head.
     #[error(
         "the operators have certified two histories at {0}; more of them cheat than the protocol allows"
     )]
-    /// This window's certified head conflicts with another certified head.
     Fork(Window),
     /// The keys that this window needs are erased, and the client kept no copy.
     #[error("the operators have erased the keys to round {}, and this folder has no copy of them", .0.round)]
@@ -170,6 +170,14 @@ pub enum Error {
     /// The client's tasks have ended.
     #[error("the client has stopped, because its disk failed or it was dropped")]
     Stopped,
+}
+
+fn describe_orders(complaints: &[(usize, String)]) -> String {
+    let mut lines = Vec::new();
+    for (index, reason) in complaints {
+        lines.push(format!("order {index}: {reason}"));
+    }
+    lines.join("; ")
 }
 
 /// One party in one deployment. Clones share everything, and it stops when the last is dropped.
@@ -184,12 +192,12 @@ struct Shared {
     engine: Engine,
     keep_rounds: u64,
     reporter: Reporter,
-    board: Arc<QuorumRpc<Reply>>,
-    journal_writer: mpsc::UnboundedSender<JournalCommand>,
+    rpc: Arc<QuorumRpc<Reply>>,
+    journal: JournalHandle,
     submitter: mpsc::UnboundedSender<Command>,
     register: Arc<tokio::sync::Mutex<Register>>,
     subscription: Arc<Subscription>,
-    silence: Arc<Unresponsive>,
+    unresponsive: Arc<Unresponsive>,
     listings: Mutex<BTreeMap<u64, listing::Known>>,
     pad_keys: Mutex<BTreeMap<SeedEpoch, Arc<PadKeys>>>,
     download_room: download::Room,
@@ -204,53 +212,54 @@ impl Client {
     /// unsettled.
     pub async fn start(host: Host, config: Config) -> Result<Self, Error> {
         let committee = Committee::of_size(config.cluster.operators.len()).ok_or(Error::Cluster)?;
-        let board = QuorumRpc::new(host.clone(), committee);
+        let rpc = QuorumRpc::new(host.clone(), committee);
         let hello = Request::Hello {
             deployment: config.deployment.clone(),
         };
-        let greeting = board.ask_all(&hello, |reply| {
+        let greeting = rpc.ask_all(&hello, |reply| {
             matches!(reply, Reply::Welcome(_) | Reply::Unknown)
         });
         let (to_news, news) = mpsc::channel(NEWS_QUEUE);
-        let silence = Arc::new(Unresponsive::default());
+        let unresponsive = Arc::new(Unresponsive::default());
         let subscription = Arc::new(Subscription::new(committee));
         let mut tasks = open_connections(
             &host,
             &config,
             &hello,
-            &board,
+            &rpc,
             &to_news,
-            &silence,
+            &unresponsive,
             &subscription,
         );
         let prober = Prober {
             host: host.clone(),
             committee,
-            board: board.clone(),
-            silence: silence.clone(),
+            rpc: rpc.clone(),
+            unresponsive: unresponsive.clone(),
             subscription: subscription.clone(),
         };
         tasks.push(host.spawn(prober.run()));
 
         let welcome = facts::welcome(&host, committee, greeting).await?;
-        let roster = welcome
-            .genesis
-            .roster()
-            .filter(|roster| roster.keys() == config.cluster.keys());
-        let roster = roster.ok_or(Error::Cluster)?;
+        let roster = welcome.genesis.roster().ok_or(Error::Cluster)?;
+        // Receipts and heads are checked against this roster, so it must hold the keys that the
+        // user trusts.
+        if roster.keys() != config.cluster.keys() {
+            return Err(Error::Cluster);
+        }
         let engine = engine_for(&host, &welcome.program, config.engine).await?;
 
         let reporter = Reporter {
             party: welcome.party,
             observer: config.observer,
         };
-        let (to_journal_writer, journal_commands) = mpsc::unbounded_channel();
+        let (journal, journal_commands) = JournalHandle::new();
         let (to_submitter, commands) = mpsc::unbounded_channel();
         let mut submitter = Submitter::new(
             host.clone(),
             roster.clone(),
-            board.clone(),
-            to_journal_writer.clone(),
+            rpc.clone(),
+            journal.clone(),
             reporter.clone(),
         );
         let mut register = Register::new(host.rng());
@@ -292,12 +301,12 @@ impl Client {
             engine,
             keep_rounds: config.keep_rounds,
             reporter,
-            board,
-            journal_writer: to_journal_writer,
+            rpc,
+            journal,
             submitter: to_submitter,
             register: Arc::new(register.into()),
             subscription,
-            silence,
+            unresponsive,
             listings: Mutex::default(),
             pad_keys: Mutex::new(pad_keys),
             download_room: download::Room::new(committee),
@@ -339,7 +348,7 @@ impl Client {
 
     /// The operators to which there is a connection now.
     pub fn reachable(&self) -> Vec<OperatorId> {
-        self.0.board.reachable()
+        self.0.rpc.reachable()
     }
 
     /// Every sheet that this party has sent in a round whose results are not yet marked as read.
@@ -364,12 +373,9 @@ impl Client {
     /// Makes every receipt so far durable. They become so by themselves within a few seconds.
     pub async fn flush(&self) -> Result<(), Error> {
         let (done, synced) = oneshot::channel();
-        self.0
-            .journal_writer
-            .send(JournalCommand::Sync(Box::new(move || {
-                done.send(()).unwrap_or(())
-            })))
-            .ok();
+        self.0.journal.after_sync(move || {
+            done.send(()).ok();
+        });
         synced.await.map_err(|_| Error::Stopped)
     }
 }
@@ -378,29 +384,27 @@ fn open_connections(
     host: &Host,
     config: &Config,
     hello: &Request,
-    board: &Arc<QuorumRpc<Reply>>,
+    rpc: &Arc<QuorumRpc<Reply>>,
     submitter: &mpsc::Sender<(OperatorId, News)>,
-    silence: &Arc<Unresponsive>,
+    unresponsive: &Arc<Unresponsive>,
     subscription: &Arc<Subscription>,
 ) -> Vec<Task> {
-    let open = |(number, contact)| {
+    let mut tasks = Vec::new();
+    for (number, contact) in (0..).zip(config.cluster.operators.clone()) {
         let connection = Connection {
             host: host.clone(),
             operator: OperatorId(number),
             contact,
             key: config.key.clone(),
             hello: codec::encode(hello),
-            board: board.clone(),
+            rpc: rpc.clone(),
             submitter: submitter.clone(),
-            silence: silence.clone(),
+            unresponsive: unresponsive.clone(),
             subscription: subscription.clone(),
         };
-        host.spawn(connection.run())
-    };
-    (0..)
-        .zip(config.cluster.operators.clone())
-        .map(open)
-        .collect()
+        tasks.push(host.spawn(connection.run()));
+    }
+    tasks
 }
 
 async fn engine_for(
@@ -408,7 +412,9 @@ async fn engine_for(
     program: &Program,
     offered: Option<Engine>,
 ) -> Result<Engine, Error> {
-    if let Some(engine) = offered.filter(|engine| engine.program().hash() == program.hash) {
+    if let Some(engine) = offered
+        && engine.program().hash() == program.hash
+    {
         return Ok(engine);
     }
     let program = program.clone();
@@ -428,19 +434,20 @@ async fn recall(
     let mut journals = BTreeMap::new();
     let mut read = None;
     for round in journal_names.rounds().await?.into_iter().rev() {
-        let (journal, notes) = journal_names.open(round).await?;
-        read = notes.iter().rev().find_map(|note| match note {
+        let (journal, records) = journal_names.open(round).await?;
+        read = records.iter().rev().find_map(|record| match record {
             JournalRecord::Read(head) => Some(head.clone()),
             _ => None,
         });
-        if read
+        // A round is over once its last stage has been read.
+        let is_over = read
             .as_ref()
-            .is_none_or(|head| head.window.next(stages).round == round)
-        {
+            .is_some_and(|head| head.window.next(stages).round != round);
+        if !is_over {
             journals.insert(round, journal);
-            for note in &notes {
-                submitter.recall(note);
-                if let JournalRecord::Sheet(sheet) = note {
+            for record in &records {
+                submitter.recall(record);
+                if let JournalRecord::Sheet(sheet) = record {
                     register.remember(sheet);
                 }
             }

@@ -75,7 +75,8 @@ impl Client {
     /// by number are waited for a little, and left out if they are not listed by then.
     pub async fn auctions(&self, round: u64, which: Interest) -> Listing {
         if let Interest::These(wanted) = which {
-            return self.listing(round, &wanted).await.1;
+            let (_, listing) = self.listing(round, &wanted).await;
+            return listing;
         }
         let listed = self.count_auctions(round).await;
         self.search(round, &which, listed).await;
@@ -92,12 +93,10 @@ impl Client {
     /// Fetches those of the first `listed` auctions that are of interest, unless it has done so
     /// before.
     pub(crate) async fn search(&self, round: u64, which: &Interest, listed: u32) {
-        let searched = self
-            .0
-            .listings
-            .lock()
-            .get(&round)
-            .and_then(|known| known.searched.get(which).copied());
+        let searched = match self.0.listings.lock().get(&round) {
+            Some(known) => known.searched.get(which).copied(),
+            None => None,
+        };
         let page_length = listing_page_length(&self.program().form);
         let mut from = searched.unwrap_or(0);
         while from < listed {
@@ -108,6 +107,7 @@ impl Client {
                     range: from..listed,
                 })
                 .await;
+            // Only a full page can have another after it.
             from = match page.last() {
                 Some((last, _)) if page.len() == page_length => last + 1,
                 _ => listed,
@@ -133,7 +133,8 @@ impl Client {
             .copied()
             .filter(|auction| *auction < count)
             .collect();
-        self.listing(round, &listed).await.1
+        let (_, listing) = self.listing(round, &listed).await;
+        listing
     }
 
     /// Whether any auction of the round has been fetched.
@@ -178,10 +179,13 @@ impl Client {
     fn recall(&self, round: u64, auctions: &[AuctionId]) -> Option<(SeedEpoch, Listing)> {
         let listings = self.0.listings.lock();
         let known = listings.get(&round)?;
-        let found = auctions
-            .iter()
-            .filter_map(|auction| Some((*auction, known.auctions.get(auction)?.clone())));
-        Some((known.epoch, found.collect()))
+        let mut found = Listing::new();
+        for auction in auctions {
+            if let Some(parameters) = known.auctions.get(auction) {
+                found.insert(*auction, parameters.clone());
+            }
+        }
+        Some((known.epoch, found))
     }
 
     /// `wanted` is rising.
@@ -223,16 +227,20 @@ impl Client {
                 // auctions.
                 Wait::ForQuorum => has_quorum,
                 Wait::ForWanted if wanted.iter().all(|auction| agreed.has(*auction)) => true,
+                Wait::ForWanted if !has_quorum => false,
+                // Honest operators that are behind in the log deny it too, so a denial must last.
                 Wait::ForWanted => {
-                    has_quorum
-                        && host.now() > *give_up.get_or_insert(host.now() + timing::SUSPECT_AFTER)
+                    let deadline = *give_up.get_or_insert(host.now() + timing::SUSPECT_AFTER);
+                    host.now() > deadline
                 }
             };
             if is_done { Some(agreed) } else { None }
         };
-        let question = (round, wanted.clone());
+        let asked_for = wanted.clone();
         let is_answer = move |reply: &Reply| match reply {
-            Reply::Auctions { round, wanted, .. } => *round == question.0 && *wanted == question.1,
+            Reply::Auctions {
+                round: of, wanted, ..
+            } => *of == round && *wanted == asked_for,
             _ => false,
         };
         let request = Request::Auctions {
@@ -241,7 +249,7 @@ impl Client {
         };
         let agreed = self
             .0
-            .board
+            .rpc
             .ask_all(&request, is_answer)
             .pausing(LISTING_PAUSES)
             .until(judge)
@@ -296,8 +304,8 @@ impl PageDownload<'_> {
             _ => false,
         };
         let request = Request::SelectionDigest(self.selection.clone());
-        let board = &self.client.0.board;
-        let mut inquiry = board.ask_all(&request, is_answer).pausing(DIGEST_PAUSES);
+        let rpc = &self.client.0.rpc;
+        let mut inquiry = rpc.ask_all(&request, is_answer).pausing(DIGEST_PAUSES);
         let empty = selection_digest(&[]);
         while self.agreed_digest() != Some(empty) {
             let (operator, reply) = inquiry.next().await;
@@ -330,11 +338,11 @@ impl Fetch for PageDownload<'_> {
     type Offer = ();
 
     fn overlap(&self) -> Overlap {
-        Overlap::HedgedAfter(self.client.0.board.timeout(timing::HEDGE))
+        Overlap::HedgedAfter(self.client.0.rpc.timeout(timing::HEDGE))
     }
 
     fn pause(&self) -> Duration {
-        self.client.0.board.timeout(timing::HEDGE)
+        self.client.0.rpc.timeout(timing::HEDGE)
     }
 
     /// Those who gave the agreed hash are up and have the page, and one of them is honest.
@@ -358,8 +366,8 @@ impl Fetch for PageDownload<'_> {
             _ => false,
         };
         let request = Request::Selection(self.selection.clone());
-        let board = &self.client.0.board;
-        let mut inquiry = board
+        let rpc = &self.client.0.rpc;
+        let mut inquiry = rpc
             .ask([operator], &request, is_answer)
             .pausing(PAGE_PAUSES);
         let (_, reply) = inquiry.next().await;
@@ -388,11 +396,9 @@ enum Wait {
 
 impl Known {
     fn keep(&mut self, auctions: Vec<Listed>) {
-        self.auctions.extend(
-            auctions
-                .into_iter()
-                .map(|(auction, parameters)| (auction, parameters.into())),
-        );
+        for (auction, parameters) in auctions {
+            self.auctions.insert(auction, parameters.into());
+        }
     }
 }
 
@@ -440,12 +446,16 @@ fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
     // An honest operator has listed at least as many as the (t + 1)th highest count.
     let listed = counts[counts.len() - committee.one_honest()];
     claims.sort();
-    let backed = claims
-        .chunk_by(|one, other| one == other)
-        .filter(|same| same.len() >= committee.one_honest());
+    let mut auctions = Vec::new();
+    for same in claims.chunk_by(|one, other| one == other) {
+        // Fewer could all be cheaters, who would then choose an auction's parameters.
+        if same.len() >= committee.one_honest() {
+            auctions.push(same[0].clone());
+        }
+    }
     Some(Agreed {
         epoch,
         listed,
-        auctions: backed.map(|same| same[0].clone()).collect(),
+        auctions,
     })
 }

@@ -13,22 +13,25 @@ pub type Observer = Arc<dyn Fn(Party, Event) + Send + Sync>;
 
 /// Something that a client has sent, received or concluded.
 pub enum Event {
-    /// A new sheet is on the bidder's disk, and goes to every operator.
+    /// A sheet is on the bidder's disk, and goes to every operator. It is newly signed, or was
+    /// taken back from the operators because the disk lacked it.
     Sent(Arc<SheetWithValues>),
-    /// Unsettled sheets were sent to one operator again.
+    /// Unsettled sheets were sent to one operator whose receipt they lack, because it is overdue or
+    /// the link is new. Sheets from before a restart are told of in this way, and not as `Sent`.
     Resent {
         /// The operator that they were sent to.
         operator: OperatorId,
         /// The sheets that were sent.
         sheets: Vec<SheetId>,
     },
-    /// `valid` is `None` for a receipt that was not needed, and so not checked.
+    /// One operator sent a receipt, which may cover many sheets.
     Receipt {
         /// The operator that sent it.
         operator: OperatorId,
         /// The receipt, as it arrived.
         receipt: Arc<Receipt>,
-        /// Whether its sender has signed it.
+        /// Whether the receipt verifies, and is its sender's own. `None` if it was not needed, and
+        /// so not checked.
         valid: Option<bool>,
     },
     /// One operator refused some sheets. That alone does not settle them.
@@ -55,17 +58,19 @@ pub enum Event {
         /// Its new close.
         close: Time,
     },
-    /// An operator's answer about a shard's results, and the link of the head that it showed.
+    /// An operator sent some of a shard's results. A mere table of contents is not reported.
     Excerpt {
         /// The operator that answered.
         operator: OperatorId,
         /// The shard that the answer is about.
         shard: Shard,
-        /// The digest by which the next head will name this one.
+        /// The [link](bulkhead_protocol::results::Head::link) of the head that the operator showed,
+        /// which may be a false one.
         head: Digest,
         /// How many auctions' results the answer held.
         results: usize,
-        /// Whether the client accepted the answer.
+        /// Whether the client accepted the answer. One that only repeats verified results is
+        /// accepted without a check of its own.
         valid: bool,
     },
 }

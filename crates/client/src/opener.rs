@@ -59,6 +59,7 @@ impl Opener {
 
     /// Waits until there is a [head](Self::head).
     pub async fn certified(&self) {
+        // Listening begins before the look, or the news could fall between the two.
         let certified = self.certified.notified();
         if self.head().is_none() {
             certified.await;
@@ -185,13 +186,13 @@ impl Opener {
             && let Some(pad_keys) = pad_keys
         {
             pad_keys.open_output(self.window, auction, &mut bytes);
-            let seat = Participant {
+            let participant = Participant {
                 window: self.window,
                 auction,
                 parameters: &parameters,
                 party: self.client.party(),
             };
-            let outputs = self.client.engine().finish(&seat, &bytes);
+            let outputs = self.client.engine().finish(&participant, &bytes);
             private = Some(outputs.map_err(|error| Error::Program(error.to_string()))?);
         }
         let ending = match outcome {

@@ -30,6 +30,7 @@ impl Client {
         });
         let read = |operator| self.read_own_sheets(operator, shard, &findings);
         let mut reading: FuturesUnordered<_> = self.committee().operators().map(read).collect();
+        // A saved sheet is with an honest operator of any quorum, so the others need not finish.
         for _ in 0..self.committee().quorum() {
             reading.next().await;
         }
@@ -55,12 +56,9 @@ impl Client {
                 shard,
                 after: cursor,
             };
-            let (_, reply) = self
-                .0
-                .board
-                .ask([operator], &request, is_answer)
-                .next()
-                .await;
+            let mut inquiry = self.0.rpc.ask([operator], &request, is_answer);
+            let (_, reply) = inquiry.next().await;
+            drop(inquiry);
             let Reply::MySheets {
                 sheets, is_last, ..
             } = &*reply
@@ -76,6 +74,7 @@ impl Client {
                 }
                 let id = sheet.id(self.roster().genesis());
                 if !findings.known.contains(&id) {
+                    // A forged sheet could use up the versions of our slots.
                     if !self.0.key.public().verify(&id, &sheet.signature) {
                         continue;
                     }

@@ -39,7 +39,7 @@ const PROBE_PAUSES: RangeInclusive<Duration> = Duration::from_millis(1500)..=Dur
 const IDLE_PROBE_PAUSE: Duration = Duration::from_secs(15);
 
 /// The operators that have left a roll call unanswered, for as long as it lacks a quorum. Their
-/// lines are eager.
+/// [connections](crate::connection) are eager.
 #[derive(Default)]
 pub(crate) struct Unresponsive {
     operators: Mutex<BTreeSet<OperatorId>>,
@@ -55,7 +55,7 @@ impl Unresponsive {
         self.operators.lock().contains(&operator)
     }
 
-    /// Waits until the operator is among the silent.
+    /// Waits until the operator is among the unresponsive.
     pub async fn of(&self, operator: OperatorId) {
         loop {
             let changed = self.changed.notified();
@@ -76,10 +76,10 @@ impl Client {
     /// Whether a quorum answers, as far as is known. This never waits, but has the links probed at
     /// the full pace.
     pub fn is_in_touch(&self) -> bool {
-        self.0.silence.is_watched.store(true, Relaxed);
-        let called = *self.0.silence.called.lock();
+        self.0.unresponsive.is_watched.store(true, Relaxed);
+        let called = *self.0.unresponsive.called.lock();
         let is_silent = called.is_some_and(|called| {
-            self.0.host.now().since(called) > self.0.board.timeout(timing::SUSPECT_AFTER)
+            self.0.host.now().since(called) > self.0.rpc.timeout(timing::SUSPECT_AFTER)
         });
         !is_silent && self.reachable().len() >= self.committee().quorum()
     }
@@ -88,8 +88,8 @@ impl Client {
 pub(crate) struct Prober {
     pub host: Host,
     pub committee: Committee,
-    pub board: Arc<QuorumRpc<Reply>>,
-    pub silence: Arc<Unresponsive>,
+    pub rpc: Arc<QuorumRpc<Reply>>,
+    pub unresponsive: Arc<Unresponsive>,
     pub subscription: Arc<Subscription>,
 }
 
@@ -103,16 +103,16 @@ impl Prober {
         let mut turn = random.random_range(0..self.committee.size());
         let mut last_probe = self.host.now();
         loop {
-            let business = self.board.business();
+            let business = self.rpc.business();
             self.host.sleep(random.random_range(PROBE_PAUSES)).await;
             // A sheet is no question, but it is sent again for as long as it lacks receipts.
-            let has_spoken = self.board.business() != business;
-            let is_watched = self.silence.is_watched.swap(false, Relaxed);
+            let has_spoken = self.rpc.business() != business;
+            let is_watched = self.unresponsive.is_watched.swap(false, Relaxed);
             if !has_spoken && !is_watched && !self.is_probe_due(last_probe) {
                 continue;
             }
             last_probe = self.host.now();
-            let reachable = self.board.reachable();
+            let reachable = self.rpc.reachable();
             turn += 1;
             if reachable.len() >= self.committee.quorum()
                 && self.seems_well(reachable[turn % reachable.len()]).await
@@ -125,7 +125,7 @@ impl Prober {
                     break;
                 }
                 tracing::debug!("asking again for the results of a window that has closed");
-                self.board.repeat_overdue(open);
+                self.rpc.repeat_overdue(open);
                 self.host.sleep(timing::HEARTBEAT).await;
                 if !self.is_overdue(open) {
                     break;
@@ -135,10 +135,10 @@ impl Prober {
     }
 
     fn is_probe_due(&self, last_probe: Instant) -> bool {
-        if self.board.expects_answers() {
+        if self.rpc.expects_answers() {
             return true;
         }
-        let Some(awaited) = self.board.first_awaited() else {
+        let Some(awaited) = self.rpc.first_awaited() else {
             return false;
         };
         let now = self.host.now();
@@ -149,29 +149,29 @@ impl Prober {
     }
 
     fn is_overdue(&self, open: Window) -> bool {
-        self.board
+        self.rpc
             .first_awaited()
             .is_some_and(|awaited| awaited < open)
     }
 
     async fn seems_well(&self, operator: OperatorId) -> bool {
-        let Some(line) = self.board.line(operator) else {
+        let Some(link) = self.rpc.link(operator) else {
             return false;
         };
         let asked = self.host.now();
-        let timeout = self.board.timeout(timing::HEARTBEAT);
+        let timeout = self.rpc.timeout(timing::HEARTBEAT);
         let mut probe = self
-            .board
+            .rpc
             .probe([operator], &Request::Calendar, is_calendar)
             .pausing(2 * timeout..=2 * timeout);
         let Some((_, reply)) = self.host.timeout(timeout, probe.next()).await else {
             return false;
         };
-        self.board
+        self.rpc
             .note_round_trip(operator, self.host.now().since(asked));
         // If the answer came on a new link, the probe has found a dead one, and the others may be
         // dead too.
-        !line.is_closed()
+        !link.is_closed()
             && matches!(&*reply, Reply::Calendar(calendar) if !self.is_overdue(calendar.open))
     }
 
@@ -180,12 +180,12 @@ impl Prober {
     async fn call_roll(&self) -> Window {
         let mut silent: BTreeSet<OperatorId> = self.committee.operators().collect();
         let mut roll = self
-            .board
+            .rpc
             .probe(silent.clone(), &Request::Calendar, is_calendar)
             .pausing(timing::HEARTBEAT..=timing::HEARTBEAT);
         let called = self.host.now();
-        *self.silence.called.lock() = Some(called);
-        let late = called + self.board.timeout(timing::HEARTBEAT);
+        *self.unresponsive.called.lock() = Some(called);
+        let late = called + self.rpc.timeout(timing::HEARTBEAT);
         let mut is_late = false;
         let mut open = Vec::new();
         while open.len() < self.committee.quorum() {
@@ -193,7 +193,7 @@ impl Prober {
                 biased;
                 (operator, reply) = roll.next() => {
                     roll.excuse(operator);
-                    self.board.note_round_trip(operator, self.host.now().since(called));
+                    self.rpc.note_round_trip(operator, self.host.now().since(called));
                     silent.remove(&operator);
                     if let Reply::Calendar(calendar) = &*reply {
                         open.push(calendar.open);
@@ -202,12 +202,13 @@ impl Prober {
                 () = self.host.sleep_until(late), if !is_late => is_late = true,
             }
             if is_late {
-                self.silence.set(silent.clone());
+                self.unresponsive.set(silent.clone());
             }
         }
-        self.silence.set(BTreeSet::new());
-        *self.silence.called.lock() = None;
+        self.unresponsive.set(BTreeSet::new());
+        *self.unresponsive.called.lock() = None;
         open.sort_unstable();
+        // The t highest could be lies.
         open[open.len() - self.committee.one_honest()]
     }
 }

@@ -29,7 +29,7 @@ pub(crate) struct QuorumRpc<Reply> {
 }
 
 struct State<Reply> {
-    lines: BTreeMap<OperatorId, Sender>,
+    links: BTreeMap<OperatorId, Sender>,
     questions: BTreeMap<u64, Question<Reply>>,
     asked: u64,
     /// How many frames have been sent that are not questions.
@@ -56,7 +56,7 @@ struct Question<Reply> {
 impl<Reply> QuorumRpc<Reply> {
     pub fn new(host: Host, committee: Committee) -> Arc<Self> {
         let state = State {
-            lines: BTreeMap::new(),
+            links: BTreeMap::new(),
             questions: BTreeMap::new(),
             asked: 0,
             sent: 0,
@@ -71,22 +71,21 @@ impl<Reply> QuorumRpc<Reply> {
         })
     }
 
-    pub fn connected(&self, operator: OperatorId, line: Sender) {
+    pub fn connected(&self, operator: OperatorId, link: Sender) {
         let mut state = self.state.lock();
-        for question in state
-            .questions
-            .values_mut()
-            .filter(|question| question.awaited.contains(&operator))
-        {
-            line.send(question.frame.clone());
+        for question in state.questions.values_mut() {
+            if !question.awaited.contains(&operator) {
+                continue;
+            }
+            link.send(question.frame.clone());
             question.has_reconnected = true;
             question.answered.notify_one();
         }
-        state.lines.insert(operator, line);
+        state.links.insert(operator, link);
     }
 
     pub fn disconnected(&self, operator: OperatorId) {
-        self.state.lock().lines.remove(&operator);
+        self.state.lock().links.remove(&operator);
     }
 
     pub fn note_round_trip(&self, operator: OperatorId, round_trip: Duration) {
@@ -112,17 +111,17 @@ impl<Reply> QuorumRpc<Reply> {
     }
 
     pub fn reachable(&self) -> Vec<OperatorId> {
-        self.state.lock().lines.keys().copied().collect()
+        self.state.lock().links.keys().copied().collect()
     }
 
     /// False if the frame was dropped at once.
     pub fn send(&self, operator: OperatorId, frame: Bytes) -> bool {
         let mut state = self.state.lock();
         state.sent += 1;
-        state
-            .lines
-            .get(&operator)
-            .is_some_and(|line| line.send(frame))
+        match state.links.get(&operator) {
+            Some(link) => link.send(frame),
+            None => false,
+        }
     }
 
     /// Grows with everything new that is asked or sent, except probes.
@@ -132,8 +131,8 @@ impl<Reply> QuorumRpc<Reply> {
     }
 
     /// The present link to an operator.
-    pub fn line(&self, operator: OperatorId) -> Option<Sender> {
-        self.state.lock().lines.get(&operator).cloned()
+    pub fn link(&self, operator: OperatorId) -> Option<Sender> {
+        self.state.lock().links.get(&operator).cloned()
     }
 
     /// Whether some question could be answered before any window closes.
@@ -183,6 +182,7 @@ impl<Reply> QuorumRpc<Reply> {
         let reply = Arc::new(reply);
         for question in self.state.lock().questions.values_mut() {
             if question.awaited.contains(&from) && (question.is_answer)(&reply) {
+                // A newer answer replaces an unread one of its kind, so a flood takes no memory.
                 let kind = discriminant(&*reply);
                 question.unread.retain(|(operator, older)| {
                     *operator != from || discriminant(&**older) != kind
@@ -226,7 +226,7 @@ impl<Reply> QuorumRpc<Reply> {
         let pause = *PAUSES.start();
         let reminder = self.host.sleep(self.after_answer(pause));
         Inquiry {
-            board: self.clone(),
+            rpc: self.clone(),
             number,
             answered,
             pauses: PAUSES,
@@ -241,19 +241,17 @@ impl<Reply> State<Reply> {
         let Some(question) = self.questions.get(&number) else {
             return;
         };
-        for line in question
-            .awaited
-            .iter()
-            .filter_map(|operator| self.lines.get(operator))
-        {
-            line.send(question.frame.clone());
+        for operator in &question.awaited {
+            if let Some(link) = self.links.get(operator) {
+                link.send(question.frame.clone());
+            }
         }
     }
 }
 
 /// A question that stands.
 pub(crate) struct Inquiry<Reply> {
-    board: Arc<QuorumRpc<Reply>>,
+    rpc: Arc<QuorumRpc<Reply>>,
     number: u64,
     answered: Arc<Notify>,
     pauses: RangeInclusive<Duration>,
@@ -294,7 +292,7 @@ impl<Reply> Inquiry<Reply> {
 
     /// Says that no answer can come until this window has closed, and that one is due then.
     pub fn due_after(self, window: Window) -> Self {
-        if let Some(question) = self.board.state.lock().questions.get_mut(&self.number) {
+        if let Some(question) = self.rpc.state.lock().questions.get_mut(&self.number) {
             question.due_after = Some(window);
         }
         self
@@ -310,23 +308,19 @@ impl<Reply> Inquiry<Reply> {
     /// The interval is blurred, so that bidders that started together do not go on asking together.
     fn remind_in(&mut self, pause: Duration) {
         self.pause = pause.clamp(*self.pauses.start(), *self.pauses.end());
-        let blurred = self
-            .board
-            .state
-            .lock()
-            .random
-            .random_range(self.pause * 3 / 4..=self.pause * 5 / 4);
-        self.reminder = self.board.host.sleep(self.board.after_answer(blurred));
+        let spread = self.pause * 3 / 4..=self.pause * 5 / 4;
+        let blurred = self.rpc.state.lock().random.random_range(spread);
+        self.reminder = self.rpc.host.sleep(self.rpc.after_answer(blurred));
     }
 
     /// Asks again now.
     pub fn repeat(&self) {
-        self.board.state.lock().repeat(self.number);
+        self.rpc.state.lock().repeat(self.number);
     }
 
     /// Stops asking this operator, and listening to it.
     pub fn excuse(&mut self, operator: OperatorId) {
-        if let Some(question) = self.board.state.lock().questions.get_mut(&self.number) {
+        if let Some(question) = self.rpc.state.lock().questions.get_mut(&self.number) {
             question.awaited.remove(&operator);
             question.unread.retain(|(from, _)| *from != operator);
         }
@@ -345,8 +339,9 @@ impl<Reply> Inquiry<Reply> {
         }
     }
 
+    /// The oldest unread answer, and whether the question has gone out on a new link meanwhile.
     fn take_news(&mut self) -> (Option<(OperatorId, Arc<Reply>)>, bool) {
-        let mut state = self.board.state.lock();
+        let mut state = self.rpc.state.lock();
         let Some(Question {
             unread,
             has_reconnected,
@@ -366,7 +361,7 @@ impl<Reply> Inquiry<Reply> {
 
 impl<Reply> Drop for Inquiry<Reply> {
     fn drop(&mut self) {
-        self.board.state.lock().questions.remove(&self.number);
+        self.rpc.state.lock().questions.remove(&self.number);
     }
 }
 
@@ -379,6 +374,6 @@ pub(crate) fn repeated<T: PartialEq>(
 ) -> Option<T> {
     let mut claims: Vec<T> = claims.into_iter().collect();
     let is_repeated = |claim: &T| claims.iter().filter(|other| *other == claim).count() >= times;
-    let place = claims.iter().position(is_repeated)?;
-    Some(claims.swap_remove(place))
+    let index = claims.iter().position(is_repeated)?;
+    Some(claims.swap_remove(index))
 }

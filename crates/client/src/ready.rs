@@ -21,11 +21,13 @@ impl Client {
             return None;
         }
         let mut window = open;
-        while calendar.close_of(window, self.program()) <= self.0.host.wall_clock()
-            && window.next(stages).round < open.round + OPEN_ROUNDS
-            && calendar.retired_before(window.next(stages).round).is_none()
-        {
-            window = window.next(stages);
+        while calendar.close_of(window, self.program()) <= self.0.host.wall_clock() {
+            let next = window.next(stages);
+            let takes_bids = next.round < open.round + OPEN_ROUNDS;
+            if !takes_bids || calendar.retired_before(next.round).is_some() {
+                break;
+            }
+            window = next;
         }
         Some((window, calendar.close_of(window, self.program())))
     }
@@ -47,8 +49,8 @@ impl Client {
         std::future::pending().await
     }
 
-    /// A window has just closed. The operators are computing its results, and all bidders have
-    /// heard of it at once.
+    /// How long to wait before preparing for the next window. One has just closed, so the operators
+    /// are computing its results, and all bidders have heard of it at once.
     fn delay(&self, calendar: &Calendar) -> Duration {
         let is_by_hand = calendar.schedule.close == Time::NEVER;
         let longest = if is_by_hand {

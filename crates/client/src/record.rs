@@ -26,7 +26,7 @@ impl Client {
             client: self,
             shard,
             ledger,
-            first_timeout: self.0.board.timeout(timing::HEDGE),
+            first_timeout: self.0.rpc.timeout(timing::HEDGE),
         };
         Fetcher::new(&self.0.host, &download).run().await
     }
@@ -100,7 +100,7 @@ impl RecordDownload<'_> {
                 shard,
                 piece: number,
             };
-            let mut inquiry = client.board.ask([operator], &request, is_answer);
+            let mut inquiry = client.rpc.ask([operator], &request, is_answer);
             let (_, reply) = client.host.timeout(timeout, inquiry.next()).await?;
             let Reply::Record(piece) = &*reply else {
                 return None;

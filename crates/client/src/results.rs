@@ -17,7 +17,7 @@
 use crate::{
     Client, Error,
     download::{Download, HEDGE},
-    journal::{JournalCommand, JournalRecord},
+    journal::JournalRecord,
     opener::Opener,
     quorum_rpc::{Answers, Inquiry},
     submitter::Command,
@@ -147,30 +147,30 @@ impl Client {
         focus: &Focus,
     ) -> Result<Published, Error> {
         let opener = Arc::new(Opener::new(self.clone(), window, epoch));
-        let mut indices = focus
-            .shards
-            .clone()
-            .unwrap_or_else(|| (0..self.program().shards).collect());
+        let mut indices = match &focus.shards {
+            Some(chosen) => chosen.clone(),
+            None => (0..self.program().shards).collect(),
+        };
         if indices.is_empty() {
             // Any shard shows the head.
             indices.push(self.program().shard_of(self.party().number));
         }
-        let gather = |index| {
+        let mut tasks = Vec::new();
+        for index in indices {
             let mut also = focus.also.clone();
             if let Interest::These(auctions) = &mut also {
                 auctions.retain(|auction| self.program().shard_of(*auction) == index);
             }
-            self.0
-                .host
-                .spawn(Gathering::new(opener.clone(), window.shard(index), also).run())
-        };
-        let gathered = try_join_all(indices.into_iter().map(gather)).await?;
+            let gathering = Gathering::new(opener.clone(), window.shard(index), also);
+            tasks.push(self.0.host.spawn(gathering.run()));
+        }
 
-        let (shards, results): (Vec<_>, Vec<_>) = gathered.into_iter().unzip();
-        let mut results: Vec<Opened> = results
-            .into_iter()
-            .flat_map(BTreeMap::into_values)
-            .collect();
+        let mut shards = Vec::new();
+        let mut results = Vec::new();
+        for (cleared, opened) in try_join_all(tasks).await? {
+            shards.push(cleared);
+            results.extend(opened.into_values());
+        }
         results.sort_by_key(|result| result.auction);
         let head = opener.head().ok_or(Error::Stopped)?;
         self.check_chain(&head.statement)?;
@@ -184,49 +184,34 @@ impl Client {
     /// The window after the last that was marked as read, in this process or before a restart. If
     /// none was, the first of the earliest round that this party had bid in when it started.
     pub fn first_unread(&self) -> Option<Window> {
-        let after_read = self
-            .0
-            .read
-            .lock()
-            .as_ref()
-            .map(|head| head.window.next(self.program().form.stages));
-        let start = |round| Window {
+        if let Some(head) = &*self.0.read.lock() {
+            return Some(head.window.next(self.program().form.stages));
+        }
+        let round = self.0.first_round?;
+        Some(Window {
             deployment: self.0.welcome.deployment,
             round,
             stage: 0,
-        };
-        after_read.or(self.0.first_round.map(start))
+        })
     }
 
     /// Notes durably that a window's results have been dealt with, and lets go of the rounds that
     /// are over.
     pub async fn mark_read(&self, head: &Head) -> Result<(), Error> {
-        if self
-            .0
-            .read
-            .lock()
-            .as_ref()
-            .is_some_and(|read| head.window <= read.window)
         {
-            return Ok(());
+            let mut read = self.0.read.lock();
+            if let Some(last) = &*read
+                && head.window <= last.window
+            {
+                return Ok(());
+            }
+            *read = Some(head.clone());
         }
-        *self.0.read.lock() = Some(head.clone());
         let before = head.window.next(self.program().form.stages).round;
         let destroy_before = head.window.round.saturating_sub(self.0.keep_rounds);
-        self.0
-            .journal_writer
-            .send(JournalCommand::Note(
-                head.window.round,
-                JournalRecord::Read(head.clone()),
-            ))
-            .ok();
-        self.0
-            .journal_writer
-            .send(JournalCommand::Shelve {
-                before,
-                destroy_before,
-            })
-            .ok();
+        let record = JournalRecord::Read(head.clone());
+        self.0.journal.append(head.window.round, record);
+        self.0.journal.close(before, destroy_before);
         self.0.submitter.send(Command::ForgetBefore(before)).ok();
         self.0.register.lock().await.forget_before(Window {
             round: before,
@@ -237,20 +222,20 @@ impl Client {
         self.flush().await
     }
 
+    /// Each head names the one before it. If that is not the one that we have read, the operators
+    /// have certified two histories.
     fn check_chain(&self, head: &Head) -> Result<(), Error> {
-        let expected = match (
-            head.window.previous(self.program().form.stages),
-            &*self.0.read.lock(),
-        ) {
+        let previous = head.window.previous(self.program().form.stages);
+        let expected = match (previous, &*self.0.read.lock()) {
             (None, _) => Digest::ZERO,
-            (Some(before), Some(read)) if read.window == before => read.link(),
+            (Some(previous), Some(read)) if read.window == previous => read.link(),
+            // We do not hold the previous head, so there is nothing to compare.
             _ => return Ok(()),
         };
-        if head.previous == expected {
-            Ok(())
-        } else {
-            Err(Error::Fork(head.window))
+        if head.previous != expected {
+            return Err(Error::Fork(head.window));
         }
+        Ok(())
     }
 }
 
@@ -295,15 +280,19 @@ impl Gathering {
         };
         let mut watch = client
             .0
-            .board
+            .rpc
             .ask_all(&request, is_answer)
             .pausing(WATCH_PAUSES)
             .due_after(shard.window);
+
+        // Nothing is opened until a quorum has signed the head.
         for (operator, reply) in self.answers_until_certified(&mut watch).await? {
             if self.hear(operator, &reply).await? {
                 watch.excuse(operator);
             }
         }
+
+        // A proof cannot show that an auction was left out, so t + 1 must say which are ours.
         let contents = loop {
             if let Some(contents) = agreed_contents(&self.answers, client.committee().one_honest())
             {
@@ -317,7 +306,7 @@ impl Gathering {
         };
 
         // Asking for what is on its way would only lengthen the operators' queues.
-        let mut timeout = client.0.host.sleep(client.0.board.timeout(HEDGE));
+        let mut timeout = client.0.host.sleep(client.0.rpc.timeout(HEDGE));
         while self.awaits_a_sender(&contents) {
             let (operator, reply) = tokio::select! {
                 biased;
@@ -329,6 +318,7 @@ impl Gathering {
             }
         }
 
+        // Whatever has not come unasked is fetched in pages.
         let missing = contents
             .iter()
             .filter(|(auction, _)| !self.opened.contains_key(auction));
@@ -383,7 +373,7 @@ impl Gathering {
         let is_sender = |operator: &OperatorId| {
             page::is_sender(*operator, client.party(), self.shard, committee)
         };
-        let reachable = client.0.board.reachable();
+        let reachable = client.0.rpc.reachable();
         reachable
             .into_iter()
             .filter(is_sender)
@@ -444,7 +434,8 @@ impl Gathering {
                 .collect(),
             _ => return None,
         };
-        if !self.covers(head_of(reply)?.statement.auctions, &contents) {
+        let listed = head_of(reply)?.statement.auctions;
+        if !self.covers(listed, &contents) {
             return None;
         }
         Some(contents)
@@ -453,11 +444,12 @@ impl Gathering {
     /// Opens whatever is new in an excerpt. False if it is not valid.
     async fn take(&mut self, operator: OperatorId, excerpt: &ProvedResults) -> Result<bool, Error> {
         let cleared = &excerpt.attestation.cleared;
-        let news = excerpt
-            .results
-            .iter()
-            .filter(|result| !self.opened.contains_key(&result.auction));
-        let news: Vec<_> = news.cloned().collect();
+        let mut news = Vec::new();
+        for result in &excerpt.results {
+            if !self.opened.contains_key(&result.auction) {
+                news.push(result.clone());
+            }
+        }
         // An excerpt that adds nothing to what is verified already needs no check of its own.
         let repeats = news.is_empty() && self.cleared.as_ref() == Some(cleared);
         let valid = repeats || self.opener.verify(excerpt);

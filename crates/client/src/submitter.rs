@@ -6,7 +6,7 @@
 //! timeout decides either.
 
 use crate::{
-    journal::{JournalCommand, JournalRecord, SheetWithValues},
+    journal::{JournalHandle, JournalRecord, SheetWithValues},
     observer::{Event, Reporter},
     quorum_rpc::QuorumRpc,
     subscription::Subscription,
@@ -41,7 +41,7 @@ pub enum Fate {
 pub struct Verdict {
     /// Whether the sheet counts.
     pub fate: Fate,
-    /// When this process learned it.
+    /// When this process learned it, from the operators or, after a restart, from its disk.
     pub at: Time,
 }
 
@@ -50,9 +50,11 @@ pub struct Verdict {
 pub struct Progress {
     /// The sheet, with the values that it carries.
     pub sheet: Arc<SheetWithValues>,
-    /// How many operators have signed for it.
+    /// How many operators' receipts stand together. A settled sheet shows a quorum if it is saved,
+    /// and otherwise 0.
     pub receipts: usize,
-    /// What t + 1 operators hold against it. Until there is a fate, it may be saved all the same.
+    /// What t + 1 operators hold against it. It may be saved all the same. This is `None` once
+    /// the sheet is settled.
     pub objection: Option<Refusal>,
     /// `None` while the sheet is unsettled.
     pub fate: Option<Fate>,
@@ -99,30 +101,36 @@ struct Pending {
     objected: Option<Refusal>,
     due: Instant,
     pause: Duration,
+    /// How often its sending has been brought forward.
     hurried: u32,
     waiters: Vec<oneshot::Sender<Verdict>>,
 }
 
 impl Pending {
-    fn window(&self) -> Window {
-        self.sheet.sheet.header.shard.window
+    fn shard(&self) -> Shard {
+        self.sheet.sheet.header.shard
     }
 
-    fn objection(&self, witnesses: usize, counts: impl Fn(Refusal) -> bool) -> Option<Refusal> {
+    fn window(&self) -> Window {
+        self.shard().window
+    }
+
+    /// A reason of the kind that `counts`, which so many operators give that one of them is honest.
+    fn objection(&self, one_honest: usize, counts: impl Fn(Refusal) -> bool) -> Option<Refusal> {
         let reasons = self
             .refusals
             .values()
             .copied()
             .filter(|reason| counts(*reason));
-        crate::quorum_rpc::repeated(reasons, witnesses)
+        crate::quorum_rpc::repeated(reasons, one_honest)
     }
 }
 
 pub(crate) struct Submitter {
     host: Host,
     roster: Roster,
-    board: Arc<QuorumRpc<Reply>>,
-    journal_writer: mpsc::UnboundedSender<JournalCommand>,
+    rpc: Arc<QuorumRpc<Reply>>,
+    journal: JournalHandle,
     reporter: Reporter,
     pending: BTreeMap<SheetId, Pending>,
     settled: BTreeMap<SheetId, (Arc<SheetWithValues>, Verdict)>,
@@ -138,42 +146,38 @@ impl Submitter {
     pub fn new(
         host: Host,
         roster: Roster,
-        board: Arc<QuorumRpc<Reply>>,
-        journal_writer: mpsc::UnboundedSender<JournalCommand>,
+        rpc: Arc<QuorumRpc<Reply>>,
+        journal: JournalHandle,
         reporter: Reporter,
     ) -> Self {
-        let (pending, settled, tracked, headway) = Default::default();
         Self {
             host,
             roster,
-            board,
-            journal_writer,
+            rpc,
+            journal,
             reporter,
-            pending,
-            settled,
-            tracked,
-            headway,
+            pending: BTreeMap::new(),
+            settled: BTreeMap::new(),
+            tracked: 0,
+            headway: BTreeMap::new(),
             moved_closes: BTreeMap::new(),
             next_due: Instant::NEVER,
         }
     }
 
-    /// Takes up a note from before a restart.
-    pub fn recall(&mut self, note: &JournalRecord) {
-        match note {
-            JournalRecord::Sheet(sheet) => drop(self.track(sheet.clone(), self.host.now())),
+    /// Takes up a journal record from before a restart.
+    pub fn recall(&mut self, record: &JournalRecord) {
+        match record {
+            JournalRecord::Sheet(sheet) => {
+                self.track(sheet.clone(), self.host.now());
+            }
             JournalRecord::Fate(id, fate) => {
                 if let Some(pending) = self.pending.remove(id) {
-                    self.settled.insert(
-                        *id,
-                        (
-                            pending.sheet,
-                            Verdict {
-                                fate: *fate,
-                                at: self.host.wall_clock(),
-                            },
-                        ),
-                    );
+                    let verdict = Verdict {
+                        fate: *fate,
+                        at: self.host.wall_clock(),
+                    };
+                    self.settled.insert(*id, (pending.sheet, verdict));
                 }
             }
             JournalRecord::Objection(id, reason) => {
@@ -197,7 +201,8 @@ impl Submitter {
         let mut alarm = self.host.sleep_until(Instant::NEVER);
         loop {
             if self.next_due != alarm_at {
-                (alarm_at, alarm) = (self.next_due, self.host.sleep_until(self.next_due));
+                alarm_at = self.next_due;
+                alarm = self.host.sleep_until(alarm_at);
             }
             tokio::select! {
                 biased;
@@ -225,30 +230,33 @@ impl Submitter {
 
     fn obey(&mut self, command: Command, fresh: &mut Vec<Arc<SheetWithValues>>) {
         match command {
-            Command::Post(mut sheets) => {
-                let due = self.host.now() + self.board.timeout(timing::RESEND_MIN);
-                sheets.retain(|sheet| self.track(sheet.clone(), due));
-                for sheet in &sheets {
-                    self.reporter.report(|| Event::Sent(sheet.clone()));
+            Command::Post(sheets) => {
+                let due = self.host.now() + self.rpc.timeout(timing::RESEND_MIN);
+                for sheet in sheets {
+                    let is_new = self.track(sheet.clone(), due);
+                    if is_new {
+                        self.reporter.report(|| Event::Sent(sheet.clone()));
+                        fresh.push(sheet);
+                    }
                 }
-                fresh.extend(sheets);
             }
             Command::Await(id, waiter) => {
-                match (self.settled.get(&id), self.pending.get_mut(&id)) {
-                    (Some((_, verdict)), _) => drop(waiter.send(*verdict)),
-                    (None, Some(pending)) => pending.waiters.push(waiter),
-                    (None, None) => {}
+                if let Some((_, verdict)) = self.settled.get(&id) {
+                    waiter.send(*verdict).ok();
+                } else if let Some(pending) = self.pending.get_mut(&id) {
+                    pending.waiters.push(waiter);
                 }
             }
-            Command::Report(round, answer) => drop(answer.send(self.progress(round))),
+            Command::Report(round, answer) => {
+                answer.send(self.progress(round)).ok();
+            }
             Command::Published(window) => {
-                for pending in self
-                    .pending
-                    .values_mut()
-                    .filter(|pending| pending.window() <= window)
-                {
-                    (pending.due, pending.pause) = (Instant::default(), timing::BACKOFF_MIN);
-                    self.next_due = Instant::default();
+                for pending in self.pending.values_mut() {
+                    if pending.window() <= window {
+                        pending.due = Instant::default();
+                        pending.pause = timing::BACKOFF_MIN;
+                        self.next_due = Instant::default();
+                    }
                 }
             }
             Command::MovedClose(window, answer) => {
@@ -261,7 +269,7 @@ impl Submitter {
                 self.moved_closes
                     .retain(|shard, _| shard.window.round >= round);
                 self.settled
-                    .retain(|_, (filled, _)| filled.sheet.header.shard.window.round >= round);
+                    .retain(|_, (it, _)| it.sheet.header.shard.window.round >= round);
             }
         }
     }
@@ -273,19 +281,18 @@ impl Submitter {
             return false;
         }
         self.tracked += 1;
-        let (tally, refusals, waiters) = Default::default();
         self.pending.insert(
             id,
             Pending {
                 sheet,
                 position: self.tracked,
-                tally,
-                refusals,
+                tally: ReceiptTally::default(),
+                refusals: BTreeMap::new(),
                 objected: None,
                 due,
                 pause: timing::RESEND_MIN,
                 hurried: 0,
-                waiters,
+                waiters: Vec::new(),
             },
         );
         self.next_due = self.next_due.min(due);
@@ -325,11 +332,10 @@ impl Submitter {
     /// The pauses have grown during the outage, and may now be longer than what is left of the
     /// window.
     fn start_afresh(&mut self, shard: Shard) {
-        for pending in self
-            .pending
-            .values_mut()
-            .filter(|pending| pending.sheet.sheet.header.shard == shard)
-        {
+        for pending in self.pending.values_mut() {
+            if pending.shard() != shard {
+                continue;
+            }
             pending.due = Instant::default();
             pending.pause = timing::RESEND_MIN / 2;
             pending.hurried = 0;
@@ -343,29 +349,28 @@ impl Submitter {
         sheets: impl Iterator<Item = &'a SheetId>,
     ) {
         let headway = self.headway.entry(operator).or_default();
-        let places = sheets.filter_map(|id| Some(self.pending.get(id)?.position));
-        *headway = Headway {
-            heard: self.host.now(),
-            answered: places.fold(headway.answered, u64::max),
-        };
+        headway.heard = self.host.now();
+        for id in sheets {
+            if let Some(pending) = self.pending.get(id) {
+                headway.answered = headway.answered.max(pending.position);
+            }
+        }
     }
 
     /// A signature is checked only if it would add to some sheet's count, so most sheets cost five
     /// checks.
     fn count(&mut self, operator: OperatorId, receipt: Arc<Receipt>) {
         let shard = receipt.promise.statement.shard;
-        let needs_it = |id: &SheetId| {
-            let pending = self.pending.get(id);
-            pending.is_some_and(|it| {
-                it.sheet.sheet.header.shard == shard && !it.tally.counts(operator)
-            })
-        };
-        let needy: Vec<SheetId> = receipt
-            .sheets
-            .iter()
-            .map(|(_, id)| *id)
-            .filter(needs_it)
-            .collect();
+        let mut needy = Vec::new();
+        for (_, id) in &receipt.sheets {
+            // A promise about one shard says nothing of a sheet in another.
+            if let Some(pending) = self.pending.get(id)
+                && pending.shard() == shard
+                && !pending.tally.counts(operator)
+            {
+                needy.push(*id);
+            }
+        }
         let valid = if needy.is_empty() {
             None
         } else {
@@ -380,12 +385,8 @@ impl Submitter {
         if valid != Some(true) {
             return;
         }
-        self.journal_writer
-            .send(JournalCommand::Note(
-                shard.window.round,
-                JournalRecord::Receipt(receipt.clone()),
-            ))
-            .ok();
+        self.journal
+            .append(shard.window.round, JournalRecord::Receipt(receipt.clone()));
         for id in needy {
             let Some(pending) = self.pending.get_mut(&id) else {
                 continue;
@@ -415,13 +416,12 @@ impl Submitter {
                 pending.objection(self.roster.committee().one_honest(), Refusal::is_objection)
         {
             pending.objected = Some(objection);
-            self.journal_writer
-                .send(JournalCommand::Note(
-                    pending.window().round,
-                    JournalRecord::Objection(*id, objection),
-                ))
-                .ok();
+            self.journal.append(
+                pending.window().round,
+                JournalRecord::Objection(*id, objection),
+            );
         }
+        // Fewer than t + 1 could all be cheaters, who would then talk us out of a good bid.
         match pending.objection(self.roster.committee().one_honest(), Refusal::is_final) {
             Some(Refusal::Forgotten) => self.settle(*id, Fate::Forgotten),
             Some(reason) => self.settle(*id, Fate::Refused(reason)),
@@ -437,7 +437,8 @@ impl Submitter {
         };
         let soon = self.host.now() + timing::BACKOFF_MIN * (1 << pending.hurried.min(8));
         if soon < pending.due {
-            (pending.due, pending.hurried) = (soon, pending.hurried + 1);
+            pending.due = soon;
+            pending.hurried += 1;
             self.next_due = self.next_due.min(soon);
         }
     }
@@ -462,12 +463,8 @@ impl Submitter {
             fate,
             at: self.host.wall_clock(),
         };
-        self.journal_writer
-            .send(JournalCommand::Note(
-                pending.window().round,
-                JournalRecord::Fate(id, fate),
-            ))
-            .ok();
+        self.journal
+            .append(pending.window().round, JournalRecord::Fate(id, fate));
         self.settled.insert(id, (pending.sheet, verdict));
         for waiter in pending.waiters {
             waiter.send(verdict).ok();
@@ -476,23 +473,25 @@ impl Submitter {
 
     fn resend_due(&mut self) {
         let now = self.host.now();
-        for operator in self.board.reachable() {
+        for operator in self.rpc.reachable() {
             // One that is working through earlier sheets has not lost this one, and a copy would
             // only delay it.
-            let busy = self
-                .headway
-                .get(&operator)
-                .filter(|headway| now.since(headway.heard) < timing::RESEND_MIN);
-            let reached = busy.map_or(u64::MAX, |headway| headway.answered);
+            let busy_after = match self.headway.get(&operator) {
+                Some(headway) if now.since(headway.heard) < timing::RESEND_MIN => {
+                    Some(headway.answered)
+                }
+                _ => None,
+            };
             self.resend_to(operator, |pending| {
-                pending.due <= now && pending.position <= reached
+                let is_in_its_queue =
+                    busy_after.is_some_and(|answered| pending.position > answered);
+                pending.due <= now && !is_in_its_queue
             });
         }
-        for pending in self
-            .pending
-            .values_mut()
-            .filter(|pending| pending.due <= now)
-        {
+        for pending in self.pending.values_mut() {
+            if pending.due > now {
+                continue;
+            }
             pending.pause = timing::RESEND_MAX.min(pending.pause * 2);
             pending.due = now + pending.pause;
         }
@@ -521,44 +520,55 @@ impl Submitter {
         operators: impl Iterator<Item = OperatorId> + Clone,
         sheets: &[Arc<SheetWithValues>],
     ) {
-        let mut sheets = sheets.iter().map(|filled| &filled.sheet).peekable();
+        let mut sheets = sheets.iter().map(|it| &it.sheet).peekable();
         while sheets.peek().is_some() {
             let mut batch = Vec::new();
             let mut weight = 0;
-            while let Some(sheet) = sheets.next_if(|_| weight < SHEET_BYTES_MAX / 4) {
+            while weight < SHEET_BYTES_MAX / 4
+                && let Some(sheet) = sheets.next()
+            {
                 weight += sheet.weight_bytes();
                 batch.push(sheet.clone());
             }
             let frame = codec::encode(&Request::Submit(batch));
             for operator in operators.clone() {
-                self.board.send(operator, frame.clone());
+                self.rpc.send(operator, frame.clone());
             }
         }
     }
 
     fn progress(&self, round: u64) -> Vec<Progress> {
         let committee = self.roster.committee();
-        let settled = self.settled.values().map(|(sheet, verdict)| Progress {
-            sheet: sheet.clone(),
-            receipts: if verdict.fate == Fate::Saved {
+        let mut progress = Vec::new();
+        for (sheet, verdict) in self.settled.values() {
+            if sheet.sheet.header.shard.window.round != round {
+                continue;
+            }
+            // A settled sheet's tally is not kept.
+            let receipts = if verdict.fate == Fate::Saved {
                 committee.quorum()
             } else {
                 0
-            },
-            objection: None,
-            fate: Some(verdict.fate),
-        });
-        let pending = self.pending.values().map(|pending| Progress {
-            sheet: pending.sheet.clone(),
-            receipts: pending.tally.count(),
-            objection: pending
-                .objected
-                .or(pending.objection(committee.one_honest(), |_| true)),
-            fate: None,
-        });
-        settled
-            .chain(pending)
-            .filter(|it| it.sheet.sheet.header.shard.window.round == round)
-            .collect()
+            };
+            progress.push(Progress {
+                sheet: sheet.clone(),
+                receipts,
+                objection: None,
+                fate: Some(verdict.fate),
+            });
+        }
+        for pending in self.pending.values() {
+            if pending.window().round != round {
+                continue;
+            }
+            let any_reason = pending.objection(committee.one_honest(), |_| true);
+            progress.push(Progress {
+                sheet: pending.sheet.clone(),
+                receipts: pending.tally.count(),
+                objection: pending.objected.or(any_reason),
+                fate: None,
+            });
+        }
+        progress
     }
 }

@@ -4,7 +4,10 @@
 //! from each operator, and believes what t + 1 of them say. A link that has died in silence pushes
 //! nothing, so whoever waits for a change is watched over by the [prober](crate::probe).
 
-use crate::{Client, quorum_rpc::repeated};
+use crate::{
+    Client,
+    quorum_rpc::{Answers, repeated},
+};
 use bulkhead_primitives::{Committee, OperatorId, Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply, Request},
@@ -122,15 +125,16 @@ impl Subscription {
 }
 
 impl State {
-    fn judge(&self, open: Window, witnesses: usize) -> Option<Calendar> {
+    /// The calendar to believe, if `one_honest` operators agree on the closes.
+    fn judge(&self, open: Window, one_honest: usize) -> Option<Calendar> {
         // Newest first, or cheaters could side with what an operator said before its link died, and
         // undo a change.
         let mut agreed = None;
-        for recent in witnesses..=self.claims.len() {
+        for recent in one_honest..=self.claims.len() {
             let closes = self.claims[..recent]
                 .iter()
                 .map(|(_, claim)| (claim.schedule, &claim.moves));
-            agreed = repeated(closes, witnesses);
+            agreed = repeated(closes, one_honest);
             if agreed.is_some() {
                 break;
             }
@@ -139,7 +143,7 @@ impl State {
         // On fewer words than these, cheaters could tell a bidder to stop bidding.
         let last_round = repeated(
             self.claims.iter().filter_map(|(_, claim)| claim.last_round),
-            witnesses,
+            one_honest,
         );
         let mut calendar = Calendar {
             open,
@@ -161,19 +165,17 @@ impl Client {
     /// seen open or passed. This asks the operators, and waits until a quorum have answered.
     pub async fn calendar(&self) -> Calendar {
         let quorum = self.committee().quorum();
-        let asking = self.0.board.ask_all(&Request::Calendar, |reply| {
+        let asking = self.0.rpc.ask_all(&Request::Calendar, |reply| {
             matches!(reply, Reply::Calendar(_))
         });
         // Each answer has been through `hear` before it gets here.
-        asking
-            .until(|answers| {
-                if answers.len() >= quorum {
-                    self.known_calendar()
-                } else {
-                    None
-                }
-            })
-            .await
+        let judge = |answers: &Answers<Reply>| {
+            if answers.len() < quorum {
+                return None;
+            }
+            self.known_calendar()
+        };
+        asking.until(judge).await
     }
 
     /// The calendar as the operators last told it. It is `None` only until a quorum have.
@@ -187,7 +189,7 @@ impl Client {
         // meanwhile.
         let _waiting = self
             .0
-            .board
+            .rpc
             .ask([], &Request::Calendar, |_| false)
             .due_after(known.open);
         self.0
