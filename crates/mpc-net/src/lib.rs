@@ -265,7 +265,7 @@ impl Computation {
     }
 
     /// Says that there is evidence against an operator.
-    pub fn name(&self, operator: OperatorId) {
+    pub fn blame(&self, operator: OperatorId) {
         self.shared.context.blame(operator);
     }
 

@@ -277,7 +277,7 @@ fn a_named_operator_is_not_paid_for_again() {
             })
         });
         cluster.start(0..7);
-        (1..7).for_each(|operator| cluster.operator(operator).name(OperatorId(0)));
+        (1..7).for_each(|operator| cluster.operator(operator).blame(OperatorId(0)));
         let _cheater = cluster.evaluate([0]);
         cluster.evaluate(1..7).await;
         let answers_the_cheater = |(from, _, message): &(u8, u8, Message)| {
@@ -293,7 +293,7 @@ fn a_named_operator_is_not_paid_for_again() {
 fn a_named_operator_that_behaves_still_makes_up_a_quorum() {
     simulate(Seven, 5, |cluster, _| async move {
         cluster.start(0..5);
-        (1..5).for_each(|operator| cluster.operator(operator).name(OperatorId(0)));
+        (1..5).for_each(|operator| cluster.operator(operator).blame(OperatorId(0)));
         cluster.evaluate(0..5).await;
     });
 }
@@ -305,7 +305,7 @@ fn named_operators_get_no_vectors_while_the_others_suffice_and_still_serve_when_
             cluster.start(0..alive);
             for operator in 2..alive {
                 for blamed in [0, 1] {
-                    cluster.operator(operator).name(OperatorId(blamed));
+                    cluster.operator(operator).blame(OperatorId(blamed));
                 }
             }
             let _named = cluster.evaluate(0..2);

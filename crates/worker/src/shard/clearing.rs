@@ -253,7 +253,7 @@ async fn shun_the_blamed(worker: &Worker, computation: &Computation) {
     loop {
         let blamed = worker.view().ledger.blamed().clone();
         for &operator in &blamed {
-            computation.name(operator);
+            computation.blame(operator);
         }
         worker
             .view
