@@ -116,12 +116,15 @@ impl Gf8x512 {
     /// Σ αᵗ aₜ bₜ: the three products of each lane, packed.
     #[inline(always)]
     pub fn packed_products([first, second, third]: &ShareGroup, b: &ShareGroup) -> Self {
-        let scaled = [
-            *first,
-            second.times_alpha(),
-            third.times_alpha().times_alpha(),
-        ];
-        slab_dot(scaled.iter().zip(b))
+        slab_dot(
+            [
+                *first,
+                second.times_alpha(),
+                third.times_alpha().times_alpha(),
+            ]
+            .iter()
+            .zip(b),
+        )
     }
 }
 
@@ -161,8 +164,7 @@ impl Shares {
 
     #[inline(always)]
     pub(crate) fn store(&mut self, group: usize, shares: ShareGroup) {
-        let [low, middle, high] = &mut self.planes;
-        let lines = transpose(bytemuck::cast(shares));
+        let ([low, middle, high], lines) = (&mut self.planes, transpose(bytemuck::cast(shares)));
         store(low, group, lines[0]);
         store(middle, group, lines[1]);
         store(high, group, lines[2]);
@@ -175,8 +177,8 @@ fn load(plane: &[u64], group: usize) -> [Bits512; 3] {
     fn pad(rest: &[u64]) -> [u64; GROUP_WORDS] {
         from_fn(|index| rest.get(index).copied().unwrap_or(0))
     }
-    let rest = &plane[group * GROUP_WORDS..];
-    let padded;
+    let (rest, padded);
+    rest = &plane[group * GROUP_WORDS..];
     let words = match rest.first_chunk::<GROUP_WORDS>() {
         Some(words) => words,
         None => {
@@ -189,8 +191,8 @@ fn load(plane: &[u64], group: usize) -> [Bits512; 3] {
 
 #[inline(always)]
 fn store(plane: &mut [u64], group: usize, lines: [Bits512; 3]) {
-    let rest = &mut plane[group * GROUP_WORDS..];
-    let words: [u64; GROUP_WORDS] = bytemuck::cast(lines);
+    let (rest, words): (_, [u64; GROUP_WORDS]) =
+        (&mut plane[group * GROUP_WORDS..], bytemuck::cast(lines));
     match rest.first_chunk_mut() {
         Some(whole) => *whole = words,
         None => rest.copy_from_slice(&words[..rest.len()]),
