@@ -691,6 +691,7 @@ fn holders_still_have_a_book_after_a_power_cut_that_its_author_does_not_survive(
 mod old_disks;
 mod over_quota;
 mod shortcuts;
+mod slow_clock;
 mod stalled_log;
 
 /// Otherwise an honest operator that was cut off would take late bids, and vouch for those that
