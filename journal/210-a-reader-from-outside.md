@@ -6,8 +6,25 @@ its other arguments deserved the same doubt. An independent check therefore star
 one bid from the client to a verified result, and `lane` from its source to circuits. It compared the rules of [protocol.md](../docs/protocol.md) with the code,
 and went through the five arguments step by step.
 
-**It found no bug in the code.** It found steps that the code earns and the document did not, and many words that were used before they were explained.
-This was reading, and no proof: no new test was run against the arguments.
+It found one bug, which stopped results for good. It also found steps that the code earns and the document did not, and many words that were used before they
+were explained. It found nothing that loses a bid, leaks one or changes a result. But this was reading, and no proof.
+
+## The bug: a close that never came
+"Their closes come, since moves are bounded" covers a close that keeps moving. It does not cover one that is suspended and never moves.
+
+Let three operators see an outage and two see none, and let the last two then die or fall silent. Two denials do not refute the outage, and two seals do not make the
+others close. So all rests on the move, which needs three proposals within 5 s of each other. An operator corrects its own clock only if that is *ahead*. If one
+of the three was more than 5 s *behind*, the proposals never agreed. All three stayed suspended, and since they took no bids, their overtime never ran out.
+In `intake`'s test `slow_clock`, the log had no seal two minutes after the close.
+
+| option | |
+| --- | --- |
+| Let a slow clock follow its peers' | The close would move. But with four operators, one cheater and one fast clock could then drag an honest proposal as far ahead as they liked |
+| Let the ledger take an early proposal | The 5 s are what keeps two cheaters from choosing the close |
+| Count all suspended time as overtime | Two cheaters could keep one witness in touch while the outage lasts, wait until it seals, and use its word to refute the outage. A test holds this |
+| **Count it once a quorum has reported or denied, and there is still no move** | Chosen. It adds no timer and no message, and with good clocks it gives cheaters nothing that they could not do by denying |
+
+The price is that in this case the close does not move, and the result is up to 45 s late.
 
 ## Gaps in the arguments
 | the stumble | what was done |

@@ -2,6 +2,7 @@
 //! reports of all three, and the seals of those who saw none are too few to close the shard.
 
 use super::*;
+use bulkhead_protocol::close::OutageReport;
 
 const WITNESSES: [usize; 3] = [0, 1, 2];
 const DYING: [usize; 2] = [5, 6];
@@ -11,8 +12,7 @@ const CLOSE: Time = Time {
 /// How long before the close a run begins.
 const LEAD: Duration = Duration::from_secs(30);
 
-/// Runs until two minutes after the scheduled close, with operator 2's clock so far behind.
-fn run_with_a_clock_behind_by(lag: Duration) -> Bench {
+fn scheduled_bench() -> Bench {
     let mut ledger = fixtures::ledger(1);
     let schedule = Schedule {
         round: 0,
@@ -24,8 +24,12 @@ fn run_with_a_clock_behind_by(lag: Duration) -> Bench {
         schedule,
     };
     ledger.apply(&fixtures::motion(&ledger, change)).unwrap();
-    let mut bench = Bench::on(ledger, 0);
+    Bench::on(ledger, 0)
+}
 
+/// Runs until two minutes after the scheduled close, with operator 2's clock so far behind.
+fn run_with_a_clock_behind_by(lag: Duration) -> Bench {
+    let mut bench = scheduled_bench();
     let outage = LEAD - Duration::from_secs(6)..LEAD - Duration::from_secs(2);
     let mut elapsed = Duration::ZERO;
     while elapsed < LEAD + Duration::from_secs(120) {
@@ -39,6 +43,7 @@ fn run_with_a_clock_behind_by(lag: Duration) -> Bench {
             node.is_up = !DYING.contains(&operator) || elapsed < outage.end;
             let now = Instant::default() + elapsed;
             node.intake.set_time(now, clock, &bench.ledger);
+            node.intake.set_ready(&bench.ledger);
             node.intake.close_by_clock(&bench.ledger);
             node.intake.tick(&bench.ledger);
             bench.drive(operator);
@@ -70,4 +75,46 @@ fn three_witnesses_whose_proposals_never_agree_do_not_wait_for_ever() {
     let bench = run_with_a_clock_behind_by(timing::CLOCK_SKEW_MAX + Duration::from_secs(3));
     assert!(!close_has_moved(&bench));
     assert_eq!(bench.ledger.seals(SHARD).len(), 5);
+}
+
+/// Operator 0 is back from an outage, and hears two honest peers that are not. The two cheaters
+/// report closes that agree with nobody's. If operator 0 gave up and sealed, they could use its
+/// word to refute the outage.
+#[test]
+fn cheaters_cannot_wear_out_a_witness_while_its_honest_peers_are_out_of_touch() {
+    let mut bench = scheduled_bench();
+    let mut elapsed = Duration::ZERO;
+    while elapsed < Duration::from_secs(120) {
+        elapsed += timing::INTAKE_TICK;
+        let now = Instant::default() + elapsed;
+        let clock = CLOSE + elapsed;
+        let witness = &mut bench.nodes[0].intake;
+        witness.set_time(now, clock, &bench.ledger);
+        witness.set_ready(&bench.ledger);
+        witness.close_by_clock(&bench.ledger);
+        for peer in (1..5).map(OperatorId) {
+            let mut outage_status = OutageStatus::OutOfTouch;
+            if peer.0 > 2 {
+                let report = OutageReport {
+                    shard: SHARD,
+                    close: CLOSE,
+                    moves: 1,
+                    proposed: clock + Duration::from_secs(3600),
+                };
+                let report = fixtures::sign(&bench.ledger, peer, report);
+                outage_status = OutageStatus::Outage(Box::new(report));
+            }
+            let heartbeat = Heartbeat {
+                clock,
+                sent: now,
+                echo: now,
+                close: CLOSE,
+                outage_status,
+            };
+            let message = Message::Heartbeat(heartbeat);
+            witness.receive(peer, message, &bench.ledger, &mut bench.random);
+        }
+        witness.tick(&bench.ledger);
+    }
+    assert!(!bench.nodes[0].intake.is_closed());
 }
