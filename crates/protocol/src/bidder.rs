@@ -172,7 +172,7 @@ pub enum Reply {
     },
 }
 
-/// What never changes about a party's index in a deployment.
+/// What never changes about a party's membership of a deployment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
     pub genesis: Genesis,

@@ -84,7 +84,7 @@ pub enum Refusal {
     Revoked,
     #[error("the sheet was made for another program")]
     WrongProgram,
-    #[error("the sheet was sealed with the pad keys of another epoch")]
+    #[error("the sheet was encrypted with the pad keys of another epoch")]
     WrongEpoch,
     #[error("auction {0} is not listed in this shard")]
     UnknownAuction(AuctionId),

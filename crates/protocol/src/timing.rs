@@ -35,7 +35,7 @@ const _: () =
     assert!(is_less(BACKOFF_MIN, RETRY) && is_less(RETRY, HEDGE) && is_less(HEDGE, RESEND_MIN));
 const _: () = assert!(is_less(RESEND_MIN, RESEND_MAX) && is_less(BACKOFF_MAX, STEP_TIMEOUT));
 
-// Signs of incarnation.
+// Signs of life.
 
 /// From one sign of life to the next: a worker's report, a bidder's roll call, an attempt to
 /// replace a silent link.
