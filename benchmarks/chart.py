@@ -76,7 +76,7 @@ def panel(top, title, cases, runs):
 
 def draw(machines, runs):
     """`machines` has the rounds on separate machines, and `runs` those on one."""
-    title = "From the close to a verified result (p99): 2,000 auctions, 400,000 bids, eight machines 60 ms apart"
+    title = "Close to verified result (p99): 2,000 auctions, 400,000 bids, eight machines 60 ms apart"
     separate, top = panel(24, title, MACHINES, machines)
     apart, top = panel(top, "The same on one machine, with simulated delay and no loss", APART, runs)
     together, top = panel(top, "The same on one machine, with no delay", TOGETHER, runs)
