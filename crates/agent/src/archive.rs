@@ -23,17 +23,6 @@ pub struct Archive {
 
 impl Archive {
     pub fn open(folder: PathBuf, deployment: DeploymentId) -> Result<Self> {
-        let window_of = |name: &str| {
-            let (round, stage) = name
-                .strip_prefix("results-")?
-                .strip_suffix(".json")?
-                .split_once('-')?;
-            Some(Window {
-                deployment,
-                round: round.parse().ok()?,
-                stage: stage.parse().ok()?,
-            })
-        };
         let list = || {
             fs::DirBuilder::new()
                 .recursive(true)
@@ -45,7 +34,7 @@ impl Archive {
         let files = list().with_context(|| format!("cannot use {}", folder.display()))?;
         let windows = files
             .iter()
-            .filter_map(|file| window_of(file.file_name().to_str()?))
+            .filter_map(|file| window_of_file(deployment, file.file_name().to_str()?))
             .collect();
         Ok(Self {
             folder,
@@ -95,16 +84,27 @@ impl Archive {
     }
 }
 
+/// `None` for a file that holds no results.
+fn window_of_file(deployment: DeploymentId, name: &str) -> Option<Window> {
+    let numbers = name.strip_prefix("results-")?.strip_suffix(".json")?;
+    let (round, stage) = numbers.split_once('-')?;
+    Some(Window {
+        deployment,
+        round: round.parse().ok()?,
+        stage: stage.parse().ok()?,
+    })
+}
+
 async fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
     let bytes = match tokio::fs::read(path).await {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
     };
     // The parser's own message might quote a bid.
-    serde_json::from_slice(&bytes)
-        .ok()
-        .map(Some)
-        .with_context(|| format!("{} is damaged", path.display()))
+    match serde_json::from_slice(&bytes) {
+        Ok(value) => Ok(Some(value)),
+        Err(_) => anyhow::bail!("{} is damaged", path.display()),
+    }
 }
 
 /// Replaces a file whole and durably, with one that only its owner has ever been able to read.

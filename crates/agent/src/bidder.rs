@@ -49,15 +49,15 @@ pub struct Bidder {
 
 impl AgentContext {
     pub fn new(host: Host, config: &Config) -> Self {
-        let (operators, started) = (config.cluster.operators.len(), host.now());
-        let (is_unknown, bids_revision, bidder) = Default::default();
+        let operators = config.cluster.operators.len();
+        let started = host.now();
         Self {
             host,
             operators,
             started,
-            is_unknown,
-            bids_revision,
-            bidder,
+            is_unknown: AtomicBool::new(false),
+            bids_revision: Arc::default(),
+            bidder: watch::Sender::new(None),
         }
     }
 
@@ -65,28 +65,29 @@ impl AgentContext {
     pub async fn bidder(&self) -> Result<Arc<Bidder>, Problem> {
         let mut bidder = self.bidder.subscribe();
         let welcomed = async { bidder.wait_for(Option::is_some).await.ok()?.clone() };
-        self.host
-            .timeout(TIMEOUT, welcomed)
-            .await
-            .flatten()
-            .ok_or_else(|| match self.is_unknown.load(Relaxed) {
-                true => Problem::new(StatusCode::SERVICE_UNAVAILABLE, Error::Unknown.to_string()),
-                false => Problem::unreachable(),
-            })
+        if let Some(Some(bidder)) = self.host.timeout(TIMEOUT, welcomed).await {
+            return Ok(bidder);
+        }
+        if self.is_unknown.load(Relaxed) {
+            return Err(Problem::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                Error::Unknown.to_string(),
+            ));
+        }
+        Err(Problem::unreachable())
     }
 
     pub async fn attend(&self, config: Config, home: &Path, focus: Focus) -> Result<Infallible> {
         let client = self.connect(config).await?;
         // One key may serve in several deployments and clusters in turn.
-        let (cluster, deployment) = (
-            client.roster().genesis().to_string(),
-            client.welcome().deployment,
-        );
+        let cluster = client.roster().genesis().to_string();
+        let deployment = client.welcome().deployment;
         let archive = Archive::open(
             home.join(format!("archive-{}-d{deployment}", &cluster[..16])),
             deployment,
         )?;
-        let (host, subject) = (self.host.clone(), client.clone());
+        let host = self.host.clone();
+        let subject = client.clone();
         let description = host.compute(move || Description::of(&subject)).await?;
         let open = client.calendar().await.open;
         let bidder = Arc::new(Bidder {
@@ -177,11 +178,15 @@ impl Bidder {
                 format!("round {round} will never open: the rule is retired after round {last}");
             return Err(Problem::new(StatusCode::CONFLICT, reason));
         }
-        let reason = match open() {
-            open if round < open.round => format!("round {round} has closed"),
-            open if window < open => format!("this stage of round {round} has closed"),
-            _ if is_ahead() => format!("round {round} has not opened"),
-            _ => return Ok(()),
+        let open = open();
+        let reason = if round < open.round {
+            format!("round {round} has closed")
+        } else if window < open {
+            format!("this stage of round {round} has closed")
+        } else if is_ahead() {
+            format!("round {round} has not opened")
+        } else {
+            return Ok(());
         };
         Err(Problem::new(StatusCode::CONFLICT, reason))
     }

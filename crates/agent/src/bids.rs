@@ -107,7 +107,8 @@ impl Bidder {
         rows: Rows,
         wait: Duration,
     ) -> Result<Sent, Problem> {
-        let window = self.window(round, self.interface().inputs[usize::from(input)].stage);
+        let stage = self.interface().inputs[usize::from(input)].stage;
+        let window = self.window(round, stage);
         self.check_open(window).await?;
         let numbers: Vec<_> = rows.iter().map(|row| row.0).collect();
         let listing = self
@@ -121,42 +122,39 @@ impl Bidder {
             .timeout(TIMEOUT, self.client.take_stock(window))
             .await
             .ok_or_else(Problem::unreachable)?;
-        let tickets = self
-            .client
-            .submit(window, orders)
-            .await
-            .map_err(|error| match error {
-                Error::Orders(wrong) => {
-                    let complaint = |(index, error): (usize, _)| Complaint {
+        let tickets = match self.client.submit(window, orders).await {
+            Ok(tickets) => tickets,
+            Err(Error::Orders(wrong)) => {
+                let mut complaints = Vec::new();
+                for (index, error) in wrong {
+                    complaints.push(Complaint {
                         row: numbers[index],
                         error,
-                    };
-                    Problem::in_rows(wrong.into_iter().map(complaint).collect())
+                    });
                 }
-                error => anyhow!(error).into(),
-            })?;
+                return Err(Problem::in_rows(complaints));
+            }
+            Err(error) => return Err(anyhow!(error).into()),
+        };
         self.client.flush().await.map_err(anyhow::Error::from)?;
 
         let await_fate = async |ticket: Ticket| {
             let bids = ticket.orders.len();
-            let verdict = self
-                .host
-                .timeout(wait, ticket.verdict())
-                .await
-                .and_then(Result::ok);
-            (judge(verdict.map(|verdict| verdict.fate)), bids)
+            let fate = match self.host.timeout(wait, ticket.verdict()).await {
+                Some(Ok(verdict)) => Some(verdict.fate),
+                Some(Err(_)) | None => None,
+            };
+            (fate, bids)
         };
-        let fates = join_all(tickets.into_iter().map(await_fate)).await;
-        let saved = fates
-            .iter()
-            .filter(|((status, _), _)| *status == BidStatus::Saved)
-            .map(|it| it.1)
-            .sum();
-        let (status, reason) = fates
-            .into_iter()
-            .map(|it| it.0)
-            .max()
-            .unwrap_or(judge(None));
+        let mut saved = 0;
+        let mut worst = None;
+        for (fate, bids) in join_all(tickets.into_iter().map(await_fate)).await {
+            if fate == Some(Fate::Saved) {
+                saved += bids;
+            }
+            worst = worst.max(Some(judge(fate)));
+        }
+        let (status, reason) = worst.unwrap_or(judge(None));
         Ok(Sent {
             status,
             bids: numbers.len(),
@@ -169,24 +167,17 @@ impl Bidder {
         // A round reaches the archive before the client forgets it, so in this order it is never
         // missed.
         let sheets = self.client.sheets(round).await?;
-        Ok(self
-            .archive
-            .bids(round)
-            .await?
-            .unwrap_or_else(|| self.latest_bids(&sheets)))
+        match self.archive.bids(round).await? {
+            Some(archived) => Ok(archived),
+            None => Ok(self.latest_bids(&sheets)),
+        }
     }
 
     pub fn latest_bids(&self, sheets: &[Progress]) -> Vec<Bid> {
         let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for progress in sheets {
-            for (bid, value) in progress
-                .sheet
-                .sheet
-                .header
-                .bids
-                .iter()
-                .zip(&progress.sheet.values)
-            {
+            let filled = &progress.sheet;
+            for (bid, value) in filled.sheet.header.bids.iter().zip(&filled.values) {
                 let value = value
                     .as_deref()
                     .and_then(|text| serde_json::from_str(text).ok());
@@ -201,33 +192,38 @@ impl Bidder {
                     .push((content, progress));
             }
         }
-        let latest = slots
-            .into_iter()
-            .filter_map(|((auction, input, slot), mut versions)| {
-                versions.sort_by_key(|(content, _)| content.version);
-                let (content, progress) = versions.pop()?;
-                let (status, reason) = judge(progress.fate);
-                let saved = versions
-                    .into_iter()
-                    .rfind(|(_, progress)| progress.fate == Some(Fate::Saved));
-                Some(Bid {
-                    auction,
-                    input: self
-                        .interface()
-                        .inputs
-                        .get(usize::from(input))?
-                        .name
-                        .clone(),
-                    slot,
-                    content,
-                    status,
-                    receipts: progress.receipts,
-                    reason: reason.or(progress.objection.map(|objection| objection.to_string())),
-                    earlier: saved
-                        .filter(|_| status != BidStatus::Saved)
-                        .map(|(content, _)| content),
-                })
+
+        let mut latest = Vec::new();
+        for ((auction, input, slot), mut versions) in slots {
+            let Some(input) = self.interface().inputs.get(usize::from(input)) else {
+                continue;
+            };
+            versions.sort_by_key(|(content, _)| content.version);
+            let Some((content, progress)) = versions.pop() else {
+                continue;
+            };
+            let (status, refusal) = judge(progress.fate);
+            let objection = progress.objection.map(|objection| objection.to_string());
+            let mut earlier = None;
+            if status != BidStatus::Saved {
+                // The latest version that is saved is the one that counts meanwhile.
+                for (content, progress) in versions {
+                    if progress.fate == Some(Fate::Saved) {
+                        earlier = Some(content);
+                    }
+                }
+            }
+            latest.push(Bid {
+                auction,
+                input: input.name.clone(),
+                slot,
+                content,
+                status,
+                receipts: progress.receipts,
+                reason: refusal.or(objection),
+                earlier,
             });
-        latest.collect()
+        }
+        latest
     }
 }

@@ -66,12 +66,14 @@ impl Guard {
             return false;
         };
         let (name, port) = host.split_once(':').unwrap_or((host, "80"));
-        let is_ours = matches!(name, "127.0.0.1" | "localhost") && port.parse() == Ok(self.port);
-        is_ours
-            && headers
-                .get_all(header::ORIGIN)
-                .iter()
-                .all(|origin| *origin == format!("http://{host}"))
+        // Another site can point a name of its own at this machine (DNS rebinding).
+        if !matches!(name, "127.0.0.1" | "localhost") || port.parse() != Ok(self.port) {
+            return false;
+        }
+        // A browser names the page that asks. A program sends no origin at all.
+        let own_origin = format!("http://{host}");
+        let mut origins = headers.get_all(header::ORIGIN).iter();
+        origins.all(|origin| *origin == own_origin)
     }
 
     fn has_token(&self, headers: &HeaderMap) -> bool {
@@ -89,17 +91,17 @@ pub async fn refuse_strangers(
     request: Request,
     next: Next,
 ) -> Response {
-    let mut response = match guard.is_local(request.headers()) {
-        true => next.run(request).await,
-        false => Problem::new(
-            StatusCode::FORBIDDEN,
-            "the agent serves no other host or page",
-        )
-        .into_response(),
+    let mut response = if guard.is_local(request.headers()) {
+        next.run(request).await
+    } else {
+        let reason = "the agent serves no other host or page";
+        Problem::new(StatusCode::FORBIDDEN, reason).into_response()
     };
-    response
-        .headers_mut()
-        .extend(ON_EVERY_RESPONSE.map(|(name, text)| (name, HeaderValue::from_static(text))));
+    for (name, text) in ON_EVERY_RESPONSE {
+        response
+            .headers_mut()
+            .insert(name, HeaderValue::from_static(text));
+    }
     response
 }
 
@@ -110,11 +112,9 @@ pub async fn demand_token(
     next: Next,
 ) -> Response {
     if guard.has_token(request.headers()) {
-        return (
-            [("countersign", guard.countersign.clone())],
-            next.run(request).await,
-        )
-            .into_response();
+        let countersign = [("countersign", guard.countersign.clone())];
+        let response = next.run(request).await;
+        return (countersign, response).into_response();
     }
     let advice =
         "send the header in the bidder's agent.header; it is new each time the agent starts";

@@ -50,7 +50,7 @@ const SOCKET_FILE: &str = "agent.sock";
 const CONNECTIONS_MAX: usize = 512;
 
 pub struct Agent {
-    seat: Arc<AgentContext>,
+    context: Arc<AgentContext>,
     config: Config,
     listener: TcpListener,
     socket: Option<UnixListener>,
@@ -67,10 +67,8 @@ impl Agent {
     pub async fn open(host: Host, config: Config, home: &Path, port: u16) -> Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
         let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
-        let (guard, notice) = (
-            Guard::new(listener.local_addr()?.port()),
-            Notice(home.into()),
-        );
+        let guard = Guard::new(listener.local_addr()?.port());
+        let notice = Notice(home.into());
         let header = format!("Authorization: Bearer {}", guard.token());
         for (name, line) in [(HEADER_FILE, header), (URL_FILE, guard.url())] {
             archive::write_privately(home.join(name), (line + "\n").into()).await?;
@@ -80,7 +78,7 @@ impl Agent {
             .inspect_err(|error| tracing::warn!(%error, "cannot make {SOCKET_FILE}"))
             .ok();
         Ok(Self {
-            seat: Arc::new(AgentContext::new(host, &config)),
+            context: Arc::new(AgentContext::new(host, &config)),
             config,
             listener,
             socket,
@@ -96,24 +94,24 @@ impl Agent {
 
     /// Ends once the running agent has been welcomed by the operators.
     pub fn welcomed(&self) -> impl Future<Output = ()> + use<> {
-        let mut bidder = self.seat.bidder.subscribe();
+        let mut bidder = self.context.bidder.subscribe();
         async move { drop(bidder.wait_for(Option::is_some).await) }
     }
 
     /// Ends only if it cannot go on: the disk has failed, or the operators have certified two histories.
     pub async fn run(self, focus: Focus) -> Result<Infallible> {
         let port = HttpPort(PlainListener::new(self.listener, CONNECTIONS_MAX));
-        let on_port = axum::serve(port, routes::for_port(self.seat.clone(), self.guard));
+        let on_port = axum::serve(port, routes::for_port(self.context.clone(), self.guard));
         let on_socket = async {
             let Some(socket) = self.socket else {
                 return std::future::pending().await;
             };
-            axum::serve(socket, routes::for_socket(self.seat.clone())).await
+            axum::serve(socket, routes::for_socket(self.context.clone())).await
         };
         let serving = futures::future::try_join(on_port.into_future(), on_socket);
         tokio::select! {
             biased;
-            outcome = self.seat.attend(self.config, &self.notice.0, focus) => outcome,
+            outcome = self.context.attend(self.config, &self.notice.0, focus) => outcome,
             outcome = serving => Err(outcome.err().context("the server has stopped")?.into()),
         }
     }

@@ -38,19 +38,18 @@ fn even_if_null<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Value>, D::
 pub type Rows = table::Rows<NewBid>;
 
 fn at_most(most: usize, count: usize, what: &str) -> Result<(), Problem> {
-    let advice = || format!("a request may hold about {most} {what}; send them in parts");
-    (count <= most)
-        .then_some(())
-        .ok_or_else(|| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, advice()))
+    if count > most {
+        let advice = format!("a request may hold about {most} {what}; send them in parts");
+        return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, advice));
+    }
+    Ok(())
 }
 
 /// Comes before any parsing.
 pub fn check_size(text: &[u8]) -> Result<(), Problem> {
-    at_most(
-        VALUES_MAX,
-        text.iter().filter(|byte| b",[{".contains(byte)).count(),
-        "values",
-    )
+    // A value follows each of these, so their number bounds what the parser will allocate.
+    let values = text.iter().filter(|byte| b",[{".contains(byte)).count();
+    at_most(VALUES_MAX, values, "values")
 }
 
 pub fn from_json(text: &[u8]) -> Result<Rows, Problem> {
@@ -99,7 +98,8 @@ pub fn check(
     listing: &Listing,
 ) -> Result<Vec<Order>, Problem> {
     let declared = &interface.inputs[usize::from(input)];
-    let (name, mut taken) = (&declared.name, BTreeMap::new());
+    let name = &declared.name;
+    let mut taken = BTreeMap::new();
     let mut order = |row,
                      NewBid {
                          auction,
@@ -139,18 +139,21 @@ pub fn check(
             value,
         })
     };
-    let (mut orders, mut complaints) = (Vec::new(), Vec::new());
+    let mut orders = Vec::new();
+    let mut complaints = Vec::new();
     for (row, bid) in rows {
         match bid.and_then(|bid| order(row, bid)) {
             Ok(order) => orders.push(order),
             Err(error) => complaints.push(Complaint { row, error }),
         }
     }
-    match (complaints.is_empty(), orders.is_empty()) {
-        (false, _) => Err(Problem::in_rows(complaints)),
-        (true, true) => Err(Problem::invalid("there are no bids in it")),
-        (true, false) => Ok(orders),
+    if !complaints.is_empty() {
+        return Err(Problem::in_rows(complaints));
     }
+    if orders.is_empty() {
+        return Err(Problem::invalid("there are no bids in it"));
+    }
+    Ok(orders)
 }
 
 #[cfg(test)]

@@ -30,12 +30,10 @@ const FILES: [(&str, &str, &str); 9] = [
 ];
 
 pub fn routes() -> Router {
-    FILES
-        .into_iter()
-        .fold(Router::new(), |routes, (path, kind, text)| {
-            routes.route(
-                path,
-                get(async move || ([(header::CONTENT_TYPE, kind)], text)),
-            )
-        })
+    let mut routes = Router::new();
+    for (path, kind, text) in FILES {
+        let serve = async move || ([(header::CONTENT_TYPE, kind)], text);
+        routes = routes.route(path, get(serve));
+    }
+    routes
 }

@@ -85,8 +85,10 @@ pub struct Auction {
 impl Description {
     /// This is heavy work.
     pub fn of(client: &Client) -> Result<Self> {
-        let (program, compiled) = (client.program(), client.engine().program());
-        let (interface, party) = (compiled.interface(), client.party());
+        let program = client.program();
+        let compiled = client.engine().program();
+        let interface = compiled.interface();
+        let party = client.party();
         let split = Split::of(&program.source, compiled.options)
             .ok()
             .context("the program does not compile")?;
@@ -214,7 +216,8 @@ impl Bidder {
     pub async fn auctions(&self, round: u64) -> Result<Vec<Auction>, Problem> {
         self.check_open(self.window(round, self.stages() - 1))
             .await?;
-        let (interface, party) = (self.interface(), self.client.party());
+        let interface = self.interface();
+        let party = self.client.party();
         let shape = interface.parameter_shape();
         let describe = |auction, words: &[u64]| {
             let inputs = interface

@@ -5,7 +5,6 @@
 
 use crate::{
     bidder::{Bidder, TIMEOUT},
-    bids::Bid,
 };
 use anyhow::Result;
 use bulkhead_client::{Ending, Focus, Opened, Progress, Published};
@@ -57,23 +56,22 @@ struct AuctionResult {
 impl Bidder {
     /// A bidder with no past starts at `open`.
     pub async fn follow_results(&self, open: Window, focus: &Focus) -> Result<Infallible> {
-        let unarchived = self
-            .archive
-            .latest()
-            .map(|window| window.next(self.stages()));
-        let mut window = unarchived
-            .into_iter()
-            .chain(self.client.first_unread())
-            .fold(open, Window::min);
+        // It starts at the earliest window that the archive or the client has yet to see.
+        let mut window = open;
+        if let Some(archived) = self.archive.latest() {
+            window = window.min(archived.next(self.stages()));
+        }
+        if let Some(unread) = self.client.first_unread() {
+            window = window.min(unread);
+        }
         loop {
             let published = self.client.readable_results(window, focus).await?;
             if let Err(error) = published.check_readable() {
                 tracing::error!(%error, "a private result cannot be read");
             }
             if self.archive.latest() < Some(window) {
-                self.archive
-                    .keep_results(window, &self.describe(window, &published)?)
-                    .await?;
+                let results = self.describe(window, &published)?;
+                self.archive.keep_results(window, &results).await?;
             }
             if window.stage + 1 == self.stages() {
                 self.archive_bids(window.round).await?;
@@ -86,7 +84,8 @@ impl Bidder {
     /// A sheet that was on its way at the close learns its fate a moment after the results.
     async fn archive_bids(&self, round: u64) -> Result<()> {
         let is_unsettled = |sheets: &[Progress]| sheets.iter().any(|sheet| sheet.fate.is_none());
-        let (give_up, mut sheets) = (self.host.now() + TIMEOUT, self.client.sheets(round).await?);
+        let give_up = self.host.now() + TIMEOUT;
+        let mut sheets = self.client.sheets(round).await?;
         while is_unsettled(&sheets) && self.host.now() < give_up {
             self.host.sleep(timing::BACKOFF_MIN).await;
             sheets = self.client.sheets(round).await?;
@@ -95,7 +94,9 @@ impl Bidder {
             return Ok(());
         }
         let mut bids = self.latest_bids(&sheets);
-        bids.iter_mut().for_each(Bid::give_up);
+        for bid in &mut bids {
+            bid.give_up();
+        }
         self.archive.keep_bids(round, &bids).await
     }
 
@@ -127,33 +128,32 @@ impl Bidder {
 
     fn describe_auction(&self, opened: &Opened) -> Result<AuctionResult> {
         let interface = self.interface();
-        let (public, private, guilty) = match &opened.ending {
-            Ending::Abort { guilty } => (None, None, Some(interface.party_name(*guilty))),
-            Ending::Result { public, private } => (
-                Some(self.client.engine().public(public)?.into()),
-                private.clone().map(Value::from),
-                None,
-            ),
-        };
+
         let parameters = interface.words_to_json(&interface.parameter_shape(), &opened.parameters);
         let blamed = opened
             .blamed
             .iter()
             .map(|party| interface.party_name(*party))
             .collect();
-        let error = if opened.is_unreadable {
-            Some(UNREADABLE.into())
-        } else {
-            None
-        };
-        Ok(AuctionResult {
+        let mut result = AuctionResult {
             auction: opened.auction,
             parameters,
-            public,
-            private,
-            error,
-            guilty,
+            public: None,
+            private: None,
+            error: None,
+            guilty: None,
             blamed,
-        })
+        };
+        match &opened.ending {
+            Ending::Abort { guilty } => result.guilty = Some(interface.party_name(*guilty)),
+            Ending::Result { public, private } => {
+                result.public = Some(self.client.engine().public(public)?.into());
+                result.private = private.clone().map(Value::from);
+            }
+        }
+        if opened.is_unreadable {
+            result.error = Some(UNREADABLE.into());
+        }
+        Ok(result)
     }
 }

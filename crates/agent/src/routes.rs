@@ -43,7 +43,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 /// Enough for 200,000 bids as JSON.
 const BODY_BYTES_MAX: usize = 16 << 20;
 
-type Seated = State<Arc<AgentContext>>;
+type Shared = State<Arc<AgentContext>>;
 type Answer<T> = Result<Json<T>, Problem>;
 
 #[derive(OpenApi)]
@@ -60,20 +60,20 @@ type Answer<T> = Result<Json<T>, Problem>;
 struct Outline;
 
 /// The API and the page, for whoever passes the guard.
-pub fn for_port(seat: Arc<AgentContext>, guard: Arc<Guard>) -> Router {
-    let (api, description) = api(seat);
+pub fn for_port(context: Arc<AgentContext>, guard: Arc<Guard>) -> Router {
+    let (api, description) = api(context);
     let api = api.route_layer(from_fn_with_state(guard.clone(), guard::demand_token));
     finish(api.merge(page::routes()), description)
         .layer(from_fn_with_state(guard, guard::refuse_strangers))
 }
 
 /// The API alone. The socket's permissions are its guard, and no web page can reach one.
-pub fn for_socket(seat: Arc<AgentContext>) -> Router {
-    let (api, description) = api(seat);
+pub fn for_socket(context: Arc<AgentContext>) -> Router {
+    let (api, description) = api(context);
     finish(api, description)
 }
 
-fn api(seat: Arc<AgentContext>) -> (Router, openapi::OpenApi) {
+fn api(context: Arc<AgentContext>) -> (Router, openapi::OpenApi) {
     let (api, mut description) = OpenApiRouter::with_openapi(Outline::openapi())
         .routes(routes!(status))
         .routes(routes!(program))
@@ -83,7 +83,7 @@ fn api(seat: Arc<AgentContext>) -> (Router, openapi::OpenApi) {
         .routes(routes!(put_bid, withdraw_bid))
         .routes(routes!(results))
         .routes(routes!(stream_results))
-        .with_state(seat)
+        .with_state(context)
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description
@@ -104,14 +104,14 @@ fn finish(routes: Router, description: openapi::OpenApi) -> Router {
 ///
 /// This never waits.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, description = "How things stand", body = Status)))]
-async fn status(State(seat): Seated) -> Json<Status> {
-    Json(seat.status())
+async fn status(State(context): Shared) -> Json<Status> {
+    Json(context.status())
 }
 
 /// The deployed program: its inputs, its outputs, and what it releases
 #[utoipa::path(get, path = "/v1/program", responses((status = OK, description = "The program", body = Description)))]
-async fn program(State(seat): Seated) -> Answer<Description> {
-    Ok(Json(seat.bidder().await?.description.clone()))
+async fn program(State(context): Shared) -> Answer<Description> {
+    Ok(Json(context.bidder().await?.description.clone()))
 }
 
 /// An open round's auctions
@@ -119,16 +119,19 @@ async fn program(State(seat): Seated) -> Answer<Description> {
     (status = OK, description = "Those that are listed so far, by number", body = Vec<Auction>),
     (status = CONFLICT, description = "The round is not open", body = Problem),
 ))]
-async fn auctions(State(seat): Seated, Path(Round { round }): Path<Round>) -> Answer<Vec<Auction>> {
-    Ok(Json(seat.bidder().await?.auctions(round).await?))
+async fn auctions(
+    State(context): Shared,
+    Path(Round { round }): Path<Round>,
+) -> Answer<Vec<Auction>> {
+    Ok(Json(context.bidder().await?.auctions(round).await?))
 }
 
 /// This party's bids in a round, and what has become of each
 #[utoipa::path(get, path = "/v1/rounds/{round}/bids", params(Round), responses(
     (status = OK, description = "By auction, input and slot", body = Vec<Bid>),
 ))]
-async fn bids(State(seat): Seated, Path(Round { round }): Path<Round>) -> Answer<Vec<Bid>> {
-    Ok(Json(seat.bidder().await?.bids(round).await?))
+async fn bids(State(context): Shared, Path(Round { round }): Path<Round>) -> Answer<Vec<Bid>> {
+    Ok(Json(context.bidder().await?.bids(round).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -183,12 +186,12 @@ enum Sending {
 }
 
 async fn send(
-    seat: &AgentContext,
+    context: &AgentContext,
     Target { round, input }: Target,
     Wait { wait_ms }: Wait,
     read: impl FnOnce(&Shape) -> Result<Rows, Problem>,
 ) -> Result<Response, Problem> {
-    let bidder = seat.bidder().await?;
+    let bidder = context.bidder().await?;
     let input = bidder.input(&input)?;
     let rows = read(&bidder.interface().inputs[usize::from(input)].shape)?;
     let wait = wait_ms.map_or(TIMEOUT, |millis| Duration::from_millis(millis.into()));
@@ -210,7 +213,7 @@ async fn send(
 #[utoipa::path(post, path = "/v1/rounds/{round}/bids/{input}", params(Target, Wait), responses(Sending),
     request_body(content((Vec<NewBid> = "application/json"), (String = "text/csv"))))]
 async fn send_bids(
-    State(seat): Seated,
+    State(context): Shared,
     Path(target): Path<Target>,
     Query(wait): Query<Wait>,
     headers: HeaderMap,
@@ -227,14 +230,14 @@ async fn send_bids(
             orders::from_json(&body)
         }
     };
-    send(&seat, target, wait, read).await
+    send(&context, target, wait, read).await
 }
 
 /// Send or amend one bid
 #[utoipa::path(put, path = "/v1/rounds/{round}/bids/{input}/{auction}/{slot}", params(Target, Slot, Wait),
     request_body(content = Value, description = "As the input's schema says"), responses(Sending))]
 async fn put_bid(
-    State(seat): Seated,
+    State(context): Shared,
     Path(target): Path<Target>,
     Path(Slot { auction, slot }): Path<Slot>,
     Query(wait): Query<Wait>,
@@ -248,7 +251,7 @@ async fn put_bid(
         value: Some(value),
         withdraw: false,
     });
-    send(&seat, target, wait, |_| Ok(vec![(0, bid)])).await
+    send(&context, target, wait, |_| Ok(vec![(0, bid)])).await
 }
 
 /// Withdraw one bid
@@ -261,7 +264,7 @@ async fn put_bid(
     responses(Sending)
 )]
 async fn withdraw_bid(
-    State(seat): Seated,
+    State(context): Shared,
     Path(target): Path<Target>,
     Path(Slot { auction, slot }): Path<Slot>,
     Query(wait): Query<Wait>,
@@ -272,22 +275,24 @@ async fn withdraw_bid(
         value: None,
         withdraw: true,
     };
-    send(&seat, target, wait, |_| Ok(vec![(0, Ok(bid))])).await
+    send(&context, target, wait, |_| Ok(vec![(0, Ok(bid))])).await
 }
 
 /// A round's results so far
 #[utoipa::path(get, path = "/v1/rounds/{round}/results", params(Round), responses(
     (status = OK, description = "One for each stage that has been published", body = Vec<Results>),
 ))]
-async fn results(State(seat): Seated, Path(Round { round }): Path<Round>) -> Answer<Vec<Results>> {
-    let (bidder, mut stages) = (seat.bidder().await?, Vec::new());
+async fn results(
+    State(context): Shared,
+    Path(Round { round }): Path<Round>,
+) -> Answer<Vec<Results>> {
+    let bidder = context.bidder().await?;
+    let mut stages = Vec::new();
     for stage in 0..bidder.stages() {
-        stages.extend(
-            bidder
-                .archive
-                .results::<Results>(bidder.window(round, stage))
-                .await?,
-        );
+        let window = bidder.window(round, stage);
+        if let Some(results) = bidder.archive.results(window).await? {
+            stages.push(results);
+        }
     }
     Ok(Json(stages))
 }
@@ -308,27 +313,27 @@ struct Start {
     (status = OK, description = "An endless stream", body = Results, content_type = "text/event-stream"),
 ))]
 async fn stream_results(
-    State(seat): Seated,
+    State(context): Shared,
     Query(Start { from }): Query<Start>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
-    let bidder = seat.bidder().await?;
+    let bidder = context.bidder().await?;
     let window_of = |id: &str| {
         let (round, stage) = id.split_once('-')?;
         Some(bidder.window(round.parse().ok()?, stage.parse().ok()?))
     };
-    let seen = match headers.get("last-event-id") {
-        Some(id) => Some(
-            id.to_str()
-                .ok()
-                .and_then(window_of)
-                .ok_or_else(|| Problem::invalid("no event has that id"))?,
-        ),
-        None => bidder.archive.latest().filter(|_| from.is_none()),
-    };
-    let start = seen.map_or(bidder.window(from.unwrap_or(0), 0), |seen| {
+    let start = if let Some(id) = headers.get("last-event-id") {
+        let Some(seen) = id.to_str().ok().and_then(window_of) else {
+            return Err(Problem::invalid("no event has that id"));
+        };
         seen.next(bidder.stages())
-    });
+    } else if let Some(round) = from {
+        bidder.window(round, 0)
+    } else if let Some(latest) = bidder.archive.latest() {
+        latest.next(bidder.stages())
+    } else {
+        bidder.window(0, 0)
+    };
     let events = stream::try_unfold((bidder, start), async |(bidder, from)| {
         let Some(window) = bidder.archive.first_from(from).await else {
             return anyhow::Ok(None);

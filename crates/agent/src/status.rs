@@ -88,8 +88,11 @@ impl AgentContext {
 impl Bidder {
     fn open_window(&self) -> Option<OpenWindow> {
         let (window, close) = self.client.current_window()?;
-        let closes_in_ms =
-            (close != Time::NEVER).then(|| close.since(self.host.wall_clock()).as_millis() as u64);
+        let closes_in_ms = if close == Time::NEVER {
+            None
+        } else {
+            Some(close.since(self.host.wall_clock()).as_millis() as u64)
+        };
         let close_moved_ms = self.delay_of(window).as_millis() as u64;
         Some(OpenWindow {
             round: window.round,

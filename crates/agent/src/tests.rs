@@ -17,16 +17,14 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 /// Starts the carrier's agent, in place of any earlier one.
 async fn start(exchange: &Exchange, home: &Path) -> Arc<Bidder> {
-    let (host, config, home) = (
-        exchange.machine(CARRIER).boot(),
-        exchange.config(CARRIER),
-        home.to_owned(),
-    );
-    let seat = Arc::new(AgentContext::new(host.clone(), &config));
-    let attending = seat.clone();
+    let host = exchange.machine(CARRIER).boot();
+    let config = exchange.config(CARRIER);
+    let home = home.to_owned();
+    let context = Arc::new(AgentContext::new(host.clone(), &config));
+    let attending = context.clone();
     host.spawn(async move { attending.attend(config, &home, Focus::OWN).await })
         .detach();
-    seat.bidder().await.ok().unwrap()
+    context.bidder().await.ok().unwrap()
 }
 
 async fn offer(agent: &Bidder, wait: Duration) -> BidStatus {

@@ -46,17 +46,19 @@ impl History {
             to,
             at: Time::default(),
         };
-        happenings.into_iter().try_for_each(|(at, happening)| {
+        for (at, happening) in happenings {
             page.at = at;
-            page.write(happening)
-        })
+            page.write(happening)?;
+        }
+        Ok(())
     }
 
     pub fn write_to(&self, path: &Path, engine: Engine) -> Result<Writer> {
         let file =
             File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
-        let (history, mut file, (stop, stopped)) =
-            (self.clone(), BufWriter::new(file), mpsc::channel());
+        let mut file = BufWriter::new(file);
+        let history = self.clone();
+        let (stop, stopped) = mpsc::channel();
         let thread = thread::spawn(move || {
             while stopped.recv_timeout(WRITE_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
                 history.drain(&engine, &mut file)?;
@@ -108,15 +110,18 @@ impl<W: Write> Page<'_, W> {
         let interface = self.interface;
         match happening {
             Happening::Step(what) => self.line("step", None, json!({"what": what})),
-            Happening::Listed(auctions) => auctions.iter().try_for_each(|it| {
-                let parameters =
-                    interface.words_to_json(&interface.parameter_shape(), &it.parameters);
-                self.line(
-                    "listed",
-                    None,
-                    json!({"round": it.round, "auction": it.auction, "parameters": parameters}),
-                )
-            }),
+            Happening::Listed(auctions) => {
+                let shape = interface.parameter_shape();
+                for listing in auctions.iter() {
+                    let fields = json!({
+                        "round": listing.round,
+                        "auction": listing.auction,
+                        "parameters": interface.words_to_json(&shape, &listing.parameters),
+                    });
+                    self.line("listed", None, fields)?;
+                }
+                Ok(())
+            }
             Happening::Closes { window, at } => self.line(
                 "closes",
                 None,
@@ -203,21 +208,18 @@ impl<W: Write> Page<'_, W> {
     /// Most of a history is bids, so they are written without a detour through JSON values.
     fn sent(&mut self, party: Party, filled: &SheetWithValues) -> Result<()> {
         self.begin("sent", Some(party))?;
-        let (header, sheet) = (&filled.sheet.header, short(&filled.id));
-        let (round, stage, shard) = (
-            header.shard.window.round,
-            header.shard.window.stage,
-            header.shard.index,
-        );
+        let header = &filled.sheet.header;
+        let sheet = short(&filled.id);
+        let round = header.shard.window.round;
+        let stage = header.shard.window.stage;
+        let shard = header.shard.index;
         write!(
             self.to,
             r#","sheet":"{sheet}","round":{round},"stage":{stage},"shard":{shard},"bids":["#
         )?;
-        for (place, (bid, value)) in header.bids.iter().zip(&filled.values).enumerate() {
-            let (comma, input) = (
-                if place == 0 { "" } else { "," },
-                &self.interface.inputs[usize::from(bid.input)].name,
-            );
+        for (index, (bid, value)) in header.bids.iter().zip(&filled.values).enumerate() {
+            let comma = if index == 0 { "" } else { "," };
+            let input = &self.interface.inputs[usize::from(bid.input)].name;
             write!(
                 self.to,
                 r#"{comma}{{"auction":{},"input":"{input}","slot":{},"#,
@@ -236,14 +238,16 @@ impl<W: Write> Page<'_, W> {
     }
 
     fn results(&mut self, party: Party, published: &Published) -> Result<()> {
-        let (head, interface) = (&published.head.statement, self.interface);
+        let head = &published.head.statement;
+        let interface = self.interface;
         let signers: Vec<_> = published
             .head
             .signatures
             .iter()
             .map(|(signer, _)| signer)
             .collect();
-        let (round, stage) = (head.window.round, head.window.stage);
+        let round = head.window.round;
+        let stage = head.window.stage;
         let fields = json!({"round": round, "stage": stage, "head": short(&head.link()),
             "previous": short(&head.previous), "auctions": head.auctions, "signers": signers});
         self.line("published", Some(party), fields)?;
@@ -251,12 +255,12 @@ impl<W: Write> Page<'_, W> {
             let mut fields = json!({"round": round, "stage": stage, "auction": result.auction});
             match &result.ending {
                 Ending::Abort { guilty } => {
-                    (fields["outcome"], fields["guilty"]) =
-                        ("abort".into(), interface.party_name(*guilty).into());
+                    fields["outcome"] = "abort".into();
+                    fields["guilty"] = interface.party_name(*guilty).into();
                 }
                 Ending::Result { public, private } => {
-                    (fields["outcome"], fields["public"]) =
-                        ("result".into(), self.engine.public(public)?.into());
+                    fields["outcome"] = "result".into();
+                    fields["public"] = self.engine.public(public)?.into();
                     fields["private"] = private.clone().into();
                 }
             }
@@ -272,6 +276,7 @@ impl<W: Write> Page<'_, W> {
 
     fn line(&mut self, kind: &str, party: Option<Party>, fields: Json) -> Result<()> {
         self.begin(kind, party)?;
+        // The line's own brace is open already, so that of the fields is left out.
         Ok(writeln!(self.to, ",{}", &fields.to_string()[1..])?)
     }
 

@@ -80,9 +80,9 @@ impl Progress {
     }
 
     pub fn finish(&self) {
-        [&self.step, &self.bids.0, &self.results.0]
-            .into_iter()
-            .for_each(ProgressBar::finish_and_clear);
+        for bar in [&self.step, &self.bids.0, &self.results.0] {
+            bar.finish_and_clear();
+        }
     }
 
     fn elapsed(&self) -> f64 {

@@ -80,7 +80,9 @@ impl Report {
     /// A report with the clients' part filled in.
     pub fn of(rounds: &[Figures]) -> Self {
         let mut all = Figures::default();
-        rounds.iter().for_each(|round| all.add(round));
+        for round in rounds.iter() {
+            all.add(round);
+        }
         let summary = |round: &Figures| RoundReport {
             bids_saved: round.bids_saved,
             receipt_ms: round.receipt.percentiles(),
@@ -162,10 +164,8 @@ impl std::fmt::Display for Report {
             )?;
         }
         if self.operator_cpu_s > 0.0 {
-            let (sent, memory) = (
-                self.operator_sent_bytes >> 20,
-                self.operator_peak_rss_bytes >> 20,
-            );
+            let sent = self.operator_sent_bytes >> 20;
+            let memory = self.operator_peak_rss_bytes >> 20;
             write!(
                 f,
                 "\noperators         {:.1} CPU-seconds in all; ",
@@ -215,10 +215,9 @@ impl Waits {
     }
 
     pub fn add(&mut self, other: &Self) {
-        other
-            .0
-            .iter()
-            .for_each(|(wait, times)| *self.0.entry(*wait).or_default() += times);
+        for (wait, times) in other.0.iter() {
+            *self.0.entry(*wait).or_default() += times;
+        }
     }
 
     pub fn percentiles(&self) -> Percentiles {
@@ -244,8 +243,11 @@ mod tests {
 
     #[test]
     fn waits_from_two_machines_merge_into_the_percentiles_of_all() {
-        let (mut quick, mut slow) = (Waits::default(), Waits::default());
-        (1..=98).for_each(|millis| quick.note(Duration::from_millis(millis), 1));
+        let mut quick = Waits::default();
+        let mut slow = Waits::default();
+        for millis in 1..=98 {
+            quick.note(Duration::from_millis(millis), 1);
+        }
         slow.note(Duration::from_micros(123_401), 1);
         slow.note(Duration::from_secs(5), 1);
         quick.add(&slow);

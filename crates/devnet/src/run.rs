@@ -132,7 +132,8 @@ impl Run {
         let scratch = self
             .clear_out()
             .with_context(|| format!("cannot use {}", self.out.display()))?;
-        let (workload, (closes, first_close)) = (&self.workload, oneshot::channel());
+        let workload = &self.workload;
+        let (closes, first_close) = oneshot::channel();
         let results = (workload.auctions.len() * workload.interface.stages.len()) as u64;
         let first = Script::parties(&**workload).first().copied();
         let audience = Arc::new(Audience {
@@ -161,16 +162,14 @@ impl Run {
                 Err(error) = watch_over(&scene, &audience.progress) => Err(error),
                 outcome = self.perform(&runtime, &scene, director, &audience, &scratch) => outcome,
             };
-            let usage = match &scene.local {
-                Some(local) => local.stop(),
-                None => Vec::new(),
-            };
-            let crashed = scene
-                .local
-                .iter()
-                .flat_map(|local| local.crashed())
-                .map(|node| node.to_string());
-            outcome.map(|(outcome, record, cost)| (outcome, record, cost, usage, crashed.collect()))
+            let mut usage = Vec::new();
+            let mut crashed = Vec::new();
+            if let Some(local) = &scene.local {
+                usage = local.stop();
+                crashed.extend(local.crashed().iter().map(ToString::to_string));
+            }
+            let (outcome, record, cost) = outcome?;
+            anyhow::Ok((outcome, record, cost, usage, crashed))
         });
         audience.progress.finish();
         let history = writer.finish();
@@ -189,11 +188,10 @@ impl Run {
     fn clear_out(&self) -> Result<PathBuf> {
         let scratch = self.out.join("disks");
         if scratch.join(SCRATCH_MARK).exists() {
-            for folder in [scratch.clone(), self.out.join("record")]
-                .iter()
-                .filter(|folder| folder.exists())
-            {
-                fs::remove_dir_all(folder)?;
+            for folder in [scratch.clone(), self.out.join("record")] {
+                if folder.exists() {
+                    fs::remove_dir_all(folder)?;
+                }
             }
             for file in ["results.jsonl", "report.json"] {
                 fs::remove_file(self.out.join(file)).ok();
@@ -218,7 +216,8 @@ impl Run {
         let committee = self.workload.interface.committee;
         let (admin, local) = match &self.venue {
             Venue::Running { cluster, admins } => {
-                let (wanted, size) = (committee.size(), cluster.operators.len());
+                let wanted = committee.size();
+                let size = cluster.operators.len();
                 ensure!(
                     wanted == size,
                     "the program is for {wanted} operators, and the cluster has {size}"
@@ -231,13 +230,11 @@ impl Run {
                 policy,
                 launcher,
             } => {
-                let (key, size) = (
-                    SecretKey::generate(&mut host.rng()),
-                    Size {
-                        committee,
-                        workers: *workers,
-                    },
-                );
+                let key = SecretKey::generate(&mut host.rng());
+                let size = Size {
+                    committee,
+                    workers: *workers,
+                };
                 let layout = Layout(std::path::absolute(scratch)?);
                 let local = LocalCluster::found_at(
                     *address,
@@ -273,8 +270,10 @@ impl Run {
         let listener = audience.clone().listener(scene.host.clone());
         if scene.local.is_some() {
             listener(Happening::Step("holding the seed ceremony"));
-            let ready = scene.admin.until(scene.admin.committee().size(), |it| {
-                (it.phase == Phase::Ready).then_some(())
+            let everyone = scene.admin.committee().size();
+            let ready = scene.admin.until(everyone, |status| match status.phase {
+                Phase::Ready => Some(()),
+                _ => None,
             });
             scene
                 .host
@@ -284,7 +283,8 @@ impl Run {
         }
         director.founded(scene).await?;
 
-        let (interface, bidders) = (&self.workload.interface, scratch.join("bidders"));
+        let interface = &self.workload.interface;
+        let bidders = scratch.join("bidders");
         let host_of = |party| {
             let host = runtime.host(bidders.join(interface.party_name(party)));
             (party, director.bidder_host(scene, host))
@@ -375,10 +375,9 @@ impl Audience {
         Arc::new(move |happening| {
             match &happening {
                 Happening::Closes { window, at } if (window.round, window.stage) == (0, 0) => {
-                    self.first_close
-                        .lock()
-                        .take()
-                        .map(|closes| closes.send(*at));
+                    if let Some(first_close) = self.first_close.lock().take() {
+                        first_close.send(*at).ok();
+                    }
                 }
                 Happening::Client {
                     event:
@@ -435,10 +434,9 @@ async fn watch_over(scene: &Scene, progress: &Progress) -> Result<Infallible> {
             progress.draw();
         }
         let Some(local) = &scene.local else { continue };
-        local
-            .check()
-            .iter()
-            .for_each(|(_, obituary)| progress.warn(obituary));
+        for (_, obituary) in local.check() {
+            progress.warn(&obituary);
+        }
         let down = local
             .crashed()
             .into_iter()
@@ -451,13 +449,13 @@ async fn watch_over(scene: &Scene, progress: &Progress) -> Result<Infallible> {
                 .await
                 .is_some();
         }
-        if down.len()
-            > if is_founded {
-                scene.admin.committee().faults()
-            } else {
-                0
-            }
-        {
+        // The first ceremony needs everybody.
+        let tolerated = if is_founded {
+            scene.admin.committee().faults()
+        } else {
+            0
+        };
+        if down.len() > tolerated {
             bail!(
                 "too many nodes have crashed; their logs are in {}",
                 local.layout().0.display()

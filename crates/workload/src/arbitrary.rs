@@ -149,8 +149,8 @@ impl Draw<'_> {
                 1
             };
             let half_ms = (self.plan.window_ms * 3 / 8).max(1);
-            let [first, second] =
-                [0, half_ms].map(|start| start + self.rng.random_range(0..half_ms));
+            let first = self.rng.random_range(0..half_ms);
+            let second = half_ms + self.rng.random_range(0..half_ms);
             let Listing { round, auction, .. } = *listing;
             for slot in 0..slots {
                 let row = |version, at_ms, words| Row {
@@ -163,19 +163,21 @@ impl Draw<'_> {
                     at_ms,
                     words,
                 };
-                let [bid, other] =
-                    [(); 2].map(|()| Some(self.words(&input.shape).into_boxed_slice()));
-                let afterthought = match self.rng.random::<f64>() {
-                    luck if luck < self.plan.equivocate && bid != other => {
-                        Some(row(1, second, other))
-                    }
-                    luck if luck > 0.97 => Some(row(2, second, None)),
-                    luck if luck > 0.9 => Some(row(2, second, other)),
-                    _ => None,
-                };
-                self.workload
-                    .rows
-                    .extend([row(1, first, bid)].into_iter().chain(afterthought));
+                let bid = Some(self.words(&input.shape).into_boxed_slice());
+                let other = Some(self.words(&input.shape).into_boxed_slice());
+                let luck = self.rng.random::<f64>();
+                let equivocates = luck < self.plan.equivocate && bid != other;
+                let rows = &mut self.workload.rows;
+                rows.push(row(1, first, bid));
+                if equivocates {
+                    rows.push(row(1, second, other));
+                } else if luck > 0.97 {
+                    // It withdraws.
+                    rows.push(row(2, second, None));
+                } else if luck > 0.9 {
+                    // It amends.
+                    rows.push(row(2, second, other));
+                }
             }
         }
     }
@@ -188,13 +190,12 @@ impl Draw<'_> {
             }
             Shape::Member(role) => {
                 let size = self.workload.members.get(usize::from(*role)).unwrap_or(&1);
-                vec![
-                    Party {
-                        role: *role,
-                        number: self.rng.random_range(0..*size),
-                    }
-                    .to_word(),
-                ]
+                let number = self.rng.random_range(0..*size);
+                let party = Party {
+                    role: *role,
+                    number,
+                };
+                vec![party.to_word()]
             }
             Shape::Scalar(scalar) => vec![self.number(*scalar)],
             Shape::Optional(value) if self.rng.random_bool(0.75) => {

@@ -36,16 +36,18 @@ impl<'a> Standing<'a> {
             else {
                 continue;
             };
-            standing.bids.extend(words.as_deref().map(|words| Bid {
-                input,
-                party,
-                slot,
-                words,
-            }));
-            if versions
-                .windows(2)
-                .any(|pair| pair[0].version == pair[1].version && pair[0].words != pair[1].words)
-            {
+            if let Some(words) = words {
+                standing.bids.push(Bid {
+                    input,
+                    party,
+                    slot,
+                    words,
+                });
+            }
+            let conflict = |pair: &[&Row]| {
+                pair[0].version == pair[1].version && pair[0].words != pair[1].words
+            };
+            if versions.windows(2).any(conflict) {
                 standing.equivocators.push(party);
             }
         }
@@ -87,10 +89,8 @@ pub fn evaluate(program: &Program, workload: &Workload, seed: u64) -> Vec<Result
                         )
                 });
                 let Standing { bids, equivocators } = Standing::of(admitted);
-                line.record(
-                    &program.interface,
-                    auction.stage(&bids, &equivocators, &mut || rng.next_u64()),
-                );
+                let verdict = auction.stage(&bids, &equivocators, &mut || rng.next_u64());
+                line.record(&program.interface, verdict);
             }
             states.insert(key, auction.into_state());
             lines.push(line);

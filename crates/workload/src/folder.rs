@@ -85,7 +85,8 @@ impl Workload {
 
     /// Writes the folder, creating it if need be.
     pub fn write(&self, folder: &Path) -> Result<(), Error> {
-        let (interface, path) = (&self.interface, folder.join("workload.json"));
+        let interface = &self.interface;
+        let path = folder.join("workload.json");
         fs::create_dir_all(folder).map_err(|error| Error::new(folder, error))?;
         let text =
             serde_json::to_string(&self.description()).map_err(|error| Error::new(&path, error))?;
@@ -111,41 +112,41 @@ impl Workload {
             listings,
         )?;
 
-        interface
-            .inputs
-            .iter()
-            .enumerate()
-            .try_for_each(|(index, input)| {
-                let fields = fields(&input.shape);
-                let rows = self
-                    .rows
-                    .iter()
-                    .filter(|row| row.input == index)
-                    .map(|row| {
-                        let party = interface.party_name(row.party);
-                        let keys: [&dyn Display; 6] = [
-                            &row.round,
-                            &row.auction,
-                            &party,
-                            &row.slot,
-                            &row.version,
-                            &row.at_ms,
-                        ];
-                        let cells = write_cells(interface, &fields, row.words.as_deref());
-                        keys.iter().map(ToString::to_string).chain(cells).collect()
-                    });
-                write_table(
-                    &folder.join(format!("{}.csv", input.name)),
-                    &ROW_KEYS,
-                    &fields,
-                    rows,
-                )
-            })
+        for (index, input) in interface.inputs.iter().enumerate() {
+            let fields = fields(&input.shape);
+            let rows = self
+                .rows
+                .iter()
+                .filter(|row| row.input == index)
+                .map(|row| {
+                    let party = interface.party_name(row.party);
+                    let keys: [&dyn Display; 6] = [
+                        &row.round,
+                        &row.auction,
+                        &party,
+                        &row.slot,
+                        &row.version,
+                        &row.at_ms,
+                    ];
+                    let cells = write_cells(interface, &fields, row.words.as_deref());
+                    keys.iter().map(ToString::to_string).chain(cells).collect()
+                });
+            write_table(
+                &folder.join(format!("{}.csv", input.name)),
+                &ROW_KEYS,
+                &fields,
+                rows,
+            )?;
+        }
+        Ok(())
     }
 
     fn described(description: Description, interface: &Interface) -> Result<Self, String> {
-        let (size, stages) = (interface.committee.size(), interface.stages.len());
-        if let Some(wanted) = description.committee.filter(|&wanted| wanted != size) {
+        let size = interface.committee.size();
+        let stages = interface.stages.len();
+        if let Some(wanted) = description.committee
+            && wanted != size
+        {
             return Err(format!(
                 "it is for a committee of {wanted}, but the program declares one of {size}"
             ));
@@ -162,22 +163,26 @@ impl Workload {
                 ));
             }
         };
-        let members = interface.roles.iter().map(|role| {
+        let mut members = Vec::new();
+        for role in &interface.roles {
             let name = role.name.to_ascii_lowercase();
-            match description.roles.get(&name) {
-                _ if !role.family => Ok(1),
-                Some(&size) if size <= Party::NUMBER_MAX => Ok(size),
-                _ => Err(format!(
+            if !role.family {
+                members.push(1);
+            } else if let Some(&size) = description.roles.get(&name)
+                && size <= Party::NUMBER_MAX
+            {
+                members.push(size);
+            } else {
+                return Err(format!(
                     "`roles` must give the size of \"{name}\", at most {}",
                     Party::NUMBER_MAX
-                )),
+                ));
             }
-        });
-        let (members, rounds) = (members.collect::<Result<_, _>>()?, description.rounds);
+        }
         Ok(Self {
             interface: interface.clone(),
             members,
-            rounds,
+            rounds: description.rounds,
             window_ms,
             auctions: Vec::new(),
             rows: Vec::new(),
@@ -198,13 +203,17 @@ impl Workload {
                 [window] => Windows::Alike(window),
                 _ => Windows::ByStage(self.window_ms.clone()),
             },
-            committee: Some(self.interface.committee.size()).filter(|&size| size != 7),
+            committee: match self.interface.committee.size() {
+                7 => None,
+                size => Some(size),
+            },
         }
     }
 
     fn read_listings(&mut self, path: &Path) -> Result<(), Error> {
         read_table(path, &LISTING_KEYS, &self.interface.parameters, |record| {
-            let (round, auction) = (number(record, 0)?, number(record, 1)?);
+            let round = number(record, 0)?;
+            let auction = number(record, 1)?;
             if round >= self.rounds {
                 return Err(format!(
                     "round {round} is not among the {} of workload.json",
@@ -225,20 +234,19 @@ impl Workload {
         })?;
         self.auctions
             .sort_by_key(|listing| (listing.round, listing.auction));
-        let mut numbered = self
-            .auctions
-            .chunk_by(|a, b| a.round == b.round)
-            .flat_map(|round| round.iter().zip(0..));
-        match numbered.find(|(listing, expected)| listing.auction != *expected) {
-            None => check_state_keys(&self.interface, &self.auctions)
-                .map_err(|problem| Error::new(path, problem)),
-            Some((Listing { round, auction, .. }, expected)) => Err(Error::new(
-                path,
-                format!(
-                    "auctions count from 0 in each round, but round {round} has {auction} in place of {expected}"
-                ),
-            )),
+        for listings in self.auctions.chunk_by(|a, b| a.round == b.round) {
+            for (expected, Listing { round, auction, .. }) in (0..).zip(listings) {
+                if *auction != expected {
+                    let problem = format!(
+                        "auctions count from 0 in each round, but round {round} has {auction} in \
+                         place of {expected}"
+                    );
+                    return Err(Error::new(path, problem));
+                }
+            }
         }
+        check_state_keys(&self.interface, &self.auctions)
+            .map_err(|problem| Error::new(path, problem))
     }
 
     fn parse_row(
@@ -247,23 +255,31 @@ impl Workload {
         fields: &[Field],
         record: &StringRecord,
     ) -> Result<Row, String> {
-        let (round, auction) = (number(record, 0)?, number(record, 1)?);
+        let round = number(record, 0)?;
+        let auction = number(record, 1)?;
         if self.listings(round).len() <= auction as usize {
             return Err(format!(
                 "auctions.csv has no auction {auction} in round {round}"
             ));
         }
-        let party = self.interface.party_named(record[2].trim());
-        let party = party.filter(|party| party.number < self.members[usize::from(party.role)]);
-        let party = party
-            .ok_or_else(|| format!("`{}` is not among the parties of workload.json", &record[2]))?;
+        let name = &record[2];
+        let party = match self.interface.party_named(name.trim()) {
+            Some(party) if party.number < self.members[usize::from(party.role)] => party,
+            _ => {
+                return Err(format!(
+                    "`{name}` is not among the parties of workload.json"
+                ));
+            }
+        };
         let cells = || record.iter().skip(ROW_KEYS.len());
         let words = if cells().all(|cell| cell.trim().is_empty()) {
             None
         } else {
             Some(read_cells(&self.interface, fields, cells())?.into())
         };
-        let (slot, version, at_ms) = (number(record, 3)?, number(record, 4)?, number(record, 5)?);
+        let slot = number(record, 3)?;
+        let version = number(record, 4)?;
+        let at_ms = number(record, 5)?;
         Ok(Row {
             round,
             auction,
@@ -284,10 +300,8 @@ fn read_table(
     mut take: impl FnMut(&StringRecord) -> Result<(), String>,
 ) -> Result<(), Error> {
     let text = fs::read(path).map_err(|error| Error::new(path, error))?;
-    let (mut table, header) = (
-        Table::new(&text).map_err(|error| Error::new(path, error))?,
-        header(keys, fields),
-    );
+    let mut table = Table::new(&text).map_err(|error| Error::new(path, error))?;
+    let header = header(keys, fields);
     if table.header != header {
         return Err(Error::new(
             path,
@@ -308,19 +322,22 @@ fn write_table(
     path: &Path,
     keys: &[&str],
     fields: &[Field],
-    mut records: impl Iterator<Item = Vec<String>>,
+    records: impl Iterator<Item = Vec<String>>,
 ) -> Result<(), Error> {
-    let mut write = || -> csv::Result<()> {
+    let write = || -> csv::Result<()> {
         let mut writer = csv::Writer::from_path(path)?;
         writer.write_record(header(keys, fields))?;
-        records.try_for_each(|record| writer.write_record(record))?;
+        for record in records {
+            writer.write_record(record)?;
+        }
         Ok(writer.flush()?)
     };
     write().map_err(|error| Error::new(path, error))
 }
 
 fn number<T: FromStr>(record: &StringRecord, column: usize) -> Result<T, String> {
-    let (name, cell) = (ROW_KEYS[column], record[column].trim());
+    let name = ROW_KEYS[column];
+    let cell = record[column].trim();
     let kind = std::any::type_name::<T>();
     cell.parse()
         .map_err(|_| format!("`{name}` must be a whole number that fits a {kind}, not `{cell}`"))

@@ -42,7 +42,7 @@ pub struct Workload {
 pub struct Row {
     pub round: u64,
     pub auction: AuctionId,
-    /// A place in the interface's inputs, which also fixes the stage.
+    /// An index into the interface's inputs, which also fixes the stage.
     pub input: usize,
     pub party: Party,
     pub slot: u8,

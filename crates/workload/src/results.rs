@@ -59,10 +59,10 @@ impl ResultRow {
                 },
             ) => {
                 public.extend(more);
-                for (party, outputs) in learnt
-                    .into_iter()
-                    .filter(|(_, outputs)| !outputs.is_empty())
-                {
+                for (party, outputs) in learnt {
+                    if outputs.is_empty() {
+                        continue;
+                    }
                     let known = private
                         .entry(interface.party_name(party))
                         .or_insert_with(|| Map::new().into());
@@ -127,10 +127,10 @@ impl fmt::Display for Difference {
 /// Compares line by line. The order of keys does not matter.
 pub fn compare(expected: &[ResultRow], got: &[ResultRow]) -> Vec<Difference> {
     (0..expected.len().max(got.len()))
-        .filter(|&place| expected.get(place) != got.get(place))
-        .map(|place| Difference {
-            expected: expected.get(place).cloned(),
-            got: got.get(place).cloned(),
+        .filter(|&index| expected.get(index) != got.get(index))
+        .map(|index| Difference {
+            expected: expected.get(index).cloned(),
+            got: got.get(index).cloned(),
         })
         .collect()
 }

@@ -40,8 +40,10 @@ pub struct Node {
 
 impl Node {
     fn part(self) -> String {
-        self.worker
-            .map_or("control".into(), |index| format!("worker-{index}"))
+        match self.worker {
+            Some(index) => format!("worker-{index}"),
+            None => "control".into(),
+        }
     }
 }
 
@@ -81,7 +83,7 @@ pub struct LocalCluster {
     cluster: Cluster,
     launcher: Launcher,
     state: Mutex<State>,
-    nursery: Spawner,
+    spawner: Spawner,
     _ports: Vec<ports::Port>,
 }
 
@@ -118,25 +120,16 @@ impl LocalCluster {
     ) -> Result<Self> {
         let each = usize::from(size.workers) + 1;
         let ports = ports::claim(size.committee.size() * each)?;
-        let site = |(operator, ports): (OperatorId, &[ports::Port])| {
-            let mut workers: Vec<_> = ports
-                .iter()
-                .map(|port| format!("{address}:{}", port.number))
-                .collect();
-            let key = make_key(&launcher, &layout.key_file(operator))?;
-            Ok(Site {
-                key,
+        let address_of = |port: &ports::Port| format!("{address}:{}", port.number);
+        let mut sites = Vec::new();
+        for (operator, ports) in size.committee.operators().zip(ports.chunks(each)) {
+            sites.push(Site {
+                key: make_key(&launcher, &layout.key_file(operator))?,
                 admin: admin.clone(),
-                control: workers.remove(0),
-                workers,
-            })
-        };
-        let sites = size
-            .committee
-            .operators()
-            .zip(ports.chunks(each))
-            .map(site)
-            .collect::<Result<Vec<_>>>()?;
+                control: address_of(&ports[0]),
+                workers: ports[1..].iter().map(address_of).collect(),
+            });
+        }
         let cluster = layout.write(&sites, policy, |_| None)?;
         Self::launch(layout, cluster, launcher, ports)
     }
@@ -152,19 +145,19 @@ impl LocalCluster {
         launcher: Launcher,
         ports: Vec<ports::Port>,
     ) -> Result<Self> {
-        let (state, nursery) = (Mutex::default(), Spawner::new());
+        let state = Mutex::default();
+        let spawner = Spawner::new();
         let local = Self {
             layout,
             cluster,
             launcher,
             state,
-            nursery,
+            spawner,
             _ports: ports,
         };
-        local
-            .nodes()
-            .into_iter()
-            .try_for_each(|node| local.start(node))?;
+        for node in local.nodes() {
+            local.start(node)?;
+        }
         Ok(local)
     }
 
@@ -178,15 +171,20 @@ impl LocalCluster {
 
     /// Operator by operator, the control node first.
     pub fn nodes(&self) -> Vec<Node> {
-        let operators = (0..).map(OperatorId).zip(&self.cluster.operators);
-        let nodes = operators.flat_map(|(operator, contact)| {
-            let workers = (0..contact.gateways.len() as u16).map(Some);
-            [None]
-                .into_iter()
-                .chain(workers)
-                .map(move |worker| Node { operator, worker })
-        });
-        nodes.collect()
+        let mut nodes = Vec::new();
+        for (operator, contact) in (0..).map(OperatorId).zip(&self.cluster.operators) {
+            nodes.push(Node {
+                operator,
+                worker: None,
+            });
+            for index in 0..contact.gateways.len() as u16 {
+                nodes.push(Node {
+                    operator,
+                    worker: Some(index),
+                });
+            }
+        }
+        nodes
     }
 
     /// `None` unless the node is running.
@@ -211,19 +209,15 @@ impl LocalCluster {
             "--config".into(),
             self.layout.operator_file(node.operator).into(),
         ];
-        arguments.extend(
-            node.worker
-                .into_iter()
-                .flat_map(|index| ["--index".into(), index.to_string().into()]),
-        );
-        let process = self.nursery.start(
-            (self.launcher)(Some(node), arguments),
-            &self.layout.log_file(node),
-        );
-        state.running.insert(
-            node,
-            process.with_context(|| format!("cannot start {node}"))?,
-        );
+        if let Some(index) = node.worker {
+            arguments.extend(["--index".into(), index.to_string().into()]);
+        }
+        let command = (self.launcher)(Some(node), arguments);
+        let process = self
+            .spawner
+            .start(command, &self.layout.log_file(node))
+            .with_context(|| format!("cannot start {node}"))?;
+        state.running.insert(node, process);
         Ok(())
     }
 
@@ -280,28 +274,26 @@ impl LocalCluster {
     /// Takes the nodes' figures, and gives each that has ended by itself since the last call, with
     /// its last words.
     pub fn check(&self) -> Vec<(Node, String)> {
-        let (mut state, mut ended) = (self.state.lock(), Vec::new());
-        state.running.retain(|node, process| {
+        let mut state = self.state.lock();
+        let mut ended = Vec::new();
+        for (node, process) in &mut state.running {
             process.measure(Duration::ZERO);
-            process
-                .has_ended()
-                .map(|end| ended.push((*node, end)))
-                .is_none()
-        });
-        let obituary = |(node, (status, usage))| {
+            if let Some((status, usage)) = process.has_ended() {
+                ended.push((*node, status, usage));
+            }
+        }
+
+        let mut obituaries = Vec::new();
+        for (node, status, usage) in ended {
+            state.running.remove(&node);
             state.spend(node, usage);
             state.crashed.push(node);
             let log = fs::read_to_string(self.layout.log_file(node)).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
-            (
-                node,
-                format!(
-                    "{node} ended ({status}):\n{}",
-                    lines[lines.len().saturating_sub(6)..].join("\n")
-                ),
-            )
-        };
-        ended.into_iter().map(obituary).collect()
+            let last_lines = lines[lines.len().saturating_sub(6)..].join("\n");
+            obituaries.push((node, format!("{node} ended ({status}):\n{last_lines}")));
+        }
+        obituaries
     }
 
     /// The nodes that have ended by themselves.
@@ -338,15 +330,15 @@ impl State {
             .iter()
             .filter_map(|node| self.running.remove_entry(node))
             .collect();
-        doomed
-            .iter_mut()
-            .for_each(|(_, process)| process.measure(timeout));
-        doomed
-            .iter()
-            .for_each(|(_, process)| process.signal(Signal::KILL));
-        doomed
-            .into_iter()
-            .for_each(|(node, process)| self.spend(node, process.kill()));
+        for (_, process) in &mut doomed {
+            process.measure(timeout);
+        }
+        for (_, process) in doomed.iter() {
+            process.signal(Signal::KILL);
+        }
+        for (node, process) in doomed {
+            self.spend(node, process.kill());
+        }
     }
 
     fn spend(&mut self, node: Node, incarnation: Usage) {
@@ -376,10 +368,8 @@ pub fn make_key(launcher: &Launcher, file: &Path) -> Result<PublicKey> {
 /// It needs a real runtime.
 pub fn interruption() -> Result<impl Future<Output = ()>> {
     use tokio::signal::unix::{SignalKind, signal};
-    let (mut interrupt, mut terminate) = (
-        signal(SignalKind::interrupt())?,
-        signal(SignalKind::terminate())?,
-    );
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
     Ok(async move {
         tokio::select! {
             biased;

@@ -22,9 +22,10 @@ pub(super) fn claim(count: usize) -> Result<Vec<Port>> {
         .split_whitespace()
         .next()
         .and_then(|first| first.parse().ok());
-    let end = ephemeral
-        .filter(|first| *first > LOWEST + 2_000)
-        .unwrap_or(FIRST_EPHEMERAL);
+    let end = match ephemeral {
+        Some(first) if first > LOWEST + 2_000 => first,
+        _ => FIRST_EPHEMERAL,
+    };
     let start = rand::random_range(LOWEST..end);
     let take = |number| {
         let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, number)).ok()?;

@@ -23,9 +23,9 @@ impl Spawner {
     pub fn new() -> Self {
         let (orders, queue) = mpsc::channel::<(Command, mpsc::Sender<_>)>();
         thread::spawn(move || {
-            queue
-                .into_iter()
-                .for_each(|(mut command, to)| drop(to.send(command.spawn())))
+            for (mut command, to) in queue {
+                drop(to.send(command.spawn()));
+            }
         });
         Self(orders)
     }
@@ -42,13 +42,17 @@ impl Spawner {
         self.0.send((command, to)).ok();
         let mut child = started.recv()??;
 
-        let (output, (answer, answers)) =
-            (child.stdout.take().context("no output")?, mpsc::channel());
+        let output = child.stdout.take().context("no output")?;
+        let (answer, answers) = mpsc::channel();
         let counts = BufReader::new(output)
             .lines()
             .map_while(Result::ok)
             .filter_map(|it| it.parse().ok());
-        thread::spawn(move || counts.for_each(|count| answer.send(count).unwrap_or(())));
+        thread::spawn(move || {
+            for count in counts {
+                answer.send(count).ok();
+            }
+        });
         Ok(Process {
             child,
             answers,
@@ -77,12 +81,10 @@ impl Process {
 
     /// Brings up to date the figures that would die with the process.
     pub fn measure(&mut self, timeout: Duration) {
+        // A paused node reads nothing. The limit keeps its pipe from filling, which would block us.
         if self.unanswered < 16
-            && self
-                .child
-                .stdin
-                .as_mut()
-                .is_some_and(|it| it.write_all(b"\n").is_ok())
+            && let Some(input) = &mut self.child.stdin
+            && input.write_all(b"\n").is_ok()
         {
             self.unanswered += 1;
         }
@@ -92,27 +94,20 @@ impl Process {
             self.unanswered -= 1;
             self.usage.sent_bytes = sent_bytes;
         }
-        self.usage.peak_rss_bytes = self
-            .usage
-            .peak_rss_bytes
-            .max(self.peak_rss_bytes().unwrap_or(0));
+        if let Some(bytes) = self.peak_rss_bytes() {
+            self.usage.peak_rss_bytes = self.usage.peak_rss_bytes.max(bytes);
+        }
     }
 
     /// Linux counts our own memory at the time of the fork into the figure that `wait4` gives, but
     /// not into this.
     fn peak_rss_bytes(&self) -> Option<u64> {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.id())).ok()?;
-        let kibibytes = status
+        let line = status
             .lines()
             .find_map(|line| line.strip_prefix("VmHWM:"))?;
-        Some(
-            kibibytes
-                .trim_end_matches("kB")
-                .trim()
-                .parse::<u64>()
-                .ok()?
-                * 1024,
-        )
+        let kibibytes: u64 = line.trim_end_matches("kB").trim().parse().ok()?;
+        Some(kibibytes * 1024)
     }
 
     /// Once this has given an answer, the process is gone and must not be used again.

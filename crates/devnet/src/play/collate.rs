@@ -69,11 +69,9 @@ pub(super) fn collate(
                 "two parties were shown different heads for {}",
                 head.window
             );
-            hearing
-                .published
-                .results
-                .iter()
-                .for_each(|it| views.entry(it.auction).or_default().push((hearing, it)));
+            for it in hearing.published.results.iter() {
+                views.entry(it.auction).or_default().push((hearing, it));
+            }
         }
         for Listing { auction, .. } in &*auctions {
             ensure!(
@@ -90,10 +88,9 @@ pub(super) fn collate(
                 .record(engine.interface(), verdict);
             blamed.extend(&views[0].1.blamed);
             let wait = waits.entry(auction).or_default();
-            *wait = views
-                .iter()
-                .map(|(hearing, _)| hearing.at.since(*close))
-                .fold(*wait, Duration::max);
+            for (hearing, _) in &views {
+                *wait = hearing.at.since(*close).max(*wait);
+            }
         }
     }
     let own: Vec<ResultRow> = auctions
@@ -118,13 +115,16 @@ pub(super) fn collate(
 }
 
 fn verdict(engine: &Engine, views: &[(&Hearing, &Opened)]) -> Result<Verdict> {
-    let (mut learnt, first) = (BTreeMap::new(), &views[0].1.ending);
+    let mut learnt = BTreeMap::new();
+    let first = &views[0].1.ending;
     for (hearing, opened) in views {
         match (&opened.ending, first) {
             (Ending::Result { public, private }, Ending::Result { public: same, .. })
                 if public == same =>
             {
-                learnt.extend(private.clone().map(|outputs| (hearing.party, outputs)));
+                if let Some(outputs) = private {
+                    learnt.insert(hearing.party, outputs.clone());
+                }
             }
             (ending, first) => ensure!(ending == first, "two parties were shown different results"),
         }

@@ -85,11 +85,8 @@ impl Crowd {
         keys: Vec<(Party, SecretKey)>,
     ) -> Result<Self> {
         let residents = choose_residents(&play, &script, &keys).await;
-        let turns = Arc::new(Semaphore::new(
-            play.clients_max
-                .saturating_sub(residents.len())
-                .clamp(1, TURNS_MAX),
-        ));
+        let room = play.clients_max.saturating_sub(residents.len());
+        let turns = Arc::new(Semaphore::new(room.clamp(1, TURNS_MAX)));
         let join = |(party, key)| {
             let turns = if residents.contains(&party) {
                 None
@@ -136,7 +133,8 @@ impl Crowd {
     /// Has every resident fetch what is public about a round, and its pad keys. No bid is touched
     /// yet.
     pub async fn prepare(self: &Arc<Self>, round: u64) -> Dealt {
-        let (crowd, host) = (self.clone(), &self.play.host);
+        let crowd = self.clone();
+        let host = &self.play.host;
         let dealt = host
             .compute(move || crowd.deal(crowd.script.round(round)))
             .await;
@@ -164,8 +162,9 @@ impl Crowd {
     ) -> Dealt {
         let interface = self.play.interface();
         let mut by_party: BTreeMap<Party, Vec<Row>> = BTreeMap::new();
-        rows.into_iter()
-            .for_each(|row| by_party.entry(row.party).or_default().push(row));
+        for row in rows {
+            by_party.entry(row.party).or_default().push(row);
+        }
         let mut shards_naming: BTreeMap<u64, BTreeSet<u16>> = BTreeMap::new();
         for Listing {
             auction,
@@ -193,13 +192,14 @@ impl Crowd {
                     .iter()
                     .map(|auction| self.play.program.shard_of(*auction)),
             );
-            let focus = Focus {
-                shards: is_slice.then(|| shards.into_iter().collect()),
-                ..Focus::OWN
-            };
+            let mut focus = Focus::OWN;
+            if is_slice {
+                focus.shards = Some(shards.into_iter().collect());
+            }
             let mut rows = vec![Vec::new(); interface.stages.len()];
-            own.into_iter()
-                .for_each(|row| rows[usize::from(interface.inputs[row.input].stage)].push(row));
+            for row in own {
+                rows[usize::from(interface.inputs[row.input].stage)].push(row);
+            }
             Hand {
                 rows,
                 auctions: auctions.into_iter().collect(),
@@ -229,7 +229,8 @@ impl Crowd {
         dealt: Option<Dealt>,
         schedule: Option<Schedule>,
     ) -> Result<PlayedRound> {
-        let (play, host) = (&self.play, &self.play.host);
+        let play = &self.play;
+        let host = &self.play.host;
         let window = |stage| Window {
             deployment: self.deployment,
             round,
@@ -269,7 +270,8 @@ impl Crowd {
                 .collect();
             try_join_all(marks).await?;
         }
-        let (engine, Bidding { saved, figures, .. }) = (play.engine.clone(), Bidding::sum(bidding));
+        let engine = play.engine.clone();
+        let Bidding { saved, figures, .. } = Bidding::sum(bidding);
         host.compute(move || collate(&engine, round, dealt.auctions, &heard, saved, figures))
             .await
     }
@@ -330,15 +332,19 @@ impl Crowd {
         let (rows, foci): (Vec<_>, Vec<_>) = dealt.hands.iter_mut().map(take).unzip();
         let out_of_ms = dealt.window_ms[stage];
         async move {
-            let (play, host) = (&self.play, &self.play.host);
+            let play = &self.play;
+            let host = &self.play.host;
             let hearing = self.hear_all(window, foci);
             let span = schedule.map(|schedule| play.span(schedule, window));
-            let pace = span.map_or(BidTiming::FullSpeed, |(opens, closes)| BidTiming::Clock {
-                opens,
-                lasts: closes.since(opens),
-                out_of_ms,
-            });
-            let send = |(member, rows)| host.spawn(bid(play.clone(), member, window, rows, pace));
+            let timing = match span {
+                Some((opens, closes)) => BidTiming::Clock {
+                    opens,
+                    lasts: closes.since(opens),
+                    out_of_ms,
+                },
+                None => BidTiming::FullSpeed,
+            };
+            let send = |(member, rows)| host.spawn(bid(play.clone(), member, window, rows, timing));
             let bidding = try_join_all(
                 self.members
                     .iter()
@@ -362,13 +368,8 @@ impl Crowd {
                 play.tell(Happening::Closes { window, at: close });
                 let admin = play.admin.clone();
                 let _closing = host.spawn(async move { admin.close(window).await });
-                anyhow::Ok((
-                    bidding,
-                    Heard {
-                        close,
-                        results: play.by(close, hearing).await?,
-                    },
-                ))
+                let results = play.by(close, hearing).await?;
+                anyhow::Ok((bidding, Heard { close, results }))
             };
             outcome
                 .await
@@ -406,22 +407,27 @@ async fn bid(
     member: Arc<Member>,
     window: Window,
     rows: Vec<Row>,
-    pace: BidTiming,
+    timing: BidTiming,
 ) -> Result<Bidding> {
-    let (mut bidding, mut under_way) = (Bidding::default(), VecDeque::new());
+    let mut bidding = Bidding::default();
+    let mut under_way = VecDeque::new();
     // At full speed a visitor sends all in one visit.
     let mut _whole_visit = None;
-    if matches!(pace, BidTiming::FullSpeed) && !rows.is_empty() {
+    if matches!(timing, BidTiming::FullSpeed) && !rows.is_empty() {
         _whole_visit = Some(member.visit().await?);
     }
     let mut rows = rows.into_iter().peekable();
     while let Some(first) = rows.next() {
         let at_ms = first.at_ms;
-        let alike = std::iter::from_fn(|| rows.next_if(|row| row.at_ms == at_ms && !play.singly));
-        let moment: Vec<_> = [first].into_iter().chain(alike).collect();
+        let mut moment = vec![first];
+        while !play.singly
+            && let Some(row) = rows.next_if(|row| row.at_ms == at_ms)
+        {
+            moment.push(row);
+        }
         bidding.figures.bids_sent += moment.len() as u64;
         let submit = |due| submit(play.clone(), member.clone(), window, moment, due);
-        under_way.push_back(match pace {
+        under_way.push_back(match timing {
             BidTiming::FullSpeed => {
                 let submitted = submit(play.host.wall_clock()).await?;
                 Either::Left(submitted.settle())
@@ -442,8 +448,9 @@ async fn bid(
                 )
             }
         });
-        let is_full = matches!(pace, BidTiming::FullSpeed) && under_way.len() >= MOMENTS_IN_FLIGHT;
-        if let Some(oldest) = under_way.pop_front_if(|_| is_full) {
+        let is_full =
+            matches!(timing, BidTiming::FullSpeed) && under_way.len() >= MOMENTS_IN_FLIGHT;
+        if is_full && let Some(oldest) = under_way.pop_front() {
             bidding.add(oldest.await?);
         }
     }
@@ -474,9 +481,9 @@ async fn submit(
     let tickets = loop {
         match client.submit(window, orders(&play, &rows).await).await {
             Err(Error::Orders(complaints)) => {
-                for (place, reason) in complaints.into_iter().rev() {
+                for (index, reason) in complaints.into_iter().rev() {
                     play.tell(Happening::Rejected {
-                        row: rows.remove(place),
+                        row: rows.remove(index),
                         reason,
                     });
                 }
@@ -484,13 +491,13 @@ async fn submit(
             tickets => break tickets?,
         }
     };
-    tickets.iter().for_each(|it| {
+    for ticket in &tickets {
         play.tell(Happening::Placed {
             party: client.party(),
-            sheet: it.sheet,
+            sheet: ticket.sheet,
             due,
-        })
-    });
+        });
+    }
     Ok(Submitted {
         visit,
         rows,
@@ -560,7 +567,7 @@ impl Submitted {
                         .push((verdict.at.since(self.due), carried.len() as u64));
                     settled
                         .saved
-                        .extend(carried.into_iter().filter_map(|place| rows[place].take()));
+                        .extend(carried.into_iter().filter_map(|index| rows[index].take()));
                 }
                 Fate::Refused(_) => {}
                 Fate::Forgotten => {

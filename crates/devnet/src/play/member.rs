@@ -2,7 +2,7 @@
 //!
 //! A client holds a link to every operator, and its journals. If the limit on open files has room
 //! for all, each party is *resident*: its client runs from start to end. If not, the less busy
-//! parties are *visitors*, as an occasional bidder is in incarnation. A visitor waits for a turn,
+//! parties are *visitors*, as an occasional bidder is in real life. A visitor waits for a turn,
 //! starts its client from its own disk, does one thing and stops. That time counts in its wait for
 //! results, and by the clock in its wait for receipts too.
 

@@ -276,7 +276,8 @@ impl Play {
             .host
             .timeout(due.since(self.host.wall_clock()) + self.timeout, work)
             .await;
-        let (seconds, quorum) = (self.timeout.as_secs(), self.admin.committee().quorum());
+        let seconds = self.timeout.as_secs();
+        let quorum = self.admin.committee().quorum();
         outcome.with_context(|| {
             format!("gave up after {seconds} s; are {quorum} operators up and in touch?")
         })?

@@ -130,12 +130,10 @@ impl Play {
                 schedule: Schedule::BY_HAND,
             })
             .await?;
-        let lead = self.host.wall_clock().since(start) * 2
-            + if company.is_some_and(|it| it.slices > 1) {
-                LEAD_IN_COMPANY
-            } else {
-                LEAD
-            };
+        let motion_time = self.host.wall_clock().since(start);
+        let has_company = company.is_some_and(|it| it.slices > 1);
+        let margin = if has_company { LEAD_IN_COMPANY } else { LEAD };
+        let lead = motion_time * 2 + margin;
         let schedule = Schedule {
             round: 0,
             close: self.host.wall_clock() + lead + period,
@@ -167,8 +165,12 @@ impl Play {
                 .iter()
                 .filter(working)
                 .flat_map(|worker| &worker.shards);
-            (shards.filter(|(of, _)| *of == deployment).count() == usize::from(self.program.shards))
-                .then_some(())
+            let served = shards.filter(|(of, _)| *of == deployment).count();
+            if served == usize::from(self.program.shards) {
+                Some(())
+            } else {
+                None
+            }
         };
         let committee = self.admin.committee();
         for (times, timeout) in [committee.quorum(), committee.size()]

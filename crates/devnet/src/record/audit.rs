@@ -116,7 +116,8 @@ impl PublicRecord {
             }
             super::state::check(window, engine, &mut state_keys)
                 .with_context(|| format!("the persistent state of {} is unsound", head.window))?;
-            (previous, findings.windows) = (head.link(), findings.windows + 1);
+            previous = head.link();
+            findings.windows += 1;
         }
         Ok(findings)
     }
@@ -137,12 +138,12 @@ impl Findings {
     }
 }
 
-/// The record has been verified, so each place in a book is that of a sheet.
+/// The record has been verified, so each index in a book is that of a sheet.
 fn thinly_held(record: &Record, ledger: &Ledger, engine: &Engine) -> Vec<ThinlyHeld> {
     let mut holders = vec![BTreeSet::new(); record.sheets.len()];
     for (book, seal) in record.books.iter().zip(&record.seals) {
-        for place in book {
-            holders[*place as usize].insert(seal.signer);
+        for index in book {
+            holders[*index as usize].insert(seal.signer);
         }
     }
     let shard = record.shard();
@@ -168,8 +169,10 @@ fn check_shard(
     deployment: &Deployment,
     engine: &Engine,
 ) -> Result<()> {
-    let (shard, program) = (record.shard(), &deployment.program);
+    let shard = record.shard();
+    let program = &deployment.program;
     record.verify(ledger, &mut rand::rng())?;
+    // Other seals would be another set of inputs, chosen by whoever made the record.
     ensure!(
         record.seals == ledger.seals(shard),
         "its seals are not the first in the log"
@@ -200,12 +203,13 @@ fn check_shard(
     );
 
     let mut lines = lines_by_auction(record, deployment);
-    record.results.iter().try_for_each(|result| {
+    for result in &record.results {
         let mut lines = lines.remove(&result.auction).unwrap_or_default();
         lines.sort_unstable();
         check_guilt(shard.window, result, &lines, engine)
-            .with_context(|| format!("auction {}", result.auction))
-    })
+            .with_context(|| format!("auction {}", result.auction))?;
+    }
+    Ok(())
 }
 
 /// Each line holds its bid's clear part. The sheets have been inspected, so their lengths add up.
@@ -215,10 +219,13 @@ fn lines_by_auction<'a>(
 ) -> BTreeMap<AuctionId, Vec<BidEntry<&'a [u8]>>> {
     let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for header in record.sheets.iter().map(|sheet| &sheet.header) {
-        let (party, mut clear) = (header.party, &header.clear[..]);
+        let party = header.party;
+        let mut clear = &header.clear[..];
         for bid in &header.bids {
-            let (input, slot, version, withdrawn) =
-                (bid.input, bid.slot, bid.version, bid.withdrawn);
+            let input = bid.input;
+            let slot = bid.slot;
+            let version = bid.version;
+            let withdrawn = bid.withdrawn;
             let length = if withdrawn {
                 0
             } else {
@@ -247,10 +254,10 @@ fn check_guilt(
 ) -> Result<()> {
     let mut standing = BTreeMap::new();
     let stands = |line: &BidEntry<_>| {
-        standing.extend([(
+        standing.insert(
             (usize::from(line.input), line.party, line.slot),
             line.content,
-        )])
+        );
     };
     let mut guilty: BTreeSet<Party> = resolve(lines, stands).into_iter().collect();
     if let Outcome::Result { public, .. } = &result.outcome {
@@ -263,12 +270,15 @@ fn check_guilt(
                 engine.check_opening(window, result.auction, &opening, clear),
                 "an opening is false"
             );
-            guilty.extend((!opening.honest).then_some(opening.sender));
+            if !opening.honest {
+                guilty.insert(opening.sender);
+            }
         }
-        ensure!(
-            !standing.keys().any(|bid| opened_inputs.contains(&bid.0)),
-            "a standing bid was not opened"
-        );
+        // Otherwise a bid could be dropped from an auction by leaving it unopened.
+        let is_any_left = standing
+            .keys()
+            .any(|(input, ..)| opened_inputs.contains(input));
+        ensure!(!is_any_left, "a standing bid was not opened");
     }
     ensure!(
         guilty.iter().eq(&result.blamed),

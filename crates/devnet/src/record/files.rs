@@ -48,18 +48,18 @@ fn read_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     struct Line<'a> {
         encoded: &'a str,
     }
-    let parse = |line| {
-        Ok(codec::decode(&hex::decode(
-            serde_json::from_str::<Line>(line)?.encoded,
-        )?)?)
+    let parse = |text: &str| -> Result<T> {
+        let line: Line = serde_json::from_str(text)?;
+        let bytes = hex::decode(line.encoded)?;
+        Ok(codec::decode(&bytes)?)
     };
-    let text = read(path)?;
-    let numbered = |(line, number)| {
-        Result::<T>::with_context(parse(line), || {
-            format!("{}, line {number}, is damaged", path.display())
-        })
-    };
-    text.lines().zip(1..).map(numbered).collect()
+    let mut things = Vec::new();
+    for (line, number) in read(path)?.lines().zip(1..) {
+        let thing = parse(line)
+            .with_context(|| format!("{}, line {number}, is damaged", path.display()))?;
+        things.push(thing);
+    }
+    Ok(things)
 }
 
 fn read(path: &Path) -> Result<String> {
@@ -108,9 +108,10 @@ impl PublicRecord {
             unclaimed.remove(&path);
             Ok(())
         })?;
-        unclaimed.first().map_or(Ok(()), |path| {
-            bail!("{} is no part of the record", path.display())
-        })
+        if let Some(path) = unclaimed.first() {
+            bail!("{} is no part of the record", path.display());
+        }
+        Ok(())
     }
 
     fn spell(
@@ -146,10 +147,8 @@ impl PublicRecord {
             carry,
         } in &self.shards
         {
-            let (folder, head) = (
-                PathBuf::from(publication.cleared.shard.to_string()),
-                &publication.head,
-            );
+            let folder = PathBuf::from(publication.cleared.shard.to_string());
+            let head = &publication.head;
             let gloss = json!({
                 "head": head.statement.link(),
                 "previous": head.statement.previous,
@@ -199,10 +198,8 @@ fn read_shard(record: &Path, shard: Shard) -> Result<Record> {
     let certificate = read_lines(&folder.join("certificate.json"))?.pop();
     let (publication, seals, books, carry) =
         certificate.with_context(|| format!("{shard} has no certificate"))?;
-    let (sheets, results) = (
-        read_lines(&folder.join("sheets.jsonl"))?,
-        read_lines(&folder.join("results.jsonl"))?,
-    );
+    let sheets = read_lines(&folder.join("sheets.jsonl"))?;
+    let results = read_lines(&folder.join("results.jsonl"))?;
     Ok(Record {
         publication,
         seals,
@@ -216,9 +213,11 @@ fn read_shard(record: &Path, shard: Shard) -> Result<Record> {
 fn files_in(folder: &Path) -> Result<BTreeSet<PathBuf>> {
     let mut files = BTreeSet::new();
     for entry in fs::read_dir(folder)? {
-        match entry? {
-            entry if entry.file_type()?.is_dir() => files.extend(files_in(&entry.path())?),
-            entry => drop(files.insert(entry.path())),
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            files.extend(files_in(&entry.path())?);
+        } else {
+            files.insert(entry.path());
         }
     }
     Ok(files)

@@ -56,7 +56,8 @@ impl PublicRecord {
             .statement
             .roster()
             .context("the genesis has no committee")?;
-        let (mut verifier, mut log) = (Verifier::new(&roster), Vec::new());
+        let mut verifier = Verifier::new(&roster);
+        let mut log = Vec::new();
         let take = |bytes: &[u8]| {
             let mut next: Final = codec::decode_within(bytes, REPLY_LIST_BYTES_MAX).ok()?;
             // Operators group blocks differently, so this one's next lot may begin with some that

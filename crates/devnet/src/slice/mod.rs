@@ -147,10 +147,8 @@ impl Slice {
             };
             sum(evaluate(&self.central, &part, 0).iter().map(hash_outputs))
         };
-        let each = auctions
-            .len()
-            .div_ceil(thread::available_parallelism().map_or(1, usize::from))
-            .max(1);
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let each = auctions.len().div_ceil(cores).max(1);
         thread::scope(|scope| {
             let threads: Vec<_> = auctions
                 .chunks(each)
@@ -237,10 +235,10 @@ impl SliceReport {
             );
         }
         for index in 0..load.slices {
-            let report = reports
-                .get(index as usize)
-                .filter(|report| report.index == index);
-            let report = report.with_context(|| format!("slice {index} is missing"))?;
+            let report = match reports.get(index as usize) {
+                Some(report) if report.index == index => report,
+                _ => anyhow::bail!("slice {index} is missing"),
+            };
             let is_whole = report.rounds.len() as u64 == load.whole.rounds
                 && report.rounds.iter().all(|round| round.is_of(&load));
             ensure!(is_whole, "the report of slice {index} is incomplete");

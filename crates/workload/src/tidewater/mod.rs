@@ -77,14 +77,13 @@ impl Tidewater {
     pub fn generate(&self, interface: &Interface) -> Result<Workload, UnknownRule> {
         let unknown = || UnknownRule(interface.name.clone());
         let kinds = Kind::of_inputs(interface).ok_or_else(unknown)?;
-        let carrier = interface
-            .role_named("carrier")
-            .filter(|_| kinds.len() == interface.inputs.len());
-        let (carrier, shipper) = (
-            carrier.ok_or_else(unknown)?,
-            interface.role_named("shipper").unwrap_or(u8::MAX),
-        );
-        let (carriers, shippers) = (self.carriers.max(1), self.shippers.max(1));
+        if kinds.len() != interface.inputs.len() {
+            return Err(unknown());
+        }
+        let carrier = interface.role_named("carrier").ok_or_else(unknown)?;
+        let shipper = interface.role_named("shipper").unwrap_or(u8::MAX);
+        let carriers = self.carriers.max(1);
+        let shippers = self.shippers.max(1);
         let mut workload = Workload {
             interface: interface.clone(),
             members: (0..)
@@ -106,11 +105,10 @@ impl Tidewater {
             let bids_per_heat =
                 f64::from(self.bids) * f64::from(self.auctions) / heat.iter().sum::<f64>();
             for (auction, heat) in (0..).zip(heat) {
-                let (miles, bids) = (
-                    rng.random_range(80..=2_800),
-                    (heat * bids_per_heat).round() as usize,
-                );
-                let (rng, equivocate) = (&mut rng, self.equivocate);
+                let miles = rng.random_range(80..=2_800);
+                let bids = (heat * bids_per_heat).round() as usize;
+                let rng = &mut rng;
+                let equivocate = self.equivocate;
                 Draw {
                     rng,
                     workload: &mut workload,
@@ -153,13 +151,15 @@ impl Family {
         };
         let mut members: Vec<_> = (0..size).map(member).collect();
         members.shuffle(rng);
-        let add = |total: &mut f64, rank: u32| {
-            *total += f64::from(rank).powf(-0.8);
-            Some(*total)
-        };
+        let mut running_busyness = Vec::new();
+        let mut total = 0.0;
+        for rank in 1..=size {
+            total += f64::from(rank).powf(-0.8);
+            running_busyness.push(total);
+        }
         Self {
             members,
-            running_busyness: (1..=size).scan(0.0, add).collect(),
+            running_busyness,
         }
     }
 
@@ -215,10 +215,12 @@ impl Draw<'_> {
 
     fn crowd(&mut self, input: usize, kind: Kind, family: &Family, bids: usize) {
         let mut counts = BTreeMap::new();
-        (0..bids).for_each(|_| *counts.entry(family.draw(self.rng)).or_insert(0) += 1);
-        counts
-            .into_iter()
-            .for_each(|(member, count)| self.send(input, kind, &family.members[member], count));
+        for _ in 0..bids {
+            *counts.entry(family.draw(self.rng)).or_insert(0) += 1;
+        }
+        for (member, count) in counts {
+            self.send(input, kind, &family.members[member], count);
+        }
     }
 
     /// A party's bids on one sheet, and its second thoughts on a later one.
@@ -229,8 +231,11 @@ impl Draw<'_> {
         (party, moments): &(Party, Vec<u64>),
         count: usize,
     ) {
-        let [first, second] = [(); 2].map(|()| moments[self.rng.random_range(0..moments.len())]);
-        let (round, auction, party) = (self.round, self.auction, *party);
+        let first = moments[self.rng.random_range(0..moments.len())];
+        let second = moments[self.rng.random_range(0..moments.len())];
+        let round = self.round;
+        let auction = self.auction;
+        let party = *party;
         for slot in (0..=u8::MAX).take(count.min(SLOTS)) {
             let row = |version, at_ms, words| Row {
                 round,
@@ -244,17 +249,21 @@ impl Draw<'_> {
             };
             let mut words = self.fields(kind);
             self.workload.rows.push(row(1, first, Some(words.clone())));
-            let (version, words) = match self.rng.random::<f64>() {
-                _ if second <= first => continue,
-                luck if luck < 2.0 * self.equivocate => {
-                    words[0] += 1;
-                    (1, Some(words))
-                }
-                luck if luck > 0.99 => (2, None),
-                luck if luck > 0.94 => (2, Some(self.fields(kind))),
-                _ => continue,
-            };
-            self.workload.rows.push(row(version, second, words));
+            let luck = self.rng.random::<f64>();
+            if second <= first {
+                continue;
+            }
+            if luck < 2.0 * self.equivocate {
+                // It signs another bid under the same version.
+                words[0] += 1;
+                self.workload.rows.push(row(1, second, Some(words)));
+            } else if luck > 0.99 {
+                // It withdraws.
+                self.workload.rows.push(row(2, second, None));
+            } else if luck > 0.94 {
+                let amended = self.fields(kind);
+                self.workload.rows.push(row(2, second, Some(amended)));
+            }
         }
     }
 
@@ -281,10 +290,9 @@ impl Draw<'_> {
 
     /// Prices are round, so that there are ties.
     fn cents(&mut self, per_mile: f64) -> u64 {
-        (self.miles as f64 * (per_mile + 20.0 * normal(self.rng)) / 500.0)
-            .round()
-            .max(1.0) as u64
-            * 500
+        let rate = per_mile + 20.0 * normal(self.rng);
+        let steps = (self.miles as f64 * rate / 500.0).round().max(1.0);
+        steps as u64 * 500
     }
 }
 

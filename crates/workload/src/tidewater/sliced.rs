@@ -132,16 +132,16 @@ impl SlicedMarket {
             self.share(self.whole.carriers, slice),
         );
         let busyness =
-            |slice: u32, place: u32| f64::from(place * self.slices + slice + 1).powf(-0.8);
+            |slice: u32, index: u32| f64::from(index * self.slices + slice + 1).powf(-0.8);
         let mut own = 0.0;
-        for (place, running) in (0..).zip(&mut family.running_busyness) {
-            own += busyness(slice, place);
+        for (index, running) in (0..).zip(&mut family.running_busyness) {
+            own += busyness(slice, index);
             *running = own;
         }
         let mut total = 0.0;
         for other in 0..self.slices {
             let size = self.share(self.whole.carriers, other).len() as u32;
-            total += (0..size).map(|place| busyness(other, place)).sum::<f64>();
+            total += (0..size).map(|index| busyness(other, index)).sum::<f64>();
         }
         (family, own / total)
     }
