@@ -86,7 +86,8 @@ async fn dial(host: &Host, config: &Config, operator: &Contact) -> Result<(Link,
     link.sender.send(codec::encode(&Request::Hello {
         deployment: config.deployment.clone(),
     }));
-    match codec::decode(&link.receiver.recv().await.context("the gateway hung up")?)? {
+    let frame = link.receiver.recv().await.context("the gateway hung up")?;
+    match codec::decode(&frame)? {
         Reply::Welcome(welcome) => Ok((link, *welcome)),
         _ => bail!("the party is not admitted"),
     }
@@ -104,7 +105,9 @@ async fn never_read(host: &Host, config: &Config, operator: usize) -> Result<()>
     loop {
         let mut links = Vec::new();
         for _ in 0..LINKS_A_PARTY {
-            links.extend(dial(host, config, operator).await);
+            if let Ok(link) = dial(host, config, operator).await {
+                links.push(link);
+            }
         }
         for (link, welcome) in &links {
             // Enough to fill the kernel's buffers, one write, and the queue behind it.
@@ -153,7 +156,8 @@ impl Fill {
             link.sender.send(codec::encode(&Request::Submit(sheets)));
             let mut unanswered = starts.len();
             while unanswered > 0 {
-                match codec::decode(&link.receiver.recv().await.context("the gateway hung up")?)? {
+                let frame = link.receiver.recv().await.context("the gateway hung up")?;
+                match codec::decode(&frame)? {
                     Reply::Receipt(receipt) => {
                         unanswered = unanswered.saturating_sub(receipt.sheets.len())
                     }

@@ -240,15 +240,9 @@ impl Disk for Mounted {
     fn list<'a>(&'a self, folder: &'a str) -> Attempt<'a, Vec<String>> {
         Box::pin(async move {
             self.wait(CALL_TIME_MAX).await?;
-            Ok(self
-                .drive
-                .folders
-                .lock()
-                .get(folder)
-                .ok_or(ErrorKind::NotFound)?
-                .keys()
-                .cloned()
-                .collect())
+            let folders = self.drive.folders.lock();
+            let files = folders.get(folder).ok_or(ErrorKind::NotFound)?;
+            Ok(files.keys().cloned().collect())
         })
     }
 

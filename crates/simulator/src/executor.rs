@@ -247,12 +247,12 @@ impl Executor {
     fn next(&self) -> Arc<Ticket> {
         let mut now = self.elapsed() + STEP;
         loop {
-            self.elapsed_micros.store(
-                now.as_nanos().div_ceil(1000).try_into().unwrap_or(u64::MAX),
-                Relaxed,
-            );
+            let micros = now.as_nanos().div_ceil(1000).try_into().unwrap_or(u64::MAX);
+            self.elapsed_micros.store(micros, Relaxed);
             let mut timers = self.timers.lock();
-            while let Some(timer) = timers.first_entry().filter(|timer| timer.key().0 <= now) {
+            while let Some(timer) = timers.first_entry()
+                && timer.key().0 <= now
+            {
                 timer.remove().wake();
             }
             let mut ready = self.ready.lock();

@@ -27,9 +27,12 @@ pub fn install(executor: &Arc<Executor>, paths: Paths) -> DefaultGuard {
             let layer = tracing_subscriber::fmt::layer()
                 .with_test_writer()
                 .with_ansi(false);
-            let wanted = move |site: &tracing::Metadata| match site.is_span() {
-                true => site.target().starts_with(env!("CARGO_CRATE_NAME")),
-                false => targets.would_enable(site.target(), site.level()),
+            let wanted = move |site: &tracing::Metadata| {
+                if site.is_span() {
+                    site.target().starts_with(env!("CARGO_CRATE_NAME"))
+                } else {
+                    targets.would_enable(site.target(), site.level())
+                }
             };
             layer
                 .with_timer(VirtualTime(executor.clone()))

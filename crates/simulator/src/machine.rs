@@ -132,9 +132,11 @@ impl Machine {
     /// Ends the process and leaves the disk alone. Says whether there was one.
     pub fn kill(&self) -> bool {
         let process = self.0.process.lock().take();
-        process
-            .inspect(|process| self.0.executor.kill(process))
-            .is_some()
+        let Some(process) = process else {
+            return false;
+        };
+        self.0.executor.kill(&process);
+        true
     }
 
     /// Runs none of the process's tasks until [`Self::resume`]. Its clock goes on.

@@ -95,17 +95,16 @@ struct Listening {
 
 impl Wires {
     pub fn new(executor: Arc<Executor>) -> Self {
-        let (local_weather, cuts, dark, homes, listeners, displaced, resets) = Default::default();
         let state = State {
             weather: LinkConditions::CALM,
-            local_weather,
-            cuts,
-            dark,
-            homes,
-            listeners,
-            displaced,
+            local_weather: BTreeMap::new(),
+            cuts: BTreeMap::new(),
+            dark: BTreeSet::new(),
+            homes: BTreeMap::new(),
+            listeners: BTreeMap::new(),
+            displaced: Vec::new(),
             superseded: BTreeSet::new(),
-            resets,
+            resets: BTreeMap::new(),
         };
         let distances: Distances = Box::new(|_, _| Duration::ZERO);
         Self {
@@ -129,8 +128,10 @@ impl Wires {
 
     pub fn set_weather_of(&self, machine: &str, weather: Option<LinkConditions>) {
         let local_weather = &mut self.state.lock().local_weather;
-        local_weather.remove(machine);
-        local_weather.extend(weather.map(|weather| (machine.into(), weather)));
+        match weather {
+            Some(weather) => local_weather.insert(machine.into(), weather),
+            None => local_weather.remove(machine),
+        };
     }
 
     pub fn weather_of(&self, machine: &str) -> LinkConditions {
@@ -306,18 +307,19 @@ impl Network for Port {
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
             let executor = &self.wires.executor;
-            executor
-                .timer(2 * executor.span_in(&self.wires.weather_of(&self.machine).delay))
-                .await;
+            let delay = executor.span_in(&self.wires.weather_of(&self.machine).delay);
+            executor.timer(2 * delay).await;
             if self.wires.is_dark(address) {
                 executor.timer(DARK_CONNECT_TIMEOUT).await;
                 return Err(ErrorKind::TimedOut.into());
             }
+            if !self.process.is_alive() {
+                return Err(ErrorKind::ConnectionRefused.into());
+            }
             let listening = self
                 .wires
                 .listener_for(&self.machine, address)
-                .filter(|_| self.process.is_alive());
-            let listening = listening.ok_or(ErrorKind::ConnectionRefused)?;
+                .ok_or(ErrorKind::ConnectionRefused)?;
             if self.wires.is_cut(&self.machine, &listening.port.machine) {
                 drop(listening);
                 executor.timer(executor.span_in(&CONNECT_TIMEOUT)).await;

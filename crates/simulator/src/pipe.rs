@@ -76,7 +76,8 @@ pub fn pair(
             resets: port.wires.resets_between(&port.machine, &far.machine),
         }),
     };
-    let (there, back) = Default::default();
+    let there = Arc::default();
+    let back = Arc::default();
     (end(a.0, b, &back, &there), end(b.0, a, &there, &back))
 }
 
@@ -98,13 +99,12 @@ impl Reader for Inward {
         let Some(due) = arrival.into_iter().chain(flow.end).min() else {
             return Poll::Pending;
         };
-        ready!(
-            self.timer
-                .insert(self.port.wires.executor.timer_at(due))
-                .poll_unpin(context)
-        );
-        let Some((_, frame)) = flow.frames.pop_first().filter(|_| arrival == Some(due)) else {
-            return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
+        let timer = self.timer.insert(self.port.wires.executor.timer_at(due));
+        ready!(timer.poll_unpin(context));
+        // If what is due is not a frame's arrival, it is the connection's end.
+        let frame = match flow.frames.pop_first() {
+            Some((_, frame)) if arrival == Some(due) => frame,
+            _ => return Poll::Ready(Err(ErrorKind::ConnectionReset.into())),
         };
         flow.bytes -= frame.len();
         self.pipe.writer.wake();
@@ -123,7 +123,8 @@ impl Reader for Inward {
 impl Drop for Inward {
     fn drop(&mut self) {
         let mut flow = self.pipe.flow.lock();
-        (flow.unread_for_ever, flow.bytes) = (true, 0);
+        flow.unread_for_ever = true;
+        flow.bytes = 0;
         flow.frames.clear();
         self.pipe.writer.wake();
     }
@@ -161,11 +162,11 @@ impl Outward {
             self.back.end_at(executor.elapsed() + RESEND_TIME);
             return Ok(());
         }
-        let is_reset = self.resets
-            != self
-                .port
-                .wires
-                .resets_between(&self.port.machine, &self.far.machine);
+        let resets = self
+            .port
+            .wires
+            .resets_between(&self.port.machine, &self.far.machine);
+        let is_reset = resets != self.resets;
         if flow.end.is_some()
             || is_reset
             || is_disowned
@@ -182,7 +183,9 @@ impl Outward {
         }
         let arrival = arrival.max(flow.latest.unwrap_or_default());
         flow.latest = Some(arrival);
-        for _ in 0..1 + usize::from(!first && executor.chance(weather.repeat)) {
+        let is_repeated = !first && executor.chance(weather.repeat);
+        let copies = if is_repeated { 2 } else { 1 };
+        for _ in 0..copies {
             let straggles = !first && executor.chance(weather.straggle);
             let extra = if straggles {
                 executor.span_in(&(Duration::ZERO..weather.straggle_max))
@@ -240,7 +243,7 @@ impl Drop for Outward {
         };
         let latest = self.pipe.flow.lock().latest.unwrap_or_default();
         let distance = wires.distance(machine, &self.far.machine);
-        self.pipe
-            .end_at(latest.max(executor.elapsed() + distance + executor.span_in(&delay)));
+        let arrival = executor.elapsed() + distance + executor.span_in(&delay);
+        self.pipe.end_at(latest.max(arrival));
     }
 }

@@ -34,10 +34,11 @@ impl Meddler for BadLeader {
             return vec![];
         }
         let mut mangled = entry.to_vec();
-        mangled
-            .get_mut(insider.random.random_range(0..=entry.len()))
-            .into_iter()
-            .for_each(|byte| *byte ^= 1);
+        // An index just past the end leaves the entry whole.
+        let index = insider.random.random_range(0..=entry.len());
+        if let Some(byte) = mangled.get_mut(index) {
+            *byte ^= 1;
+        }
         let old = self.seen.choose(&mut insider.random).cloned();
         self.seen.insert(0, entry);
         self.seen.truncate(ENTRIES_KEPT);

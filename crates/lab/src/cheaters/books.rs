@@ -82,7 +82,8 @@ impl Book {
 
     /// Puts the seal to the log, with signatures of our own in place of the acks that it lacks.
     pub fn submit(&self, insider: &Insider) -> Option<()> {
-        let (ledger, seal) = (insider.ledger.as_ref()?, self.seal.statement);
+        let ledger = insider.ledger.as_ref()?;
+        let seal = self.seal.statement;
         let mut acks = self.acks.clone();
         for signer in insider.peers() {
             if acks.len() + 1 < ledger.roster().committee().quorum() {
@@ -117,7 +118,9 @@ impl Books {
     pub fn hear(&mut self, insider: &mut Insider, line: &TappedLink, message: &Message) {
         match (message, &line.peer) {
             (Message::Request(Request::Submit(sheets)), _) => {
-                sheets.iter().for_each(|sheet| self.keep(sheet))
+                for sheet in sheets.iter() {
+                    self.keep(sheet);
+                }
             }
             (Message::Note(Note::Intake(_, Intake::Sealed(seal))), Peer::Operator(author)) => {
                 hold_unseen(insider, *author, seal.statement);
@@ -141,20 +144,19 @@ impl Books {
     }
 
     fn take_ack(&mut self, insider: &mut Insider, ack: &Signed<AvailabilityAck>) {
-        let (seal, quorum) = (
-            ack.statement.seal,
-            insider
-                .ledger
-                .as_ref()
-                .map(|it| it.roster().committee().quorum()),
-        );
+        let seal = ack.statement.seal;
+        let quorum = insider
+            .ledger
+            .as_ref()
+            .map(|it| it.roster().committee().quorum());
         for book in self.sealed.get_mut(&seal.shard).into_iter().flatten() {
             let is_ours = ack.statement.author == insider.me && book.seal.statement == seal;
             let is_needed = is_ours && Some(book.acks.len() + 1) < quorum;
-            if is_needed
-                && book.acks.insert(ack.signer, ack.clone()).is_none()
-                && Some(book.acks.len() + 1) == quorum
-            {
+            if !is_needed {
+                continue;
+            }
+            let is_new = book.acks.insert(ack.signer, ack.clone()).is_none();
+            if is_new && Some(book.acks.len() + 1) == quorum {
                 insider.confess("had a book of its own making held");
                 book.submit(insider);
             }

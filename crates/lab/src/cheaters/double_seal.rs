@@ -22,18 +22,19 @@ impl Meddler for DoubleSeal {
         // A seal that is waiting at the close has the best chance of being among the first five.
         if let Message::Feed(_, Feed::Tick) = message {
             for shard in insider.open_shards() {
-                let seen = self.0.seen.get(&shard).filter(|seen| seen.len() > 1);
-                if let Some(seen) = seen.filter(|_| !self.0.sealed.contains_key(&shard)) {
+                if let Some(seen) = self.0.seen.get(&shard)
+                    && seen.len() > 1
+                    && !self.0.sealed.contains_key(&shard)
+                {
                     insider.confess("sealed two books");
                     let books = [&seen[..1], &seen[1..]]
                         .map(|sheets| Book::new(insider, shard, sheets.to_vec()));
                     self.0
                         .sealed
                         .insert(shard, books.into_iter().flatten().collect());
-                    insider
-                        .peers()
-                        .into_iter()
-                        .for_each(|peer| self.show(insider, shard, peer));
+                    for peer in insider.peers() {
+                        self.show(insider, shard, peer);
+                    }
                 }
             }
         }
@@ -46,9 +47,9 @@ impl Meddler for DoubleSeal {
         line: &TappedLink,
         message: Message,
     ) -> Vec<Message> {
-        closing(line, &message)
-            .into_iter()
-            .for_each(|(shard, peer)| self.show(insider, shard, peer));
+        if let Some((shard, peer)) = closing(line, &message) {
+            self.show(insider, shard, peer);
+        }
         if is_about_true_book(&message) {
             vec![]
         } else {
@@ -61,11 +62,10 @@ impl DoubleSeal {
     fn show(&self, insider: &Insider, shard: Shard, peer: OperatorId) {
         let peers = insider.peers();
         let is_left_out = peers[2 * peers.len() / 3..].contains(&peer);
-        let book = self
-            .0
-            .sealed
-            .get(&shard)
-            .and_then(|books| books.get(usize::from(is_left_out)));
-        book.into_iter().for_each(|book| book.show(insider, peer));
+        if let Some(books) = self.0.sealed.get(&shard)
+            && let Some(book) = books.get(usize::from(is_left_out))
+        {
+            book.show(insider, peer);
+        }
     }
 }

@@ -23,10 +23,9 @@ impl Meddler for EarlySeal {
                 insider.confess("sealed early");
                 let empty = || Book::new(insider, shard, Vec::new()).into_iter().collect();
                 for book in self.0.sealed.entry(shard).or_insert_with(empty) {
-                    insider
-                        .peers()
-                        .into_iter()
-                        .for_each(|peer| book.show(insider, peer));
+                    for peer in insider.peers() {
+                        book.show(insider, peer);
+                    }
                     book.submit(insider);
                 }
             }

@@ -32,7 +32,9 @@ impl Meddler for Flood {
             {
                 insider.confess("flooded a worker");
                 let notes = notes(insider, shard, peer).unwrap_or_default();
-                burst(notes).for_each(|note| insider.tell(peer, shard, note));
+                for note in burst(notes) {
+                    insider.tell(peer, shard, note);
+                }
             }
         }
         vec![message]
@@ -111,7 +113,8 @@ fn burst<T: Clone>(messages: Vec<T>) -> impl Iterator<Item = T> {
 }
 
 fn notes(insider: &Insider, shard: Shard, peer: OperatorId) -> Option<Vec<Note>> {
-    let (ledger, scope) = (insider.ledger.as_ref()?, Scope::of(shard));
+    let ledger = insider.ledger.as_ref()?;
+    let scope = Scope::of(shard);
     let page = Intake::WantPage {
         book: BookName {
             author: peer,
@@ -132,7 +135,8 @@ fn notes(insider: &Insider, shard: Shard, peer: OperatorId) -> Option<Vec<Note>>
 }
 
 fn false_certificate(insider: &Insider, window: Window) -> Option<Control> {
-    let (committee, zero) = (insider.ledger.as_ref()?.roster().committee(), Digest::ZERO);
+    let committee = insider.ledger.as_ref()?.roster().committee();
+    let zero = Digest::ZERO;
     let vote = insider.sign(ShardResult {
         shard: window.shard(0),
         agreed_set: zero,

@@ -35,12 +35,14 @@ impl Meddler for Forge {
                 let book = self
                     .forgery(insider, shard)
                     .and_then(|sheet| Book::new(insider, shard, vec![sheet]));
-                book.as_ref().and_then(|book| book.submit(insider));
+                if let Some(book) = &book {
+                    book.submit(insider);
+                }
                 self.0.sealed.insert(shard, book.into_iter().collect());
             }
-            self.0.sealed[&shard]
-                .iter()
-                .for_each(|book| book.show(insider, peer));
+            for book in self.0.sealed[&shard].iter() {
+                book.show(insider, peer);
+            }
         }
         if is_about_true_book(&message) {
             vec![]
@@ -56,20 +58,18 @@ impl Forge {
         match (shard.window.round + u64::from(insider.me.0)) % 4 {
             0 => {
                 insider.confess("forged a header");
-                sheet
-                    .header
-                    .bids
-                    .iter_mut()
-                    .for_each(|bid| bid.version += 1);
+                for bid in &mut sheet.header.bids {
+                    bid.version += 1;
+                }
             }
             1 => {
                 insider.confess("forged a withdrawal");
-                (sheet.header.clear, sheet.sealed) = (Bytes::new(), Bytes::new());
-                sheet
-                    .header
-                    .bids
-                    .iter_mut()
-                    .for_each(|bid| (bid.version, bid.withdrawn) = (bid.version + 1, true));
+                sheet.header.clear = Bytes::new();
+                sheet.sealed = Bytes::new();
+                for bid in &mut sheet.header.bids {
+                    bid.version += 1;
+                    bid.withdrawn = true;
+                }
             }
             2 => {
                 insider.confess("copied a sheet to another party");

@@ -55,11 +55,10 @@ impl Meddler for LateSeal {
                 if !late.is_empty() {
                     insider.confess("submitted a seal after the agreement");
                 }
-                let (tip, entries) = (
-                    heartbeat.tip,
-                    late.into_iter()
-                        .map(|held| codec::encode(&Entry::Seal(held))),
-                );
+                let tip = heartbeat.tip;
+                let entries = late
+                    .into_iter()
+                    .map(|held| codec::encode(&Entry::Seal(held)));
                 entries
                     .map(|entry| Message::Log(Log::Entry { tip, entry }))
                     .chain([message])

@@ -23,7 +23,9 @@ impl Meddler for Lie {
         mut message: Message,
     ) -> Vec<Message> {
         match &mut message {
-            Message::Mpc(_, mpc) => falsify(insider, mpc).unwrap_or(()),
+            Message::Mpc(_, mpc) => {
+                falsify(insider, mpc);
+            }
             Message::Reply(Reply::PadKeys { keys, .. }) => {
                 insider.confess("gave a wrong pad key");
                 flip_a_bit(keys);
@@ -35,7 +37,9 @@ impl Meddler for Lie {
 }
 
 fn falsify(insider: &Insider, message: &mut Mpc) -> Option<()> {
-    flip_a_bit(message.bulk_mut().unwrap_or(&mut Bytes::new()));
+    if let Some(bulk) = message.bulk_mut() {
+        flip_a_bit(bulk);
+    }
     match message {
         Mpc::Vector {
             name,
@@ -85,8 +89,8 @@ fn flip_a_bit(bytes: &mut Bytes) {
         .rev()
         .take(4)
         .fold(0, |choice, byte| choice << 8 | usize::from(*byte));
-    if let Some(place) = choice.checked_rem(changed.len()) {
-        changed[place] ^= 1;
+    if let Some(index) = choice.checked_rem(changed.len()) {
+        changed[index] ^= 1;
     }
     *bytes = changed.into();
 }

@@ -43,7 +43,9 @@ impl Meddler for Replay {
         {
             self.claim = Some(claim.clone());
         }
-        kind(&message).map(|kind| self.first.entry(kind).or_insert_with(|| message.clone()));
+        if let Some(kind) = kind(&message) {
+            self.first.entry(kind).or_insert_with(|| message.clone());
+        }
         vec![message]
     }
 
@@ -109,8 +111,8 @@ fn readdress(old: &mut Message, new: Message) {
             head.statement.window = new.statement.window;
         }
         (Message::Reply(Reply::Receipt(receipt)), Message::Reply(Reply::Receipt(new))) => {
-            (receipt.sheets, receipt.promise.statement.shard) =
-                (new.sheets, new.promise.statement.shard);
+            receipt.sheets = new.sheets;
+            receipt.promise.statement.shard = new.promise.statement.shard;
         }
         (Message::Reply(Reply::Results(excerpt)), Message::Reply(Reply::Results(new))) => {
             excerpt.attestation = new.attestation;

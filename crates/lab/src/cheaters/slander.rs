@@ -66,7 +66,8 @@ impl Meddler for Slander {
         match &mut message {
             Message::Note(Note::Intake(_, Intake::Report(report))) => {
                 insider.confess("called a current disk old");
-                (report.my_sheets, report.your_sheets) = (u32::MAX, u32::MAX);
+                report.my_sheets = u32::MAX;
+                report.your_sheets = u32::MAX;
             }
             Message::Log(Log::Heartbeat(heartbeat)) => {
                 std::mem::swap(&mut heartbeat.your_vote, &mut self.vote)

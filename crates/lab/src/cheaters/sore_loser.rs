@@ -36,13 +36,16 @@ impl Meddler for SoreLoser {
     ) -> Vec<Message> {
         if let (Message::Mpc(_, Mpc::Vector { name, shares, .. }), Peer::Operator(sender)) =
             (&message, &line.peer)
-            && let Some(ledger) = insider.ledger.as_ref().filter(|_| name.stream == 0)
+            && name.stream == 0
+            && let Some(ledger) = &insider.ledger
         {
             self.opening.take_if(|(known, _)| {
                 (known.shard.window, known.index) < (name.shard.window, name.index)
             });
             let (known, vectors) = self.opening.get_or_insert((*name, Vec::new()));
-            vectors.extend((known == name).then(|| (*sender, shares.clone())));
+            if known == name {
+                vectors.push((*sender, shares.clone()));
+            }
             let points: Vec<_> = vectors
                 .iter()
                 .map(|(sender, shares)| (*sender, &shares[..]))

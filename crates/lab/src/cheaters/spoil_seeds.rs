@@ -27,7 +27,9 @@ impl Meddler for SpoilSeeds {
             }
             Message::Control(Control::Seeds { seeds, .. }) => {
                 insider.confess("lent wrong seeds");
-                seeds.iter_mut().for_each(|(_, seed)| *seed = wrong());
+                for (_, seed) in seeds.iter_mut() {
+                    *seed = wrong();
+                }
             }
             _ => {}
         }

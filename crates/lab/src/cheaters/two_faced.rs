@@ -94,15 +94,15 @@ fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
             })?;
         }
         Message::Reply(Reply::Auctions { auctions, .. } | Reply::Selection { auctions, .. }) => {
-            auctions
-                .iter_mut()
-                .flat_map(|(_, parameters)| parameters)
-                .for_each(|word| *word ^= 1);
+            for word in auctions.iter_mut().flat_map(|(_, parameters)| parameters) {
+                *word ^= 1;
+            }
         }
-        Message::Reply(Reply::Results(excerpt)) => excerpt
-            .results
-            .iter_mut()
-            .for_each(|result| result.auction ^= 1),
+        Message::Reply(Reply::Results(excerpt)) => {
+            for result in &mut excerpt.results {
+                result.auction ^= 1;
+            }
+        }
         Message::Reply(Reply::Contents { attestation, .. }) => {
             let other = Head {
                 shards: Digest::ZERO,
@@ -112,10 +112,9 @@ fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
         }
         Message::Reply(Reply::Page { bytes, .. }) => {
             let mut excerpt: ProvedResults = codec::decode(bytes).ok()?;
-            excerpt
-                .results
-                .iter_mut()
-                .for_each(|result| result.blamed.push(Party::from_word(0)));
+            for result in &mut excerpt.results {
+                result.blamed.push(Party::from_word(0));
+            }
             *bytes = codec::encode(&excerpt);
         }
         _ => {}

@@ -147,14 +147,9 @@ impl Network for Intercepted {
         kind: LinkKind,
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
-            Ok(self.wrap(
-                self.host
-                    .backends()
-                    .network
-                    .connect(address, key, peer, kind)
-                    .await?,
-                Some(address),
-            ))
+            let network = &self.host.backends().network;
+            let connection = network.connect(address, key, peer, kind).await?;
+            Ok(self.wrap(connection, Some(address)))
         })
     }
 }
@@ -214,10 +209,8 @@ impl Reader for Inward {
             if let Some(frame) = self.passed.pop_front() {
                 return Poll::Ready(Ok(frame));
             }
-            self.passed = self
-                .way
-                .pass(ready!(self.reader.poll_read(context, frame_bytes_max))?)
-                .into();
+            let frame = ready!(self.reader.poll_read(context, frame_bytes_max))?;
+            self.passed = self.way.pass(frame).into();
         }
     }
 }

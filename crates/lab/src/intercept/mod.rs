@@ -72,17 +72,19 @@ pub struct Identity {
 
 impl Identity {
     pub fn operator(&self, key: &PublicKey) -> Option<OperatorId> {
-        let place = self
+        let index = self
             .cluster
             .operators
             .iter()
             .position(|contact| contact.key == *key)?;
-        Some(OperatorId(place as u8))
+        Some(OperatorId(index as u8))
     }
 
     pub fn peer(&self, key: &PublicKey) -> Peer {
+        if key == self.key.public() {
+            return Peer::Own;
+        }
         match self.operator(key) {
-            _ if key == self.key.public() => Peer::Own,
             Some(operator) => Peer::Operator(operator),
             None => Peer::Outsider(key.clone()),
         }
@@ -136,9 +138,9 @@ impl Insider {
 
     /// From a worker to the log. The control node checks no signatures of its own workers'.
     pub fn submit(&self, entry: Entry) {
-        self.control
-            .iter()
-            .for_each(|line| line.send(&Message::Report(Report::Submit(entry.clone()))));
+        if let Some(line) = &self.control {
+            line.send(&Message::Report(Report::Submit(entry)));
+        }
     }
 
     /// Counts a misdeed among a simulation's paths, once for each process, so that a test can tell
@@ -156,7 +158,7 @@ impl Insider {
 
     /// The shards that this worker has served, in every window that is open.
     pub fn open_shards(&self) -> Vec<Shard> {
-        let posts: BTreeSet<_> = self
+        let served: BTreeSet<_> = self
             .counterparts
             .keys()
             .map(|&(id, index, _)| (id, index))
@@ -168,7 +170,7 @@ impl Insider {
                 .filter(|window| *window >= deployment.first_open());
             Some(windows.map(move |window| window.shard(index)))
         };
-        posts.into_iter().filter_map(open).flatten().collect()
+        served.into_iter().filter_map(open).flatten().collect()
     }
 
     fn note_line(&mut self, line: &TappedLink, stream: Stream, frame: &Bytes) {
@@ -193,7 +195,9 @@ impl Insider {
                     .chain(Ledger::restore((**start).clone()));
                 *known = ledgers.max_by_key(Ledger::height);
             }
-            (Feed::Entry(entry), Some(ledger)) => ledger.replay(entry).unwrap_or(()),
+            (Feed::Entry(entry), Some(ledger)) => {
+                ledger.replay(entry).ok();
+            }
             _ => {}
         }
     }
@@ -237,13 +241,11 @@ impl Interceptor {
             identity: Arc::new(identity),
             interceptor: interceptor.clone(),
         };
-        Some((
-            interceptor,
-            Host::new(Backends {
-                network: Arc::new(links),
-                ..host.backends().clone()
-            }),
-        ))
+        let host = Host::new(Backends {
+            network: Arc::new(links),
+            ..host.backends().clone()
+        });
+        Some((interceptor, host))
     }
 
     /// A message passes through them in order.

@@ -92,8 +92,8 @@ struct Wired {
 
 impl Wired {
     fn operator(&self, key: &PublicKey) -> Option<OperatorId> {
-        let place = self.operators.iter().position(|known| known == key)?;
-        Some(OperatorId(place as u8))
+        let index = self.operators.iter().position(|known| known == key)?;
+        Some(OperatorId(index as u8))
     }
 
     fn watch(&self, connection: Connection) -> Connection {
@@ -162,13 +162,9 @@ impl Network for Wired {
             {
                 return Err(io::ErrorKind::TimedOut.into());
             }
-            Ok(self.watch(
-                self.host
-                    .backends()
-                    .network
-                    .connect(address, key, peer, kind)
-                    .await?,
-            ))
+            let network = &self.host.backends().network;
+            let connection = network.connect(address, key, peer, kind).await?;
+            Ok(self.watch(connection))
         })
     }
 }

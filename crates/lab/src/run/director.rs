@@ -85,7 +85,7 @@ fn file_name(node: Node) -> String {
 
 impl FaultInjector {
     pub fn new(faults: Vec<Fault>, conditions: Conditions) -> Result<Self> {
-        let saboteur = Self {
+        let injector = Self {
             faults,
             conditions,
             folder: TempDir::new()?,
@@ -94,19 +94,20 @@ impl FaultInjector {
             power: Mutex::default(),
             grid: Grid::default(),
         };
-        saboteur.write(
+        injector.write(
             "all",
             &Orders {
                 conditions,
                 ..Orders::default()
             },
         )?;
-        Ok(saboteur)
+        Ok(injector)
     }
 
     /// Starts each node as this very program.
     pub fn launcher(&self, kernels: Option<Cpu>) -> Result<Launcher> {
-        let (executable, folder) = (std::env::current_exe()?, self.folder.path().to_owned());
+        let executable = std::env::current_exe()?;
+        let folder = self.folder.path().to_owned();
         Ok(std::sync::Arc::new(move |node, arguments| {
             let mut command = Command::new(&executable);
             command.args(arguments);
@@ -129,24 +130,24 @@ impl FaultInjector {
         self.faults
             .iter()
             .enumerate()
-            .filter(|(place, _)| !struck.contains_key(place) || self.lies_in_wait(*place))
+            .filter(|(index, _)| !struck.contains_key(index) || self.lies_in_wait(*index))
             .map(|(_, it)| *it)
             .collect()
     }
 
     /// Whether this is a stall that no leader has taken up yet.
-    fn lies_in_wait(&self, place: usize) -> bool {
-        matches!(self.staller(place), Some(Staller::FirstToCreate(path)) if !path.exists())
+    fn lies_in_wait(&self, index: usize) -> bool {
+        matches!(self.staller(index), Some(Staller::FirstToCreate(path)) if !path.exists())
     }
 
-    fn staller(&self, place: usize) -> Option<Staller> {
-        match self.faults[place] {
+    fn staller(&self, index: usize) -> Option<Staller> {
+        match self.faults[index] {
             Fault {
                 kind: Kind::Stall,
                 target: Target::Leader,
                 ..
             } => Some(Staller::FirstToCreate(
-                self.folder.path().join(format!("stalled-{place}")),
+                self.folder.path().join(format!("stalled-{index}")),
             )),
             Fault {
                 kind: Kind::Stall, ..
@@ -179,28 +180,25 @@ impl FaultInjector {
         Ok(nodes)
     }
 
-    async fn strike(&self, scene: &Scene, place: usize) -> Result<()> {
-        let (Fault { kind, target, .. }, cluster) = (self.faults[place], local(scene)?);
+    async fn strike(&self, scene: &Scene, index: usize) -> Result<()> {
+        let Fault { kind, target, .. } = self.faults[index];
+        let cluster = local(scene)?;
         let at = || scene.host.wall_clock().unix_micros;
         let mut victims;
         if kind == Kind::Stall {
-            victims = self
-                .victims(
-                    scene,
-                    if target == Target::Leader {
-                        Target::Group(Group::ALL)
-                    } else {
-                        target
-                    },
-                )
-                .await?;
+            // Nobody knows yet who will lead, so every control node lies in wait.
+            let candidates = match target {
+                Target::Leader => Target::Group(Group::ALL),
+                target => target,
+            };
+            victims = self.victims(scene, candidates).await?;
             victims.retain(|node| node.worker.is_none());
             tracing::info!(fault = ?kind, ?target, at = at(), "lies in wait");
         } else {
             victims = self.victims(scene, target).await?;
             tracing::info!(fault = ?kind, operator = victims[0].operator.0, at = at(), "strikes");
         }
-        self.struck.lock().insert(place, victims.clone());
+        self.struck.lock().insert(index, victims.clone());
         if kind == Kind::Blackout {
             for operator in operators_of(&victims).members() {
                 self.power.lock().cuts[operator.index()] += 1;
@@ -225,12 +223,12 @@ impl FaultInjector {
                 cluster.wipe(node)?;
             }
             if kind == Kind::Rollback {
-                copy_folder(&self.backup_of(place, node), &cluster.layout().folder(node))?;
+                copy_folder(&self.backup_of(index, node), &cluster.layout().folder(node))?;
             }
             // A backup from before a wipe is of a retired folder, on which no node starts without
             // its operator's word.
             let is_retired =
-                kind == Kind::Rollback && !self.unretired_backups.lock().contains(&(place, node));
+                kind == Kind::Rollback && !self.unretired_backups.lock().contains(&(index, node));
             if is_retired {
                 cluster.admit_again(node)?;
             }
@@ -301,12 +299,13 @@ impl FaultInjector {
         struck
             .iter()
             .filter(|(_, victims)| victims.contains(&node))
-            .map(|(place, _)| self.faults[*place])
+            .map(|(index, _)| self.faults[*index])
             .collect()
     }
 
     fn orders(&self, node: Node) -> Orders {
-        let (mut conditions, mut cheats) = (self.conditions, Vec::new());
+        let mut conditions = self.conditions;
+        let mut cheats = Vec::new();
         for Fault { kind, target, .. } in self.holding(node) {
             let reach = if matches!(target, Target::Worker(..)) {
                 Reach::Everywhere
@@ -328,11 +327,11 @@ impl FaultInjector {
             }
         }
         let mut stalls = Vec::new();
-        for (place, victims) in &*self.struck.lock() {
+        for (index, victims) in &*self.struck.lock() {
             if victims.contains(&node) {
-                stalls.extend(self.staller(*place));
+                stalls.extend(self.staller(*index));
             }
-            if self.faults[*place].kind == Kind::Partition && victims.contains(&node) {
+            if self.faults[*index].kind == Kind::Partition && victims.contains(&node) {
                 let side = operators_of(victims);
                 for operator in Group::ALL
                     .members()
@@ -350,26 +349,27 @@ impl FaultInjector {
         }
     }
 
-    fn backup_of(&self, place: usize, node: Node) -> PathBuf {
+    fn backup_of(&self, index: usize, node: Node) -> PathBuf {
         self.folder
             .path()
-            .join(format!("backup-{place}-{}", file_name(node)))
+            .join(format!("backup-{index}-{}", file_name(node)))
     }
 
     /// Copies the disks that a rollback will bring back, each while its node stands still.
-    async fn back_up(&self, scene: &Scene, place: usize) -> Result<()> {
-        let (cluster, target) = (local(scene)?, self.faults[place].target);
+    async fn back_up(&self, scene: &Scene, index: usize) -> Result<()> {
+        let cluster = local(scene)?;
+        let target = self.faults[index].target;
         let nodes = if target == Target::Leader {
             cluster.nodes()
         } else {
             self.victims(scene, target).await?
         };
         for node in nodes {
-            let backup = self.backup_of(place, node);
+            let backup = self.backup_of(index, node);
             fs::remove_dir_all(&backup).ok();
             cluster.pause(node);
             copy_folder(&cluster.layout().folder(node), &backup)?;
-            self.unretired_backups.lock().insert((place, node));
+            self.unretired_backups.lock().insert((index, node));
             if self
                 .holding(node)
                 .iter()
@@ -381,19 +381,17 @@ impl FaultInjector {
         Ok(())
     }
 
-    async fn play(&self, scene: &Scene, place: usize) -> Result<()> {
-        let (
-            Fault {
-                kind,
-                target,
-                start,
-                span,
-            },
-            host,
-        ) = (self.faults[place], &scene.host);
+    async fn play(&self, scene: &Scene, index: usize) -> Result<()> {
+        let Fault {
+            kind,
+            target,
+            start,
+            span,
+        } = self.faults[index];
+        let host = &scene.host;
         if let Start::ResultOf(round) = start {
             scene.first_result_of(round).await;
-            self.strike(scene, place).await?;
+            self.strike(scene, index).await?;
         }
         if let Start::Seconds(start_s) = start {
             let moment = Fault::moment(start_s, scene.first_close().await);
@@ -405,14 +403,14 @@ impl FaultInjector {
                 && halfway > Duration::from_secs(1)
             {
                 host.sleep(halfway).await;
-                self.back_up(scene, place).await?;
+                self.back_up(scene, index).await?;
             }
             if kind != Kind::Stall {
                 host.sleep_until_wall_clock(moment).await;
-                self.strike(scene, place).await?;
-            } else if !self.faults[place].holds_from_the_ceremony() {
+                self.strike(scene, index).await?;
+            } else if !self.faults[index].holds_from_the_ceremony() {
                 host.sleep_until_wall_clock(moment - STALL_LEAD).await;
-                self.strike(scene, place).await?;
+                self.strike(scene, index).await?;
             }
             host.sleep_until_wall_clock(moment).await;
         }
@@ -422,7 +420,7 @@ impl FaultInjector {
         let victims = self
             .struck
             .lock()
-            .insert(place, Vec::new())
+            .insert(index, Vec::new())
             .unwrap_or_default();
         if kind == Kind::Blackout {
             self.announce_power(local(scene)?, &victims)?;
@@ -437,18 +435,18 @@ impl FaultInjector {
 impl Director for FaultInjector {
     fn founded<'a>(&'a self, scene: &'a Scene) -> LocalBoxFuture<'a, Result<()>> {
         async move {
-            for (place, fault) in self.faults.iter().enumerate() {
+            for (index, fault) in self.faults.iter().enumerate() {
                 // A target that does not exist should fail the run now, not at its end.
                 self.victims(scene, fault.target).await?;
                 if fault.kind == Kind::Rollback {
-                    self.back_up(scene, place).await?;
+                    self.back_up(scene, index).await?;
                 }
             }
-            for place in
-                (0..self.faults.len()).filter(|place| self.faults[*place].holds_from_the_ceremony())
-            {
-                self.strike(scene, place).await?;
-                scene.host.sleep(TIME_TO_OBEY).await;
+            for (index, fault) in self.faults.iter().enumerate() {
+                if fault.holds_from_the_ceremony() {
+                    self.strike(scene, index).await?;
+                    scene.host.sleep(TIME_TO_OBEY).await;
+                }
             }
             Ok(())
         }
@@ -466,7 +464,7 @@ impl Director for FaultInjector {
     }
 
     fn alongside<'a>(&'a self, scene: &'a Scene) -> LocalBoxFuture<'a, Result<()>> {
-        try_join_all((0..self.faults.len()).map(|place| self.play(scene, place)))
+        try_join_all((0..self.faults.len()).map(|index| self.play(scene, index)))
             .map(|all| all.map(drop))
             .boxed_local()
     }
@@ -499,9 +497,11 @@ fn copy_folder(from: &Path, to: &Path) -> Result<()> {
     // A node that has written nothing yet has no folder.
     for entry in fs::read_dir(from).into_iter().flatten() {
         let entry = entry?;
-        match entry.file_type()?.is_dir() {
-            true => copy_folder(&entry.path(), &to.join(entry.file_name()))?,
-            false => drop(fs::copy(entry.path(), to.join(entry.file_name()))?),
+        let copy = to.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            copy_folder(&entry.path(), &copy)?;
+        } else {
+            fs::copy(entry.path(), copy)?;
         }
     }
     Ok(())

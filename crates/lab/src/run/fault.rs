@@ -196,18 +196,20 @@ impl FromStr for Fault {
             .context("a fault is KIND:OPERATOR[@SECONDS[+DURATION]]")?;
         let kind: Kind = name.parse()?;
         let (target, times) = split(rest, '@');
-        let (start, span) = times
-            .map(|times| split(times.trim_start_matches('+'), '+'))
-            .unzip();
-        let start = start
-            .map_or(Ok(Start::Ceremony), str::parse)
-            .context("SECONDS must be a number, or like `result1`")?;
-        let span = span
-            .flatten()
-            .map(|span| anyhow::Ok(Duration::try_from_secs_f64(span.parse()?)?));
-        let span = span
-            .transpose()
-            .context("DURATION must be a number of seconds")?;
+        let mut start = Start::Ceremony;
+        let mut span = None;
+        if let Some(times) = times {
+            let (start_text, span_text) = split(times.trim_start_matches('+'), '+');
+            start = start_text
+                .parse()
+                .context("SECONDS must be a number, or like `result1`")?;
+            if let Some(text) = span_text {
+                span = Some(parse_span(text).context("DURATION must be a number of seconds")?);
+            }
+        }
+        if span.is_none() && matches!(kind, Kind::Wipe | Kind::Rollback) {
+            span = Some(TIME_TO_REPLACE_A_DISK);
+        }
         let target = target.parse().context(
             "OPERATOR is a number, `leader`, `all`, a list like `0,1,2`, or like `3.1` for a worker",
         )?;
@@ -224,15 +226,20 @@ impl FromStr for Fault {
             kind,
             target,
             start,
-            span: span
-                .or(matches!(kind, Kind::Wipe | Kind::Rollback).then_some(TIME_TO_REPLACE_A_DISK)),
+            span,
         })
     }
 }
 
+fn parse_span(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
 fn split(text: &str, at: char) -> (&str, Option<&str>) {
-    text.split_once(at)
-        .map_or((text, None), |(before, after)| (before, Some(after)))
+    match text.split_once(at) {
+        Some((before, after)) => (before, Some(after)),
+        None => (text, None),
+    }
 }
 
 #[cfg(test)]

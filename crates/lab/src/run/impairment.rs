@@ -186,14 +186,9 @@ impl Network for Impairment {
             if !round_trip.is_zero() {
                 self.0.host.sleep(HANDSHAKE_ROUND_TRIPS * round_trip).await;
             }
-            Ok(self.impair(
-                self.0
-                    .host
-                    .backends()
-                    .network
-                    .connect(address, key, peer, kind)
-                    .await?,
-            ))
+            let network = &self.0.host.backends().network;
+            let connection = network.connect(address, key, peer, kind).await?;
+            Ok(self.impair(connection))
         })
     }
 }
@@ -208,12 +203,11 @@ struct Route {
 
 impl Route {
     fn is_within(&self, reach: Reach) -> bool {
-        reach
-            >= if self.peer == Peer::Own {
-                Reach::Everywhere
-            } else {
-                Reach::Outside
-            }
+        match reach {
+            Reach::Nowhere => false,
+            Reach::Outside => self.peer != Peer::Own,
+            Reach::Everywhere => true,
+        }
     }
 
     /// A cut swallows frames without a sign. A connection that has lost any breaks once the cut is

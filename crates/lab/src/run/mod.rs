@@ -84,9 +84,9 @@ pub fn run(
         bytes_a_second: mbit.map(|mbit| f64::from(mbit) * 125_000.0 / f64::from(options.workers)),
         ..Conditions::default()
     };
-    let saboteur = FaultInjector::new(faults, conditions)?;
-    product::run_with(product, saboteur.launcher(kernels)?, &saboteur)?;
-    for Fault { kind, target, .. } in saboteur.unused() {
+    let injector = FaultInjector::new(faults, conditions)?;
+    product::run_with(product, injector.launcher(kernels)?, &injector)?;
+    for Fault { kind, target, .. } in injector.unused() {
         tracing::warn!(fault = ?kind, ?target, "the run was over before this fault's time");
     }
     Ok(())

@@ -127,7 +127,8 @@ fn obey(host: &Host, identity: Identity, source: Source) -> Result<Host> {
     let (impairment, impaired) = Impairment::wrap(&wired, identity.clone());
     let (interceptor, obedient) =
         Interceptor::wrap(&impaired, identity).context("the key is no operator's")?;
-    let mut cheating = (Vec::new(), Vec::new());
+    let mut current_cheats = Vec::new();
+    let mut current_stalls = Vec::new();
     let mut read = move || {
         let Orders {
             conditions,
@@ -137,13 +138,15 @@ fn obey(host: &Host, identity: Identity, source: Source) -> Result<Host> {
         } = source.read()?;
         impairment.set(conditions);
         grid.set(power);
-        if cheats != cheating.0 || stalls != cheating.1 {
+        // A meddler has state, so it is replaced only when its orders change.
+        if cheats != current_cheats || stalls != current_stalls {
             let mut meddlers: Vec<_> = cheats.iter().map(|cheat| cheat.meddler()).collect();
             for staller in &stalls {
                 meddlers.push(Box::new(Stall::new(staller.clone())));
             }
             interceptor.set_meddlers(meddlers);
-            cheating = (cheats, stalls);
+            current_cheats = cheats;
+            current_stalls = stalls;
         }
         anyhow::Ok(())
     };

@@ -31,7 +31,8 @@ impl Bidder {
         punctual: bool,
         random: &mut Rng,
     ) -> Vec<Self> {
-        let (workload, stages) = (&exchange.workload, exchange.program.form.stages);
+        let workload = &exchange.workload;
+        let stages = exchange.program.form.stages;
         let mut bidders = BTreeMap::new();
         for party in workload.parties() {
             // The checks piece an auction's result together from all views, and need one that is
@@ -41,7 +42,8 @@ impl Bidder {
             } else {
                 Focus::OWN
             };
-            let (exchange, forgetful) = (exchange.clone(), random.random_bool(0.3) && !punctual);
+            let exchange = exchange.clone();
+            let forgetful = random.random_bool(0.3) && !punctual;
             bidders.insert(
                 party,
                 Self {
@@ -65,24 +67,27 @@ impl Bidder {
             };
             let moments = moments.entry((window, row.party)).or_insert_with(|| {
                 let close = schedule.close_of(window, stages);
-                match punctual {
-                    true => [close - schedule.period / 2; 3],
-                    false => [(); 3].map(|()| draw_moment(close, schedule, random)),
+                if punctual {
+                    [close - schedule.period / 2; 3]
+                } else {
+                    [(); 3].map(|()| draw_moment(close, schedule, random))
                 }
             });
-            bidder
-                .agenda
-                .entry(window)
-                .or_default()
-                .entry(pick(moments, random))
-                .or_default()
-                .push(Order {
-                    auction: row.auction,
-                    input: row.input as u8,
-                    slot: row.slot,
-                    version: (!bidder.forgetful).then_some(row.version),
-                    value: workload.json(row),
-                });
+            let moment = pick(moments, random);
+            let version = if bidder.forgetful {
+                None
+            } else {
+                Some(row.version)
+            };
+            let order = Order {
+                auction: row.auction,
+                input: row.input as u8,
+                slot: row.slot,
+                version,
+                value: workload.json(row),
+            };
+            let agenda = bidder.agenda.entry(window).or_default();
+            agenda.entry(moment).or_default().push(order);
         }
         bidders.into_values().collect()
     }
@@ -103,21 +108,17 @@ impl Bidder {
         // are wanted.
         let is_unread =
             |window: &Window| !history.facts().results.contains_key(&(*window, self.party));
-        let unread = client
+        let mut unread = client
             .first_unread()
             .unwrap_or(Window::first(self.exchange.id));
-        let unread = self
-            .exchange
-            .windows()
-            .find(is_unread)
-            .map_or(unread, |first| first.min(unread));
+        if let Some(first) = self.exchange.windows().find(is_unread) {
+            unread = unread.min(first);
+        }
         // A crash can fall between a sheet's sync and our hearing of it.
         for round in unread.round..self.exchange.workload.rounds {
-            client
-                .sheets(round)
-                .await?
-                .into_iter()
-                .for_each(|progress| history.sent(progress.sheet));
+            for progress in client.sheets(round).await? {
+                history.sent(progress.sheet);
+            }
         }
         let windows = self.exchange.windows().filter(|window| *window >= unread);
         let mut results = stream::iter(windows)
@@ -144,7 +145,8 @@ impl Bidder {
             keys,
             ..
         } = &*self.exchange;
-        let (history, committee) = (history.clone(), self.exchange.workload.interface.committee);
+        let history = history.clone();
+        let committee = self.exchange.workload.interface.committee;
         let config = Config {
             engine: Some(engine.clone()),
             observer: Some(Arc::new(move |_, event| history.observe(event, committee))),

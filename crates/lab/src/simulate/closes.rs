@@ -203,7 +203,9 @@ impl Listener {
                     {
                         ensure!(earlier == seal, "sealed {} twice", seal.shard);
                     }
-                    _ => drop(self.seals.insert(seal.shard, (*seal, now))),
+                    _ => {
+                        self.seals.insert(seal.shard, (*seal, now));
+                    }
                 }
             }
             Message::Note(Note::Intake(_, Intake::Heartbeat(heartbeat))) => {

@@ -96,11 +96,11 @@ impl Cluster {
                 .map(contact)
                 .collect(),
         };
-        let (admin_key, history) = (SecretKey::generate(random), History::default());
+        let admin_key = SecretKey::generate(random);
+        let history = History::default();
         let admin = Admin::of_all(&world.host(), &contacts, &admin_key)?;
         world.set_weather(scenario.weather.clone());
-        let (wiretap, (bidders, proposed, finished)) =
-            (Wiretap::new(history.clone()), Default::default());
+        let wiretap = Wiretap::new(history.clone());
         let closes = CloseChecker::new(history.clone(), &scenario);
         let cluster = Self {
             world,
@@ -114,14 +114,13 @@ impl Cluster {
             releases: Mutex::default(),
             keys,
             admin_key,
-            bidders,
-            proposed,
-            finished,
+            bidders: Mutex::default(),
+            proposed: Mutex::default(),
+            finished: Arc::default(),
         };
-        cluster
-            .members()
-            .iter()
-            .for_each(|member| cluster.boot(member));
+        for member in cluster.members() {
+            cluster.boot(&member);
+        }
         Ok(cluster)
     }
 
@@ -177,7 +176,8 @@ impl Cluster {
         {
             machine.charge_for_work();
         }
-        let (host, history) = (machine.boot(), self.history.clone());
+        let host = machine.boot();
+        let history = self.history.clone();
         let process = match member {
             Member::Node(node) => self.node(&host, *node, is_replaced),
             Member::Bidder(bidder) => self.bidder(&host, bidder.clone(), member.name()),
@@ -198,11 +198,9 @@ impl Cluster {
     }
 
     fn node(&self, host: &Host, Node { operator, worker }: Node, is_replaced: bool) -> Process {
-        let (key, policy, cluster) = (
-            self.keys[operator.index()].clone(),
-            self.scenario.policy,
-            self.contacts.clone(),
-        );
+        let key = self.keys[operator.index()].clone();
+        let policy = self.scenario.policy;
+        let cluster = self.contacts.clone();
         let identity = Identity {
             cluster: cluster.clone(),
             key: key.clone(),
@@ -225,9 +223,12 @@ impl Cluster {
                 .lock()
                 .started(Node { operator, worker }, interceptor);
         }
-        let (control, listen) = (address(operator, None), address(operator, worker));
+        let control = address(operator, None);
+        let listen = address(operator, worker);
         if worker.is_some() {
-            let (address, cold, grace) = (listen.clone(), policy.cold, policy.grace());
+            let address = listen.clone();
+            let cold = policy.cold;
+            let grace = policy.grace();
             let memory_bytes = policy.memory_bytes();
             let circuits_hash = self
                 .releases
@@ -246,10 +247,8 @@ impl Cluster {
             };
             return Box::pin(async { match bulkhead_worker::run(host, config, key).await? {} });
         }
-        let (admin, workers) = (
-            self.admin_key.public().clone(),
-            cluster.operators[operator.index()].gateways.clone(),
-        );
+        let admin = self.admin_key.public().clone();
+        let workers = cluster.operators[operator.index()].gateways.clone();
         let config = bulkhead_control::Config {
             cluster,
             listen,
@@ -261,8 +260,10 @@ impl Cluster {
     }
 
     fn bidder(&self, host: &Host, bidder: Arc<Bidder>, name: String) -> Process {
-        let (host, contacts) = (host.clone(), self.contacts.clone());
-        let (history, finished) = (self.history.clone(), self.finished.clone());
+        let host = host.clone();
+        let contacts = self.contacts.clone();
+        let history = self.history.clone();
+        let finished = self.finished.clone();
         Box::pin(async move {
             bidder.run(host, contacts, &history).await?;
             finished.lock().insert(name);

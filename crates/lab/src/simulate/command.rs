@@ -59,33 +59,35 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .jobs
         .or(thread::available_parallelism().ok())
         .map_or(1, usize::from);
-    let (start, next, (report, outcomes)) = (
-        Instant::now(),
-        AtomicU64::new(arguments.seeds.start),
-        mpsc::channel(),
-    );
+    let start = Instant::now();
+    let next = AtomicU64::new(arguments.seeds.start);
+    let (report, outcomes) = mpsc::channel();
     let mut summary = Summary::default();
     thread::scope(|scope| {
         for report in vec![report; jobs] {
             let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-            let mut seeds = seeds.take_while(|seed| *seed < arguments.seeds.end);
+            let seeds = seeds.take_while(|seed| *seed < arguments.seeds.end);
             let arguments = &arguments;
             scope.spawn(move || {
-                seeds.try_for_each(|seed| report.send((seed, arguments.try_seed(seed))))
+                for seed in seeds {
+                    let outcome = arguments.try_seed(seed);
+                    if report.send((seed, outcome)).is_err() {
+                        break;
+                    }
+                }
             });
         }
-        outcomes
-            .into_iter()
-            .for_each(|(seed, outcome)| summary.add(seed, outcome));
+        for (seed, outcome) in outcomes {
+            summary.add(seed, outcome);
+        }
     });
     println!(
         "{:>8} {:>10}  fault or path, among the seeds that passed",
         "seeds", "times"
     );
-    summary
-        .paths
-        .iter()
-        .for_each(|(path, (seeds, times))| println!("{seeds:>8} {times:>10}  {path}"));
+    for (path, (seeds, times)) in summary.paths.iter() {
+        println!("{seeds:>8} {times:>10}  {path}");
+    }
     let Summary {
         passed,
         virtual_s,
@@ -144,7 +146,8 @@ impl Summary {
                 self.virtual_s += elapsed.as_secs();
                 for (path, count) in paths {
                     let (seeds, times) = self.paths.entry(path).or_default();
-                    (*seeds, *times) = (*seeds + 1, *times + count);
+                    *seeds += 1;
+                    *times += count;
                 }
             }
             Err(error) => {

@@ -78,14 +78,12 @@ impl Exchange {
         random: &mut Rng,
     ) -> anyhow::Result<Self> {
         let is_other = size == Size::Small && seed >= OTHER_EXAMPLES_FROM_SEED && random.random();
-        let (path, source) = pick(
-            if is_other {
-                OTHER_EXAMPLES
-            } else {
-                TIDEWATER_RULES
-            },
-            random,
-        );
+        let examples = if is_other {
+            OTHER_EXAMPLES
+        } else {
+            TIDEWATER_RULES
+        };
+        let (path, source) = pick(examples, random);
         let name = path.trim_start_matches("viaduct/");
         let declare = |committee: Committee| {
             format!(
@@ -94,26 +92,29 @@ impl Exchange {
                 committee.faults()
             )
         };
-        let source = [Committee::Four, Committee::Seven]
-            .into_iter()
-            .fold(source.to_owned(), |source, other| {
-                source.replace(&declare(other), &declare(committee))
-            });
+        let mut source = source.to_owned();
+        for other in [Committee::Four, Committee::Seven] {
+            source = source.replace(&declare(other), &declare(committee));
+        }
         let mut options = Options::default();
         if seed >= NETWORKS_FROM_SEED && random.random_ratio(2, 3) {
             options.network = pick(&SLOW_NETWORKS, random);
         }
-        let compiled = bulkhead_compiler::compile(&source, options);
-        let engine = Engine::new(Arc::new(
-            compiled
-                .ok()
-                .with_context(|| format!("{name} does not compile"))?,
-        ));
-        let shape = TripleLayout::new(random.random_range(1..=2), random.random_range(0..=3))
-            .context("no such shape")?;
+        let Ok(compiled) = bulkhead_compiler::compile(&source, options) else {
+            anyhow::bail!("{name} does not compile");
+        };
+        let engine = Engine::new(Arc::new(compiled));
+        let streams = random.random_range(1..=2);
+        let doublings = random.random_range(0..=3);
+        let layout = TripleLayout::new(streams, doublings).context("no such layout")?;
         let shards = pick(&[1, 1, 2, 3], random);
-        let program =
-            bulkhead_deployment::describe(&format!("{name}-{id}"), &source, &engine, shards, shape);
+        let program = bulkhead_deployment::describe(
+            &format!("{name}-{id}"),
+            &source,
+            &engine,
+            shards,
+            layout,
+        );
         let central = bulkhead_language::lower(&source)
             .ok()
             .context("an example does not compile")?;
@@ -136,7 +137,8 @@ impl Exchange {
 
     /// Those that the workload covers. The cluster goes on with empty ones after them.
     pub fn windows(&self) -> impl Iterator<Item = Window> + Clone + use<> {
-        let (stages, rounds) = (self.program.form.stages, self.workload.rounds);
+        let stages = self.program.form.stages;
+        let rounds = self.workload.rounds;
         std::iter::successors(Some(Window::first(self.id)), move |window| {
             Some(window.next(stages))
         })
@@ -152,7 +154,8 @@ impl Exchange {
     /// Deploys the program, admits the bidders and lists every round's auctions. No window closes
     /// yet.
     pub async fn deploy(&self, admin: &Admin) -> anyhow::Result<()> {
-        let (deployment, program) = (self.id, Box::new(self.program.clone()));
+        let deployment = self.id;
+        let program = Box::new(self.program.clone());
         self.enact(
             admin,
             0,
@@ -225,7 +228,8 @@ impl Exchange {
 }
 
 fn draw_workload(central: &ir::Program, size: Size, random: &mut Rng) -> anyhow::Result<Workload> {
-    let (seed, equivocate) = (random.random(), pick(&[0.0, 0.0, 0.05], random));
+    let seed = random.random();
+    let equivocate = pick(&[0.0, 0.0, 0.05], random);
     Ok(match size {
         Size::Small => Arbitrary {
             rounds: pick(&[3, 3, 3, 4, 7], random),
@@ -257,7 +261,9 @@ impl fmt::Display for Exchange {
             period,
             ..
         } = self;
-        let (rounds, bids, bidders) = (workload.rounds, workload.rows.len(), keys.len());
+        let rounds = workload.rounds;
+        let bids = workload.rows.len();
+        let bidders = keys.len();
         let Network {
             round_trip_micros,
             megabits_per_second,

@@ -163,7 +163,8 @@ impl<'a> FaultInjector<'a> {
 
     /// The operators that neither cheat, nor are dead, nor may have lost data without knowing.
     pub fn sound_operators(&self) -> Vec<OperatorId> {
-        let (scenario, state) = (&self.cluster.scenario, self.state.borrow());
+        let scenario = &self.cluster.scenario;
+        let state = self.state.borrow();
         let is_sound = |it: &OperatorId| {
             !scenario.cheats.contains_key(it) && !state.faulty_for_good.contains(it)
         };
@@ -176,24 +177,28 @@ impl<'a> FaultInjector<'a> {
         let Cluster {
             world, scenario, ..
         } = self.cluster;
-        let (random, give_up) = (&mut world.rng(), world.now() + span_max);
-        let (mut strikes, mut last_backup) = (FuturesUnordered::new(), Time::default());
-        while world.now() < { self.state.borrow().end.unwrap_or(give_up) } {
+        let random = &mut world.rng();
+        let give_up = world.now() + span_max;
+        let mut strikes = FuturesUnordered::new();
+        let mut last_backup = Time::default();
+        while world.now() < self.end().unwrap_or(give_up) {
             if world.now() > last_backup + BACKUP_GAP && scenario.faults.contains(&Fault::OldDisk) {
                 last_backup = world.now();
                 self.back_up();
             }
             let mut pause =
                 world.sleep(random.random_range(Duration::ZERO..2 * scenario.fault_gap));
-            while tokio::select! { biased; () = &mut pause => false, Some(_) = strikes.next() => true }
-            {
+            // The faults that have struck go on during the pause.
+            loop {
+                tokio::select! {
+                    biased;
+                    () = &mut pause => break,
+                    Some(_) = strikes.next() => {}
+                }
             }
-            strikes.extend(
-                scenario
-                    .faults
-                    .choose(random)
-                    .map(|&fault| self.strike(fault)),
-            );
+            if let Some(&fault) = scenario.faults.choose(random) {
+                strikes.push(self.strike(fault));
+            }
         }
         while strikes.next().await.is_some() {}
     }
@@ -213,7 +218,8 @@ impl<'a> FaultInjector<'a> {
 
     /// `None` if the fault cannot be had just now.
     async fn strike(&self, fault: Fault) -> Option<()> {
-        let (world, random) = (&self.cluster.world, &mut self.cluster.world.rng());
+        let world = &self.cluster.world;
+        let random = &mut self.cluster.world.rng();
         // A window is sealed, cleared and published within a fraction of a second, which chance
         // alone would miss.
         let next_close = self
@@ -224,18 +230,14 @@ impl<'a> FaultInjector<'a> {
             .copied()
             .filter(|close| *close > world.now())
             .min();
-        if let Some(close) = next_close.filter(|_| random.random_bool(0.4)) {
-            world
-                .host()
-                .sleep_until_wall_clock(
-                    close - Duration::from_millis(30) + some_millis(16, 600, random),
-                )
-                .await;
+        if let Some(close) = next_close
+            && random.random_bool(0.4)
+        {
+            let moment = close - Duration::from_millis(30) + some_millis(16, 600, random);
+            world.host().sleep_until_wall_clock(moment).await;
         }
-        let (victims, span) = (
-            self.draw_victims(fault, random),
-            some_millis(32, 8_000, random),
-        );
+        let victims = self.draw_victims(fault, random);
+        let span = some_millis(32, 8_000, random);
         let machines: Vec<_> = victims
             .iter()
             .map(|member| self.cluster.machine(member))
@@ -266,8 +268,9 @@ impl<'a> FaultInjector<'a> {
                 self.release(&victims);
             }
             Fault::Skew => {
-                let millis =
-                    some_millis(4, 4_000, random).as_millis() as i64 * pick(&[-1, 1], random);
+                let size = some_millis(4, 4_000, random);
+                let sign = pick(&[-1, 1], random);
+                let millis = sign * size.as_millis() as i64;
                 self.hold(
                     fault,
                     &machines,
@@ -299,9 +302,13 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::Isolation | Fault::Partition | Fault::OneWayCut => {
                 let cuts = self.draw_cuts(fault, &machines, random);
-                cuts.iter().for_each(|(from, to)| world.cut(from, to));
+                for (from, to) in cuts.iter() {
+                    world.cut(from, to);
+                }
                 self.hold(fault, &machines, span, |_| (), |_| ()).await;
-                cuts.iter().for_each(|(from, to)| world.mend(from, to));
+                for (from, to) in cuts.iter() {
+                    world.mend(from, to);
+                }
             }
         }
         Some(())
@@ -318,9 +325,13 @@ impl<'a> FaultInjector<'a> {
         let names: Vec<_> = machines.iter().map(Machine::name).take(16).collect();
         tracing::info!(path = format!("fault: {fault:?}"), ?span, ?names);
         self.state.borrow_mut().latest = self.cluster.world.now();
-        machines.iter().for_each(start);
+        for machine in machines {
+            start(machine);
+        }
         self.cluster.world.sleep(span).await;
-        machines.iter().for_each(end);
+        for machine in machines {
+            end(machine);
+        }
     }
 
     /// One bidder, one process of an operator, or one or more whole operators.
@@ -331,25 +342,13 @@ impl<'a> FaultInjector<'a> {
             (Fault::PowerCut, _) | (Fault::Storm, 0..3) => committee.size(),
             (Fault::Partition, _) => random.random_range(1..=committee.size() / 2),
             (_, 0) if !spares_bidders => {
-                return self
-                    .cluster
-                    .bidders
-                    .lock()
-                    .choose(random)
-                    .cloned()
-                    .map(Member::Bidder)
-                    .into_iter()
-                    .collect();
+                let bidder = self.cluster.bidders.lock().choose(random).cloned();
+                return Vec::from_iter(bidder.map(Member::Bidder));
             }
             (Fault::Death, _) | (_, 0..3) => 1,
             _ => {
-                return self
-                    .cluster
-                    .nodes()
-                    .choose(random)
-                    .map(Member::Node)
-                    .into_iter()
-                    .collect();
+                let node = self.cluster.nodes().choose(random);
+                return Vec::from_iter(node.map(Member::Node));
             }
         };
         let operators = committee.operators().sample(random, operators);
@@ -380,19 +379,18 @@ impl<'a> FaultInjector<'a> {
         };
         let mut cuts = Vec::new();
         for far in outside.iter().map(|member| self.cluster.machine(member)) {
-            if fault != Fault::OneWayCut || random.random_bool(0.7) {
-                cuts.extend(
-                    inside
-                        .iter()
-                        .filter(|_| outward)
-                        .map(|near| (near.clone(), far.clone())),
-                );
-                cuts.extend(
-                    inside
-                        .iter()
-                        .filter(|_| inward)
-                        .map(|near| (far.clone(), near.clone())),
-                );
+            if fault == Fault::OneWayCut && !random.random_bool(0.7) {
+                continue;
+            }
+            if outward {
+                for near in inside {
+                    cuts.push((near.clone(), far.clone()));
+                }
+            }
+            if inward {
+                for near in inside {
+                    cuts.push((far.clone(), near.clone()));
+                }
             }
         }
         cuts
@@ -408,7 +406,8 @@ impl<'a> FaultInjector<'a> {
         let cluster = self.cluster;
         let mut victims = victims.to_vec();
         victims.retain(|member| self.may_suffer(member, fault));
-        let (operators, grace) = (operators_of(&victims), cluster.scenario.policy.grace);
+        let operators = operators_of(&victims);
+        let grace = cluster.scenario.policy.grace;
         let is_faulty = !grace
             || matches!(
                 fault,
@@ -447,11 +446,11 @@ impl<'a> FaultInjector<'a> {
                 self.admit_if_retired(*node, lost_disk).await;
             }
         }
-        let fallen = victims
-            .iter()
-            .zip(&machines)
-            .filter(|(_, it)| !it.is_up() || it.has_refused_a_write());
-        fallen.for_each(|(member, _)| cluster.boot(member));
+        for (member, machine) in victims.iter().zip(&machines) {
+            if !machine.is_up() || machine.has_refused_a_write() {
+                cluster.boot(member);
+            }
+        }
         self.release(&victims);
         if fault == Fault::OldDisk && grace {
             self.state.borrow_mut().faulty_for_good.extend(operators);
@@ -483,14 +482,17 @@ impl<'a> FaultInjector<'a> {
         span: Duration,
         random: &mut Rng,
     ) -> Option<()> {
-        if std::mem::replace(&mut self.state.borrow_mut().is_a_clock_far_off, true) {
+        if self.state.borrow().is_a_clock_far_off {
             return None;
         }
+        self.state.borrow_mut().is_a_clock_far_off = true;
         let machines: Vec<_> = victims
             .iter()
             .map(|member| self.cluster.machine(member))
             .collect();
-        let millis = random.random_range(1..=48) * 3_600_000 * pick(&[-1, 1], random);
+        let hours: i64 = random.random_range(1..=48);
+        let sign = pick(&[-1, 1], random);
+        let millis = sign * hours * 3_600_000;
         self.hold(
             Fault::ClockJump,
             &machines,
@@ -572,13 +574,11 @@ impl<'a> FaultInjector<'a> {
             return None;
         }
         let mut misled_operators: BTreeSet<_> = cluster.scenario.cheats.keys().copied().collect();
-        misled_operators.extend(
-            cluster
-                .scenario
-                .committee
-                .operators()
-                .filter(|_| random.random()),
-        );
+        for operator in cluster.scenario.committee.operators() {
+            if random.random() {
+                misled_operators.insert(operator);
+            }
+        }
         let mut misled = cluster.members();
         misled.retain(|member| match member {
             Member::Node(node) => {
@@ -642,16 +642,17 @@ impl<'a> FaultInjector<'a> {
 
     fn may_suffer(&self, member: &Member, fault: Fault) -> bool {
         let state = self.state.borrow();
-        let is_free = !state.seized.contains(&member.name());
-        is_free
-            && match member {
-                Member::Bidder(bidder) => {
-                    !self.cluster.has_finished(member)
-                        && (bidder.forgetful || fault != Fault::EmptyDisk)
-                }
-                // The first ceremony needs everybody.
-                Member::Node(_) => fault != Fault::Death || state.end.is_some(),
+        if state.seized.contains(&member.name()) {
+            return false;
+        }
+        match member {
+            Member::Bidder(bidder) => {
+                !self.cluster.has_finished(member)
+                    && (bidder.forgetful || fault != Fault::EmptyDisk)
             }
+            // The first ceremony needs everybody.
+            Member::Node(_) => fault != Fault::Death || state.end.is_some(),
+        }
     }
 
     fn backup(&self, machine: &Machine, age: usize) -> DiskImage {
@@ -675,12 +676,13 @@ impl<'a> FaultInjector<'a> {
             .iter()
             .filter(|operator| !faulty.contains_key(operator))
             .count();
-        let fits = faulty.len() + newly <= self.cluster.scenario.committee.faults();
-        operators
-            .iter()
-            .filter(|_| fits)
-            .for_each(|operator| *faulty.entry(*operator).or_default() += 1);
-        fits
+        if faulty.len() + newly > self.cluster.scenario.committee.faults() {
+            return false;
+        }
+        for operator in operators {
+            *faulty.entry(*operator).or_default() += 1;
+        }
+        true
     }
 
     async fn await_rejoining(&self, operators: BTreeSet<OperatorId>) {
@@ -699,10 +701,11 @@ impl<'a> FaultInjector<'a> {
     /// `None` if another fault has one of them.
     fn seize(&self, members: &[Member]) -> Option<()> {
         let seized = &mut self.state.borrow_mut().seized;
-        let are_free = members
-            .iter()
-            .all(|member| !seized.contains(&member.name()));
-        are_free.then(|| seized.extend(members.iter().map(Member::name)))
+        if members.iter().any(|member| seized.contains(&member.name())) {
+            return None;
+        }
+        seized.extend(members.iter().map(Member::name));
+        Some(())
     }
 
     fn release(&self, members: &[Member]) {

@@ -97,7 +97,9 @@ impl History {
         let differs = |it: &Published| {
             it.head.statement != published.head.statement || it.results != published.results
         };
-        if let Some(earlier) = earlier.filter(differs) {
+        if let Some(earlier) = earlier
+            && differs(&earlier)
+        {
             let auctions = [&earlier, &published]
                 .map(|it| it.results.iter().map(|it| it.auction).collect::<Vec<_>>());
             self.accuse(format!(

@@ -65,7 +65,9 @@ pub async fn records(
     });
     let mut records = BTreeMap::new();
     for shard in exchange.shards() {
-        let (mut bytes, mut piece, mut pieces) = (Vec::new(), 0, 1);
+        let mut bytes = Vec::new();
+        let mut piece = 0;
+        let mut pieces = 1;
         while piece < pieces {
             sender.send(codec::encode(&Request::Record { shard, piece }));
             while let Some(event) = host.timeout(ASK_AGAIN, events.recv()).await {
@@ -74,7 +76,8 @@ pub async fn records(
                     && (got.shard, got.number) == (shard, piece)
                 {
                     bytes.extend_from_slice(&got.bytes);
-                    (piece, pieces) = (piece + 1, got.of);
+                    piece += 1;
+                    pieces = got.of;
                     break;
                 }
             }

@@ -130,24 +130,26 @@ fn with_masks(outcome: Result<Passed>, masks: &mask_ledger::Findings) -> Result<
 }
 
 async fn play(cluster: &Cluster) -> Result<()> {
-    let (host, saboteur) = (cluster.world.host(), FaultInjector::new(cluster));
+    let host = cluster.world.host();
+    let injector = FaultInjector::new(cluster);
     let trade = async {
         let founding = async {
             open(cluster)
                 .await
-                .map(|closes| saboteur.learn_closes(closes))
+                .map(|closes| injector.learn_closes(closes))
         };
         if cluster.scenario.troubled_founding {
-            join(founding, saboteur.run(FOUNDING_TROUBLE_MAX)).await.0?;
+            let (founded, ()) = join(founding, injector.run(FOUNDING_TROUBLE_MAX)).await;
+            founded?;
         } else {
             founding.await?;
         }
-        saboteur.run(Duration::ZERO).await;
+        injector.run(Duration::ZERO).await;
         tracing::info!("the faults have ended");
         while !cluster.unfinished_bidders().is_empty() {
             host.sleep(Duration::from_millis(100)).await;
         }
-        for operator in saboteur.sound_operators() {
+        for operator in injector.sound_operators() {
             while !cluster.has_rejoined(operator).await {
                 host.sleep(Duration::from_millis(100)).await;
             }
@@ -156,9 +158,9 @@ async fn play(cluster: &Cluster) -> Result<()> {
     };
     let overdue = async {
         let start = host.wall_clock();
-        while host.wall_clock() < saboteur.end().unwrap_or(start) + OVERTIME_MAX
+        while host.wall_clock() < injector.end().unwrap_or(start) + OVERTIME_MAX
             || (cluster.unfinished_bidders().is_empty()
-                && host.wall_clock() < saboteur.latest_fault() + LATE_REJOIN_TIME_MAX)
+                && host.wall_clock() < injector.latest_fault() + LATE_REJOIN_TIME_MAX)
         {
             host.sleep(Duration::from_secs(1)).await;
         }
@@ -168,7 +170,7 @@ async fn play(cluster: &Cluster) -> Result<()> {
         outcome = trade => outcome?,
         () = overdue => return Err(stuck(cluster).await),
     }
-    let witness = *saboteur
+    let witness = *injector
         .sound_operators()
         .choose(&mut host.rng())
         .context("no operator is sound")?;
@@ -180,7 +182,8 @@ async fn play(cluster: &Cluster) -> Result<()> {
 
 /// Deploys every program and starts its bidders. Gives the times at which their windows close.
 async fn open(cluster: &Cluster) -> Result<Vec<Time>> {
-    let (host, mut closes) = (cluster.world.host(), Vec::new());
+    let host = cluster.world.host();
+    let mut closes = Vec::new();
     let genesis = cluster.admin.genesis().await.statement.id();
     for exchange in &cluster.scenario.exchanges {
         *cluster.proposed.lock() += 1;
@@ -212,14 +215,13 @@ async fn open(cluster: &Cluster) -> Result<Vec<Time>> {
 }
 
 async fn inspect(cluster: &Cluster, witness: OperatorId) -> Result<()> {
-    let (host, contact) = (
-        cluster.world.host(),
-        &cluster.contacts.operators[witness.index()],
-    );
+    let host = cluster.world.host();
+    let contact = &cluster.contacts.operators[witness.index()];
     let ledger = inspection::ledger(&cluster.admin).await?;
     for exchange in &cluster.scenario.exchanges {
         let records = inspection::records(&host, contact, exchange, &ledger).await?;
-        let (facts, rogues) = (&cluster.history.facts(), &cluster.scenario.rogues);
+        let facts = &cluster.history.facts();
+        let rogues = &cluster.scenario.rogues;
         Aftermath {
             exchange,
             facts,
@@ -280,8 +282,8 @@ fn paths(cluster: &Cluster) -> BTreeMap<String, u64> {
             "sheet-refused"
         }
     });
-    cheats
-        .chain(fates.map(String::from))
-        .for_each(|path| *paths.entry(path).or_default() += 1);
+    for path in cheats.chain(fates.map(String::from)) {
+        *paths.entry(path).or_default() += 1;
+    }
     paths
 }

@@ -81,9 +81,12 @@ impl Aftermath<'_> {
 
     fn saved_means_counted(&self, agreed: &BTreeSet<SheetId>) -> Result<()> {
         for (id, filled) in &self.facts.sheets {
-            let (shard, party) = (filled.sheet.header.shard, filled.sheet.header.party);
+            let shard = filled.sheet.header.shard;
+            let party = filled.sheet.header.party;
+            if shard.window.deployment != self.exchange.id {
+                continue;
+            }
             match (self.facts.fates.get(id), agreed.contains(id)) {
-                _ if shard.window.deployment != self.exchange.id => {}
                 (Some(Fate::Saved), false) => {
                     bail!("sheet {id} of {party:?} in {shard} was saved, and is lost")
                 }
@@ -146,14 +149,10 @@ impl Aftermath<'_> {
     /// Each auction's result, pieced together from what every bidder verified and decrypted.
     fn lines(&self) -> Result<Vec<ResultRow>> {
         let mut lines = BTreeMap::new();
-        for (
-            window,
-            party,
-            Opened {
+        for (window, party, opened) in self.views() {
+            let Opened {
                 auction, ending, ..
-            },
-        ) in self.views()
-        {
+            } = opened;
             let verdict = match ending {
                 Ending::Abort { guilty } => Verdict::Abort { guilty: *guilty },
                 Ending::Result { public, private } => Verdict::Result {
@@ -174,28 +173,21 @@ impl Aftermath<'_> {
 
     fn no_honest_bidder_is_named(&self, agreed: &Workload) -> Result<()> {
         let mut rows: BTreeMap<(u64, AuctionId), Vec<&Row>> = BTreeMap::new();
-        agreed
-            .rows
-            .iter()
-            .for_each(|row| rows.entry((row.round, row.auction)).or_default().push(row));
+        for row in agreed.rows.iter() {
+            rows.entry((row.round, row.auction)).or_default().push(row);
+        }
         let commits_falsely = |party: &Party| {
             self.rogues.get(&(self.exchange.id, *party)) == Some(&Trick::FalseCommitment)
         };
-        for (
-            window,
-            _,
-            Opened {
+        for (window, _, opened) in self.views() {
+            let Opened {
                 auction, blamed, ..
-            },
-        ) in self.views().filter(|view| !view.2.blamed.is_empty())
-        {
-            let guilty = Standing::of(
-                rows.get(&(window.round, *auction))
-                    .into_iter()
-                    .flatten()
-                    .copied(),
-            )
-            .equivocators;
+            } = opened;
+            if blamed.is_empty() {
+                continue;
+            }
+            let its_rows = rows.get(&(window.round, *auction)).into_iter().flatten();
+            let guilty = Standing::of(its_rows.copied()).equivocators;
             ensure!(
                 blamed
                     .iter()

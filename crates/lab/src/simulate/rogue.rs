@@ -81,11 +81,9 @@ impl Player {
     async fn take_part(&mut self, trick: Trick, window: Window) -> Option<()> {
         let (epoch, pad_keys) = self.pad_keys(window.round).await?;
         for shard in (0..self.exchange.program.shards).map(|index| window.shard(index)) {
-            let (program, party, lines) = (
-                self.exchange.program.hash,
-                self.party,
-                self.lines(shard, trick),
-            );
+            let program = self.exchange.program.hash;
+            let party = self.party;
+            let lines = self.lines(shard, trick);
             let mut rogue = Rogue {
                 genesis: self.genesis,
                 committee: self.committee,
@@ -151,7 +149,8 @@ impl Player {
 
     /// Gives every reply that comes in the next moment, whatever it is to.
     async fn ask(&mut self, request: Request) -> Vec<(OperatorId, Reply)> {
-        let (host, frame) = (&self.host, &codec::encode(&request));
+        let host = &self.host;
+        let frame = &codec::encode(&request);
         for (sender, _) in &self.links {
             sender.send(frame.clone());
         }
@@ -224,15 +223,13 @@ impl Player {
             ..
         } = *row;
         let parameters = &workload.listings(row.round)[auction as usize].parameters;
-        let (seat, value) = (
-            Participant {
-                window,
-                auction,
-                parameters,
-                party,
-            },
-            workload.json(row),
-        );
+        let seat = Participant {
+            window,
+            auction,
+            parameters,
+            party,
+        };
+        let value = workload.json(row);
         let prepare = || {
             engine
                 .prepare(
@@ -244,22 +241,30 @@ impl Player {
                 )
                 .ok()
         };
-        let (prepared, again) = (prepare(), prepare());
+        let prepared = prepare();
+        let again = prepare();
+        // Only a commitment makes the plaintext part depend on the nonce.
+        let is_committed = match (&prepared, again) {
+            (Some(one), Some(other)) => one.clear != other.clear,
+            _ => false,
+        };
+        let withdrawn = prepared.is_none();
+        let value = if withdrawn {
+            None
+        } else {
+            value.map(|value| value.to_string())
+        };
+        let bid = Bid {
+            auction,
+            input: input as u8,
+            slot,
+            version,
+            withdrawn,
+        };
         ForgedBid {
-            bid: Bid {
-                auction,
-                input: input as u8,
-                slot,
-                version,
-                withdrawn: prepared.is_none(),
-            },
-            is_committed: prepared
-                .as_ref()
-                .zip(again)
-                .is_some_and(|(one, other)| one.clear != other.clear),
-            value: value
-                .filter(|_| prepared.is_some())
-                .map(|value| value.to_string()),
+            bid,
+            is_committed,
+            value,
             prepared,
         }
     }
@@ -273,8 +278,10 @@ async fn listen(
     let mut replies = Vec::new();
     let gather = async {
         loop {
-            if let Event::Frame(frame) = events.recv().await {
-                replies.extend(codec::decode(&frame).map(|reply| (operator, reply)));
+            if let Event::Frame(frame) = events.recv().await
+                && let Ok(reply) = codec::decode(&frame)
+            {
+                replies.push((operator, reply));
             }
         }
     };

@@ -77,6 +77,8 @@ impl Scenario {
             1
         };
         let exchange = |id| Exchange::draw(id, committee, size, seed, random).map(Arc::new);
+        // The fields are drawn in the order in which they are written. To move one would change
+        // what every seed stands for.
         let mut scenario = Self {
             committee,
             exchanges: (0..exchanges).map(exchange).collect::<Result<_, _>>()?,
@@ -207,15 +209,15 @@ impl fmt::Display for Scenario {
             "{} operators of {workers} workers; {policy:?}",
             committee.size()
         )?;
-        self.exchanges
-            .iter()
-            .try_for_each(|exchange| writeln!(f, "{exchange}"))?;
-        self.cheats
-            .iter()
-            .try_for_each(|(operator, cheats)| writeln!(f, "{operator} cheats: {cheats:?}"))?;
-        self.rogues
-            .iter()
-            .try_for_each(|((_, party), trick)| writeln!(f, "{party:?} cheats: {trick:?}"))?;
+        for exchange in &self.exchanges {
+            writeln!(f, "{exchange}")?;
+        }
+        for (operator, cheats) in &self.cheats {
+            writeln!(f, "{operator} cheats: {cheats:?}")?;
+        }
+        for ((_, party), trick) in &self.rogues {
+            writeln!(f, "{party:?} cheats: {trick:?}")?;
+        }
         write!(
             f,
             "{weather:?}\nabout every {fault_gap:?}, one of {faults:?}"

@@ -66,19 +66,15 @@ impl Scenario {
         )
         .ok()
         .context("it does not compile")?;
-        let (engine, shape) = (
-            Engine::new(Arc::new(compiled)),
-            TripleLayout::new(1, 3).context("no such shape")?,
-        );
+        let engine = Engine::new(Arc::new(compiled));
+        let shape = TripleLayout::new(1, 3).context("no such shape")?;
         let program =
             bulkhead_deployment::describe(&format!("staged-{id}"), source, &engine, 1, shape);
         let central = bulkhead_language::lower(source)
             .ok()
             .context("it does not compile")?;
-        let (workload, random) = (
-            workload(&central.interface),
-            &mut Rng::seed_from_u64(id.into()),
-        );
+        let workload = workload(&central.interface);
+        let random = &mut Rng::seed_from_u64(id.into());
         let keys = workload
             .parties()
             .map(|party| (party, SecretKey::generate(random)))
@@ -138,14 +134,12 @@ pub fn stage(seed: u64, scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) 
 }
 
 async fn audit(cluster: &Cluster, exchange: &Exchange) -> Result<(PublicRecord, Findings)> {
-    let (host, key) = (
-        cluster.world.host(),
-        exchange
-            .keys
-            .values()
-            .next()
-            .context("there are no bidders")?,
-    );
+    let host = cluster.world.host();
+    let key = exchange
+        .keys
+        .values()
+        .next()
+        .context("there are no bidders")?;
     let config = Config::new(
         cluster.contacts.clone(),
         exchange.program.name.clone(),

@@ -135,9 +135,13 @@ impl Heard {
         message: &Message,
     ) -> Result<()> {
         match message {
-            Message::Feed(..) => insider.ledger.iter().for_each(|ledger| self.follow(ledger)),
+            Message::Feed(..) => {
+                if let Some(ledger) = &insider.ledger {
+                    self.follow(ledger);
+                }
+            }
             Message::Report(Report::Serving(shards)) => {
-                drop(self.serving.insert(node, shards.clone()))
+                self.serving.insert(node, shards.clone());
             }
             Message::Mpc(address, mpc) => self.hear_mpc(node.operator, *address, mpc)?,
             Message::Note(Note::Vote(vote)) => self.once(
@@ -152,9 +156,12 @@ impl Heard {
                 self.once(Subject::Head(head.window), head.link())?;
             }
             Message::Control(Control::Seeds { seeds, .. }) => {
-                let may_ack = |holders: &bulkhead_mpc_core::Holders| matches!(line.peer, Peer::Operator(peer) if holders.contains(peer));
+                let may_hold = |holders: &bulkhead_mpc_core::Holders| match line.peer {
+                    Peer::Operator(peer) => holders.contains(peer),
+                    Peer::Own | Peer::Outsider(_) => false,
+                };
                 ensure!(
-                    seeds.iter().all(|(holders, _)| may_ack(holders)),
+                    seeds.iter().all(|(holders, _)| may_hold(holders)),
                     "gave a seed to {:?}, who may not hold it",
                     line.peer
                 );
@@ -251,10 +258,8 @@ impl Heard {
     }
 
     fn once(&mut self, subject: Subject, content: Digest) -> Result<()> {
-        ensure!(
-            *self.said.entry(subject).or_insert(content) == content,
-            "said a second thing about {subject:?}"
-        );
+        let first = *self.said.entry(subject).or_insert(content);
+        ensure!(first == content, "said a second thing about {subject:?}");
         Ok(())
     }
 }

@@ -9,13 +9,12 @@ pub fn play(
     mut lines: Vec<ForgedBid>,
 ) -> Vec<(SheetWithValues, Vec<OperatorId>)> {
     for line in lines.iter_mut().filter(|line| line.is_committed) {
-        if let Some(last) = line
-            .prepared
-            .as_mut()
-            .and_then(|prepared| prepared.clear.last_mut())
+        if let Some(prepared) = &mut line.prepared
+            && let Some(last) = prepared.clear.last_mut()
         {
             tracing::info!(path = "cheated: committed falsely");
-            (*last, line.value) = (!*last, None);
+            *last = !*last;
+            line.value = None;
         }
     }
     vec![(rogue.sheet(&lines), rogue.everyone())]

@@ -13,12 +13,17 @@ pub fn play(rogue: &mut Rogue, lines: Vec<ForgedBid>) -> Vec<(SheetWithValues, V
         let mut bad = rogue.sheet(&lines);
         let header = &mut bad.sheet.header;
         match number % 3 {
-            0 => header.bids.iter_mut().for_each(|bid| bid.version += 1),
+            0 => {
+                for bid in &mut header.bids {
+                    bid.version += 1;
+                }
+            }
             1 => header.party.number ^= 1,
-            _ => header
-                .bids
-                .iter_mut()
-                .for_each(|bid| bid.auction += 1 << 20),
+            _ => {
+                for bid in &mut header.bids {
+                    bid.auction += 1 << 20;
+                }
+            }
         }
         sheets.push((bad, rogue.everyone()));
     }

@@ -9,12 +9,14 @@ use bulkhead_primitives::OperatorId;
 use rand::{RngExt, seq::IteratorRandom};
 
 pub fn play(rogue: &mut Rogue, lines: Vec<ForgedBid>) -> Vec<(SheetWithValues, Vec<OperatorId>)> {
-    let operators = match rogue.random.random() {
-        true => rogue.accomplices.clone(),
-        false => rogue
+    let operators = if rogue.random.random() {
+        rogue.accomplices.clone()
+    } else {
+        let one_short = rogue.committee.quorum() - 1;
+        rogue
             .committee
             .operators()
-            .sample(&mut rogue.random, rogue.committee.quorum() - 1),
+            .sample(&mut rogue.random, one_short)
     };
     tracing::info!(path = "cheated: stopped short of five receipts");
     vec![(rogue.sheet(&lines), operators)]

@@ -47,9 +47,13 @@ pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes
 /// Changes nothing that is looked at before the first forgery is found.
 fn vary(entry: &mut Entry, serial: u64) {
     let last_signature = match entry {
-        Entry::Motion(certificate) => return certificate.statement.serial = serial,
+        Entry::Motion(certificate) => {
+            certificate.statement.serial = serial;
+            return;
+        }
         Entry::Incarnation(announcement) => {
-            return announcement.statement.nonce = u128::from(serial).to_le_bytes();
+            announcement.statement.nonce = u128::from(serial).to_le_bytes();
+            return;
         }
         Entry::Epoch(epoch) => epoch.signatures.last_mut(),
         Entry::Seal(certified) => certified.acks.last_mut().map(|ack| &mut ack.signature),

@@ -52,7 +52,8 @@ impl Seen {
             Message::Log(Log::Heartbeat(_)) => &mut self.log_heartbeat,
             Message::Control(Control::Standing(_)) => &mut self.standing,
             Message::Control(Control::Published(windows)) => {
-                return self.published = windows.last().cloned();
+                self.published = windows.last().cloned();
+                return;
             }
             Message::Note(Note::Intake(_, Intake::Sealed(_))) => &mut self.sealed,
             Message::Note(Note::Intake(_, Intake::Heartbeat(_))) => &mut self.heartbeat,
@@ -248,7 +249,8 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
     };
     // Beside each kind goes a book of sheets that nobody will ever get, which the peer keeps
     // looking for.
-    let start = PHANTOM_SHEETS / 8 * (insider.host.wall_clock().unix_micros / 200_000 % 2) as u32;
+    let page = insider.host.wall_clock().unix_micros / 200_000 % 2;
+    let start = PHANTOM_SHEETS / 8 * page as u32;
     let ids = vec![Digest::ZERO; PHANTOM_SHEETS as usize / 8];
     let mut frames = vec![
         note(Intake::Page {
