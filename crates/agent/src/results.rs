@@ -3,9 +3,7 @@
 //! A window's results reach the archive before anyone is shown them, and before the client is told
 //! that they are read. So a crash can only make the agent fetch a window again.
 
-use crate::{
-    bidder::{Bidder, TIMEOUT},
-};
+use crate::bidder::{Bidder, TIMEOUT};
 use anyhow::Result;
 use bulkhead_client::{Ending, Focus, Opened, Progress, Published};
 use bulkhead_primitives::Window;

@@ -1,17 +1,16 @@
 //! Puts a cluster to work, and says what came of it.
 //!
 //! - [`play`] deploys a program and plays a workload through real clients. It needs nothing but a
-//!   [`Host`](bulkhead_host::Host), so it runs in the simulator too. So does fetching the
-//!   [`record`].
+//!   [`Host`](bulkhead_host::Host), so it runs in the simulator too.
 //! - [`local`] is a cluster of real processes on this machine.
-//! - [`run`] puts the two together, and writes the [`history`], the record and the [`report`].
+//! - [`run`] puts the two together, and writes the [`history`], the [`report`], and the public
+//!   record, which [`bulkhead_audit`] checks.
 //! - A [`slice`](mod@slice) is one machine's share of a generated load.
 
 pub mod history;
 pub mod local;
 pub mod play;
 mod progress;
-pub mod record;
 pub mod report;
 pub mod run;
 pub mod slice;

@@ -5,10 +5,10 @@ use crate::{
     local::{self, Launcher, Layout, LocalCluster, Size},
     play::{Happening, Listener, Outcome, Play, Script, clients_max, play_workload},
     progress::Progress,
-    record::PublicRecord,
     report::{Report, Usage},
 };
 use anyhow::{Context, Result, bail, ensure};
+use bulkhead_audit::PublicRecord;
 use bulkhead_client::{Admin, Event, Fate};
 use bulkhead_engine::Engine;
 use bulkhead_host::{Host, Runtime, Threads};
@@ -39,7 +39,7 @@ use tokio::sync::watch;
 const SCRATCH_MARK: &str = "made-by-a-run";
 
 pub struct Run {
-    /// From [`bulkhead_deployment::describe`].
+    /// From `bulkhead_deployment::describe`.
     pub program: Program,
     pub engine: Engine,
     pub workload: Arc<Workload>,

@@ -11,9 +11,9 @@ use crate::{
     values::{seconds, size},
 };
 use anyhow::{Context, Result, ensure};
+use bulkhead_audit::PublicRecord;
 use bulkhead_client::Admin;
 use bulkhead_deployment::{CIRCUITS_HASH, sizing};
-use bulkhead_devnet::record::PublicRecord;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Party, Time};

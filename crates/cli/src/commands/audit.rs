@@ -1,6 +1,6 @@
 use crate::files;
 use anyhow::{Result, ensure};
-use bulkhead_devnet::record::{PublicRecord, ThinlyHeld};
+use bulkhead_audit::{PublicRecord, ThinlyHeld};
 use bulkhead_protocol::genesis::Cluster;
 use std::{io::Write, path::PathBuf};
 

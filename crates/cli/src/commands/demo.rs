@@ -1,7 +1,8 @@
 use super::run::Options;
 use crate::playground::Playground;
 use anyhow::{Context, Result, bail};
-use bulkhead_devnet::{local, record::PublicRecord, run::Finished};
+use bulkhead_audit::PublicRecord;
+use bulkhead_devnet::{local, run::Finished};
 use bulkhead_language::Source;
 use bulkhead_primitives::Party;
 use bulkhead_workload::{Tidewater, compare, evaluate};

@@ -1,6 +1,6 @@
 use crate::{access::Access, files, print_line};
 use anyhow::{Context, Result, ensure};
-use bulkhead_devnet::record::PublicRecord;
+use bulkhead_audit::PublicRecord;
 use bulkhead_mpc_core::Evidence;
 use bulkhead_primitives::codec;
 use bulkhead_protocol::{

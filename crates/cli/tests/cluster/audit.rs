@@ -2,7 +2,7 @@ use crate::{
     Expect, bulkhead, example, files_in,
     run::{SMALL, central, run},
 };
-use bulkhead_devnet::record::PublicRecord;
+use bulkhead_audit::PublicRecord;
 use bulkhead_workload::Tidewater;
 use std::fs;
 

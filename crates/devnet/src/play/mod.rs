@@ -50,7 +50,7 @@ pub struct Play {
     pub cluster: Cluster,
     /// For a quorum of the operators, or more.
     pub admin: Admin,
-    /// From [`bulkhead_deployment::describe`].
+    /// From `bulkhead_deployment::describe`.
     pub program: Program,
     pub engine: Engine,
     /// How long each window takes bids; `None` for full speed.
@@ -244,8 +244,8 @@ impl Played {
         total
     }
 
-    pub async fn record(&self) -> Result<crate::record::PublicRecord> {
-        let fetching = crate::record::fetch(&self.play.host, &self.play.admin, self.crowd.first());
+    pub async fn record(&self) -> Result<bulkhead_audit::PublicRecord> {
+        let fetching = bulkhead_audit::fetch(&self.play.host, &self.play.admin, self.crowd.first());
         self.play.step("fetching the public record", fetching).await
     }
 }

@@ -2,9 +2,9 @@
 
 use super::{Cluster, Passed, Scenario, exchange::Exchange, play, supervise};
 use anyhow::{Context, Result};
+use bulkhead_audit::{Findings, PublicRecord};
 use bulkhead_client::{Client, Config};
 use bulkhead_compiler::{Network, Options};
-use bulkhead_devnet::record::{self, Findings, PublicRecord};
 use bulkhead_engine::Engine;
 use bulkhead_host::Rng;
 use bulkhead_language::interface::Interface;
@@ -153,7 +153,7 @@ async fn audit(cluster: &Cluster, exchange: &Exchange) -> Result<(PublicRecord, 
         },
     )
     .await?;
-    let record = record::fetch(&host, &cluster.admin, &client).await?;
+    let record = bulkhead_audit::fetch(&host, &cluster.admin, &client).await?;
     let findings = record.audit(&exchange.engine)?;
     Ok((record, findings))
 }

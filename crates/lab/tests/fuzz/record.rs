@@ -5,8 +5,8 @@
 //! untried.
 
 use crate::{garble::garbled, scenario, seeds, survive, within_memory};
+use bulkhead_audit::PublicRecord;
 use bulkhead_consensus::Final;
-use bulkhead_devnet::record::PublicRecord;
 use bulkhead_host::Rng;
 use bulkhead_primitives::codec;
 use bulkhead_protocol::ledger::{Entry, Ledger};

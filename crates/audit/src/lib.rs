@@ -1,12 +1,15 @@
 //! One deployment's public record: the whole log, and every agreed window's sheets and results.
 //!
 //! All of it hangs from the operators' signatures, so it may come from anybody. It holds no secret.
+//!
+//! [`fetch`] gets it from a running cluster, [`PublicRecord::write`] stores it as a folder, and
+//! [`PublicRecord::audit_folder`] checks every byte of such a folder offline.
 
-mod audit;
+mod checks;
 mod files;
 mod state;
 
-pub use audit::{Findings, ThinlyHeld};
+pub use checks::{Findings, ThinlyHeld};
 
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::{Admin, Client};

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 /// Checks the shards of one window. `listed` are the keys of all windows before it, and gains those
 /// of this one.
-pub(super) fn check(
+pub(crate) fn check(
     shards: &[Record],
     engine: &Engine,
     listed: &mut BTreeSet<StateKey>,

@@ -11,7 +11,7 @@
 //! In each line, `encoded` is the thing itself, and the rest is for people. A record has one
 //! spelling only: a folder is checked by writing out again what was read from it, and comparing.
 
-use super::{PublicRecord, agreed_shards};
+use crate::{PublicRecord, agreed_shards};
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_consensus::Final;
 use bulkhead_engine::Engine;
@@ -77,7 +77,7 @@ impl PublicRecord {
     }
 
     /// Reads the shards that the log calls for. Only the genesis and the log are checked.
-    pub(super) fn read(folder: &Path) -> Result<(Self, Ledger)> {
+    pub(crate) fn read(folder: &Path) -> Result<(Self, Ledger)> {
         let path = folder.join("record.json");
         let cover = serde_json::from_str(&read(&path)?)
             .with_context(|| format!("{} is damaged", path.display()));
@@ -100,7 +100,7 @@ impl PublicRecord {
     }
 
     /// Fails unless the folder holds this record, byte for byte, and nothing else.
-    pub(super) fn compare(&self, folder: &Path, engine: &Engine) -> Result<()> {
+    pub(crate) fn compare(&self, folder: &Path, engine: &Engine) -> Result<()> {
         let mut unclaimed = files_in(folder)?;
         self.spell(engine, |name, text| {
             let path = folder.join(name);

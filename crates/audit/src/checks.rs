@@ -5,7 +5,7 @@
 //! commitments are what their bidders signed. That a secret computation was right rests on the five
 //! signatures, of which three are honest.
 
-use super::PublicRecord;
+use crate::PublicRecord;
 use anyhow::{Context, Result, ensure};
 use bulkhead_engine::Engine;
 use bulkhead_primitives::{AuctionId, Digest, OperatorId, Outcome, Party, PublicKey, Window};
@@ -81,7 +81,7 @@ impl PublicRecord {
         );
         let shards = self.shards.iter().map(Record::shard);
         ensure!(
-            shards.eq(super::agreed_shards(deployment)),
+            shards.eq(crate::agreed_shards(deployment)),
             "the results are not those of the agreed windows"
         );
         let mut findings = Findings {
@@ -114,7 +114,7 @@ impl PublicRecord {
                     .thinly_held
                     .extend(thinly_held(shard, ledger, engine));
             }
-            super::state::check(window, engine, &mut state_keys)
+            crate::state::check(window, engine, &mut state_keys)
                 .with_context(|| format!("the persistent state of {} is unsound", head.window))?;
             previous = head.link();
             findings.windows += 1;
