@@ -1,6 +1,7 @@
 //! What a run measured.
 
 use bulkhead_protocol::circuits::Cost;
+use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -50,7 +51,7 @@ pub struct Usage {
 }
 
 /// What the clients measured in one round. Those of several rounds, or several machines, add up.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Figures {
     pub bids_sent: u64,
     pub bids_saved: u64,
@@ -203,37 +204,67 @@ impl std::fmt::Display for Percentiles {
     }
 }
 
-/// How often each wait occurred. Waits are in microseconds, rounded up to three digits.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Waits(BTreeMap<u64, u64>);
+/// How often each wait occurred, in microseconds. A wait is rounded up, by less than one part in a
+/// thousand.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Counts", into = "Counts")]
+pub struct Waits(Histogram<u64>);
+
+/// The form that waits have in a slice's report: how many times there was each number of
+/// microseconds.
+type Counts = BTreeMap<u64, u64>;
+
+const SIGNIFICANT_DIGITS: u8 = 3;
+/// Far beyond any real wait, and within what a histogram can grow to hold.
+const MICROS_MAX: u64 = 1 << 60;
+
+impl Default for Waits {
+    fn default() -> Self {
+        Self(Histogram::new(SIGNIFICANT_DIGITS).expect("it allows up to five digits"))
+    }
+}
 
 impl Waits {
     pub fn note(&mut self, wait: Duration, times: u64) {
-        let micros = wait.as_micros().min(1 << 60) as u64;
-        let step = 10u64.pow(micros.max(1).ilog10().saturating_sub(2));
-        *self.0.entry(micros.next_multiple_of(step)).or_default() += times;
+        let micros = wait.as_micros().min(MICROS_MAX.into()) as u64;
+        self.0
+            .record_n(micros, times)
+            .expect("the histogram grows as it needs to");
     }
 
     pub fn add(&mut self, other: &Self) {
-        for (wait, times) in other.0.iter() {
-            *self.0.entry(*wait).or_default() += times;
-        }
+        self.0
+            .add(&other.0)
+            .expect("the histogram grows as it needs to");
     }
 
     pub fn percentiles(&self) -> Percentiles {
-        let at = |percent: u64| {
-            let mut rank = (self.0.values().sum::<u64>() * percent).div_ceil(100);
-            let found = self.0.iter().find(|(_, times)| {
-                rank = rank.saturating_sub(**times);
-                rank == 0
-            });
-            found.map_or(0.0, |(micros, _)| *micros as f64 / 1000.0)
-        };
+        let millis_at = |quantile| self.0.value_at_quantile(quantile) as f64 / 1000.0;
         Percentiles {
-            p50: at(50),
-            p99: at(99),
-            max: at(100),
+            p50: millis_at(0.5),
+            p99: millis_at(0.99),
+            max: millis_at(1.0),
         }
+    }
+}
+
+impl From<Counts> for Waits {
+    fn from(counts: Counts) -> Self {
+        let mut waits = Self::default();
+        for (micros, times) in counts {
+            waits.note(Duration::from_micros(micros), times);
+        }
+        waits
+    }
+}
+
+impl From<Waits> for Counts {
+    fn from(waits: Waits) -> Self {
+        let mut counts = Self::new();
+        for bucket in waits.0.iter_recorded() {
+            counts.insert(bucket.value_iterated_to(), bucket.count_at_value());
+        }
+        counts
     }
 }
 
@@ -251,13 +282,41 @@ mod tests {
         slow.note(Duration::from_micros(123_401), 1);
         slow.note(Duration::from_secs(5), 1);
         quick.add(&slow);
-        assert_eq!(
-            quick.percentiles(),
-            Percentiles {
-                p50: 50.0,
-                p99: 124.0,
-                max: 5000.0
+        let Percentiles { p50, p99, max } = quick.percentiles();
+        assert_rounded_up(p50, 50_000);
+        assert_rounded_up(p99, 123_401);
+        assert_rounded_up(max, 5_000_000);
+    }
+
+    #[test]
+    fn percentiles_are_those_of_the_sorted_waits_even_after_a_trip_through_json() {
+        for count in (1..=400).chain([2_000, 40_000]) {
+            // Neighbours among the first few hundred differ by more than the rounding does, so a rank
+            // that is off by one shows.
+            let sorted: Vec<u64> = (1..=count).map(|rank| rank * rank * 37).collect();
+            let mut waits = Waits::default();
+            for micros in &sorted {
+                waits.note(Duration::from_micros(*micros), 1);
             }
-        );
+            let json = serde_json::to_string(&waits).unwrap();
+            let waits: Waits = serde_json::from_str(&json).unwrap();
+
+            let exact = |percent: u64| sorted[(count * percent).div_ceil(100) as usize - 1];
+            let Percentiles { p50, p99, max } = waits.percentiles();
+            assert_rounded_up(p50, exact(50));
+            assert_rounded_up(p99, exact(99));
+            assert_rounded_up(max, exact(100));
+        }
+    }
+
+    #[test]
+    fn no_waits_give_zeros() {
+        assert_eq!(Waits::default().percentiles(), Percentiles::default());
+    }
+
+    fn assert_rounded_up(millis: f64, exact_micros: u64) {
+        let micros = (millis * 1000.0).round() as u64;
+        let allowed = exact_micros..=exact_micros + exact_micros / 1000;
+        assert!(allowed.contains(&micros), "{micros} is not in {allowed:?}");
     }
 }

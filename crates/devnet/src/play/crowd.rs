@@ -73,7 +73,12 @@ enum BidTiming {
 #[derive(Default)]
 struct Bidding {
     saved: Vec<Row>,
-    figures: Figures,
+    bids_sent: u64,
+    sheets_sent: u64,
+    /// For each saved sheet, how long it waited for its receipts, and how many bids it carried.
+    /// A histogram for each party would take far more memory.
+    waits: Vec<(Duration, u64)>,
+    close_moved: Duration,
     last_verdict: Option<Time>,
 }
 
@@ -271,9 +276,19 @@ impl Crowd {
             try_join_all(marks).await?;
         }
         let engine = play.engine.clone();
-        let Bidding { saved, figures, .. } = Bidding::sum(bidding);
-        host.compute(move || collate(&engine, round, dealt.auctions, &heard, saved, figures))
-            .await
+        let bidding = Bidding::sum(bidding);
+        host.compute(move || {
+            let figures = bidding.figures();
+            collate(
+                &engine,
+                round,
+                dealt.auctions,
+                &heard,
+                bidding.saved,
+                figures,
+            )
+        })
+        .await
     }
 
     /// How much later than `scheduled` the clients were told that a window closes.
@@ -359,8 +374,7 @@ impl Crowd {
                     play.tell(Happening::Closes { window, at: close });
                     let (bidding, results) = play.by(close, try_join(bidding, hearing)).await?;
                     let mut bidding = Bidding::sum(bidding);
-                    bidding.figures.close_moved_us =
-                        self.delay_of(window, close).await?.as_micros() as u64;
+                    bidding.close_moved = self.delay_of(window, close).await?;
                     return Ok((bidding, Heard { close, results }));
                 }
                 let bidding = Bidding::sum(play.by(host.wall_clock(), bidding).await?);
@@ -425,7 +439,7 @@ async fn bid(
         {
             moment.push(row);
         }
-        bidding.figures.bids_sent += moment.len() as u64;
+        bidding.bids_sent += moment.len() as u64;
         let submit = |due| submit(play.clone(), member.clone(), window, moment, due);
         under_way.push_back(match timing {
             BidTiming::FullSpeed => {
@@ -583,11 +597,8 @@ impl Submitted {
 impl Bidding {
     fn add(&mut self, moment: Settled) {
         self.saved.extend(moment.saved);
-        self.figures.sheets_sent += moment.sheets;
-        for (wait, bids) in moment.waits {
-            self.figures.bids_saved += bids;
-            self.figures.receipt.note(wait, bids);
-        }
+        self.sheets_sent += moment.sheets;
+        self.waits.extend(moment.waits);
         self.last_verdict = self.last_verdict.max(moment.last_verdict);
     }
 
@@ -595,9 +606,27 @@ impl Bidding {
         let mut sum = Self::default();
         for part in parts {
             sum.saved.extend(part.saved);
-            sum.figures.add(&part.figures);
+            sum.bids_sent += part.bids_sent;
+            sum.sheets_sent += part.sheets_sent;
+            sum.waits.extend(part.waits);
+            sum.close_moved = sum.close_moved.max(part.close_moved);
+
             sum.last_verdict = sum.last_verdict.max(part.last_verdict);
         }
         sum
+    }
+
+    fn figures(&self) -> Figures {
+        let mut figures = Figures {
+            bids_sent: self.bids_sent,
+            sheets_sent: self.sheets_sent,
+            close_moved_us: self.close_moved.as_micros() as u64,
+            ..Figures::default()
+        };
+        for &(wait, bids) in &self.waits {
+            figures.bids_saved += bids;
+            figures.receipt.note(wait, bids);
+        }
+        figures
     }
 }
