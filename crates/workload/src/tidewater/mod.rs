@@ -8,7 +8,12 @@ pub use sliced::SlicedMarket;
 use crate::{Listing, Row, Workload};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Party};
-use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use rand::{
+    RngExt, SeedableRng,
+    distr::{Distribution, weighted::WeightedIndex},
+    rngs::StdRng,
+    seq::SliceRandom,
+};
 use std::{collections::BTreeMap, f64::consts::TAU};
 
 const WINDOW_MS: u64 = 600_000;
@@ -99,9 +104,7 @@ impl Tidewater {
         for round in 0..self.rounds {
             let carriers = Family::new(&mut rng, carrier, carriers, self.sheets);
             let shippers = Family::new(&mut rng, shipper, shippers, self.sheets);
-            let heat: Vec<_> = (0..self.auctions)
-                .map(|_| (0.9 * normal(&mut rng)).exp())
-                .collect();
+            let heat: Vec<_> = (0..self.auctions).map(|_| draw_heat(&mut rng)).collect();
             let bids_per_heat =
                 f64::from(self.bids) * f64::from(self.auctions) / heat.iter().sum::<f64>();
             for (auction, heat) in (0..).zip(heat) {
@@ -129,7 +132,7 @@ impl Tidewater {
 struct Family {
     /// The busiest first, each with the moments at which it may send.
     members: Vec<(Party, Vec<u64>)>,
-    running_busyness: Vec<f64>,
+    busyness: WeightedIndex<f64>,
 }
 
 impl Family {
@@ -151,22 +154,14 @@ impl Family {
         };
         let mut members: Vec<_> = (0..size).map(member).collect();
         members.shuffle(rng);
-        let mut running_busyness = Vec::new();
-        let mut total = 0.0;
-        for rank in 1..=size {
-            total += f64::from(rank).powf(-0.8);
-            running_busyness.push(total);
-        }
         Self {
             members,
-            running_busyness,
+            busyness: by_busyness(1..=size),
         }
     }
 
     fn draw(&self, rng: &mut StdRng) -> usize {
-        let point = rng.random::<f64>() * self.running_busyness.last().unwrap_or(&0.0);
-        self.running_busyness
-            .partition_point(|&total| total < point)
+        self.busyness.sample(rng)
     }
 }
 
@@ -296,7 +291,25 @@ impl Draw<'_> {
     }
 }
 
-/// A standard normal variable, by Box and Muller.
+/// How many bids an auction draws, relative to the others.
+fn draw_heat(rng: &mut StdRng) -> f64 {
+    (0.9 * normal(rng)).exp()
+}
+
+/// A standard normal variable, by Box and Muller. That of `rand_distr` draws other numbers, so the
+/// seeds that are kept as tests would come to stand for other workloads.
 fn normal(rng: &mut StdRng) -> f64 {
-    (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt() * (TAU * rng.random::<f64>()).cos()
+    let radius = (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt();
+    let angle = TAU * rng.random::<f64>();
+    radius * angle.cos()
+}
+
+/// Zipf's law. The busiest party has rank 1.
+fn busyness(rank: u32) -> f64 {
+    f64::from(rank).powf(-0.8)
+}
+
+/// Draws an index into `ranks`, the busier the more often.
+fn by_busyness(ranks: impl Iterator<Item = u32>) -> WeightedIndex<f64> {
+    WeightedIndex::new(ranks.map(busyness)).expect("a family has members")
 }

@@ -5,7 +5,7 @@
 //! can make all that its parties send, or all that its auctions get, without making the rest. A
 //! shipper deals only in the auctions of its own slice.
 
-use super::{Draw, Family, Kind, Tidewater, UnknownRule, normal};
+use super::{Draw, Family, Kind, Tidewater, UnknownRule, busyness, by_busyness, draw_heat};
 use crate::{Listing, Row, Workload};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Digest, Party};
@@ -131,28 +131,20 @@ impl SlicedMarket {
             self.carrier,
             self.share(self.whole.carriers, slice),
         );
-        let busyness =
-            |slice: u32, index: u32| f64::from(index * self.slices + slice + 1).powf(-0.8);
-        let mut own = 0.0;
-        for (index, running) in (0..).zip(&mut family.running_busyness) {
-            own += busyness(slice, index);
-            *running = own;
-        }
-        let mut total = 0.0;
-        for other in 0..self.slices {
-            let size = self.share(self.whole.carriers, other).len() as u32;
-            total += (0..size).map(|index| busyness(other, index)).sum::<f64>();
-        }
+        let ranks = |slice: u32| {
+            let size = self.share(self.whole.carriers, slice).len() as u32;
+            (0..size).map(move |index| index * self.slices + slice + 1)
+        };
+        family.busyness = by_busyness(ranks(slice));
+        let own = family.busyness.total_weight();
+        let total: f64 = (0..self.slices).flat_map(ranks).map(busyness).sum();
         (family, own / total)
     }
 
     fn lots(&self, round: u64, slice: u32) -> Vec<Lot> {
         let mut rng = self.rng("lots", round, [slice, 0]);
         let numbers = self.auction_numbers(slice);
-        let heat: Vec<f64> = numbers
-            .clone()
-            .map(|_| (0.9 * normal(&mut rng)).exp())
-            .collect();
+        let heat: Vec<f64> = numbers.clone().map(|_| draw_heat(&mut rng)).collect();
         let bids_per_heat =
             f64::from(self.whole.bids) * heat.len() as f64 / heat.iter().sum::<f64>();
         let lot = |(auction, heat)| Lot {
