@@ -208,3 +208,4 @@ Entries up to 203 use some words that the code has since dropped. The [glossary]
 | [204](204-room-that-came-with-each-link.md) | Room that came with each link |
 | [210](210-a-reader-from-outside.md) | A reader from outside |
 | [205](205-one-fetcher.md) | One fetcher |
+| [208](208-libraries-for-the-tools.md) | Libraries for the tools |
