@@ -209,3 +209,4 @@ Entries up to 203 use some words that the code has since dropped. The [glossary]
 | [210](210-a-reader-from-outside.md) | A reader from outside |
 | [205](205-one-fetcher.md) | One fetcher |
 | [208](208-libraries-for-the-tools.md) | Libraries for the tools |
+| [211](211-tests-for-a-rule.md) | Tests for a rule |

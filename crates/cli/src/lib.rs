@@ -18,6 +18,7 @@ mod playground;
 mod rule;
 mod supervisor;
 mod tables;
+mod testing;
 mod values;
 
 use std::{io, process::ExitCode, sync::LazyLock};
@@ -32,7 +33,7 @@ const RETIRED: u8 = 3;
 const FIRST_STEPS: &str = "\
 Where to start:
   to see it work     bulkhead demo
-  to write a rule    bulkhead check, explain, eval and run      docs/tutorial.md
+  to write a rule    bulkhead new, check, test and explain      docs/tutorial.md
   to bid             bulkhead demo --serve, then agent          docs/bidding.md
   to be an operator  bulkhead configure, status and admin       docs/deployment.md";
 

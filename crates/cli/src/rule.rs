@@ -72,7 +72,7 @@ pub fn split(source: Source, options: Options) -> Result<Split> {
 }
 
 /// All of a program's errors, ready for standard error.
-fn refusal(errors: &[Diagnostic], source: Source) -> anyhow::Error {
+pub fn refusal(errors: &[Diagnostic], source: Source) -> anyhow::Error {
     anyhow!(Diagnostic::render_all(
         errors,
         source,

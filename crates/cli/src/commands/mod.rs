@@ -22,9 +22,11 @@ pub mod keygen;
 mod load;
 mod lsp;
 mod merge;
+mod new;
 mod renew;
 pub mod run;
 mod status;
+mod test;
 mod up;
 pub mod worker;
 
@@ -47,7 +49,9 @@ macro_rules! subcommands {
 
 subcommands! {
     // For the author of a rule.
+    New => new,
     Check => check,
+    Test => test,
     Explain => explain,
     Compile => compile,
     Fmt => fmt,

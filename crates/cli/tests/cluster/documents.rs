@@ -35,13 +35,13 @@ fn type_in(folder: &Path, command: &str, shown: &str) {
             let output = bulkhead(words, &[]).current_dir(folder).output().unwrap();
             assert_eq!(
                 output.status.success(),
-                !shown.starts_with("error"),
+                !shown.lines().any(|line| line.starts_with("error")),
                 "{command}: {output:?}"
             );
             if output.status.success() {
                 output.stdout
             } else {
-                output.stderr
+                [output.stdout, output.stderr].concat()
             }
         }
         _ => panic!("the test cannot run `{command}`"),

@@ -14,6 +14,7 @@ mod processes;
 mod run;
 mod seen;
 mod state;
+mod testing;
 
 use std::{
     ffi::OsStr,

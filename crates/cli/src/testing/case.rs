@@ -1,0 +1,301 @@
+//! A case: some auctions, their bids and how each must end. It is read from TOML, and a workload
+//! can be written back as one.
+
+use super::difference;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bulkhead_language::{
+    interface::{Interface, Shape},
+    scalar::Scalar,
+};
+use bulkhead_primitives::{AuctionId, Party};
+use bulkhead_workload::{Listing, ResultRow, Row, Workload, check_state_keys};
+use serde::Deserialize;
+use serde_json::{Map, Value as Json, json};
+use std::collections::BTreeMap;
+
+/// TOML has no `null`. No value can be mistaken for this, since a party's name ends in a number.
+const NONE: &str = "none";
+
+/// A case's bids are sent in the order written, a millisecond apart, and well within this.
+const WINDOW_MS: u64 = 600_000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WrittenCase {
+    pub name: String,
+    auction: Vec<WrittenAuction>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenAuction {
+    #[serde(default)]
+    round: u64,
+    #[serde(default)]
+    parameters: Map<String, Json>,
+    /// By input.
+    #[serde(default)]
+    bids: BTreeMap<String, Vec<WrittenBid>>,
+    #[serde(default)]
+    public: Map<String, Json>,
+    /// By party, then by output.
+    #[serde(default)]
+    private: BTreeMap<String, Map<String, Json>>,
+    abort: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenBid {
+    from: String,
+    slot: Option<u8>,
+    version: Option<u64>,
+    /// A withdrawal has none.
+    bid: Option<Json>,
+}
+
+pub struct Case {
+    pub name: String,
+    pub workload: Workload,
+    /// For each of the workload's auctions, in the form of [`difference::ending`].
+    expected: Vec<Json>,
+}
+
+impl Case {
+    pub(super) fn new(written: &WrittenCase, interface: &Interface) -> Result<Self> {
+        ensure!(!written.auction.is_empty(), "it has no auction");
+        let mut workload = Workload {
+            interface: interface.clone(),
+            members: vec![1; interface.roles.len()],
+            rounds: 0,
+            window_ms: vec![WINDOW_MS; interface.stages.len()],
+            auctions: Vec::new(),
+            rows: Vec::new(),
+        };
+        let mut expected = Vec::new();
+        for auction in &written.auction {
+            let round = auction.round;
+            if round == workload.rounds {
+                workload.rounds += 1;
+            }
+            ensure!(
+                workload.rounds.checked_sub(1) == Some(round),
+                "round {round} is out of turn: rounds count from 0, in order and without gaps"
+            );
+            let number = AuctionId::try_from(workload.listings(round).len())?;
+            let place = || format!("round {round}, auction {number}");
+            add_auction(&mut workload, auction, number).with_context(place)?;
+            expected.push(expected_ending(auction).with_context(place)?);
+        }
+        check_state_keys(interface, &workload.auctions).map_err(anyhow::Error::msg)?;
+        Ok(Self {
+            name: written.name.clone(),
+            workload,
+            expected,
+        })
+    }
+
+    /// A line for each way in which these results are not the expected ones.
+    pub fn differences(&self, results: &[ResultRow]) -> Vec<String> {
+        let mut lines = Vec::new();
+        for (listing, expected) in self.workload.auctions.iter().zip(&self.expected) {
+            let Listing { round, auction, .. } = *listing;
+            let result = results
+                .iter()
+                .find(|result| result.round == round && result.auction == auction);
+            let differences = match result {
+                Some(result) => difference::between(expected, &difference::ending(result)),
+                None => vec!["it has no result".into()],
+            };
+            for difference in differences {
+                lines.push(format!("round {round}, auction {auction}: {difference}"));
+            }
+        }
+        lines
+    }
+}
+
+fn add_auction(workload: &mut Workload, written: &WrittenAuction, number: AuctionId) -> Result<()> {
+    let shape = workload.interface.parameter_shape();
+    let parameters = Json::Object(written.parameters.clone());
+    let listing = Listing {
+        round: written.round,
+        auction: number,
+        parameters: read_value(workload, &shape, &parameters).context("the parameters")?,
+    };
+    for (name, bids) in &written.bids {
+        let input = workload.interface.input_named(name);
+        let input = usize::from(input.map_err(anyhow::Error::msg)?);
+        let mut next_slots = BTreeMap::new();
+        for (index, bid) in bids.iter().enumerate() {
+            let row = read_bid(workload, &listing, input, bid, &mut next_slots)
+                .with_context(|| format!("bid {} of `{name}`", index + 1))?;
+            workload.rows.push(row);
+        }
+    }
+    workload.auctions.push(listing);
+    Ok(())
+}
+
+/// `next_slots` has, for each party, the slot after the highest that it has used for this input.
+fn read_bid(
+    workload: &mut Workload,
+    listing: &Listing,
+    input: usize,
+    written: &WrittenBid,
+    next_slots: &mut BTreeMap<Party, u16>,
+) -> Result<Row> {
+    let interface = &workload.interface;
+    let declared = interface.inputs[input].clone();
+    let name = &written.from;
+    let party = interface.party_named(name);
+    let party = party.ok_or_else(|| anyhow!("the rule has no party `{name}`"))?;
+    // Operators would refuse such a bid, and the case would test less than it seems to.
+    if !interface.may_give(&declared, party, 0, &listing.parameters) {
+        bail!("{name} may not send it in this auction");
+    }
+
+    let next_slot = next_slots.entry(party).or_default();
+    let slot = written.slot.map_or(*next_slot, u16::from);
+    ensure!(
+        slot < declared.slots,
+        "{name} has no slot {slot}; to replace a bid, give its `slot` and a higher `version`"
+    );
+    *next_slot = (*next_slot).max(slot + 1);
+    let version = written.version.unwrap_or(1);
+    ensure!(version > 0, "versions count from 1");
+
+    admit(workload, party);
+    let words = match &written.bid {
+        Some(bid) => Some(read_value(workload, &declared.shape, bid)?.into()),
+        None if version > 1 => None,
+        None => bail!("it has no `bid`; a withdrawal needs a `slot` and a higher `version`"),
+    };
+    Ok(Row {
+        round: listing.round,
+        auction: listing.auction,
+        input,
+        party,
+        slot: u8::try_from(slot)?,
+        version,
+        at_ms: (workload.rows.len() as u64).min(WINDOW_MS / 2),
+        words,
+    })
+}
+
+/// Gives a value's words, and admits every party that it names, since any may be sent an output.
+fn read_value(workload: &mut Workload, shape: &Shape, written: &Json) -> Result<Vec<u64>> {
+    let words = workload.interface.from_json(shape, &with_nulls(written))?;
+    for (column, &word) in shape.columns().iter().zip(&words) {
+        if column.scalar == Scalar::Party {
+            admit(workload, Party::from_word(word));
+        }
+    }
+    Ok(words)
+}
+
+fn admit(workload: &mut Workload, party: Party) {
+    if let Some(members) = workload.members.get_mut(usize::from(party.role)) {
+        *members = (*members).max(party.number + 1);
+    }
+}
+
+fn expected_ending(written: &WrittenAuction) -> Result<Json> {
+    let Some(guilty) = &written.abort else {
+        let ending = json!({ "public": written.public, "private": written.private });
+        return Ok(with_nulls(&ending));
+    };
+    ensure!(
+        written.public.is_empty() && written.private.is_empty(),
+        "an auction that ends in an `abort` has no `public` or `private` results"
+    );
+    Ok(json!({ "abort": guilty }))
+}
+
+fn with_nulls(written: &Json) -> Json {
+    match written {
+        Json::String(text) if text == NONE => Json::Null,
+        Json::Array(items) => items.iter().map(with_nulls).collect(),
+        Json::Object(fields) => fields
+            .iter()
+            .map(|(name, value)| (name.clone(), with_nulls(value)))
+            .collect(),
+        other => other.clone(),
+    }
+}
+
+/// A value as a test file writes it, on one line. Names of fields and parties need no quotes.
+pub(super) fn inline(value: &Json) -> String {
+    match value {
+        Json::Null => format!("\"{NONE}\""),
+        Json::Array(items) => {
+            let items: Vec<_> = items.iter().map(inline).collect();
+            format!("[{}]", items.join(", "))
+        }
+        Json::Object(fields) if !fields.is_empty() => {
+            let fields: Vec<_> = fields
+                .iter()
+                .map(|(name, value)| format!("{name} = {}", inline(value)))
+                .collect();
+            format!("{{ {} }}", fields.join(", "))
+        }
+        other => other.to_string(),
+    }
+}
+
+/// The case that has this workload and expects these results, one for each auction.
+pub fn to_toml(name: &str, workload: &Workload, results: &[ResultRow]) -> String {
+    let interface = &workload.interface;
+    let mut lines = vec!["[[case]]".into(), format!("name = {}", json!(name))];
+    for (listing, result) in workload.auctions.iter().zip(results) {
+        lines.push("[[case.auction]]".into());
+        if listing.round > 0 {
+            lines.push(format!("round = {}", listing.round));
+        }
+        if !listing.parameters.is_empty() {
+            let shape = interface.parameter_shape();
+            let parameters = interface.words_to_json(&shape, &listing.parameters);
+            lines.push(format!("parameters = {}", inline(&parameters)));
+        }
+        for input in 0..interface.inputs.len() {
+            write_bids(workload, listing, input, &mut lines);
+        }
+        if let Some(guilty) = result.guilty() {
+            lines.push(format!("abort = \"{guilty}\""));
+        }
+        for (output, value) in result.public().into_iter().flatten() {
+            lines.push(format!("public.{output} = {}", inline(value)));
+        }
+        for (party, outputs) in result.private().into_iter().flatten() {
+            lines.push(format!("private.{party} = {}", inline(outputs)));
+        }
+    }
+    lines.join("\n")
+}
+
+fn write_bids(workload: &Workload, listing: &Listing, input: usize, lines: &mut Vec<String>) {
+    let mut next_slots = BTreeMap::new();
+    let mut bids = Vec::new();
+    for row in &workload.rows {
+        if (row.round, row.auction, row.input) != (listing.round, listing.auction, input) {
+            continue;
+        }
+        let mut written = json!({ "from": workload.interface.party_name(row.party) });
+        let next_slot: &mut u16 = next_slots.entry(row.party).or_default();
+        if u16::from(row.slot) != *next_slot {
+            written["slot"] = row.slot.into();
+        }
+        *next_slot = (*next_slot).max(u16::from(row.slot) + 1);
+        if row.version != 1 {
+            written["version"] = row.version.into();
+        }
+        if let Some(bid) = workload.json(row) {
+            written["bid"] = bid;
+        }
+        bids.push(format!("    {},", inline(&written)));
+    }
+    if !bids.is_empty() {
+        let name = &workload.interface.inputs[input].name;
+        lines.push(format!("bids.{name} = [\n{}\n]", bids.join("\n")));
+    }
+}
