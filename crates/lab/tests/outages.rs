@@ -771,3 +771,24 @@ fn a_window_that_waits_for_a_backlog_of_clearing_closes_when_bidders_are_told() 
             .all(|moved| moved.shard.window.round >= 3)
     );
 }
+
+/// The results come in the second stage's rush, just after its close, or long after it.
+#[test]
+fn a_later_stage_that_waits_for_results_closes_when_bidders_are_told() {
+    for seconds in [92, 105, 200] {
+        let staged = stage_with_slow_clearing(two_stages(), seconds);
+        assert_every_bid_got_in(&staged);
+        assert_eq!(moves(&staged).len(), 1);
+        assert!(staged.took("told-of-moved-close") > 0);
+    }
+}
+
+#[test]
+fn two_cheaters_cannot_deny_that_results_were_late() {
+    let mut scenario = two_stages();
+    scenario.cheats = [5, 6]
+        .map(|operator| (OperatorId(operator), Vec::new()))
+        .into();
+    scenario.meddlers.push(Box::new(|| Box::new(Deny(None))));
+    assert_every_bid_got_in(&stage_with_slow_clearing(scenario, 105));
+}
