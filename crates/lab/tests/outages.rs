@@ -16,7 +16,7 @@ use bulkhead_lab::{
 use bulkhead_primitives::{OperatorId, Shard, Time, codec};
 use bulkhead_protocol::{
     bidder::Request,
-    close::{MoveClose, OutageReport},
+    close::{Cause, MoveClose, OutageReport},
     feed::Report,
     ledger::{Entry, Ledger},
 };
@@ -651,6 +651,7 @@ impl Meddler for ProposeTomorrow {
                 close: heartbeat.close,
                 moves,
                 proposed,
+                cause: Cause::Outage,
             };
             heartbeat.outage_status = OutageStatus::Outage(Box::new(insider.sign(report).unwrap()));
             insider.confess("proposed a close a day away");
@@ -778,7 +779,8 @@ fn a_later_stage_that_waits_for_results_closes_when_bidders_are_told() {
     for seconds in [92, 105, 200] {
         let staged = stage_with_slow_clearing(two_stages(), seconds);
         assert_every_bid_got_in(&staged);
-        assert_eq!(moves(&staged).len(), 1);
+        let causes: Vec<_> = moves(&staged).iter().map(MoveClose::cause).collect();
+        assert_eq!(causes, [Cause::LateResults]);
         assert!(staged.took("told-of-moved-close") > 0);
     }
 }
@@ -791,4 +793,15 @@ fn two_cheaters_cannot_deny_that_results_were_late() {
         .into();
     scenario.meddlers.push(Box::new(|| Box::new(Deny(None))));
     assert_every_bid_got_in(&stage_with_slow_clearing(scenario, 105));
+}
+
+/// Three honest operators stand still in the second stage's rush. The cheaters' reports say that
+/// only results were late.
+#[test]
+fn two_cheaters_cannot_pass_an_outage_off_as_late_results() {
+    let script =
+        async |cluster: &Cluster| pause(&Clock::of(cluster).await, 0..3, 90.0..105.0).await;
+    let staged = stage(0, with_two_cheaters(two_stages()), script).unwrap();
+    let causes: Vec<_> = moves(&staged).iter().map(MoveClose::cause).collect();
+    assert_eq!(causes, [Cause::Outage]);
 }

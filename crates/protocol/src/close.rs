@@ -9,6 +9,10 @@
 //! shard with the same index then closes at least its least time after the one before, until the
 //! schedule has caught up.
 //!
+//! The rush of a later stage also has to follow the results of the stage before. If only those were
+//! late, the next round has been taking bids all along, and its first stage is owed no more time.
+//! See [`Cause`].
+//!
 //! The log orders moves and seals, so a close that it shows is true:
 //!
 //! - it takes no move once the shard has a seal, nor a seal before the previous window's shard has
@@ -30,6 +34,15 @@ impl Schedule {
     }
 }
 
+/// What broke a rush.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// Bidders may have been unable to bid, for this window and for later ones.
+    Outage,
+    /// A quorum took bids throughout, but this later stage was waiting for earlier results.
+    LateResults,
+}
+
 /// "This shard's rush was broken, and too few of my peers say otherwise."
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutageReport {
@@ -41,6 +54,7 @@ pub struct OutageReport {
     pub moves: u64,
     /// The close that would give the shard its least time.
     pub proposed: Time,
+    pub cause: Cause,
 }
 
 impl Statement for OutageReport {
@@ -82,6 +96,17 @@ impl MoveClose {
             .max()
             .unwrap_or_default()
     }
+
+    /// Late results only if every report says so. One of them is honest, so cheaters cannot pass
+    /// an outage off as late results, and take from later windows the time that it gives them.
+    pub fn cause(&self) -> Cause {
+        let mut causes = self.reports.iter().map(|report| report.statement.cause);
+        if causes.all(|cause| cause == Cause::LateResults) {
+            Cause::LateResults
+        } else {
+            Cause::Outage
+        }
+    }
 }
 
 /// The moves of a deployment's closes, by the index of the shard.
@@ -100,6 +125,27 @@ struct ShardMoves {
 struct Moved {
     close: Time,
     times: u64,
+    /// Whether any of those moves was for an [outage](Cause::Outage). A further move does not undo
+    /// this, or a later window would close sooner than bidders have been told.
+    had_outage: bool,
+}
+
+impl Moved {
+    /// The earliest close that this move of one window leaves to a later one.
+    fn earliest_close(&self, schedule: &Schedule, own: Window, later: Window, stages: u8) -> Time {
+        let position = |window: Window| {
+            u128::from(window.round) * u128::from(stages) + u128::from(window.stage)
+        };
+        let mut rushes = position(later).saturating_sub(position(own));
+        if !self.had_outage {
+            // A round's first stage waits for no results. Were it put off too, a program that is
+            // behind its schedule would lose a least time in each round.
+            let first_stages = later.round.saturating_sub(own.round);
+            rushes = rushes.saturating_sub(first_stages.into());
+        }
+        let rushes = rushes.try_into().unwrap_or(u32::MAX);
+        self.close + schedule.least_time().saturating_mul(rushes)
+    }
 }
 
 impl Moves {
@@ -110,8 +156,7 @@ impl Moves {
             return close;
         };
         for (earlier, moved) in moves.recent.range(..=shard.window) {
-            close = close
-                .max(moved.close + least_time_between(schedule, *earlier, shard.window, stages));
+            close = close.max(moved.earliest_close(schedule, *earlier, shard.window, stages));
         }
         close
     }
@@ -131,7 +176,15 @@ impl Moves {
         moves.spent + recent
     }
 
-    pub(crate) fn add(&mut self, shard: Shard, close: Time) {
+    pub(crate) fn add(&mut self, shard: Shard, close: Time, cause: Cause) {
+        let moved = self.count_move(shard);
+        moved.close = close;
+        if cause == Cause::Outage {
+            moved.had_outage = true;
+        }
+    }
+
+    fn count_move(&mut self, shard: Shard) -> &mut Moved {
         let moved = self
             .0
             .entry(shard.index)
@@ -139,8 +192,8 @@ impl Moves {
             .recent
             .entry(shard.window)
             .or_default();
-        moved.close = close;
         moved.times += 1;
+        moved
     }
 
     /// Puts every close back on the schedule. The counts stay, or a seal that was void would be
@@ -152,13 +205,14 @@ impl Moves {
             .flat_map(|moves| moves.recent.values_mut())
         {
             moved.close = Time::default();
+            moved.had_outage = false;
         }
     }
 
     /// Counts a move that puts off no close, and so voids the seals of this shard and of later ones
     /// with its index.
     pub(crate) fn void_seals(&mut self, shard: Shard) {
-        self.add(shard, Time::default());
+        self.count_move(shard);
     }
 
     /// Drops the moves of agreed windows with which the schedule has caught up.
@@ -167,8 +221,7 @@ impl Moves {
         for ShardMoves { recent, spent } in self.0.values_mut() {
             recent.retain(|window, moved| {
                 let is_in_force = *window >= first_open
-                    || moved.close + least_time_between(schedule, *window, first_open, stages)
-                        > scheduled;
+                    || moved.earliest_close(schedule, *window, first_open, stages) > scheduled;
                 if !is_in_force {
                     *spent += moved.times;
                 }
@@ -178,12 +231,78 @@ impl Moves {
     }
 }
 
-/// The least time from one window's close to that of a later window.
-fn least_time_between(schedule: &Schedule, earlier: Window, later: Window, stages: u8) -> Duration {
-    let index =
-        |window: Window| u128::from(window.round) * u128::from(stages) + u128::from(window.stage);
-    let windows = index(later).saturating_sub(index(earlier));
-    schedule
-        .least_time()
-        .saturating_mul(windows.try_into().unwrap_or(u32::MAX))
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures;
+    use bulkhead_primitives::OperatorId;
+
+    const STAGES: u8 = 3;
+    /// Its least time is 10 s.
+    const SCHEDULE: Schedule = Schedule {
+        round: 0,
+        close: Time { unix_micros: 0 },
+        period: Duration::from_secs(20),
+    };
+
+    fn shard(round: u64, stage: u8) -> Shard {
+        let window = Window {
+            deployment: 0,
+            round,
+            stage,
+        };
+        window.shard(0)
+    }
+
+    fn at(seconds: u64) -> Time {
+        SCHEDULE.close + Duration::from_secs(seconds)
+    }
+
+    /// The closes of the four windows from the second stage of round 0 on.
+    fn closes(moves: &Moves) -> [Time; 4] {
+        [shard(0, 1), shard(0, 2), shard(1, 0), shard(1, 1)]
+            .map(|shard| moves.close_of(&SCHEDULE, shard, STAGES))
+    }
+
+    #[test]
+    fn late_results_give_a_least_time_to_later_stages_but_not_to_the_next_first_one() {
+        let mut moves = Moves::default();
+        moves.add(shard(0, 1), at(100), Cause::LateResults);
+        assert_eq!(closes(&moves), [100, 110, 110, 120].map(at));
+    }
+
+    #[test]
+    fn late_results_do_not_take_back_the_time_that_an_outage_gave() {
+        let mut moves = Moves::default();
+        moves.add(shard(0, 1), at(100), Cause::Outage);
+        assert_eq!(closes(&moves), [100, 110, 120, 130].map(at));
+        moves.add(shard(0, 1), at(101), Cause::LateResults);
+        assert_eq!(closes(&moves), [101, 111, 121, 131].map(at));
+    }
+
+    #[test]
+    fn one_report_of_an_outage_outweighs_two_of_late_results() {
+        let ledger = fixtures::ledger(1);
+        let shard = shard(0, 1);
+        let cause_of = |causes: [Cause; 3]| {
+            let mut reports = Vec::new();
+            for (signer, cause) in (0..).zip(causes) {
+                let report = OutageReport {
+                    shard,
+                    close: at(20),
+                    moves: 0,
+                    proposed: at(100),
+                    cause,
+                };
+                reports.push(fixtures::sign(&ledger, OperatorId(signer), report));
+            }
+            MoveClose { shard, reports }.cause()
+        };
+        assert_eq!(cause_of([Cause::LateResults; 3]), Cause::LateResults);
+        for honest in 0..3 {
+            let mut causes = [Cause::LateResults; 3];
+            causes[honest] = Cause::Outage;
+            assert_eq!(cause_of(causes), Cause::Outage);
+        }
+    }
 }

@@ -2,7 +2,7 @@
 //! reports of all three, and the seals of those who saw none are too few to close the shard.
 
 use super::*;
-use bulkhead_protocol::close::OutageReport;
+use bulkhead_protocol::close::{Cause, OutageReport};
 
 const WITNESSES: [usize; 3] = [0, 1, 2];
 const DYING: [usize; 2] = [5, 6];
@@ -100,6 +100,7 @@ fn cheaters_cannot_wear_out_a_witness_while_its_honest_peers_are_out_of_touch() 
                     close: CLOSE,
                     moves: 1,
                     proposed: clock + Duration::from_secs(3600),
+                    cause: Cause::Outage,
                 };
                 let report = fixtures::sign(&bench.ledger, peer, report);
                 outage_status = OutageStatus::Outage(Box::new(report));

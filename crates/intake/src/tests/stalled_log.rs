@@ -3,7 +3,7 @@
 use super::*;
 use crate::cutoff::CUTOFF_TICKS;
 use bulkhead_primitives::work;
-use bulkhead_protocol::close::OutageReport;
+use bulkhead_protocol::close::{Cause, OutageReport};
 
 const PAST_THE_CUTOFF: usize = CUTOFF_TICKS as usize + 1;
 
@@ -256,6 +256,7 @@ fn a_move_past_the_cutoff_voids_the_five_seals_and_no_sheet_that_is_saved_after_
         close,
         moves,
         proposed: close + schedule.period,
+        cause: Cause::Outage,
     };
     let reports = (0..3)
         .map(|signer| fixtures::sign(&bench.ledger, OperatorId(signer), report))

@@ -8,7 +8,7 @@ use crate::intercept::{Insider, Meddler, Message, TappedLink};
 use bulkhead_intake::{Heartbeat, Message as Intake, OutageStatus};
 use bulkhead_primitives::{OperatorId, Shard, Signed};
 use bulkhead_protocol::{
-    close::{MoveClose, OutageReport},
+    close::{Cause, MoveClose, OutageReport},
     ledger::Entry,
     timing::CLOCK_SKEW_MAX,
 };
@@ -81,6 +81,7 @@ impl Meddler for FalseOutage {
             close,
             moves,
             proposed,
+            cause: Cause::LateResults,
         };
         let Some(lie) = insider.sign(lie) else {
             return vec![message];
@@ -102,7 +103,11 @@ impl Meddler for FalseOutage {
 fn submit(insider: &mut Insider, mut reports: Reports, heard: OutageReport) -> Option<()> {
     let needed = insider.ledger.as_ref()?.roster().committee().one_honest();
     for proposed in [heard.close + DAY, heard.proposed + CLOCK_SKEW_MAX] {
-        let lie = insider.sign(OutageReport { proposed, ..heard })?;
+        let lie = insider.sign(OutageReport {
+            proposed,
+            cause: Cause::LateResults,
+            ..heard
+        })?;
         reports.insert(insider.me, lie.clone());
         let mut padded = reports.clone();
         for signer in insider.peers() {

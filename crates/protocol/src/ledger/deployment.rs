@@ -371,8 +371,9 @@ impl Deployment {
         )
     }
 
-    pub(super) fn move_close(&mut self, shard: Shard, close: Time) {
-        self.moves.add(shard, close);
+    pub(super) fn move_close(&mut self, wanted: &MoveClose) {
+        self.moves
+            .add(wanted.shard, wanted.new_close(), wanted.cause());
     }
 
     pub(super) fn allows_seal(&self, seal: &Signed<Seal>, quorum: usize) -> Result<(), Rejection> {

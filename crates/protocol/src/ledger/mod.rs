@@ -412,8 +412,7 @@ impl Ledger {
             }
             Entry::MoveClose(wanted) => {
                 let shard = wanted.shard;
-                state.deployments[shard.window.deployment as usize]
-                    .move_close(shard, wanted.new_close());
+                state.deployments[shard.window.deployment as usize].move_close(wanted);
             }
             Entry::Continuation(vote) => {
                 let deployment =

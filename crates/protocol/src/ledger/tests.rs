@@ -1,7 +1,7 @@
 use super::*;
 use crate::{
     circuits::{Circuits, CircuitsSerial, Network},
-    close::OutageReport,
+    close::{Cause, OutageReport},
     fixtures::*,
     motion::Schedule,
     receipt::{Basis, Promise, Receipt, ReceiptTally},
@@ -275,6 +275,7 @@ fn move_close(ledger: &Ledger, shard: Shard, delays_s: &[u32]) -> Entry {
             close,
             moves,
             proposed: close + *delay_s * SECOND,
+            cause: Cause::Outage,
         };
         reports.push(sign(ledger, OperatorId(signer), report));
     }

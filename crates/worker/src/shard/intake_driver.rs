@@ -39,7 +39,7 @@ pub enum IntakeEvent {
     /// The journals that siblings kept of this window, before the shard moved here, and the grace
     /// period.
     Inherit(Vec<Vec<Bytes>>, Option<Duration>),
-    /// The earlier rounds that this window waits for have been stored.
+    /// The earlier windows that this one waits for have been cleared.
     Ready,
     /// The administrator has closed the window.
     Close,

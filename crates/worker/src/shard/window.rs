@@ -176,6 +176,12 @@ impl WindowTask {
     /// If this comes too late for a whole rush, the intake has the log move the close, so that
     /// bidders hear of it.
     async fn report_ready(self) {
+        // A later stage's bids answer the results of the one before, however late those are.
+        if self.window.stage > 0
+            && let Some(previous) = self.server.previous(self.window)
+        {
+            self.server.archive.published(previous).await;
+        }
         self.backlog_is_short().await;
         self.mailbox.intake_driver.send(IntakeEvent::Ready).ok();
     }
@@ -201,24 +207,6 @@ impl WindowTask {
     async fn follow_clock(&self) -> Infallible {
         let server = &self.server;
         let worker = &self.server.worker;
-        // A later stage's bids answer the results of the one before, however late those are. A
-        // worker that restarts waits here again. So the wait is no longer than a rush, or a restart
-        // before the rush would put off the close.
-        if self.window.stage > 0
-            && let Some(previous) = server.previous(self.window)
-        {
-            server.archive.published(previous).await;
-            worker
-                .host
-                .sleep(
-                    worker
-                        .view()
-                        .deployment(server.deployment)
-                        .schedule
-                        .least_time(),
-                )
-                .await;
-        }
         loop {
             let close = worker
                 .view()

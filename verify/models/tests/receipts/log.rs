@@ -3,7 +3,7 @@
 use crate::{COMMITTEE, OPERATORS, SHARD, memo::Memo};
 use bulkhead_primitives::{OperatorId, Time};
 use bulkhead_protocol::{
-    close::{MoveClose, OutageReport},
+    close::{Cause, MoveClose, OutageReport},
     fixtures,
     incarnation::Incarnation,
     ledger::{Entry, Ledger, WindowState},
@@ -129,6 +129,7 @@ fn move_close(ledger: &Ledger) -> Entry {
         close,
         moves: count_moves(ledger),
         proposed: close + SCHEDULE.period,
+        cause: Cause::Outage,
     };
     let signers = COMMITTEE.operators().take(COMMITTEE.one_honest());
     let reports = signers

@@ -7,7 +7,7 @@ use bulkhead_primitives::{
     Certificate, Digest, OperatorId, Signature, Signed, Statement, Time, Window, codec,
 };
 use bulkhead_protocol::{
-    close::{MoveClose, OutageReport},
+    close::{Cause, MoveClose, OutageReport},
     folder::Folder,
     genesis::{NewEpoch, Unanimous},
     incarnation::{NewIncarnation, Scope},
@@ -159,6 +159,7 @@ fn forged_move(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Ent
         close,
         moves,
         proposed: Time::NEVER,
+        cause: Cause::Outage,
     };
     let committee = ledger.roster().committee();
     let signers = committee.operators().take(committee.quorum());
