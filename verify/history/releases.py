@@ -56,9 +56,9 @@ PROBES = [
 """,
     ),
     (
-        "worker/src/shard/circuits.rs",
-        "if circuits.hash != worker.config.circuits_hash {",
-        'if circuits.hash != worker.config.circuits_hash && std::env::var_os("IGNORE_HASH").is_none() {',
+        "worker/src/shard/lifecycle.rs",
+        "if wanted != ours {",
+        'if wanted != ours && std::env::var_os("IGNORE_HASH").is_none() {',
     ),
 ]
 

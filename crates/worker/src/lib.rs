@@ -31,6 +31,7 @@ pub mod wire;
 mod worker;
 
 pub use memory::{bidders_quic_bytes, operators_quic_bytes};
+pub use shard::lifecycle;
 
 use bulkhead_folder::OwnFolder;
 use bulkhead_host::{DiskError, Host};

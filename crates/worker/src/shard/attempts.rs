@@ -1,6 +1,6 @@
 //! Keeps a window that cannot be computed from killing its worker over and over.
 //!
-//! A panic is contained (`circuits`). But a worker that runs out of memory or of stack dies without
+//! A panic is contained (`window`). But a worker that runs out of memory or of stack dies without
 //! a word, and is started again. So a worker that comes back to a window notes on its disk that it
 //! is trying once more.
 //!
@@ -12,11 +12,9 @@
 //!
 //! A worker that does not restart writes nothing here, so a normal close waits for no disk.
 
-use super::window::WindowTask;
-use bulkhead_host::{DiskError, Journal};
-use bulkhead_intake::Start;
-use bulkhead_primitives::codec;
-use bulkhead_protocol::{circuits::CircuitsSerial, ledger::WindowState};
+use bulkhead_host::{DiskError, Host, Journal};
+use bulkhead_primitives::{Shard, Window, codec};
+use bulkhead_protocol::circuits::CircuitsSerial;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -27,11 +25,48 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 /// Only equal attempts count against each other. So more memory, or new circuits, are tried at
 /// once.
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Attempt {
-    is_agreed: bool,
-    serial: CircuitsSerial,
-    memory_bytes: u64,
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    pub is_agreed: bool,
+    pub serial: CircuitsSerial,
+    pub memory_bytes: u64,
+}
+
+/// What an attempt does without, because equal ones have failed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Caution {
+    None,
+    NoForecast,
+    /// No forecast, and one batch at a time.
+    Frugal,
+}
+
+impl Attempt {
+    fn failures_among(&self, failed: &[Self]) -> u32 {
+        failed.iter().filter(|failed| *failed == self).count() as u32
+    }
+
+    /// How long to wait before this attempt, if at all.
+    pub(super) fn pause(&self, failed: &[Self]) -> Option<Duration> {
+        let failures = self.failures_among(failed);
+        if !self.is_agreed || failures < ATTEMPTS_WITHOUT_PAUSE {
+            return None;
+        }
+        let doublings = failures - ATTEMPTS_WITHOUT_PAUSE;
+        let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(doublings));
+        Some(pause.min(LONGEST_PAUSE))
+    }
+
+    pub(super) fn caution(&self, failed: &[Self]) -> Caution {
+        let failures = self.failures_among(failed);
+        if self.is_agreed && failures > 0 {
+            Caution::Frugal
+        } else if failures >= ATTEMPTS_WITHOUT_PAUSE {
+            Caution::NoForecast
+        } else {
+            Caution::None
+        }
+    }
 }
 
 /// How much an attempt may take on. It changes nothing that is sent.
@@ -43,103 +78,58 @@ pub struct Effort {
     pub prepares: bool,
 }
 
-#[derive(Default)]
-pub struct Attempts {
-    journal: Option<Journal>,
-    /// Those of earlier processes, none of which saw the record stored.
-    failed: Vec<Attempt>,
-}
-
-impl Attempt {
-    fn now(live: &WindowTask, serial: CircuitsSerial) -> Self {
-        Self {
-            is_agreed: is_agreed(live),
-            serial,
-            memory_bytes: live.server.worker.config.memory_bytes,
+impl Effort {
+    /// `memory_bytes` is the shard's part of the worker's memory.
+    pub fn new(window: Window, caution: Caution, memory_bytes: u64) -> Self {
+        match caution {
+            Caution::None => Self {
+                memory_bytes,
+                prepares: true,
+            },
+            Caution::NoForecast => {
+                tracing::warn!(path = "preparing-nothing", %window, "this worker keeps stopping");
+                Self {
+                    memory_bytes,
+                    prepares: false,
+                }
+            }
+            Caution::Frugal => {
+                tracing::warn!(path = "clearing-frugally", %window, "clearing one batch at a time");
+                Self {
+                    memory_bytes: 0,
+                    prepares: false,
+                }
+            }
         }
     }
 }
 
-fn is_agreed(live: &WindowTask) -> bool {
-    live.server
-        .worker
-        .view()
-        .deployment(live.server.deployment)
-        .stand(live.window)
-        != WindowState::Open
-}
+/// Where attempts are noted. The default, for a worker that has not come back, writes nothing.
+#[derive(Default)]
+pub struct AttemptJournal(Option<Journal>);
 
-impl Attempts {
-    pub async fn open(live: &WindowTask, start: Start) -> Result<Self, DiskError> {
-        if start == Start::Fresh && !is_agreed(live) {
-            return Ok(Self::default());
-        }
-        let name = format!("attempts-{}", live.server.shard(live.window));
-        let (journal, records) = live.server.worker.host.open_journal(&name).await?;
+impl AttemptJournal {
+    /// Also gives the attempts of earlier processes.
+    pub async fn open(host: &Host, shard: Shard) -> Result<(Self, Vec<Attempt>), DiskError> {
+        let (journal, records) = host.open_journal(&format!("attempts-{shard}")).await?;
         let failed = records
             .iter()
             .filter_map(|record| codec::decode(record).ok())
             .collect();
-        Ok(Self {
-            journal: Some(journal),
-            failed,
-        })
+        Ok((Self(Some(journal)), failed))
     }
 
-    fn failures_of(&self, attempt: &Attempt) -> u32 {
-        self.failed
-            .iter()
-            .filter(|failed| *failed == attempt)
-            .count() as u32
-    }
-
-    /// How long to wait before the next attempt, if at all.
-    pub fn pause(&self, live: &WindowTask, serial: CircuitsSerial) -> Option<Duration> {
-        let attempt = Attempt::now(live, serial);
-        if !attempt.is_agreed {
-            return None;
-        }
-        let doublings = self
-            .failures_of(&attempt)
-            .checked_sub(ATTEMPTS_WITHOUT_PAUSE)?;
-        Some(
-            FIRST_PAUSE
-                .saturating_mul(2u32.saturating_pow(doublings))
-                .min(LONGEST_PAUSE),
-        )
-    }
-
-    pub async fn begin(
-        &mut self,
-        live: &WindowTask,
-        serial: CircuitsSerial,
-    ) -> Result<Effort, DiskError> {
-        let attempt = Attempt::now(live, serial);
-        if let Some(journal) = &mut self.journal {
+    pub async fn note(mut self, attempt: Attempt) -> Result<Self, DiskError> {
+        if let Some(journal) = &mut self.0 {
             journal.append(codec::encode(&attempt));
             journal.sync().await?;
         }
-        let failures = self.failures_of(&attempt);
-        let mut effort = Effort {
-            memory_bytes: live.server.share_of(attempt.memory_bytes),
-            prepares: true,
-        };
-        if attempt.is_agreed && failures > 0 {
-            tracing::warn!(path = "clearing-frugally", window = %live.window, "clearing one batch at a time");
-            effort = Effort {
-                memory_bytes: 0,
-                prepares: false,
-            };
-        } else if failures >= ATTEMPTS_WITHOUT_PAUSE {
-            tracing::warn!(path = "preparing-nothing", window = %live.window, "this worker keeps stopping");
-            effort.prepares = false;
-        }
-        Ok(effort)
+        Ok(self)
     }
 
     /// The window's record is stored.
-    pub async fn forget(self) -> Result<(), DiskError> {
-        match self.journal {
+    pub async fn destroy(self) -> Result<(), DiskError> {
+        match self.0 {
             Some(journal) => journal.destroy().await,
             None => Ok(()),
         }

@@ -6,13 +6,12 @@
 use super::{
     ShardServer,
     attempts::Effort,
-    circuits::CannotCompute,
-    intake_driver::ClearingInput,
+    failure::CannotCompute,
     persistent, pool,
     results::{Audience, Results},
     stock,
     table::{SampleRequest, Table, UnresolvedBatch},
-    window::WindowTask,
+    window::{Lifecycle, WindowTask},
     wrapped_keys::KeyWrapper,
 };
 use crate::{view::FeedState, wire::MpcHeader, worker::Worker};
@@ -262,55 +261,72 @@ async fn shun_the_blamed(worker: &Worker, computation: &Computation) {
     }
 }
 
+/// Adds the sheets to the table as they come, until the window is agreed.
 async fn fill_table(
     Clearing { live, engine, .. }: Clearing,
     mut table: Table,
     mut sample_requests: mpsc::Receiver<SampleRequest>,
     bids: Arc<Mutex<Vec<usize>>>,
 ) -> Result<(Table, Arc<AgreedSet>), DiskError> {
-    let worker = &live.server.worker;
-    let handover = &live.mailbox.handover;
-    let mut closed = false;
+    let server = &live.server;
+    let worker = &server.worker;
+    let mailbox = &live.mailbox;
+    let is_agreed = |lifecycle: &Lifecycle| lifecycle.agreed_set().is_some();
+    let mut is_closed = false;
     let mut taken = 0;
     loop {
-        let has_news = move |handover: &ClearingInput| {
-            handover.sheets.len() > taken || handover.agreed.is_some()
-        };
-        // Sorting now saves time after the agreement, but gives way the moment there is news.
+        let has_more = move |sheets: &Vec<KeptSheet>| sheets.len() > taken;
         let close = worker
             .view()
-            .deployment(live.server.deployment)
-            .close_of(live.server.shard(live.window));
-        let is_nearly_over = closed || worker.host.wall_clock() + FINAL_STRETCH >= close;
-        let mut untidy = (is_nearly_over || table.is_messy()).then_some(0);
-        while let Some(from) = untidy
-            && !handover.read(has_news)
-        {
-            untidy = table.tidy(from);
+            .deployment(server.deployment)
+            .close_of(server.shard(live.window));
+        let is_nearly_over = is_closed || worker.host.wall_clock() + FINAL_STRETCH >= close;
+        if is_nearly_over || table.is_messy() {
+            // Sorting now saves time after the agreement, but gives way the moment there is news.
+            let mut untidy = Some(0);
+            while let Some(from) = untidy
+                && !mailbox.sheets.read(has_more)
+                && !mailbox.read(is_agreed)
+            {
+                untidy = table.tidy(from);
+            }
         }
         tokio::select! {
             biased;
-            () = handover.until(has_news) => {
-                let (sheets, agreed) = handover.read(|all| (all.sheets[taken..].to_vec(), all.agreed.clone()));
-                taken += sheets.len();
-                for sheet in sheets {
-                    table.add(sheet)?;
-                }
-                *bids.lock() = table.bids().to_vec();
-                if let Some(agreed) = agreed {
-                    return Ok((table, agreed));
-                }
+            () = mailbox.until(is_agreed) => {}
+            () = mailbox.sheets.until(has_more) => {}
+            Some(request) = sample_requests.recv() => {
+                answer_sample(&live, &engine, &mut table, request);
+                continue;
             }
-            Some(SampleRequest { offset, answer }) = sample_requests.recv() => {
-                let server = &live.server;
-                let auctions = auctions_of(server, &worker.view(), live.window);
-                let streams = busy_streams(server, &engine, auctions.len(), table.bids().iter().sum()).into();
-                let bytes_a_bid = |bids| engine.bytes_a_bid(bids);
-                answer.send(table.sample(auctions, streams, offset, server.program.batch_bytes, bytes_a_bid)).ok();
+            () = mailbox.until(Lifecycle::is_closed), if !is_closed => {
+                is_closed = true;
+                continue;
             }
-            () = live.mailbox.progress.until(|progress| progress.closed && !closed) => closed = true,
+        }
+        // The set is read first. The intake hands it over last, so we then have all of its sheets.
+        let agreed = mailbox.read(|lifecycle| lifecycle.agreed_set().cloned());
+        let sheets = mailbox.sheets.read(|sheets| sheets[taken..].to_vec());
+        taken += sheets.len();
+        for sheet in sheets {
+            table.add(sheet)?;
+        }
+        *bids.lock() = table.bids().to_vec();
+        if let Some(agreed) = agreed {
+            return Ok((table, agreed));
         }
     }
+}
+
+fn answer_sample(live: &WindowTask, engine: &Engine, table: &mut Table, request: SampleRequest) {
+    let server = &live.server;
+    let auctions = auctions_of(server, &server.worker.view(), live.window);
+    let bids = table.bids().iter().sum();
+    let streams = busy_streams(server, engine, auctions.len(), bids).into();
+    let batch_bytes = server.program.batch_bytes;
+    let bytes_a_bid = |bids| engine.bytes_a_bid(bids);
+    let sample = table.sample(auctions, streams, request.offset, batch_bytes, bytes_a_bid);
+    request.answer.send(sample).ok();
 }
 
 async fn evaluate(
@@ -464,7 +480,7 @@ fn room_for_batches(server: &ShardServer, memory_bytes: u64) -> u64 {
     let sheets: usize = server
         .mailboxes()
         .iter()
-        .map(|it| it.handover.read(|all| all.sheets.len()))
+        .map(|mailbox| mailbox.sheets.read(Vec::len))
         .sum();
     let excess_bytes = (sheets as u64 * KeptSheet::INDEX_BYTES).saturating_sub(memory_bytes / 8);
     (memory_bytes / 4).saturating_sub(excess_bytes)

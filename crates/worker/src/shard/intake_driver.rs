@@ -5,7 +5,10 @@
 //! from the close, sheets also gather for an interval before they are checked (`checks`). Nothing
 //! else does: what the intake wants committed is committed at once.
 
-use super::{checks::Checks, window::WindowTask};
+use super::{
+    checks::Checks,
+    window::{Event, WindowTask},
+};
 use crate::{
     Error,
     gateway::{Account, Room},
@@ -14,9 +17,7 @@ use crate::{
     worker::Worker,
 };
 use bulkhead_host::{DiskError, FairQueue, Journal, Rng, Spool, Spooled};
-use bulkhead_intake::{
-    AgreedSet, Commit, Effect, Intake, IntakeContext, KeptSheet, Message, Start,
-};
+use bulkhead_intake::{Commit, Effect, Intake, IntakeContext, Message, Start};
 use bulkhead_primitives::{OperatorId, Party, Shard};
 use bulkhead_protocol::{
     bidder::Reply,
@@ -67,15 +68,6 @@ impl IntakeEvent {
             _ => Sender::Own,
         }
     }
-}
-
-/// What the intake driver has passed on for clearing. It stays, since a window may have to be
-/// cleared again.
-#[derive(Default)]
-pub struct ClearingInput {
-    /// All that we hold, in order, whether or not they will count.
-    pub sheets: Vec<KeptSheet>,
-    pub agreed: Option<Arc<AgreedSet>>,
 }
 
 /// What a window's journal held when it was opened.
@@ -315,7 +307,7 @@ impl IntakeDriver {
             self.hand_over_sheets();
             if !std::mem::replace(&mut self.closed, true) {
                 tracing::debug!(shard = %server.shard(window), sheets = self.handed_over, "closed");
-                mailbox.progress.update(|progress| progress.closed = true);
+                mailbox.handle(Event::Closed);
             }
         }
         for effect in self.intake.effects() {
@@ -335,17 +327,13 @@ impl IntakeDriver {
                         server.worker.counters.lock().grace_used =
                             Some(server.worker.host.wall_clock().unix_micros);
                     }
-                    mailbox
-                        .progress
-                        .update(|progress| progress.recovered = true);
+                    mailbox.handle(Event::Recovered);
                 }
                 Effect::Agreed(agreed) => {
                     tracing::debug!(shard = %agreed.shard, sheets = agreed.sheets.len(), "agreed");
+                    // The sheets go first, since the clearing takes no more once it has the set.
                     self.hand_over_sheets();
-                    self.live
-                        .mailbox
-                        .handover
-                        .update(|handover| handover.agreed = Some(Arc::new(agreed)));
+                    mailbox.handle(Event::Agreed(Arc::new(agreed)));
                 }
             }
         }
@@ -357,8 +345,8 @@ impl IntakeDriver {
             self.handed_over += new.len();
             self.live
                 .mailbox
-                .handover
-                .update(|handover| handover.sheets.extend_from_slice(new));
+                .sheets
+                .update(|sheets| sheets.extend_from_slice(new));
         }
     }
 

@@ -5,7 +5,7 @@
 //! far below them, and sends again anyway. Nothing here waits for an intake driver, and both the
 //! inbox and the intake drivers share their time evenly among the senders.
 
-use super::{ShardServer, intake_driver::IntakeEvent, record_reader::Query};
+use super::{ShardServer, intake_driver::IntakeEvent, record_reader::Query, window};
 use crate::{
     gateway::TokenBucket,
     wire::{COUNTERPART_LIMITS, MpcHeader, Note},
@@ -85,7 +85,7 @@ pub async fn sort_notes(server: Arc<ShardServer>, mut inbox: Inbox) {
                 if vote.signer == from
                     && let Some(mailbox) = server.mailbox(vote.statement.shard.window)
                 {
-                    mailbox.votes.update(|votes| votes.push_from(vote));
+                    mailbox.handle(window::Event::Vote(vote));
                 }
             }
             Ok(Note::WantPiece(window, number)) => {

@@ -11,7 +11,7 @@ use super::{
     clearing::{Clearing, busy_streams},
     stock,
     table::SampleRequest,
-    window::WindowTask,
+    window::{Lifecycle, WindowTask},
 };
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
@@ -196,7 +196,7 @@ pub async fn fill(
     };
     tokio::select! {
         biased;
-        () = live.mailbox.progress.until(|progress| progress.closed) => {}
+        () = live.mailbox.until(Lifecycle::is_closed) => {}
         () = ahead, if !worker.config.cold => {}
     }
     if forecast.bids > 0 {

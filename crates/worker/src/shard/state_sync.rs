@@ -177,9 +177,8 @@ impl Download<'_> {
         let Some(mailbox) = self.server.mailbox(self.window) else {
             return UNCONFIRMED_PIECES_MAX;
         };
-        let sheet_bytes: u64 = mailbox.handover.read(|handover| {
-            handover
-                .sheets
+        let sheet_bytes: u64 = mailbox.sheets.read(|sheets| {
+            sheets
                 .iter()
                 .map(|sheet| u64::from(sheet.summary().weight_bytes))
                 .sum()

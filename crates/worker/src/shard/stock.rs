@@ -4,7 +4,7 @@
 //! masks. Everything here only saves work: a vote that is lost makes the next window found a new
 //! stock, and blocks that are lost are made again.
 
-use super::window::{LULL, WindowTask};
+use super::{lifecycle::LULL, window::WindowTask};
 use crate::worker::Worker;
 use bulkhead_mpc_net::{Computation, Leftovers};
 use bulkhead_protocol::{feed::Report, ledger::Entry, stock::Continuation};

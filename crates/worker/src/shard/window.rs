@@ -1,87 +1,92 @@
-//! One shard of one window, from its opening to the archive.
+//! The I/O of one shard of one window, from its opening to the archive.
 //!
-//! The `intake_driver` takes sheets until the close and ends with the agreed set, and `clearing`
-//! turns that into results, under the `circuits` that the ledger names. They go to the bidders as
-//! soon as our own control node has signed the window's head. Five such signatures publish the
-//! window. A worker that has not got the results by then takes the record from a peer instead
-//! (`state_sync`). Either way it stays at its intake driver, where a laggard can still fetch
-//! sheets, until the record is on its own disk.
-//!
-//! From the agreed set to the watching bidders, nothing waits for a disk or a timer, nor for a peer
-//! once the results are computed.
+//! The window's `lifecycle` decides what happens, and the [`Driver`] here carries that out. The
+//! `intake_driver` takes sheets until the close and ends with the agreed set, and `clearing` turns
+//! that into results. A worker that has not got them when the window is published takes the record
+//! from a peer instead (`state_sync`). Either way the intake driver stays, so that a laggard can
+//! still fetch sheets, until the record is on our own disk.
 
 use super::{
     ShardServer,
     archive::Announcement,
-    attempts::Attempts,
-    circuits::{self, CannotCompute},
-    clearing::Computed,
-    intake_driver::{self, ClearingInput, IntakeEvent},
+    attempts::{AttemptJournal, Caution, Effort},
+    clearing::{Clearing, Computed},
+    failure::CannotCompute,
+    intake_driver::{self, IntakeEvent},
+    lifecycle::{self, Context, Standing, Timer},
     record::EncodedRecord,
     results::ResultIndex,
     state_sync, stock,
 };
 use crate::{Error, latest::Latest, view::FeedState, wire::Note};
-use bulkhead_host::{DiskError, Task};
-use bulkhead_intake::{IntakeContext, Start};
+use bulkhead_host::{DiskError, Task, backend::Sleep};
+use bulkhead_intake::{AgreedSet, IntakeContext, KeptSheet, Start};
 use bulkhead_mpc_net::{Computation, Leftovers};
-use bulkhead_primitives::{Certificate, Signed, Window, codec};
+use bulkhead_primitives::{Window, codec};
 use bulkhead_protocol::{
+    circuits::Circuits,
     feed::Report,
     incarnation::Incarnation,
     ledger::{BACKLOG_ROUNDS, WindowState},
-    results::{Attestation, Publication, ShardResult},
-    timing,
+    results::Publication,
+    stock::Continuation,
 };
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    future::{pending, poll_fn},
+    ops::ControlFlow,
+    sync::Arc,
+    task::Poll,
+};
 use tokio::sync::{mpsc, oneshot};
 
-/// Writing the record waits this long, so as not to compete with the results on their way to the
-/// bidders.
-pub const LULL: Duration = Duration::from_millis(300);
+pub type Lifecycle = lifecycle::Lifecycle<Arc<AgreedSet>, Arc<OwnResults>, EncodedRecord>;
+pub type Event = lifecycle::Event<Arc<AgreedSet>, Arc<OwnResults>, EncodedRecord>;
+type Effect = lifecycle::Effect<Arc<OwnResults>, EncodedRecord>;
+
+/// What we have computed, in the form in which it is announced and stored.
+pub struct OwnResults {
+    agreed: Arc<AgreedSet>,
+    index: Arc<ResultIndex>,
+    continuation: Option<Continuation>,
+}
 
 /// Where a live window's messages go.
 pub struct Mailbox {
     /// Whatever a bidder or a peer sends comes with some of its own room, so nobody waits for
     /// another's.
     pub intake_driver: mpsc::UnboundedSender<IntakeEvent>,
-    pub handover: Latest<ClearingInput>,
+    /// All the sheets that we hold, in order, whether or not they will count. They stay, since a
+    /// window may have to be cleared again.
+    pub sheets: Latest<Vec<KeptSheet>>,
     /// Under the latest circuits, once we have the window's seeds.
     pub computation: Mutex<Option<Arc<Computation>>>,
-    /// Why there is none, if that will not change by itself.
-    pub stall: Mutex<Option<CannotCompute>>,
     /// The unused products of the window before, if that ended before we knew whether to go on from
     /// it.
     pub leftovers: Mutex<Option<Leftovers>>,
-    pub votes: Latest<Votes>,
-    pub attestation: Latest<Option<Attestation>>,
-    pub publication: Latest<Option<Publication>>,
-    pub progress: Latest<Progress>,
+    lifecycle: Latest<Lifecycle>,
 }
 
 impl Mailbox {
     pub fn computation(&self) -> Option<Arc<Computation>> {
         self.computation.lock().clone()
     }
-}
 
-#[derive(Default)]
-pub struct Progress {
-    /// This disk has all that the operator answers for in the window.
-    pub recovered: bool,
-    pub closed: bool,
-    pub announced: bool,
-}
+    /// The event takes effect at once, in the caller's task. So events need no queue, which a flood
+    /// could fill, and the agreed set reaches the clearing without passing through the driver.
+    pub fn handle(&self, event: Event) {
+        self.lifecycle.update(|lifecycle| lifecycle.handle(event));
+    }
 
-/// Votes that have not been looked at yet: the latest from each operator.
-#[derive(Default)]
-pub struct Votes(Vec<Signed<ShardResult>>);
+    pub fn read<R>(&self, read: impl FnOnce(&Lifecycle) -> R) -> R {
+        self.lifecycle.read(read)
+    }
 
-impl Votes {
-    pub fn push_from(&mut self, vote: Signed<ShardResult>) {
-        self.0.retain(|other| other.signer != vote.signer);
-        self.0.push(vote);
+    pub async fn until(&self, holds: impl FnMut(&Lifecycle) -> bool) {
+        self.lifecycle.until(holds).await;
     }
 }
 
@@ -91,21 +96,25 @@ pub fn open(
     incarnation: Incarnation,
     start: Start,
 ) -> Task {
+    let worker = &server.worker;
+    let context = Context {
+        shard: server.shard(window),
+        committee: worker.roster.committee(),
+        circuits_hash: worker.config.circuits_hash,
+        memory_bytes: worker.config.memory_bytes,
+    };
     let (intake_driver, events) = mpsc::unbounded_channel();
     let mailbox = Arc::new(Mailbox {
         intake_driver,
-        handover: Latest::default(),
+        sheets: Latest::default(),
         computation: Mutex::default(),
-        stall: Mutex::default(),
         leftovers: Mutex::default(),
-        votes: Latest::default(),
-        attestation: Latest::default(),
-        publication: Latest::default(),
-        progress: Latest::new(Progress {
-            recovered: start == Start::Fresh,
-            ..Progress::default()
-        }),
+        lifecycle: Latest::new(Lifecycle::new(context, standing(&worker.view(), window))),
     });
+    // No earlier process has answered for anything in a fresh window.
+    if start == Start::Fresh {
+        mailbox.handle(Event::Recovered);
+    }
     server
         .live
         .update(|live| live.insert(window, mailbox.clone()));
@@ -114,9 +123,15 @@ pub fn open(
         window,
         mailbox,
     };
-    server
-        .worker
-        .spawn_vital(live.see_through(incarnation, start, events))
+    worker.spawn_vital(live.see_through(incarnation, start, events))
+}
+
+fn standing(view: &FeedState, window: Window) -> Standing {
+    let deployment = view.deployment(window.deployment);
+    Standing {
+        is_agreed: deployment.stand(window) != WindowState::Open,
+        circuits: deployment.circuits(),
+    }
 }
 
 #[derive(Clone)]
@@ -153,19 +168,11 @@ impl WindowTask {
         let _readying = worker.host.spawn(self.clone().report_ready());
         let _closing = worker.host.spawn(self.clone().close_in_time());
 
-        let mut attempts = Attempts::open(&self, start).await?;
-        let (results, computed) = oneshot::channel();
-        let record = tokio::select! {
-            biased;
-            Err(error) = circuits::follow(&self, &mut attempts, results) => return Err(error.into()),
-            record = self.publish(computed) => record?,
-            record = self.adopt() => record,
-        };
-        server.archive.store(record).await?;
-        attempts.forget().await?;
-        self.mailbox
-            .progress
-            .update(|progress| progress.recovered = true);
+        let attempts = self.open_attempts(start).await?;
+        let attempts = Driver::new(&self, attempts).run().await?;
+
+        // The attempts go first. Once the intake's journal is gone, no process comes back here.
+        attempts.destroy().await?;
         self.mailbox.intake_driver.send(IntakeEvent::Finish).ok();
         intake_driver.await;
         stock::park_leftovers(&self);
@@ -238,68 +245,59 @@ impl WindowTask {
             .await;
     }
 
-    /// Never returns if our results are not the published ones.
-    async fn publish(
-        &self,
-        computed: oneshot::Receiver<Computed>,
-    ) -> Result<EncodedRecord, DiskError> {
-        let server = &self.server;
-        let host = &self.server.worker.host;
-        let Ok(computed) = computed.await else {
-            return pending().await;
+    /// Reads what earlier processes tried, and starts the lifecycle.
+    async fn open_attempts(&self, start: Start) -> Result<AttemptJournal, DiskError> {
+        let worker = &self.server.worker;
+        let is_late = standing(&worker.view(), self.window).is_agreed;
+        let (journal, failed) = if start == Start::Fresh && !is_late {
+            Default::default()
+        } else {
+            AttemptJournal::open(&worker.host, self.server.shard(self.window)).await?
         };
-        self.count(&computed);
-        let Computed {
-            agreed,
-            results,
-            cleared,
-            bidders,
-            continuation,
-            ..
-        } = computed;
-        let _reporting = host.spawn(self.clone().report_computed(cleared.clone()));
-        let _certifying = host.spawn(self.clone().certify(cleared.clone()));
-        let result_index = Arc::new(ResultIndex::new(server, results.clone(), bidders.await?));
+        let standing = standing(&worker.view(), self.window);
+        self.mailbox.handle(Event::Ledger(standing));
+        self.mailbox.handle(Event::Opened(failed));
+        Ok(journal)
+    }
 
-        let announce_early = async {
-            let is_ours = |attestation: &Attestation| attestation.cleared == cleared;
-            let attestation = self
-                .mailbox
-                .attestation
-                .find(|known| known.clone().filter(is_ours))
-                .await;
-            tracing::debug!(shard = %cleared.shard, "attested");
-            server
-                .archive
-                .announce_early(result_index.clone(), attestation);
+    /// Waits until the ledger says something of the window that the lifecycle has not heard.
+    async fn ledger_news(&self) -> Standing {
+        let known = self.mailbox.read(Lifecycle::standing);
+        let view = &self.server.worker.view;
+        view.until(|view| standing(view, self.window) != known)
+            .await;
+        view.read(|view| standing(view, self.window))
+    }
+
+    /// Returns only on a failure. The computation must outlive our own results, since laggards
+    /// still ask it for vectors.
+    async fn clear(
+        &self,
+        circuits: Circuits,
+        caution: Caution,
+        results: oneshot::Sender<Computed>,
+    ) -> CannotCompute {
+        let worker = &self.server.worker;
+        let memory_bytes = self.server.share_of(worker.config.memory_bytes);
+        let effort = Effort::new(self.window, caution, memory_bytes);
+        let contained = worker.host.contain(|host| async move {
+            match Clearing::new(self, host, circuits, effort).run().await {
+                Ok(computed) => drop(results.send(computed)),
+                Err(reason) => return reason,
+            }
             pending().await
-        };
-        let publication = tokio::select! {
-            biased;
-            publication = self.publication() => publication,
-            never = announce_early => never,
-        };
-        if publication.cleared != cleared {
-            tracing::error!(path = "results-differ", shard = %cleared.shard, "our results are not the published ones");
-            return pending().await;
-        }
-        tracing::debug!(shard = %cleared.shard, "published");
-        server.archive.announce(Arc::new(Announcement {
-            result_index,
-            publication: publication.clone(),
-        }));
-        self.mailbox
-            .progress
-            .update(|progress| progress.announced = true);
-        // Only now, so that the log is not busy with it while the control nodes sign the head.
-        if let Some(continuation) = continuation {
-            *server.stock_vote.lock() =
-                Some(host.spawn(stock::vote(server.worker.clone(), continuation)));
-        }
-        host.sleep(LULL).await;
-        let spool = server.worker.spool();
-        host.compute(move || EncodedRecord::of(&publication, &agreed, &results, spool))
-            .await
+        });
+        contained.await.unwrap_or_else(CannotCompute::Panicked)
+    }
+
+    async fn index(&self, computed: Computed) -> Result<Event, DiskError> {
+        let bidders = computed.bidders.await?;
+        let index = ResultIndex::new(&self.server, computed.results, bidders);
+        Ok(Event::Indexed(Arc::new(OwnResults {
+            agreed: computed.agreed,
+            index: Arc::new(index),
+            continuation: computed.continuation,
+        })))
     }
 
     fn count(&self, computed: &Computed) {
@@ -319,91 +317,208 @@ impl WindowTask {
         worker.report_computing();
     }
 
-    async fn report_computed(self, cleared: ShardResult) {
-        let worker = &self.server.worker;
-        let report = Report::Computed(cleared);
-        while self.mailbox.publication.read(Option::is_none) {
-            worker.report(&report);
-            worker.host.sleep(timing::RETRY).await;
-        }
-    }
-
-    /// Votes until there is a certificate, and then presses it on the control node. With that, an
-    /// operator whose own worker for this shard is down can still sign the head.
-    async fn certify(self, cleared: ShardResult) {
+    fn announce(&self, own: &OwnResults, publication: Publication) {
         let server = &self.server;
-        let worker = &self.server.worker;
-        let mut votes = vec![worker.sign(cleared.clone())];
-        let own = codec::encode(&Note::Vote(votes[0].clone()));
-        let certificate = loop {
-            server.counterparts.broadcast(own.clone());
-            if let Some(certificate) = worker
-                .host
-                .timeout(timing::RETRY, self.gather(&cleared, &mut votes))
-                .await
-            {
-                break Report::Cleared(certificate);
-            }
-        };
-        tracing::debug!(shard = %cleared.shard, "certified");
-        while self.mailbox.publication.read(Option::is_none) {
-            worker.report(&certificate);
-            worker.host.sleep(timing::RETRY).await;
-            server.counterparts.broadcast(own.clone());
+        server.archive.announce(Arc::new(Announcement {
+            result_index: own.index.clone(),
+            publication,
+        }));
+        // Only now, so that the log is not busy with it while the control nodes sign the head.
+        if let Some(continuation) = own.continuation.clone() {
+            let voting = stock::vote(server.worker.clone(), continuation);
+            *server.stock_vote.lock() = Some(server.worker.host.spawn(voting));
         }
     }
 
-    async fn gather(
-        &self,
-        cleared: &ShardResult,
-        votes: &mut Vec<Signed<ShardResult>>,
-    ) -> Certificate<ShardResult> {
-        let roster = &self.server.worker.roster;
-        loop {
-            self.mailbox.votes.until(|votes| !votes.0.is_empty()).await;
-            for vote in self
-                .mailbox
-                .votes
-                .update(|votes| std::mem::take(&mut votes.0))
-            {
-                let is_new = votes.iter().all(|counted| counted.signer != vote.signer);
-                if is_new && vote.statement == *cleared && vote.verify(roster) {
-                    votes.push(vote);
+    async fn fetch(&self) -> Result<Event, Error> {
+        let record = state_sync::adopt(&self.server, self.window).await;
+        Ok(Event::Recorded(record))
+    }
+
+    async fn encode(&self, own: Arc<OwnResults>, publication: Publication) -> Result<Event, Error> {
+        let worker = &self.server.worker;
+        let spool = worker.spool();
+        let encode =
+            move || EncodedRecord::of(&publication, &own.agreed, &own.index.results, spool);
+        let record = worker.host.compute(encode).await?;
+        Ok(Event::Recorded(record))
+    }
+
+    async fn store(&self, record: EncodedRecord) -> Result<Event, Error> {
+        self.server.archive.store(record).await?;
+        Ok(Event::Stored)
+    }
+}
+
+/// Carries out a lifecycle's effects, and tells it what came of them.
+///
+/// Its jobs run within its own task. So one that is stopped is gone at once, and the clearing of
+/// old circuits cannot put its computation back into the mailbox.
+struct Driver<'a> {
+    live: &'a WindowTask,
+    timers: BTreeMap<Timer, Sleep>,
+    /// `noting` has it while a note is being synced.
+    attempts: AttemptJournal,
+    noting: Job<'a, Result<AttemptJournal, DiskError>>,
+    clearing: Job<'a, CannotCompute>,
+    computed: Job<'a, Result<Computed, oneshot::error::RecvError>>,
+    indexing: Job<'a, Result<Event, DiskError>>,
+    /// Fetches, encodes or stores the record.
+    recording: Job<'a, Result<Event, Error>>,
+}
+
+impl<'a> Driver<'a> {
+    fn new(live: &'a WindowTask, attempts: AttemptJournal) -> Self {
+        Self {
+            live,
+            timers: BTreeMap::new(),
+            attempts,
+            noting: Job::Idle,
+            clearing: Job::Idle,
+            computed: Job::Idle,
+            indexing: Job::Idle,
+            recording: Job::Idle,
+        }
+    }
+
+    /// Runs until the window retires, and gives the journal of attempts back.
+    async fn run(mut self) -> Result<AttemptJournal, Error> {
+        let live = self.live;
+        let mailbox = &live.mailbox;
+        while self.carry_out_all().is_continue() {
+            tokio::select! {
+                biased;
+                standing = live.ledger_news() => mailbox.handle(Event::Ledger(standing)),
+                attempts = self.noting.finish() => {
+                    self.attempts = attempts?;
+                    mailbox.handle(Event::Noted);
+                }
+                reason = self.clearing.finish() => mailbox.handle(Event::Failed(reason)),
+                // A clearing that ends without results says why, in the arm above.
+                Ok(computed) = self.computed.finish() => self.take_results(computed),
+                event = self.indexing.finish() => mailbox.handle(event?),
+                event = self.recording.finish() => mailbox.handle(event?),
+                () = mailbox.until(Lifecycle::has_work) => {}
+                timer = next_elapsed(&mut self.timers) => mailbox.handle(Event::Elapsed(timer)),
+            }
+        }
+        match self.noting {
+            Job::Running(noting) => Ok(noting.await?),
+            Job::Idle => Ok(self.attempts),
+        }
+    }
+
+    fn take_results(&mut self, computed: Computed) {
+        let live = self.live;
+        if !live.mailbox.read(Lifecycle::wants_results) {
+            return;
+        }
+        live.count(&computed);
+        let vote = live.server.worker.sign(computed.cleared.clone());
+        live.mailbox.handle(Event::Computed(vote));
+        self.indexing.start(live.index(computed));
+    }
+
+    fn carry_out_all(&mut self) -> ControlFlow<()> {
+        while let Some(effect) = self.live.mailbox.lifecycle.update(Lifecycle::next_effect) {
+            self.carry_out(effect)?;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn carry_out(&mut self, effect: Effect) -> ControlFlow<()> {
+        let live = self.live;
+        let server = &live.server;
+        let worker = &server.worker;
+        match effect {
+            Effect::SetTimer(timer, span) => {
+                self.timers.insert(timer, worker.host.sleep(span));
+            }
+            Effect::CancelTimer(timer) => {
+                self.timers.remove(&timer);
+            }
+            Effect::Note(attempt) => {
+                let attempts = std::mem::take(&mut self.attempts);
+                self.noting.start(attempts.note(attempt));
+            }
+            Effect::Compute(circuits, caution) => {
+                let (results, computed) = oneshot::channel();
+                self.clearing.start(live.clear(circuits, caution, results));
+                self.computed.start(computed);
+            }
+            Effect::Abandon => {
+                self.clearing = Job::Idle;
+                // It is dropped after the lock is released, since the peers' frames need the lock.
+                let computation = live.mailbox.computation.lock().take();
+                drop(computation);
+            }
+            Effect::ReportComputed(result) => worker.report(&Report::Computed(result)),
+            Effect::ReportCertified(certificate) => worker.report(&Report::Cleared(certificate)),
+            Effect::AskPublished => worker.report(&Report::WantPublished {
+                from: live.window,
+                index: server.index,
+            }),
+            Effect::Broadcast(vote) => {
+                let frame = codec::encode(&Note::Vote(vote));
+                server.counterparts.broadcast(frame);
+            }
+            Effect::Verify(vote) => {
+                if vote.verify(&worker.roster) {
+                    live.mailbox.handle(Event::Verified(vote));
                 }
             }
-            if let Some(certificate) = Certificate::gather(cleared, &*votes, roster.committee()) {
-                return certificate;
+            Effect::AnnounceEarly(own, attestation) => {
+                let index = own.index.clone();
+                server.archive.announce_early(index, attestation);
+            }
+            Effect::Announce(own, publication) => live.announce(&own, publication),
+            Effect::Fetch => self.recording.start(live.fetch()),
+            Effect::StopFetching => self.recording = Job::Idle,
+            Effect::Encode(own, publication) => self.recording.start(live.encode(own, publication)),
+            Effect::Store(record) => {
+                self.clearing = Job::Idle;
+                self.indexing = Job::Idle;
+                self.recording.start(live.store(record));
+            }
+            Effect::Retire => return ControlFlow::Break(()),
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Room for one piece of work. Overwriting it stops the work.
+enum Job<'a, T> {
+    Idle,
+    Running(BoxFuture<'a, T>),
+}
+
+impl<'a, T> Job<'a, T> {
+    fn start(&mut self, work: impl Future<Output = T> + Send + 'a) {
+        *self = Self::Running(work.boxed());
+    }
+
+    /// Never returns while idle. Cancelling this loses nothing.
+    async fn finish(&mut self) -> T {
+        let Self::Running(work) = self else {
+            return pending().await;
+        };
+        let outcome = work.await;
+        *self = Self::Idle;
+        outcome
+    }
+}
+
+/// Waits for a timer to run out, and removes it.
+async fn next_elapsed(timers: &mut BTreeMap<Timer, Sleep>) -> Timer {
+    let elapsed = poll_fn(|context| {
+        for (timer, sleep) in timers.iter_mut() {
+            if sleep.poll_unpin(context).is_ready() {
+                return Poll::Ready(*timer);
             }
         }
-    }
-
-    async fn publication(&self) -> Publication {
-        self.mailbox.publication.find(Option::clone).await
-    }
-
-    /// Never returns once our own results are announced.
-    async fn adopt(&self) -> EncodedRecord {
-        let server = &self.server;
-        let worker = &self.server.worker;
-        let is_open = |view: &Arc<FeedState>| {
-            view.deployment(server.deployment).stand(self.window) == WindowState::Open
-        };
-        // The control node tells us unasked, unless the window was published while we were away.
-        if worker.view.read(is_open) {
-            worker.view.until(|view| !is_open(view)).await;
-            worker.host.timeout(timing::RETRY, self.publication()).await;
-        }
-        while self.mailbox.publication.read(Option::is_none) {
-            worker.report(&Report::WantPublished {
-                from: self.window,
-                index: server.index,
-            });
-            worker.host.timeout(timing::RETRY, self.publication()).await;
-        }
-        tokio::select! {
-            biased;
-            () = self.mailbox.progress.until(|progress| progress.announced) => pending().await,
-            record = async { worker.host.sleep(timing::HEDGE).await; state_sync::adopt(server, self.window).await } => record,
-        }
-    }
+        Poll::Pending
+    });
+    let timer = elapsed.await;
+    timers.remove(&timer);
+    timer
 }
