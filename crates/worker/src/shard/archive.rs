@@ -34,7 +34,7 @@ use tokio::sync::oneshot;
 /// How many windows' results stay in memory.
 const RECENT_WINDOWS: usize = 3;
 /// How many tasks share the telling of watchers.
-const HANDS_MAX: usize = 8;
+const TELLING_TASKS_MAX: usize = 8;
 /// How many different interests one party may have waiting on one window.
 const INTERESTS_MAX: usize = 4;
 
@@ -48,24 +48,17 @@ pub fn record_journal(shard: Shard) -> String {
 
 /// The inverse of [`intake_journal`] or [`record_journal`], by `kind`.
 pub fn shard_named(journal: &str, kind: &str) -> Option<Shard> {
-    let [deployment, round, stage, index] = *journal
-        .strip_prefix(kind)?
-        .strip_prefix("-d")?
-        .split('-')
-        .collect::<Vec<_>>()
-    else {
+    let numbers = journal.strip_prefix(kind)?.strip_prefix("-d")?;
+    let numbers: Vec<&str> = numbers.split('-').collect();
+    let [deployment, round, stage, index] = numbers[..] else {
         return None;
     };
-    let round = round.strip_prefix('r')?.parse().ok()?;
-    let stage = stage.strip_prefix('s')?.parse().ok()?;
-    Some(
-        Window {
-            deployment: deployment.parse().ok()?,
-            round,
-            stage,
-        }
-        .shard(index.parse().ok()?),
-    )
+    let window = Window {
+        deployment: deployment.parse().ok()?,
+        round: round.strip_prefix('r')?.parse().ok()?,
+        stage: stage.strip_prefix('s')?.parse().ok()?,
+    };
+    Some(window.shard(index.parse().ok()?))
 }
 
 /// A published shard's results.
@@ -111,7 +104,7 @@ impl Attested {
 
 pub struct Archive {
     host: Host,
-    shelves: Latest<ArchiveState>,
+    state: Latest<ArchiveState>,
     queries: QueryQueue,
 }
 
@@ -165,90 +158,73 @@ impl Archive {
         index: u16,
     ) -> Result<(Self, Queues), Error> {
         let journals: BTreeSet<String> = host.journals().await?.into_iter().collect();
-        let stored = (journals
-            .iter()
-            .filter_map(|journal| shard_named(journal, "record")))
-        .filter(|shard| (shard.window.deployment, shard.index) == (deployment, index))
-        .filter(|shard| !journals.contains(&intake_journal(*shard)))
-        .map(|shard| shard.window);
-        let shelves = Latest::new(ArchiveState {
-            stored: stored.collect(),
-            ..ArchiveState::default()
-        });
+        let mut state = ArchiveState::default();
+        for journal in &journals {
+            let Some(shard) = shard_named(journal, "record") else {
+                continue;
+            };
+            let is_ours = shard.window.deployment == deployment && shard.index == index;
+            // While the intake's journal is there, a crash may have cut the record short.
+            if is_ours && !journals.contains(&intake_journal(shard)) {
+                state.stored.insert(shard.window);
+            }
+        }
         let (queries, receiver) = record_reader::queues();
-        Ok((
-            Self {
-                host: host.clone(),
-                shelves,
-                queries,
-            },
-            receiver,
-        ))
+        let archive = Self {
+            host: host.clone(),
+            state: Latest::new(state),
+            queries,
+        };
+        Ok((archive, receiver))
     }
 
     pub fn is_stored(&self, window: Window) -> bool {
-        self.shelves
-            .read(|shelves| shelves.stored.contains(&window))
+        self.state.read(|state| state.stored.contains(&window))
     }
 
     /// Notes that a window's record should be here.
     pub fn require(&self, window: Window) {
         if !self.is_stored(window) {
-            self.shelves
-                .update(|shelves| shelves.missing.insert(window));
+            self.state.update(|state| state.missing.insert(window));
         }
     }
 
     /// Notes that a stored record cannot be read.
     pub fn lose(&self, window: Window) {
-        self.shelves.update(|shelves| {
-            (
-                shelves.stored.remove(&window),
-                shelves.missing.insert(window),
-            )
+        self.state.update(|state| {
+            state.stored.remove(&window);
+            state.missing.insert(window);
         });
     }
 
     /// Waits until there are any, and gives the latest first.
     pub async fn missing(&self) -> Vec<Window> {
-        self.shelves
-            .until(|shelves| !shelves.missing.is_empty())
-            .await;
-        self.shelves
-            .read(|shelves| shelves.missing.iter().rev().copied().collect())
+        self.state.until(|state| !state.missing.is_empty()).await;
+        self.state
+            .read(|state| state.missing.iter().rev().copied().collect())
     }
 
     pub async fn complete(&self) {
-        self.shelves
-            .until(|shelves| shelves.missing.is_empty())
-            .await;
+        self.state.until(|state| state.missing.is_empty()).await;
     }
 
     pub async fn published(&self, window: Window) {
-        self.shelves
-            .until(|shelves| shelves.is_published(window))
-            .await;
+        self.state.until(|state| state.is_published(window)).await;
     }
 
     /// Waits for a window's results.
     pub async fn announcement(&self, window: Window) -> Arc<Announcement> {
         loop {
             self.published(window).await;
-            if let Some(announcement) = self
-                .shelves
-                .read(|shelves| shelves.recent.get(&window).cloned())
-            {
+            let recent = self.state.read(|state| state.recent.get(&window).cloned());
+            if let Some(announcement) = recent {
                 return announcement;
             }
             let (answer, answered) = oneshot::channel();
             let query = Query::Announcement(answer);
-            if self
-                .queries
-                .queue_for(&query)
-                .send((window, query))
-                .await
-                .is_err()
-            {
+            let queue = self.queries.queue_for(&query);
+            // The reader is gone only if the worker is stopping.
+            if queue.send((window, query)).await.is_err() {
                 return std::future::pending().await;
             }
             if let Ok(announcement) = answered.await {
@@ -268,11 +244,11 @@ impl Archive {
     }
 
     pub fn watch(&self, window: Window, account: Arc<Account>, also: Interest) {
-        let attested = self.shelves.update(|shelves| {
-            if !shelves.is_published(window) {
-                shelves.add_watcher(window, &account, &also);
+        let attested = self.state.update(|state| {
+            if !state.is_published(window) {
+                state.add_watcher(window, &account, &also);
             }
-            shelves.attested(window)
+            state.attested(window)
         });
         match attested {
             Some(attested) => attested.tell(&account, &also),
@@ -283,7 +259,7 @@ impl Archive {
     /// Dropped unless we have the window's results and a signed head.
     pub fn send_piece(&self, account: Arc<Account>, name: PieceName) {
         let window = name.shard.window;
-        match self.shelves.read(|shelves| shelves.attested(window)) {
+        match self.state.read(|state| state.attested(window)) {
             Some(attested) => attested.send_piece(&account, name),
             None => self.ask(window, Query::Page(account, name)),
         }
@@ -297,31 +273,27 @@ impl Archive {
             result_index,
             attestation,
         };
-        let watchers = self.shelves.update(|shelves| {
-            if shelves.is_published(window) {
+        let watchers = self.state.update(|state| {
+            if state.is_published(window) {
                 return BTreeMap::new();
             }
-            shelves.early.insert(window, attested.clone());
-            shelves.watchers.get(&window).cloned().unwrap_or_default()
+            state.early.insert(window, attested.clone());
+            state.watchers.get(&window).cloned().unwrap_or_default()
         });
         self.tell_results(watchers, attested);
     }
 
     /// Tells everyone who is watching, and from now on anyone who asks.
     pub fn announce(&self, announcement: Arc<Announcement>) {
-        let cleared = &announcement.publication.cleared;
-        let window = cleared.shard.window;
-        let (early, watchers) = self.shelves.update(|shelves| {
-            shelves
-                .recent
-                .insert(cleared.shard.window, announcement.clone());
-            if shelves.recent.len() > RECENT_WINDOWS {
-                shelves.recent.pop_first();
+        let window = announcement.publication.cleared.shard.window;
+        let (early, watchers) = self.state.update(|state| {
+            state.recent.insert(window, announcement.clone());
+            if state.recent.len() > RECENT_WINDOWS {
+                state.recent.pop_first();
             }
-            (
-                shelves.early.remove(&window),
-                shelves.watchers.remove(&window).unwrap_or_default(),
-            )
+            let early = state.early.remove(&window);
+            let watchers = state.watchers.remove(&window).unwrap_or_default();
+            (early, watchers)
         });
         let head = &announcement.publication.head;
         if early.is_some_and(|early| early.attestation.head.statement == head.statement) {
@@ -350,13 +322,17 @@ impl Archive {
         watchers: BTreeMap<Party, Watcher>,
         act: impl Fn(&Watcher) + Send + Sync + 'static,
     ) {
-        let hands = self.host.parallelism().min(HANDS_MAX).min(watchers.len());
+        let tasks = self
+            .host
+            .parallelism()
+            .min(TELLING_TASKS_MAX)
+            .min(watchers.len());
         let job = Arc::new((watchers, act));
-        for hand in 0..hands {
+        for task in 0..tasks {
             let job = job.clone();
             let work = move || {
                 let (watchers, act) = &*job;
-                for watcher in watchers.values().skip(hand).step_by(hands) {
+                for watcher in watchers.values().skip(task).step_by(tasks) {
                     act(watcher);
                 }
             };
@@ -372,11 +348,11 @@ impl Archive {
         let (journal, _) = self.host.open_journal(&name).await?;
         record.write_to(&self.host, journal).await?;
         tracing::debug!(%shard, "stored");
-        self.shelves.update(|shelves| {
-            shelves.missing.remove(&shard.window);
-            shelves.stored.insert(shard.window);
+        self.state.update(|state| {
+            state.missing.remove(&shard.window);
+            state.stored.insert(shard.window);
             // These came after it had left `recent`. They will ask again.
-            shelves.watchers.remove(&shard.window);
+            state.watchers.remove(&shard.window);
         });
         Ok(())
     }

@@ -330,19 +330,20 @@ fn answer_sample(live: &WindowTask, engine: &Engine, table: &mut Table, request:
 }
 
 async fn evaluate(
-    Clearing {
-        live,
-        host,
-        circuits,
-        engine,
-        effort,
-    }: &Clearing,
+    clearing: &Clearing,
     computation: &Computation,
     mut cursor: StockCursor,
     table: Table,
     agreed: Arc<AgreedSet>,
     pads: Arc<PadCache>,
 ) -> Result<Computed, CannotCompute> {
+    let Clearing {
+        live,
+        host,
+        circuits,
+        engine,
+        effort,
+    } = clearing;
     let server = &live.server;
     let shard = agreed.shard;
     let mut auctions = listed(server, live.window).ok_or(CannotCompute::ListingForgotten)?;
@@ -384,7 +385,12 @@ async fn evaluate(
     );
     let last = streams.len() - 1;
     let start = |(index, (stream, lots))| {
-        let dormant = dormant.take_if(|_| index == last).unwrap_or_default();
+        // The last stream passes on the state of the keys that this round does not list.
+        let dormant = if index == last {
+            dormant.take().unwrap_or_default()
+        } else {
+            Vec::new()
+        };
         host.spawn_heavy(run_stream(
             engine.clone(),
             live.window,
@@ -437,11 +443,16 @@ async fn evaluate(
     // their positions.
     cursor.positions.merge(&positions);
     let next = server.shard(live.window.next(server.program.form.stages));
-    let continuation = cursor.positions.has_room().then_some(Continuation {
-        shard: next,
-        serial: circuits.serial,
-        cursor,
-    });
+    // Without a continuation, the next window founds a new stock.
+    let continuation = if cursor.positions.has_room() {
+        Some(Continuation {
+            shard: next,
+            serial: circuits.serial,
+            cursor,
+        })
+    } else {
+        None
+    };
     Ok(Computed {
         agreed,
         results,
@@ -600,13 +611,8 @@ async fn run_stream(
             part.carry.push(cleared.carry.into());
         }
     }
-    part.carry.extend(
-        engine
-            .pass_on(&dormant, &mut stream)
-            .await?
-            .into_iter()
-            .map(Bytes::from),
-    );
+    let passed_on = engine.pass_on(&dormant, &mut stream).await?;
+    part.carry.extend(passed_on.into_iter().map(Bytes::from));
     wrapped_keys
         .enclose(&mut part.results, &mut part.leaves, &mut stream)
         .await;

@@ -1,4 +1,4 @@
-//! Driving one window's [`Intake`]: its journal, its timer, its mail and its effects.
+//! Driving one window's [`Intake`]: its journal, its timer, its events and its effects.
 //!
 //! The intake driver waits for nothing but its next event. Signatures are checked elsewhere, and
 //! while one group commit is being synced the next one fills, so the groups grow with the load. Far
@@ -30,8 +30,10 @@ use futures::{FutureExt, future::BoxFuture};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
-/// How much mail is read before its effects are carried out.
+/// How many events are read before their effects are carried out.
 const EVENTS_AT_ONCE: usize = 64;
+/// What a party is charged for each sheet that we look through to find its own.
+const SHEET_SEARCH_BYTES: usize = 8;
 
 pub enum IntakeEvent {
     Sheets(Arc<Account>, Vec<InspectedSheet>, Room),
@@ -113,13 +115,13 @@ struct IntakeDriver {
 
 pub async fn run(
     live: WindowTask,
-    seat: IntakeContext,
+    context: IntakeContext,
     start: Start,
     (journal, records): (Journal, Records),
     events: mpsc::UnboundedReceiver<IntakeEvent>,
 ) -> Result<(), Error> {
     let worker = live.server.worker.clone();
-    let mut driver = IntakeDriver::open(live, seat, start, records).await?;
+    let mut driver = IntakeDriver::open(live, context, start, records).await?;
     let mut events = FairQueue::new(&worker.host, events, IntakeEvent::sender);
     let mut journal_state = JournalState::Idle(journal);
     let mut tick_period = driver.intake.pace().tick();
@@ -167,8 +169,8 @@ pub async fn run(
                 driver.look_at_ledger();
                 driver.read(first);
                 for _ in 0..EVENTS_AT_ONCE {
-                    let Some(letter) = events.more() else { break };
-                    driver.read(letter);
+                    let Some(event) = events.more() else { break };
+                    driver.read(event);
                 }
             }
         }
@@ -178,19 +180,19 @@ pub async fn run(
 impl IntakeDriver {
     async fn open(
         live: WindowTask,
-        seat: IntakeContext,
+        context: IntakeContext,
         start: Start,
         records: Records,
     ) -> Result<Self, DiskError> {
         let host = live.server.worker.host.clone();
         let view = live.server.worker.view();
-        let journal = super::archive::intake_journal(seat.shard);
+        let journal = super::archive::intake_journal(context.shard);
         let known = view.clone();
         let spool = live.server.worker.spool();
         let open = move || {
             let Records { records, _spool } = records;
             let records = records.into_iter().map(|record| record.read().ok());
-            Intake::open_with(spool, seat, start, records, &known.ledger)
+            Intake::open_with(spool, context, start, records, &known.ledger)
         };
         let intake = host.compute(open).await;
         let mut intake = intake.map_err(|error| DiskError {
@@ -221,35 +223,15 @@ impl IntakeDriver {
         }
     }
 
-    fn read(&mut self, events: IntakeEvent) {
+    fn read(&mut self, event: IntakeEvent) {
         let ledger = &self.view.ledger;
-        match events {
+        match event {
             IntakeEvent::Sheets(account, sheets, room) => {
-                self.checks
-                    .queue(account.party, self.intake.offer(sheets, ledger), room);
+                let unchecked = self.intake.offer(sheets, ledger);
+                self.checks.queue(account.party, unchecked, room);
                 self.accounts.entry(account.party).or_insert(account);
             }
-            IntakeEvent::MySheets(account, after, _room) if !self.intake.is_recovering() => {
-                account.charge(8 * self.intake.sheets().len());
-                let own = self
-                    .intake
-                    .sheets()
-                    .iter()
-                    .filter(|sheet| sheet.party() == account.party);
-                let shard = self.live.server.shard(self.live.window);
-                match super::record::page_of(own, after) {
-                    Ok((sheets, is_last)) => account.tell(&Reply::MySheets {
-                        shard,
-                        after,
-                        sheets,
-                        is_last,
-                    }),
-                    Err(error) => {
-                        tracing::error!(%error, "cannot read a sheet that its party has asked for")
-                    }
-                }
-            }
-            IntakeEvent::MySheets(..) => {}
+            IntakeEvent::MySheets(account, after, _room) => self.send_own_sheets(&account, after),
             IntakeEvent::Peer(from, message, _room) => {
                 let held = self.intake.sheets().len();
                 self.intake.receive(from, message, ledger, &mut self.random);
@@ -263,6 +245,27 @@ impl IntakeDriver {
             IntakeEvent::Close => self.intake.close(ledger),
             IntakeEvent::Due => self.intake.close_by_clock(ledger),
             IntakeEvent::Finish => self.finished = true,
+        }
+    }
+
+    fn send_own_sheets(&self, account: &Account, after: Option<SheetId>) {
+        // Until it has recovered, the intake may lack sheets that it has given receipts for.
+        if self.intake.is_recovering() {
+            return;
+        }
+        let sheets = self.intake.sheets();
+        account.charge(SHEET_SEARCH_BYTES * sheets.len());
+        let own = sheets.iter().filter(|sheet| sheet.party() == account.party);
+        match super::record::page_of(own, after) {
+            Ok((sheets, is_last)) => account.tell(&Reply::MySheets {
+                shard: self.live.server.shard(self.live.window),
+                after,
+                sheets,
+                is_last,
+            }),
+            Err(error) => {
+                tracing::error!(%error, "cannot read a sheet that its party has asked for")
+            }
         }
     }
 
@@ -305,7 +308,8 @@ impl IntakeDriver {
         } = self.live.clone();
         if self.intake.is_closed() {
             self.hand_over_sheets();
-            if !std::mem::replace(&mut self.closed, true) {
+            if !self.closed {
+                self.closed = true;
                 tracing::debug!(shard = %server.shard(window), sheets = self.handed_over, "closed");
                 mailbox.handle(Event::Closed);
             }

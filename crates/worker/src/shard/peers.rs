@@ -1,7 +1,7 @@
 //! Hearing from the counterparts, any two of whom may be flooding us.
 //!
 //! Their notes share the intake driver with the bidders' sheets. So each has an allowance, and only
-//! so much room in the intake drivers' mail. A note beyond either is dropped: an honest peer stays
+//! so much room in the intake drivers' queues. A note beyond either is dropped: an honest peer stays
 //! far below them, and sends again anyway. Nothing here waits for an intake driver, and both the
 //! inbox and the intake drivers share their time evenly among the senders.
 
@@ -32,16 +32,13 @@ pub async fn follow_routes(server: Arc<ShardServer>) {
         for peer in worker.roster.committee().peers(worker.me) {
             // A link to a machine that has lost power looks alive for a long time.
             let incarnation = view.ledger.incarnation(scope, peer);
-            if incarnations
-                .insert(peer, incarnation)
-                .is_some_and(|before| before != incarnation)
-            {
+            let before = incarnations.insert(peer, incarnation);
+            if before.is_some_and(|before| before != incarnation) {
                 server.counterparts.forget(peer);
                 server.mpc.forget(peer);
             }
-            if let Some((address, key)) = view
-                .route(peer, server.deployment, server.index)
-                .zip(worker.roster.key(peer))
+            if let Some(address) = view.route(peer, server.deployment, server.index)
+                && let Some(key) = worker.roster.key(peer)
             {
                 server.counterparts.route(peer, address, key);
                 server.mpc.route(peer, address, key);
@@ -114,12 +111,10 @@ pub async fn sort_frames(server: Arc<ShardServer>, mut inbox: Inbox) {
                 }
             }
             (to, Event::Connected) => {
-                for computation in server
-                    .mailboxes()
-                    .iter()
-                    .filter_map(|mailbox| mailbox.computation())
-                {
-                    computation.reconnected(to);
+                for mailbox in server.mailboxes() {
+                    if let Some(computation) = mailbox.computation() {
+                        computation.reconnected(to);
+                    }
                 }
             }
             (_, Event::Disconnected) => {}

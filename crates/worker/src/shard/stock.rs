@@ -63,10 +63,8 @@ pub fn park_leftovers(live: &WindowTask) {
     let Some(computation) = live.mailbox.computation() else {
         return;
     };
-    let Some(next) = live
-        .server
-        .mailbox(live.window.next(live.server.program.form.stages))
-    else {
+    let next_window = live.window.next(live.server.program.form.stages);
+    let Some(next) = live.server.mailbox(next_window) else {
         return;
     };
     // There is memory for one stock.
