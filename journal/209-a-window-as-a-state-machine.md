@@ -30,13 +30,16 @@ is one. So a search of our own walks the graph backwards from the retired states
 
 | peers | faults | states |
 | --- | --- | --- |
-| have no record unless we have | two restarts, one motion | 31,528 |
-| publish and store without us | one restart, one motion, a clearing that fails at any time | 32,548 |
-| publish other results than ours | two motions, a clearing that fails at any time | 21,802 |
-| have no record unless we have | three earlier deaths, two motions | 12,944 |
+| have no record unless we have | two restarts, one motion | 33,320 |
+| publish and store without us | one restart, one motion, a clearing that fails at any time | 36,676 |
+| publish other results than ours | two motions, a clearing that fails at any time | 24,838 |
+| have no record unless we have | three earlier deaths, two motions | 14,288 |
 | vote in any order | a cheater that dissents and forges | 19,206 |
 
-It found no bug. With the mend of journal 182 taken out, it finds that bug: the window is published, the other shard drops the carry, the worker restarts, and nothing can store the window any more.
+With the mend of journal 182 taken out, it finds that bug: the window is published, the other shard drops the carry, the worker restarts, and nothing can store the window any more.
 How long a carry is served is restated in the model, so the real line has a planted bug of its own (`carry-only-while-live`), for the simulator to catch.
+
+The search missed a bug of the first draft, on which a sweep of 300 seeds hung in 14 threads. While it stored the record, the machine ignored news of the ledger, and the driver repeated that news without
+ever yielding. To the search this was a harmless loop beside the way out. It now requires that such news is taken.
 
 "No share leaves before the window is agreed" is the weakest of its checks. The machine cannot make an agreed set, but only pass on the intake's, so the type already gives that promise.

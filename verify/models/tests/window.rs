@@ -32,6 +32,7 @@ const NO_MASK_TWICE: &str = "one clearing runs at a time, of our own circuits, o
 const ONLY_SIGNED_RESULTS: &str = "bidders get our results only under a head that covers them";
 const NO_WAIT: &str = "bidders get our results as soon as a head covers them";
 const GOOD_CERTIFICATE: &str = "a certificate has only good votes for our results";
+const NO_SPIN: &str = "news of the ledger is taken, so the driver does not repeat it for ever";
 const ENDS_UP_STORED: &str = "every window can still be published and stored";
 
 const MEMORY_BYTES: u64 = 1 << 30;
@@ -472,6 +473,9 @@ impl Scenario {
             && let Some(effect) = state.process.lifecycle.next_effect()
         {
             carry_out(state, effect)?;
+        }
+        if matches!(step, Step::HearLedger) {
+            require(state.process.lifecycle.standing() == state.ledger, NO_SPIN)?;
         }
         self.check(state)
     }

@@ -307,12 +307,12 @@ impl<Set, Results: Clone, Record> Lifecycle<Set, Results, Record> {
             Event::Closed if self.is_closed() => {}
             Event::Closed => self.bids = Bids::Closed,
             Event::Agreed(set) => self.bids = Bids::Agreed(set),
+            Event::Ledger(standing) => self.follow_ledger(standing),
             Event::Stored => self.retire(),
             // Once the record is in hand, nothing else can matter.
             _ if self.has_record() => {}
 
             Event::Opened(failed_attempts) => self.open(failed_attempts),
-            Event::Ledger(standing) => self.follow_ledger(standing),
             Event::Elapsed(timer) => self.elapse(timer),
             Event::Noted => self.compute(),
             Event::Computed(vote) => self.vote(vote),
@@ -355,8 +355,9 @@ impl<Set, Results: Clone, Record> Lifecycle<Set, Results, Record> {
     }
 
     fn follow_ledger(&mut self, standing: Standing) {
+        // At every stage, since the driver repeats the news until `standing` shows it.
         let before = std::mem::replace(&mut self.standing, standing);
-        if self.stage == Stage::Opening {
+        if self.stage == Stage::Opening || self.has_record() {
             return;
         }
         if standing.is_agreed && !before.is_agreed {
