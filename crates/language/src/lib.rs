@@ -13,7 +13,7 @@ pub mod ir;
 mod json;
 mod lower;
 pub mod scalar;
-mod syntax;
+pub mod syntax;
 pub mod table;
 mod value;
 

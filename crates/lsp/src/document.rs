@@ -1,41 +1,65 @@
 //! One open file, and what the compiler makes of it, in the protocol's terms.
 
+use crate::{
+    names::Names,
+    text::{self, Edit},
+};
 use bulkhead_compiler::{Options, Split, explain::Variable};
 use bulkhead_language::{Diagnostic, Mark, Source, Span};
 use lsp_types::{
-    DiagnosticRelatedInformation, DiagnosticSeverity, Hover, HoverContents, Location,
-    MarkupContent, MarkupKind, NumberOrString, Position, Range, TextEdit, Uri,
+    DiagnosticRelatedInformation, DiagnosticSeverity, Location, NumberOrString, Position, Range,
+    TextEdit, Uri, WorkspaceEdit,
 };
 
-/// A large array, or a function with many calls, would fill the screen.
-const HOVER_ROWS_MAX: usize = 16;
-
 pub struct Document {
-    text: String,
-    verdict: Result<Vec<Variable>, Vec<Diagnostic>>,
+    uri: Uri,
+    pub text: String,
+    pub names: Names,
+    pub errors: Vec<Diagnostic>,
+    /// The latest version that had no errors, which may be this one.
+    pub accepted: Option<Accepted>,
+}
+
+pub struct Accepted {
+    pub text: String,
+    pub variables: Vec<Variable>,
 }
 
 impl Document {
-    pub fn new(text: String) -> Self {
-        let source = Source {
-            path: "",
-            text: &text,
-        };
-        let verdict = Split::of(&text, Options::default()).map(|split| split.variables(source));
-        Self { text, verdict }
+    /// `earlier` is the version that this one replaces.
+    pub fn new(uri: Uri, text: String, earlier: Option<Self>) -> Self {
+        let mut accepted = earlier.and_then(|earlier| earlier.accepted);
+        let mut errors = Vec::new();
+        match Split::of(&text, Options::default()) {
+            Ok(split) => {
+                let variables = split.variables(Source {
+                    path: "",
+                    text: &text,
+                });
+                accepted = Some(Accepted {
+                    text: text.clone(),
+                    variables,
+                });
+            }
+            Err(found) => errors = found,
+        }
+        Self {
+            uri,
+            names: Names::of(&text),
+            text,
+            errors,
+            accepted,
+        }
     }
 
-    pub fn diagnostics(&self, uri: &Uri) -> Vec<lsp_types::Diagnostic> {
-        self.verdict
-            .as_ref()
-            .err()
-            .into_iter()
-            .flatten()
-            .map(|error| self.diagnostic(error, uri))
+    pub fn diagnostics(&self) -> Vec<lsp_types::Diagnostic> {
+        self.errors
+            .iter()
+            .map(|error| self.diagnostic(error))
             .collect()
     }
 
-    fn diagnostic(&self, error: &Diagnostic, uri: &Uri) -> lsp_types::Diagnostic {
+    pub fn diagnostic(&self, error: &Diagnostic) -> lsp_types::Diagnostic {
         let help = error.help.iter().map(|help| format!("help: {help}"));
         let lines = [&error.message, &error.primary.text]
             .into_iter()
@@ -47,11 +71,11 @@ impl Document {
             .iter()
             .filter(|mark| mark.span.is_authored())
             .map(|Mark { span, text }| DiagnosticRelatedInformation {
-                location: Location::new(uri.clone(), self.range(*span)),
+                location: self.location(*span),
                 message: text.clone(),
             });
         lsp_types::Diagnostic {
-            range: self.range(error.primary.span),
+            range: text::range(&self.text, error.primary.span),
             severity: Some(DiagnosticSeverity::ERROR),
             code: Some(NumberOrString::String(error.code.clone())),
             source: Some("bulkhead".into()),
@@ -64,84 +88,47 @@ impl Document {
         }
     }
 
-    /// A row for each scalar of the value that is named there. A program with errors has no
-    /// mechanisms yet.
-    pub fn hover(&self, position: Position) -> Option<Hover> {
-        let variables = self.verdict.as_ref().ok()?;
-        let offset = self.offset(position)?;
-        let mentions = variables.iter().flat_map(|variable| &variable.mentions);
-        let span = *mentions
-            .filter(|span| span.range().contains(&offset))
-            .min_by_key(|span| span.range().len())?;
-        let mut rows: Vec<_> = variables
-            .iter()
-            .filter(|variable| variable.mentions.contains(&span))
-            .map(row)
-            .collect();
-        rows.dedup();
-        if rows.len() > HOVER_ROWS_MAX {
-            let hidden = rows.drain(HOVER_ROWS_MAX..).count();
-            rows.push(format!("and {hidden} more"));
+    /// Where the name at a position is defined. Records are structural, so a field has as many
+    /// definitions as there are types and records that give it.
+    pub fn definitions(&self, position: Position) -> Vec<Location> {
+        let offset = text::offset(&self.text, position);
+        if let Some(mention) = self.names.mention_at(offset) {
+            let span = self
+                .names
+                .definition_of(mention)
+                .and_then(|found| found.span);
+            return span.iter().map(|span| self.location(*span)).collect();
         }
-        let contents = MarkupContent {
-            kind: MarkupKind::Markdown,
-            value: format!("```\n{}\n```", rows.join("\n")),
+        let Some(word) = text::word_at(&self.text, offset) else {
+            return Vec::new();
         };
-        Some(Hover {
-            contents: HoverContents::Markup(contents),
-            range: Some(self.range(span)),
-        })
+        let fields = self
+            .names
+            .fields
+            .iter()
+            .filter(|field| field.node == word.text);
+        fields.map(|field| self.location(field.span)).collect()
     }
 
     /// The edit that formats the whole file, or `None` while it does not parse.
     pub fn formatting(&self) -> Option<TextEdit> {
         let formatted = bulkhead_language::format(&self.text).ok()?;
-        let whole = Range::new(self.position(0), self.position(self.text.len() as u32));
-        Some(TextEdit::new(whole, formatted))
+        let end = text::position(&self.text, self.text.len());
+        Some(TextEdit::new(
+            Range::new(Position::default(), end),
+            formatted,
+        ))
     }
 
-    fn range(&self, span: Span) -> Range {
-        let span = if span.is_authored() {
-            span
-        } else {
-            Span::default()
-        };
-        Range::new(self.position(span.start), self.position(span.end))
+    pub fn workspace_edit(&self, edits: Vec<Edit>) -> WorkspaceEdit {
+        let mut changes = Vec::new();
+        for edit in edits {
+            changes.push(TextEdit::new(text::range(&self.text, edit.span), edit.text));
+        }
+        WorkspaceEdit::new([(self.uri.clone(), changes)].into())
     }
 
-    /// The protocol counts columns in UTF-16 units.
-    fn position(&self, offset: u32) -> Position {
-        let before = self.text.get(..offset as usize).unwrap_or("");
-        let column = before
-            .rsplit('\n')
-            .next()
-            .unwrap_or("")
-            .encode_utf16()
-            .count();
-        Position::new(before.matches('\n').count() as u32, column as u32)
+    fn location(&self, span: Span) -> Location {
+        Location::new(self.uri.clone(), text::range(&self.text, span))
     }
-
-    fn offset(&self, Position { line, character }: Position) -> Option<usize> {
-        let mut lines = self.text.split_inclusive('\n');
-        let start: usize = lines.by_ref().take(line as usize).map(str::len).sum();
-        let mut units = 0;
-        let (column, _) = lines.next()?.char_indices().find(|(_, found)| {
-            units += found.len_utf16();
-            units > character as usize
-        })?;
-        Some(start + column)
-    }
-}
-
-fn row(
-    Variable {
-        name,
-        ty,
-        label,
-        mechanism,
-        ..
-    }: &Variable,
-) -> String {
-    let mechanism = mechanism.map_or("never computed".into(), |mechanism| mechanism.to_string());
-    format!("{name}: {ty} {label}  {mechanism}")
 }

@@ -2,21 +2,35 @@
 //!
 //! A program is one file and compiles in milliseconds, so there is nothing incremental here: each
 //! change sends the whole text, and the whole compiler runs on it.
+//!
+//! The compiler supplies errors, labels and mechanisms. It never looks at a function that nothing
+//! calls, and it stops at a syntax error, so the module `names` works out from the syntax tree
+//! alone what each name refers to. Completion, definitions and rename rest on that.
 
+mod completion;
 mod document;
+mod fixes;
+mod hover;
+mod library;
+mod names;
+mod rename;
+mod text;
 
 pub use lsp_server::{Connection, ProtocolError};
 
 use document::Document;
 use lsp_server::{ErrorCode, Message, Notification, Request, Response};
 use lsp_types::{
-    DocumentFormattingParams, HoverParams, OneOf, PublishDiagnosticsParams, ServerCapabilities,
-    TextDocumentSyncKind, Uri,
+    CompletionOptions, OneOf, PublishDiagnosticsParams, ServerCapabilities, TextDocumentSyncKind,
+    Uri,
     notification::{
         DidChangeTextDocument, DidCloseTextDocument, DidOpenTextDocument, Notification as Kind,
         PublishDiagnostics,
     },
-    request::{Formatting, HoverRequest, Request as _},
+    request::{
+        self, CodeActionRequest, Completion, Formatting, GotoDefinition, HoverRequest, Rename,
+        Request as _,
+    },
 };
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
@@ -27,6 +41,13 @@ pub fn serve(connection: &Connection) -> Result<(), ProtocolError> {
         text_document_sync: Some(TextDocumentSyncKind::FULL.into()),
         hover_provider: Some(true.into()),
         document_formatting_provider: Some(OneOf::Left(true)),
+        completion_provider: Some(CompletionOptions {
+            trigger_characters: Some(vec![".".into()]),
+            ..CompletionOptions::default()
+        }),
+        definition_provider: Some(OneOf::Left(true)),
+        rename_provider: Some(OneOf::Left(true)),
+        code_action_provider: Some(true.into()),
         ..ServerCapabilities::default()
     }))?;
     let mut server = Server::default();
@@ -50,42 +71,82 @@ struct Server {
     documents: BTreeMap<String, Document>,
 }
 
+/// Why a request was not carried out.
+struct Refusal {
+    code: ErrorCode,
+    message: String,
+}
+
 impl Server {
     fn answer(&self, Request { id, method, params }: Request) -> Response {
-        let answer = match method.as_str() {
-            HoverRequest::METHOD => serde_json::from_value(params).map(|params| self.hover(params)),
-            Formatting::METHOD => serde_json::from_value(params).map(|params| self.format(params)),
-            _ => return Response::new_err(id, ErrorCode::MethodNotFound as i32, method),
-        };
-        match answer {
+        match self.dispatch(&method, params) {
             Ok(answer) => Response::new_ok(id, answer),
-            Err(error) => Response::new_err(id, ErrorCode::InvalidParams as i32, error.to_string()),
+            Err(refusal) => Response::new_err(id, refusal.code as i32, refusal.message),
         }
     }
 
-    fn hover(&self, params: HoverParams) -> Json {
-        let at = params.text_document_position_params;
-        let document = self.documents.get(at.text_document.uri.as_str());
-        json!(document.and_then(|document| document.hover(at.position)))
+    fn dispatch(&self, method: &str, params: Json) -> Result<Json, Refusal> {
+        match method {
+            HoverRequest::METHOD => {
+                let at = read::<HoverRequest>(params)?.text_document_position_params;
+                let document = self.document(&at.text_document.uri)?;
+                Ok(json!(document.hover(at.position)))
+            }
+            Completion::METHOD => {
+                let at = read::<Completion>(params)?.text_document_position;
+                let document = self.document(&at.text_document.uri)?;
+                Ok(json!(document.completions(at.position)))
+            }
+            GotoDefinition::METHOD => {
+                let at = read::<GotoDefinition>(params)?.text_document_position_params;
+                let document = self.document(&at.text_document.uri)?;
+                Ok(json!(document.definitions(at.position)))
+            }
+            Rename::METHOD => {
+                let params = read::<Rename>(params)?;
+                let at = params.text_document_position;
+                let document = self.document(&at.text_document.uri)?;
+                match document.rename(at.position, &params.new_name) {
+                    Ok(edit) => Ok(json!(edit)),
+                    Err(message) => Err(Refusal {
+                        code: ErrorCode::RequestFailed,
+                        message,
+                    }),
+                }
+            }
+            CodeActionRequest::METHOD => {
+                let params = read::<CodeActionRequest>(params)?;
+                let document = self.document(&params.text_document.uri)?;
+                Ok(json!(document.quick_fixes(params.range)))
+            }
+            Formatting::METHOD => {
+                let document = self.document(&read::<Formatting>(params)?.text_document.uri)?;
+                Ok(json!(document.formatting().map(|edit| [edit])))
+            }
+            _ => Err(Refusal {
+                code: ErrorCode::MethodNotFound,
+                message: method.into(),
+            }),
+        }
     }
 
-    fn format(&self, params: DocumentFormattingParams) -> Json {
-        let document = self.documents.get(params.text_document.uri.as_str());
-        let edit = document.and_then(Document::formatting);
-        json!(edit.map(|edit| [edit]))
+    fn document(&self, uri: &Uri) -> Result<&Document, Refusal> {
+        self.documents.get(uri.as_str()).ok_or_else(|| Refusal {
+            code: ErrorCode::InvalidParams,
+            message: format!("{} is not open", uri.as_str()),
+        })
     }
 
     /// Follows a change to a document, and gives its errors as they are now.
     fn note(&mut self, notification: &Notification) -> Option<Notification> {
         let (uri, text) = change(notification)?;
-        self.documents.remove(uri.as_str());
-        let document = text.map(|text| {
-            &*self
-                .documents
-                .entry(uri.to_string())
-                .or_insert(Document::new(text))
-        });
-        let diagnostics = document.map_or(Vec::new(), |document| document.diagnostics(&uri));
+        let earlier = self.documents.remove(uri.as_str());
+        let mut diagnostics = Vec::new();
+        if let Some(text) = text {
+            let document = Document::new(uri.clone(), text, earlier);
+            diagnostics = document.diagnostics();
+            self.documents.insert(uri.to_string(), document);
+        }
         let published = PublishDiagnosticsParams {
             uri,
             diagnostics,
@@ -96,6 +157,13 @@ impl Server {
             published,
         ))
     }
+}
+
+fn read<R: request::Request>(params: Json) -> Result<R::Params, Refusal> {
+    serde_json::from_value(params).map_err(|error| Refusal {
+        code: ErrorCode::InvalidParams,
+        message: error.to_string(),
+    })
 }
 
 /// The document that a notification is about, and its new text unless it was closed.

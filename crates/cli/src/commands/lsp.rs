@@ -1,7 +1,7 @@
 use anyhow::Result;
 use bulkhead_lsp::{Connection, serve};
 
-/// Serve an editor: errors while typing, and a value's label and mechanism on hover
+/// Serve an editor: errors, labels on hover, completion, definitions, rename and quick fixes
 ///
 /// Speaks the Language Server Protocol on standard input and output. editors/README.md has the
 /// settings.

@@ -13,7 +13,7 @@ mod parser;
 mod tree;
 
 pub use format::format;
-pub use lexer::KEYWORDS;
+pub use lexer::{KEYWORDS, Kind, Token, tokens};
 pub use tree::*;
 
 use crate::{Diagnostic, File, Span};
@@ -38,4 +38,13 @@ pub fn parse(text: &str, file: File) -> Result<Vec<Item>, Vec<Diagnostic>> {
     } else {
         Err(parser.errors)
     }
+}
+
+/// The items of a file that may have syntax errors, without the statements and items that hold
+/// them. This is for editors: nothing may be compiled from it.
+pub fn parse_partly(text: &str) -> Vec<Item> {
+    if text.len() > SOURCE_BYTES_MAX {
+        return Vec::new();
+    }
+    parser::Parser::new(lexer::tokens(text, File::Program)).items()
 }
