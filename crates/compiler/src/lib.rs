@@ -123,6 +123,11 @@ impl Split {
         &self.central
     }
 
+    /// What the program may do, but probably does by mistake.
+    pub fn warnings(&self) -> Vec<Diagnostic> {
+        bulkhead_language::warnings(&self.central)
+    }
+
     /// The global program, which has passed validation.
     pub fn choreography(&self) -> &Choreography {
         &self.choreography

@@ -1,4 +1,4 @@
-//! Errors in a program: what is wrong, where, and how to mend it.
+//! Errors and warnings in a program: what is wrong, where, and how to mend it.
 
 use crate::syntax::characters;
 use annotate_snippets::{AnnotationKind, Level, Renderer, Snippet};
@@ -68,6 +68,7 @@ impl<'a> Source<'a> {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Diagnostic {
+    pub severity: Severity,
     /// The kind of error, in a word or three: `syntax`, `implicit-flow`.
     pub code: String,
     pub message: String,
@@ -80,6 +81,15 @@ pub struct Diagnostic {
     pub help: Option<String>,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Severity {
+    /// The program is refused.
+    Error,
+    /// The program is accepted, but probably has a mistake.
+    Warning,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub span: Span,
@@ -89,6 +99,7 @@ pub struct Mark {
 impl Diagnostic {
     pub fn new(code: &str, span: Span, message: impl Into<String>) -> Self {
         Self {
+            severity: Severity::Error,
             code: code.into(),
             message: message.into(),
             primary: Mark {
@@ -98,6 +109,13 @@ impl Diagnostic {
             related: Vec::new(),
             notes: Vec::new(),
             help: None,
+        }
+    }
+
+    pub fn warning(code: &str, span: Span, message: impl Into<String>) -> Self {
+        Self {
+            severity: Severity::Warning,
+            ..Self::new(code, span, message)
         }
     }
 
@@ -156,12 +174,15 @@ impl Diagnostic {
             (!annotations.is_empty())
                 .then(|| Snippet::source(text).path(path).annotations(annotations))
         });
-        let group = annotate_snippets::Group::with_title(
-            Level::ERROR.primary_title(&self.message).id(&self.code),
-        )
-        .elements(snippets)
-        .elements(self.notes.iter().map(|note| Level::NOTE.message(note)))
-        .elements(self.help.iter().map(|help| Level::HELP.message(help)));
+        let level = match self.severity {
+            Severity::Error => Level::ERROR,
+            Severity::Warning => Level::WARNING,
+        };
+        let group =
+            annotate_snippets::Group::with_title(level.primary_title(&self.message).id(&self.code))
+                .elements(snippets)
+                .elements(self.notes.iter().map(|note| Level::NOTE.message(note)))
+                .elements(self.help.iter().map(|help| Level::HELP.message(help)));
         if colour {
             Renderer::styled()
         } else {

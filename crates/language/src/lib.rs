@@ -17,9 +17,9 @@ pub mod syntax;
 pub mod table;
 mod value;
 
-pub use diagnostic::{Diagnostic, File, Mark, Source, Span};
+pub use diagnostic::{Diagnostic, File, Mark, Severity, Source, Span};
 pub use json::Mismatch;
-pub use lower::lower;
+pub use lower::{lower, warnings};
 pub use syntax::{KEYWORDS, format};
 pub use value::Value;
 

@@ -5,7 +5,7 @@ use crate::{
     text::{self, Edit},
 };
 use bulkhead_compiler::{Options, Split, explain::Variable};
-use bulkhead_language::{Diagnostic, Mark, Source, Span};
+use bulkhead_language::{Diagnostic, Mark, Severity, Source, Span};
 use lsp_types::{
     DiagnosticRelatedInformation, DiagnosticSeverity, Location, NumberOrString, Position, Range,
     TextEdit, Uri, WorkspaceEdit,
@@ -16,6 +16,7 @@ pub struct Document {
     pub text: String,
     pub names: Names,
     pub errors: Vec<Diagnostic>,
+    warnings: Vec<Diagnostic>,
     /// The latest version that had no errors, which may be this one.
     pub accepted: Option<Accepted>,
 }
@@ -30,8 +31,10 @@ impl Document {
     pub fn new(uri: Uri, text: String, earlier: Option<Self>) -> Self {
         let mut accepted = earlier.and_then(|earlier| earlier.accepted);
         let mut errors = Vec::new();
+        let mut warnings = Vec::new();
         match Split::of(&text, Options::default()) {
             Ok(split) => {
+                warnings = split.warnings();
                 let variables = split.variables(Source {
                     path: "",
                     text: &text,
@@ -48,6 +51,7 @@ impl Document {
             names: Names::of(&text),
             text,
             errors,
+            warnings,
             accepted,
         }
     }
@@ -55,6 +59,7 @@ impl Document {
     pub fn diagnostics(&self) -> Vec<lsp_types::Diagnostic> {
         self.errors
             .iter()
+            .chain(&self.warnings)
             .map(|error| self.diagnostic(error))
             .collect()
     }
@@ -76,7 +81,10 @@ impl Document {
             });
         lsp_types::Diagnostic {
             range: text::range(&self.text, error.primary.span),
-            severity: Some(DiagnosticSeverity::ERROR),
+            severity: Some(match error.severity {
+                Severity::Error => DiagnosticSeverity::ERROR,
+                Severity::Warning => DiagnosticSeverity::WARNING,
+            }),
             code: Some(NumberOrString::String(error.code.clone())),
             source: Some("bulkhead".into()),
             message: lines

@@ -1,14 +1,15 @@
 use crate::rule::{RuleFile, split};
 use anyhow::Result;
-use bulkhead_compiler::Options;
-use std::path::PathBuf;
+use bulkhead_compiler::{Options, Split};
+use bulkhead_language::Diagnostic;
+use std::{io::IsTerminal, path::PathBuf};
 
 /// Accept a program, or say how it would leak a secret or could be cheated.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The program, such as examples/lane.bh.
     file: PathBuf,
-    /// Print {"accepted": ..., "errors": [...]}, with positions in bytes.
+    /// Print {"accepted": ..., "errors": [...], "warnings": [...]}, with positions in bytes.
     #[arg(long)]
     json: bool,
 }
@@ -16,15 +17,26 @@ pub struct Arguments {
 pub fn run(Arguments { file, json }: Arguments) -> Result<()> {
     let rule = RuleFile::read(&file)?;
     if json {
-        let errors = match bulkhead_compiler::compile(&rule.text, Options::default()) {
-            Ok(_) => Vec::new(),
-            Err(errors) => errors,
+        let (errors, warnings) = match Split::of(&rule.text, Options::default()) {
+            Ok(split) => (Vec::new(), split.warnings()),
+            Err(errors) => (errors, Vec::new()),
         };
-        crate::print_line(serde_json::json!({ "accepted": errors.is_empty(), "errors": errors }))?;
+        crate::print_line(serde_json::json!({
+            "accepted": errors.is_empty(),
+            "errors": errors,
+            "warnings": warnings,
+        }))?;
         anyhow::ensure!(errors.is_empty(), "{} is rejected", file.display());
         return Ok(());
     }
-    split(rule.source(), Options::default())?;
+    let warnings = split(rule.source(), Options::default())?.warnings();
+    if !warnings.is_empty() {
+        let colour = std::io::stderr().is_terminal();
+        eprintln!(
+            "{}\n",
+            Diagnostic::render_all(&warnings, rule.source(), colour)
+        );
+    }
     crate::print(format_args!(
         "{} is accepted; `bulkhead explain` says what it releases\n",
         file.display()

@@ -1,9 +1,9 @@
 //! Calls, which are inlined, and the few operations that `std` is built from.
 
 use super::{
-    Lowered, Lowerer,
+    Failed, Lowered, Lowerer,
     lists::slots,
-    scope::Frame,
+    scope::{Frame, Kind},
     term::{Callable, List, Term},
     types::Meeting,
 };
@@ -19,7 +19,14 @@ impl<'a> Lowerer<'a> {
         arguments: &'a [Expression],
         method: bool,
     ) -> Lowered<Term<'a>> {
-        let arguments = self.expressions(arguments)?;
+        let arguments: Vec<_> = arguments
+            .iter()
+            .map(|argument| self.expression(argument))
+            .collect();
+        if arguments.iter().any(Result::is_err) {
+            return self.check_failed_call(name, &arguments, method);
+        }
+        let arguments: Vec<_> = arguments.into_iter().flatten().collect();
         let local = if method { None } else { self.local(&name.node) };
         let authored = name.span.is_authored();
         if !method && self.is_claim(&name.node) {
@@ -35,8 +42,32 @@ impl<'a> Lowerer<'a> {
                 this.call_named(&name.node, authored, arguments)
             }
             None if !authored => this.intrinsic(&name.node, arguments),
-            None => this.step(name.span, |this| this.undefined("function", &name.node)),
+            None => this.step(name.span, |this| this.undefined(Kind::Function, &name.node)),
         })
+    }
+
+    /// A call that lacks an argument's value cannot be made, but its name and its closures can
+    /// still be checked.
+    fn check_failed_call(
+        &mut self,
+        name: &'a Name,
+        arguments: &[Lowered<Term<'a>>],
+        method: bool,
+    ) -> Lowered<Term<'a>> {
+        if !name.span.is_authored() {
+            return Err(Failed);
+        }
+        let is_local = !method && (self.local(&name.node).is_some() || self.is_claim(&name.node));
+        if !is_local {
+            self.step(name.span, |this| {
+                this.candidates(&name.node, true, arguments.len())
+            })
+            .ok();
+        }
+        for argument in arguments.iter().flatten() {
+            self.check_if_closure(argument);
+        }
+        Err(Failed)
     }
 
     pub fn call(&mut self, function: &Term<'a>, arguments: Vec<Term<'a>>) -> Lowered<Term<'a>> {
@@ -64,24 +95,35 @@ impl<'a> Lowerer<'a> {
         }
     }
 
+    /// The functions of this name that take so many arguments. There is at least one.
+    fn candidates(
+        &mut self,
+        name: &str,
+        authored: bool,
+        given: usize,
+    ) -> Lowered<Vec<&'a Function>> {
+        let mut candidates = self.globals.functions(name, authored);
+        let Some(first) = candidates.first() else {
+            return self.undefined(Kind::Function, name);
+        };
+        let arity = first.parameters.len();
+        candidates.retain(|function| function.parameters.len() == given);
+        if candidates.is_empty() {
+            return self.fail(format!(
+                "`{name}` takes {}, but is given {given}",
+                count(arity)
+            ));
+        }
+        Ok(candidates)
+    }
+
     fn call_named(
         &mut self,
         name: &'a str,
         authored: bool,
         arguments: Vec<Term<'a>>,
     ) -> Lowered<Term<'a>> {
-        let mut candidates = self.globals.functions(name, authored);
-        let arity = candidates
-            .first()
-            .map_or(0, |function| function.parameters.len());
-        candidates.retain(|function| function.parameters.len() == arguments.len());
-        if candidates.is_empty() {
-            return self.fail(format!(
-                "`{name}` takes {}, but is given {}",
-                count(arity),
-                arguments.len()
-            ));
-        }
+        let candidates = self.candidates(name, authored, arguments.len())?;
         let frame = Frame {
             caller: Some(self.builder.site),
             ..Frame::default()
@@ -91,10 +133,9 @@ impl<'a> Lowerer<'a> {
                 return self.inline(function, frame, arguments);
             }
         }
-        self.fail(format!(
-            "`{name}` does not apply to `{}`",
-            self.type_of(&arguments[0])
-        ))
+        let found = self.type_of(&arguments[0]);
+        self.unless_more_fields_could_help(&[&found])?;
+        self.fail(format!("`{name}` does not apply to `{found}`"))
     }
 
     fn accepts(&mut self, function: &'a Function, arguments: &[Term<'a>]) -> Lowered<bool> {
@@ -127,16 +168,22 @@ impl<'a> Lowerer<'a> {
                 for (parameter, argument) in function.parameters.iter().zip(arguments) {
                     this.declare(parameter, Ok(argument), parameter.pattern.span)?;
                 }
-                let result = this.expression(&function.body)?;
-                let Some(written) = &function.result else {
-                    return Ok(result);
-                };
-                let wanted = this.resolve(written)?;
-                this.step(written.span, |this| {
-                    this.conform(result, &wanted, Meeting::Declared)
-                })
+                this.called.insert(function.body.span);
+                this.result_of(function)
             },
         )
+    }
+
+    /// Lowers the body of a function whose parameters are in scope.
+    pub fn result_of(&mut self, function: &'a Function) -> Lowered<Term<'a>> {
+        let result = self.expression(&function.body);
+        let Some(written) = &function.result else {
+            return result;
+        };
+        let wanted = self.resolve(written)?;
+        self.step(written.span, |this| {
+            this.conform(result?, &wanted, Meeting::Declared)
+        })
     }
 
     /// Each of these is described at the top of `std.bh`.
@@ -223,7 +270,7 @@ impl<'a> Lowerer<'a> {
                 return self.reach(list, amounts, wanted.clone());
             }
             ("_scan", [function]) => List::new(list.present, self.combine(list, function, true)?),
-            _ => return self.undefined("function", name),
+            _ => return self.undefined(Kind::Function, name),
         }))
     }
 }

@@ -11,7 +11,7 @@ impl<'a> Lowerer<'a> {
             return false;
         }
         match self.local(name) {
-            Some(local) => !matches!(self.read(local), Ok(Term::Function(_))),
+            Some(local) => !matches!(self.read(local), Ok(Term::Function(_)) | Err(_)),
             None => true,
         }
     }

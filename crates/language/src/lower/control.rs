@@ -3,7 +3,7 @@
 use super::{
     Failed, Lowered, Lowerer,
     lists::{Rows, slots},
-    scope::LocalId,
+    scope::{Kind, LocalId},
     term::{List, Term},
     types::{Meeting, Type},
 };
@@ -59,9 +59,14 @@ impl<'a> Lowerer<'a> {
                 place,
                 operator,
                 value,
-            } => this
-                .expression(value)
-                .and_then(|value| this.assign_to(place, *operator, value)),
+            } => {
+                let value = this.expression(value);
+                let assigned = value.and_then(|value| this.assign_to(place, *operator, value));
+                if assigned.is_err() {
+                    this.doubt_place(place);
+                }
+                assigned
+            }
             StatementKind::For {
                 pattern,
                 list,
@@ -108,6 +113,17 @@ impl<'a> Lowerer<'a> {
         self.assign(local, changed)
     }
 
+    /// Checks the place of an assignment that failed, and doubts the variables in it.
+    fn doubt_place(&mut self, place: &'a Expression) {
+        if let ExpressionKind::Tuple(places) = &place.node {
+            for place in places {
+                self.doubt_place(place);
+            }
+        } else if let Ok(local) = self.place(place, &mut Vec::new()) {
+            self.doubt(local);
+        }
+    }
+
     fn place(&mut self, place: &'a Expression, path: &mut Vec<Access<'a>>) -> Lowered<LocalId> {
         self.step(place.span, |this| match &place.node {
             ExpressionKind::Field(whole, name) => this
@@ -115,11 +131,12 @@ impl<'a> Lowerer<'a> {
                 .inspect(|_| path.push(Access::Field(name))),
             ExpressionKind::Index { list, index } => {
                 let local = this.place(list, path)?;
-                path.push(Access::Index(this.expression(index)?));
+                let index = this.expression(index).inspect_err(|_| this.doubt(local))?;
+                path.push(Access::Index(index));
                 Ok(local)
             }
             ExpressionKind::Name(name) => match this.local(name) {
-                None => this.undefined("variable", name),
+                None => this.undefined(Kind::Variable, name),
                 Some(local) if this.locals[local].term.is_none() => Err(Failed),
                 Some(local) if local < this.frame.first_own => this.fail_with(
                     format!("a closure cannot assign to `{name}`, which is declared outside it"),
@@ -209,7 +226,9 @@ impl<'a> Lowerer<'a> {
             .rev()
             .filter(|(local, _)| *local < existing)
         {
-            if let Some(new) = self.locals[local].term.replace(old) {
+            // A variable whose type is no longer known stays so.
+            if let Some(term) = &mut self.locals[local].term {
+                let new = std::mem::replace(term, old);
                 changes.entry(local).or_insert(new);
             }
         }
@@ -243,17 +262,62 @@ impl<'a> Lowerer<'a> {
         let denial = self.builder.not(condition);
         let (first, mut if_so) = self.tentatively(|this| this.guarded(condition, then));
         let (second, mut if_not) = self.tentatively(|this| this.guarded(denial, otherwise));
-        let results = (first?, second?);
         let mut assigned: Vec<_> = if_so.keys().chain(if_not.keys()).copied().collect();
         assigned.sort_unstable();
         assigned.dedup();
+        let (Ok(first), Ok(second)) = (first, second) else {
+            for local in assigned {
+                self.doubt(local);
+            }
+            return Err(Failed);
+        };
         for local in assigned {
             let [then, otherwise] = [&mut if_so, &mut if_not]
                 .map(|arm| arm.remove(&local).map_or_else(|| self.read(local), Ok));
             let merged = self.choose(condition, then?, otherwise?)?;
             self.assign(local, merged)?;
         }
-        Ok(results)
+        Ok((first, second))
+    }
+
+    /// Checks two arms whose condition has no value, for the errors that are their own.
+    pub fn check_branches<A, B>(
+        &mut self,
+        then: impl FnOnce(&mut Self) -> Lowered<A>,
+        otherwise: impl FnOnce(&mut Self) -> Lowered<B>,
+    ) {
+        // The library has no errors of its own, so any found there would follow from the first.
+        if !self.span().is_authored() {
+            return;
+        }
+        let (_, if_so) = self.tentatively(then);
+        let (_, if_not) = self.tentatively(otherwise);
+        for &local in if_so.keys().chain(if_not.keys()) {
+            self.doubt(local);
+        }
+    }
+
+    /// Checks the code that a pattern without a value is bound in.
+    fn check_under(
+        &mut self,
+        pattern: Option<&'a Pattern>,
+        body: &'a Expression,
+    ) -> Lowered<Term<'a>> {
+        if let Some(pattern) = pattern {
+            self.bind(pattern, Err(Failed)).ok();
+        }
+        self.expression(body)
+    }
+
+    /// Whether an optional is present, and its value.
+    fn optional(&mut self, optional: &'a Expression) -> Lowered<(Var, Term<'a>)> {
+        match self.expression(optional)? {
+            Term::Optional(present, value) => Ok((present, *value)),
+            other => {
+                let message = format!("expected an optional, found `{}`", self.type_of(&other));
+                self.step(optional.span, |this| this.fail(message))
+            }
+        }
     }
 
     pub fn conditional(
@@ -270,19 +334,22 @@ impl<'a> Lowerer<'a> {
                 .as_ref()
                 .map_or(Ok(Term::UNIT), |arm| this.expression(arm))
         };
-        let (holds, value) = match pattern {
-            None => (self.scalar(condition, Scalar::Bool)?, Term::UNIT),
-            Some(_) => match self.expression(condition)? {
-                Term::Optional(_, value) if matches!(*value, Term::Unknown) => {
-                    return lower_otherwise(self);
-                }
-                Term::Optional(present, value) => (present, *value),
-                other => {
-                    let message = format!("expected an optional, found `{}`", self.type_of(&other));
-                    return self.step(condition.span, |this| this.fail(message));
-                }
-            },
+        let tested = match pattern {
+            None => self
+                .scalar(condition, Scalar::Bool)
+                .map(|holds| (holds, Term::UNIT)),
+            Some(_) => self.optional(condition),
         };
+        let Ok((holds, value)) = tested else {
+            self.check_branches(
+                |this| this.check_under(pattern.as_ref(), then),
+                lower_otherwise,
+            );
+            return Err(Failed);
+        };
+        if matches!(value, Term::Unknown) {
+            return lower_otherwise(self);
+        }
         let lower_then = |this: &mut Self| {
             let bound = pattern
                 .as_ref()
@@ -312,12 +379,19 @@ impl<'a> Lowerer<'a> {
                     .and(this.expression(body).map(drop))
             })
         };
-        match self.expression(list)? {
-            Term::Array(items) => items.into_iter().try_for_each(|item| once(self, item)),
-            other => match self.step(list.span, |this| this.as_list(other))? {
-                list if list.is_untyped() => Ok(()),
-                list => self.repeat_over(&list, &once),
-            },
+        let rows = match self.expression(list) {
+            Ok(Term::Array(items)) => {
+                return items.into_iter().try_for_each(|item| once(self, item));
+            }
+            other => self.step(list.span, |this| this.as_list(other?)),
+        };
+        match rows {
+            Ok(rows) if rows.is_untyped() => Ok(()),
+            Ok(rows) => self.repeat_over(&rows, &once),
+            Err(Failed) => {
+                self.check_branches(|this| this.check_under(Some(pattern), body), |_| Ok(()));
+                Err(Failed)
+            }
         }
     }
 

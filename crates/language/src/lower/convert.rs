@@ -2,6 +2,7 @@
 
 use super::{
     ARRAY_LENGTH_MAX, Lowered, Lowerer,
+    scope::Kind,
     term::{List, Term},
     types::{Meeting, Type, scalar_named},
 };
@@ -92,7 +93,7 @@ impl<'a> Lowerer<'a> {
                 format!("the role `{name}` is a type only for a parameter of the program"),
                 format!("write `party`, and test it with `is {name}`"),
             ),
-            _ => self.fail(format!("there is no type `{name}`")),
+            _ => self.undefined(Kind::Type, name),
         }
     }
 
@@ -107,9 +108,14 @@ impl<'a> Lowerer<'a> {
             .and_then(|number| usize::try_from(number).ok())
         {
             Some(length @ 1..=ARRAY_LENGTH_MAX) => Ok(length),
-            _ => self.fail(format!(
-                "an array's length must be a constant from 1 to {ARRAY_LENGTH_MAX}"
-            )),
+            _ => {
+                if matches!(term, Term::Scalar(_) | Term::Choice { .. }) {
+                    self.unless_a_constant_could_help()?;
+                }
+                self.fail(format!(
+                    "an array's length must be a constant from 1 to {ARRAY_LENGTH_MAX}"
+                ))
+            }
         }
     }
 
@@ -161,6 +167,7 @@ impl<'a> Lowerer<'a> {
     }
 
     fn mismatch<T>(&mut self, message: String, found: &Type, wanted: &Type) -> Lowered<T> {
+        self.unless_more_fields_could_help(&[found, wanted])?;
         match (found, wanted) {
             (Type::Scalar(from), Type::Scalar(to)) if from.is_integer() && to.is_integer() => self
                 .fail_with(

@@ -3,6 +3,7 @@
 use super::{
     Lowered, Lowerer,
     lists::slots,
+    scope::Kind,
     term::{Callable, List, Term},
     types::{Meeting, Type, scalar_named},
 };
@@ -129,7 +130,7 @@ impl<'a> Lowerer<'a> {
             _ if !self.globals.functions(name, span.is_authored()).is_empty() => {
                 Ok(Term::Function(Callable::Named(name)))
             }
-            _ => self.undefined("variable", name),
+            _ => self.undefined(Kind::Variable, name),
         }
     }
 
@@ -160,8 +161,10 @@ impl<'a> Lowerer<'a> {
         fields: &'a [(Name, Expression)],
         rest: Option<&'a Expression>,
     ) -> Lowered<Term<'a>> {
-        let given = self.fields(fields, Self::expression)?;
-        let mut fields = match rest.map(|rest| self.expression(rest)).transpose()? {
+        let given = self.fields(fields, Self::expression);
+        let rest = rest.map(|rest| self.expression(rest));
+        let given = given?;
+        let mut fields = match rest.transpose()? {
             None => Vec::new(),
             Some(Term::Record(fields)) => fields,
             Some(other) => {
@@ -194,8 +197,9 @@ impl<'a> Lowerer<'a> {
     }
 
     fn repeat(&mut self, item: &'a Expression, length: &'a Expression) -> Lowered<Term<'a>> {
-        let item = self.expression(item)?;
+        let item = self.expression(item);
         let length = self.array_length(length)?;
+        let item = item?;
         self.admit(item.measure().0 * length, 0)?;
         self.array(vec![item; length])
     }
@@ -246,6 +250,11 @@ impl<'a> Lowerer<'a> {
                 message,
                 format!("take it from each row with `.map(|row| row.{})`", name.node),
             ),
+            Term::Record(fields) => {
+                this.unless_more_fields_could_help(&[&this.type_of(whole)])?;
+                let known: Vec<_> = fields.iter().map(|field| field.0).collect();
+                Err(this.report_misspelt(this.error("type", message), &name.node, &known))
+            }
             _ => this.fail(message),
         })
     }
@@ -337,8 +346,9 @@ impl<'a> Lowerer<'a> {
     }
 
     fn is_of_role(&mut self, party: &'a Expression, role: &'a Name) -> Lowered<Term<'a>> {
-        let party = self.scalar(party, Scalar::Party)?;
+        let party = self.scalar(party, Scalar::Party);
         let role = self.role(role)?;
+        let party = party?;
         let found = self.builder.cast(party, Scalar::SLOT);
         let wanted = self.builder.constant(Scalar::SLOT, role.into());
         Ok(Term::Scalar(self.builder.equal(found, wanted)))

@@ -2,9 +2,10 @@
 //! scalars.
 
 use super::{
-    Lowered, Lowerer,
+    Failed, Lowered, Lowerer,
     builder::Fact,
     term::{List, Term},
+    uncalled::StandIns,
 };
 use crate::{
     ir::{Clause, Label, Op, Principal, Var},
@@ -216,6 +217,10 @@ impl<'a> Lowerer<'a> {
             ("committee", ..) => Ok(Principal::Operators(self.interface.committee.one_honest() as u8)),
             ("sender", Some(party), _) | ("each", _, Some(party)) => {
                 Ok(Principal::Party { party, when: None })
+            }
+            ("sender", ..) if self.local(word).is_none() && self.stand_ins == StandIns::Records => {
+                // A real argument may have that field.
+                Err(Failed)
             }
             ("sender", ..) if self.local(word).is_none() => self.fail_with(
                 "`sender` means the `sender` field of the value that is labelled, and this has none",

@@ -6,6 +6,9 @@
 //! over types and labels for free.
 //!
 //! Inlining can blow up, so everything is counted, and the first limit to be reached ends the pass.
+//!
+//! An expression with an error has no value, and whatever needs that value fails without a word.
+//! The pass goes on with all that does not need it, so one run reports independent errors only.
 
 mod builder;
 mod calls;
@@ -20,9 +23,12 @@ mod operators;
 mod outside;
 mod prune;
 mod scope;
+mod spelling;
 mod state_key;
 mod term;
 mod types;
+mod uncalled;
+mod warnings;
 
 use crate::{
     Diagnostic, ERRORS_MAX, File, STD, Span,
@@ -32,8 +38,14 @@ use crate::{
 };
 use builder::Builder;
 use scope::{Frame, Globals, Local, LocalId};
-use std::sync::LazyLock;
+use std::{
+    collections::BTreeSet,
+    mem::{replace, take},
+    sync::LazyLock,
+};
 use term::Term;
+use uncalled::StandIns;
+pub use warnings::warnings;
 
 /// In terms made or looked at.
 const WORK_MAX: usize = 4_000_000;
@@ -54,16 +66,14 @@ pub fn lower(source: &str) -> Result<Program, Vec<Diagnostic>> {
     let items = syntax::parse(source, File::Program)?;
     let mut lowerer = Lowerer::new(&items);
     let lowered = lowerer.program(&items);
-    let Lowerer {
-        interface,
-        state,
-        stages,
-        builder,
-        errors,
-        ..
-    } = lowerer;
-    if lowered.is_err() || !errors.is_empty() {
-        return Err(errors);
+    // The program is taken out first, so that no function that it never calls can change it.
+    let interface = lowerer.interface.clone();
+    let state = take(&mut lowerer.state);
+    let stages = take(&mut lowerer.stages);
+    let builder = replace(&mut lowerer.builder, Builder::new());
+    lowerer.check_uncalled(&items);
+    if lowered.is_err() || !lowerer.errors.is_empty() {
+        return Err(lowerer.errors);
     }
     let mut program = Program {
         interface,
@@ -76,7 +86,7 @@ pub fn lower(source: &str) -> Result<Program, Vec<Diagnostic>> {
     Ok(program)
 }
 
-/// An error has been reported.
+/// There is no value: an error has been reported, or the value depends on a call that is not made.
 #[derive(Debug, Clone, Copy)]
 struct Failed;
 type Lowered<T> = Result<T, Failed>;
@@ -106,6 +116,10 @@ struct Lowerer<'a> {
     /// Those that have ended.
     stages: Vec<Vec<ir::Statement>>,
 
+    /// The bodies of the functions that have been inlined.
+    called: BTreeSet<Span>,
+    stand_ins: StandIns,
+
     work: usize,
     depth: usize,
     exhausted: bool,
@@ -131,6 +145,8 @@ impl<'a> Lowerer<'a> {
             persistent: Vec::new(),
             parameters: Vec::new(),
             stages: Vec::new(),
+            called: BTreeSet::new(),
+            stand_ins: StandIns::None,
             work: 0,
             depth: 0,
             exhausted: false,
@@ -143,7 +159,7 @@ impl<'a> Lowerer<'a> {
             span,
             caller: self.frame.caller,
         });
-        let outer = std::mem::replace(&mut self.builder.site, site);
+        let outer = replace(&mut self.builder.site, site);
         self.depth += 1;
         let result = self.admit(1, 0).and_then(|()| body(self));
         self.depth -= 1;
@@ -167,6 +183,8 @@ impl<'a> Lowerer<'a> {
                 "a function, a constant or a type cannot be defined in terms of itself",
             )
         } else if self.work > WORK_MAX || self.builder.variables.len() > VARIABLES_MAX {
+            // A function that is never called adds nothing to the program, however large it is.
+            self.exhausted = self.stand_ins != StandIns::None;
             (
                 "the program is too large once its calls are inlined",
                 "loop over a range, which unlike an array is not unrolled",

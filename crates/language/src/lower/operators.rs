@@ -1,7 +1,7 @@
 //! Arithmetic, comparisons, casts and ranges.
 
 use super::{
-    Lowered, Lowerer,
+    Failed, Lowered, Lowerer,
     term::Term,
     types::{Type, default_scalar},
 };
@@ -22,7 +22,10 @@ impl<'a> Lowerer<'a> {
         right: &'a Expression,
     ) -> Lowered<Term<'a>> {
         if let Infix::And | Infix::Or = operator {
-            let left = self.scalar(left, Scalar::Bool)?;
+            let Ok(left) = self.scalar(left, Scalar::Bool) else {
+                self.check_branches(|this| this.scalar(right, Scalar::Bool), |_| Ok(()));
+                return Err(Failed);
+            };
             let (matters, binary) = if operator == Infix::And {
                 (left, Binary::And)
             } else {
@@ -115,8 +118,9 @@ impl<'a> Lowerer<'a> {
     }
 
     pub fn cast(&mut self, value: &'a Expression, to: &'a syntax::Type) -> Lowered<Term<'a>> {
-        let value = self.expression(value)?;
+        let value = self.expression(value);
         let to = self.resolve(to)?;
+        let value = value?;
         match (self.type_of(&value).settled(), &to) {
             (Type::Scalar(from), Type::Scalar(scalar))
                 if from != Scalar::Party && scalar.is_integer() =>
@@ -190,6 +194,7 @@ impl<'a> Lowerer<'a> {
             .min(self.builder.ceilings.gap(start, end))
             > RANGE_MAX
         {
+            self.unless_a_constant_could_help()?;
             return self.fail_with(
                 format!("a range holds at most {RANGE_MAX} numbers, and this one may hold more"),
                 format!(

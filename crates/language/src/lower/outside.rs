@@ -6,6 +6,7 @@ use super::{
     builder::Fact,
     labels::Owners,
     lists::slots,
+    scope::Kind,
     term::{List, Term},
     types::{Meeting, Type},
 };
@@ -150,7 +151,7 @@ impl<'a> Lowerer<'a> {
             .position(|role| role.name == name.node)
         {
             Some(role) => Ok(role as u8),
-            None => self.step(name.span, |this| this.undefined("role", &name.node)),
+            None => self.step(name.span, |this| this.undefined(Kind::Role, &name.node)),
         }
     }
 

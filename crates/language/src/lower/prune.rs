@@ -8,7 +8,7 @@ use super::builder::is_pinned;
 use crate::ir::{Block, Op, Program, SiteId, Statement, Var};
 
 pub fn prune(program: &mut Program) {
-    let mut needs = Needs::of(program);
+    let mut needs = Needs::of(program, |op| is_pinned(op) && *op != Op::Random);
     needs.spread();
     needs.keep_lengths(program);
     for stage in &mut program.stages {
@@ -17,9 +17,19 @@ pub fn prune(program: &mut Program) {
     renumber(program);
 }
 
+/// For each variable, whether a statement whose operation `is_goal` needs it, however indirectly.
+pub fn needed_by(program: &Program, is_goal: fn(&Op) -> bool) -> Vec<bool> {
+    let mut needs = Needs::of(program, is_goal);
+    needs.spread();
+    needs.needed.truncate(program.variables.len());
+    needs.needed
+}
+
 /// A graph of what needs what. Its first nodes are the variables; each of the others is a
 /// statement.
 struct Needs {
+    /// Whether an operation is needed for its own sake.
+    is_goal: fn(&Op) -> bool,
     edges: Vec<Vec<usize>>,
     needed: Vec<bool>,
     pending: Vec<usize>,
@@ -28,10 +38,11 @@ struct Needs {
 }
 
 impl Needs {
-    fn of(program: &Program) -> Self {
+    fn of(program: &Program, is_goal: fn(&Op) -> bool) -> Self {
         let variables = program.variables.len();
         let edges = vec![Vec::new(); variables];
         let mut needs = Self {
+            is_goal,
             edges,
             needed: Vec::new(),
             pending: Vec::new(),
@@ -49,7 +60,7 @@ impl Needs {
         for result in results {
             self.edges[result.index()].push(node);
         }
-        if is_pinned(op) && *op != Op::Random {
+        if (self.is_goal)(op) {
             self.pending.push(node);
         }
         // A length that a secret decides is refused whether or not the list is used.

@@ -1,7 +1,7 @@
 //! Names: the items of the program and of `std`, and local variables.
 
 use super::{
-    Failed, Lowered, Lowerer,
+    Failed, Lowered, Lowerer, spelling,
     term::Term,
     types::{Meeting, Type},
 };
@@ -69,13 +69,38 @@ impl<'a> Globals<'a> {
         }
     }
 
-    fn names(&self) -> impl Iterator<Item = &'a str> {
-        self.items
-            .keys()
-            .chain(self.std.keys())
-            .copied()
-            .filter(|name| !name.starts_with('_'))
+    /// The names that an author can write for a thing of this kind.
+    fn names(&self, kind: Kind) -> Vec<&'a str> {
+        let mut names = Vec::new();
+        for (&name, item) in &self.items {
+            let fits = match item {
+                Item::Function { .. } => matches!(kind, Kind::Function | Kind::Variable),
+                Item::Role { .. } => kind != Kind::Function,
+                Item::Type { .. } => kind == Kind::Type,
+                _ => kind == Kind::Variable,
+            };
+            if fits {
+                names.push(name);
+            }
+        }
+        match kind {
+            Kind::Variable | Kind::Function => {
+                names.extend(self.std.keys().filter(|name| !name.starts_with('_')));
+            }
+            Kind::Type => names.extend(["bool", "party"]),
+            Kind::Role => {}
+        }
+        names
     }
+}
+
+/// What a name must stand for in the place where it is written.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Variable,
+    Function,
+    Role,
+    Type,
 }
 
 fn name_of(item: &Item) -> Option<&Name> {
@@ -104,7 +129,7 @@ pub struct Frame {
 
 pub struct Local<'a> {
     pub name: &'a str,
-    /// `None` if its definition had an error, so that its uses report no more.
+    /// `None` if its type is not known, as after an error, so that its uses report no more.
     pub term: Option<Term<'a>>,
     pub mutable: bool,
     /// The label that it was declared with, and the scope in which to read that.
@@ -133,22 +158,45 @@ impl<'a> Lowerer<'a> {
         self.locals[local].term.clone().ok_or(Failed)
     }
 
-    pub fn undefined<T>(&mut self, what: &str, name: &str) -> Lowered<T> {
-        let known = self
-            .in_scope()
-            .map(|local| self.locals[local].name)
-            .chain(self.globals.names());
-        let likeness = known.map(|known| (strsim::osa_distance(name, known), known));
-        let error = self.error("name", format!("there is no {what} `{name}`"));
-        Err(
-            match likeness
-                .filter(|(distance, _)| (1..=name.len().div_ceil(3)).contains(distance))
-                .min()
-            {
-                Some((_, known)) => self.report(error.help(format!("did you mean `{known}`?"))),
-                None => self.report(error),
-            },
-        )
+    /// For a variable whose assignment failed. If that assignment would have decided its type, as
+    /// for one that began as `None` or `0`, then the type is no longer known.
+    pub fn doubt(&mut self, local: LocalId) {
+        let Some(term) = &self.locals[local].term else {
+            return;
+        };
+        let ty = self.type_of(term);
+        self.work += ty.size();
+        if ty.contains(|ty| matches!(ty, Type::Any | Type::Literal(..))) {
+            self.locals[local].term = None;
+        }
+    }
+
+    pub fn undefined<T>(&mut self, kind: Kind, name: &str) -> Lowered<T> {
+        let (code, what) = match kind {
+            Kind::Variable => ("name", "variable"),
+            Kind::Function => ("name", "function"),
+            Kind::Role => ("name", "role"),
+            Kind::Type => ("type", "type"),
+        };
+        let mut known = self.globals.names(kind);
+        for local in self.in_scope().map(|local| &self.locals[local]) {
+            let is_function = matches!(local.term, Some(Term::Function(_)));
+            if kind != Kind::Type && (kind != Kind::Function || is_function) {
+                known.push(local.name);
+            }
+        }
+        self.work += self.globals.items.len();
+        let error = self.error(code, format!("there is no {what} `{name}`"));
+        Err(self.report_misspelt(error, name, &known))
+    }
+
+    /// Reports an error about `name`, and suggests the one of `known` that was probably meant.
+    pub fn report_misspelt(&mut self, error: Diagnostic, name: &str, known: &[&str]) -> Failed {
+        self.work += known.len() * name.len();
+        match spelling::nearest(name, known) {
+            Some(meant) => self.report(error.help(format!("did you mean `{meant}`?"))),
+            None => self.report(error),
+        }
     }
 
     pub fn in_frame<T>(&mut self, frame: Frame, body: impl FnOnce(&mut Self) -> T) -> T {

@@ -148,6 +148,16 @@ impl<'a> Type<'a> {
         self.contains(|ty| matches!(ty, Self::List(_) | Self::Table(_)))
     }
 
+    pub fn has_record(&self) -> bool {
+        self.contains(|ty| matches!(ty, Self::Record(_)))
+    }
+
+    /// How deeply types nest in it.
+    pub fn depth(&self) -> usize {
+        let inner = self.parts().into_iter().map(Self::depth).max();
+        1 + inner.unwrap_or(0)
+    }
+
     /// How many terms a value of it is made of.
     pub fn size(&self) -> usize {
         let inner = self

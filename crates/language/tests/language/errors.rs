@@ -1,6 +1,6 @@
 //! What an author is told. Errors of labels are the compiler's.
 
-use crate::play::{rendered, with_body};
+use crate::play::{lowered, rendered, with_body};
 use bulkhead_language::lower;
 
 macro_rules! refused {
@@ -19,6 +19,39 @@ fn lines(lines: &[&str]) -> String {
         "n: u8, who: Carrier",
         &[&[offers], lines].concat().join("\n"),
     )
+}
+
+#[test]
+fn a_function_that_some_call_would_suit_is_accepted_and_changes_nothing() {
+    let functions = [
+        "fn sender(offer: { price: u32 }) { offer.sender }",
+        "fn wider(offer: { price: u32 }) -> { price: u32, slot: u8 } { offer }",
+        "fn tally(offers: [{ price: u32 }]) { offers.by_sender(|own| own.count()) }",
+        "fn tell(offer: { price: u32 }) { declassify offer to {read: sender} }",
+        "fn apply(claimed) { claimed(1, 2) }",
+        "fn zeros(length: u32) { [0; length] }",
+        "fn upto(end: u32) { 0..end }",
+        "fn third(items: [u8; _]) { items[2] }",
+        "fn newest(xs) { let mut seen = []; for x in xs { seen = [x]; } seen[0] }",
+        "fn publish(n: u8) { output n to all; }",
+        "fn again(n: u8) { output n to all; }",
+        "fn huge(a: [u8; 1024]) { for x in a { for y in a { for z in a { x + y + z; } } } }",
+    ];
+    let program = lines(&["output n to all;"]);
+    let longer = format!("{program}{}", functions.join("\n"));
+    assert_eq!(lowered(&longer), lowered(&program));
+}
+
+#[test]
+fn no_function_of_the_examples_is_refused_for_not_being_called() {
+    for entry in std::fs::read_dir(crate::play::examples_folder()).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "bh") {
+            let text = std::fs::read_to_string(path).unwrap();
+            let (items, _) = text.split_once("\nprogram ").unwrap();
+            lowered(&format!("{items}\nprogram test() {{}}"));
+        }
+    }
 }
 
 refused! {
@@ -80,6 +113,40 @@ refused! {
         "output n to all; output n to who;",
         "state per n; state e: u8 = n;",
     ]);
+    errors_behind_other_errors: lines(&[
+        "if missing { n + true; } else { who + 1; }",
+        "for offer in ofers { offer.anything; n.field; }",
+        "if let Some(x) = n { x + 1; nowhere; }",
+        "ofers.fliter(|offer| offer.price > limit);",
+        "let a = wrong && 1;",
+        "n = gone as u99;",
+    ]);
+    a_failed_assignment_has_no_sequel: lines(&[
+        "let mut best = None;",
+        "for offer in offers { best = Some(offer.prise); }",
+        "output best to all;",
+        "let mut rows = [];",
+        "if n > 0 { rows = [1]; mistake; }",
+        "output first to all = rows[0];",
+    ]);
+    near_misses: "type Offer = { price: u32 };\nfn double(x) { x * 2 }\n".to_string() + &lines(&[
+        "offers.map(|offer| offer.pirce);",
+        "let { sendr, slot } = offers[0];",
+        "let a: Ofer = { price: 1 };",
+        "let b: boll = true;",
+        "who is carrier;",
+        "let doubel = 1; n.duble();",
+        "m;",
+    ]);
+    functions_that_are_never_called: [
+        "fn typed(price: u32, late: bool) -> bool { price + late }",
+        "fn result(prices: [u32]) -> bool { prices.count() }",
+        "fn untyped(offers) { offers.fliter(|offer| offer.price < limit) }",
+        "fn partly(x, late: bool) { if x { late * 2 } else { x.min(1, 2, 3) } }",
+        "fn of_a_record(offer: { price: u32 }) -> Money { !offer.price && true }",
+        "fn endless(n: u8) { endless(n) }",
+        &lines(&[]),
+    ].join("\n");
     labels_that_name_nobody: lines(&[
         "let a {read: sender} = n;",
         "let b {read: n} = n;",

@@ -11,4 +11,5 @@ mod library;
 mod lowering;
 mod play;
 mod viaduct;
+mod warnings;
 mod well_formed;

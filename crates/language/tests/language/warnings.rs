@@ -1,0 +1,47 @@
+//! What an author is warned of in a program that is accepted.
+
+use crate::play::{examples_folder, lowered, rendered, with_body};
+use bulkhead_language::warnings;
+
+fn warned(lines: &[&str]) -> String {
+    let offers = "input offers: [{ price: u32 }] from Carrier {read: sender, trust: sender};";
+    let text = with_body("n: u8", &[&[offers], lines].concat().join("\n"));
+    rendered(&text, &warnings(&lowered(&text)))
+}
+
+#[test]
+fn unused_changes_of_label() {
+    insta::assert_snapshot!(warned(&[
+        "endorse offers to {trust: all};",
+        "let lowest = offers.map(|offer| offer.price).min();",
+        "let dead {read: all} = declassify lowest to {read: all};",
+        "let twice = declassify (endorse lowest to {trust: all}) to {read: all};",
+        "for offer in offers { declassify offer.price to {read: all}; }",
+        "output lowest to all;",
+    ]));
+}
+
+#[test]
+fn any_use_of_any_part_is_enough() {
+    let shown = warned(&[
+        "let offers = endorse offers to {trust: all};",
+        "let open = |value| declassify value to {read: all};",
+        "open(n);",
+        "output part to all = open((offers[0].price, n)).0;",
+        "if (declassify offers[1].price > 5 to {read: all}) { abort Alice; }",
+        "let reader = declassify offers.min_by(|offer| offer.price).map(|best| best.sender) to {read: all};",
+        "output n to reader;",
+    ]);
+    assert_eq!(shown, "");
+}
+
+#[test]
+fn the_examples_have_no_warnings() {
+    for entry in std::fs::read_dir(examples_folder()).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "bh") {
+            let text = std::fs::read_to_string(path).unwrap();
+            assert_eq!(rendered(&text, &warnings(&lowered(&text))), "");
+        }
+    }
+}
