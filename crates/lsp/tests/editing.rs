@@ -98,6 +98,16 @@ fn a_leak_is_shown_while_it_is_there() {
 }
 
 #[test]
+fn an_accepted_program_shows_its_warnings() {
+    with_lane_open(|editor| {
+        let rule = "committee 4 tolerating 1; program p(n: u8) { declassify n to {read: all}; }";
+        let shown = editor.errors_after_typing(rule);
+        assert_eq!(shown[0]["code"], "unused-declassify");
+        assert_eq!(shown[0]["severity"], 2);
+    });
+}
+
+#[test]
 fn columns_are_counted_in_utf16() {
     with_lane_open(|editor| {
         let range =

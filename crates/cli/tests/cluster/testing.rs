@@ -278,3 +278,21 @@ fn a_new_rule_is_accepted_formatted_and_tested_and_replaces_nothing() {
     }
     assert_eq!(files_in(folder.path()).len(), 2);
 }
+
+#[test]
+fn check_warns_and_still_accepts() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("rule.bh");
+    let rule = "committee 4 tolerating 1; program p(n: u8) { declassify n to {read: all}; }";
+    fs::write(&file, rule).unwrap();
+
+    let output = bulkhead("check {}", &[&file]).output().unwrap();
+    assert!(output.status.success());
+    let shown = String::from_utf8(output.stderr).unwrap();
+    assert!(shown.starts_with("warning[unused-declassify]"), "{shown}");
+
+    let printed = bulkhead("check --json {}", &[&file]).succeeds();
+    let verdict: serde_json::Value = serde_json::from_str(&printed).unwrap();
+    assert_eq!(verdict["accepted"], true);
+    assert_eq!(verdict["warnings"][0]["severity"], "warning");
+}

@@ -179,6 +179,22 @@ proptest! {
         );
         prop_assert_ne!(survive(&with_body("n: u8, yes: bool", &body)), Some("syntax".into()), "{}", expression);
     }
+
+    #[test]
+    fn a_function_that_can_be_called_need_not_be(expression in expression(), typed: [bool; 6]) {
+        let names = ["bids", "terms", "x", "y", "n", "yes"];
+        let types = ["[{ value: u8 }]", "u8?", "[u8]", "u8", "u8", "bool"];
+        let mut parameters = Vec::new();
+        for ((name, ty), typed) in names.into_iter().zip(types).zip(typed) {
+            parameters.push(if typed { format!("{name}: {ty}") } else { name.into() });
+        }
+        let function = format!("fn it({}) {{ {expression} }}", parameters.join(", "));
+        let call = "input bids: [u8] from Carrier {read: sender, trust: sender};
+                    it(bids, None, [1, 2], 3, n, true);";
+        let called = survive(&(with_body("n: u8", call) + &function));
+        let uncalled = survive(&(with_body("n: u8", "") + &function));
+        prop_assert!(called.is_some() || uncalled.is_none(), "{}", function);
+    }
 }
 
 #[test]
@@ -220,6 +236,8 @@ fn every_way_of_blowing_up_meets_a_limit() {
     let items = [
         "fn f(x) { f(x) } const START = f(1);".into(),
         "const START = START;".into(),
+        "fn f(x: u8, y) { if y { y.map(|_| g(x)) } } fn g(x) { g(x) } const START = 1;".into(),
+        "fn f(x: [[u8; 1024]; 1024]) {} const START = 1;".into(),
         "type T = [T]; const START: T = [];".into(),
         lines(60, &|n| format!("type T{} = (T{n}, T{n});", n + 1))
             + "type T0 = u8; const START: T60 = 1;",
