@@ -26,4 +26,5 @@ but it would complicate the one that nodes trust. The first list of endings miss
 Labels exist only for an accepted program. Hover takes them from the last accepted version, for text before the first change or after the last, and says that they may be out of date.
 
 ## What was tried in an editor
-`editors/neovim/check.lua` passes in headless Neovim 0.7.2. The set-up that we had documented needs 0.11, which Debian's package is too old for. VS Code was not run.
+`editors/neovim/check.lua` passes in headless Neovim 0.7.2. The set-up that we had documented needs 0.11, which Debian's package is too old for.
+The VS Code extension was tried once in code-server 4.96: errors, a quick fix, go to definition, rename and completion worked. The desktop application was not run.
