@@ -19,10 +19,17 @@ The program is taken out of the lowerer before these functions are looked at, so
 A stand-in is not quite the most general argument. A real record may have more fields than its declared type, as a bid has `sender`, and a real number may be a
 constant, as an array's length must be. Errors that such a call could mend are dropped. The price is that a misspelt field of a record parameter waits for the first call.
 
+A random test holds that a function which some call suits is also accepted uncalled. Its first form was wrong, and failed on `0 + true` in an arm of `if let`: the call passed
+a bare `None`, for which that arm is never lowered. It also failed on a faulty label of a list of `()`, which is never read if the list is unfiltered.
+Both errors are real, so they are still reported, and the test now passes only arguments that have a type and are not constant.
+
 ## Warnings
 Pruning already has a graph of what needs what, in which a change of label is needed for its own sake. The warnings ask the same graph with other goals: outputs,
 aborts and state. They are computed from the finished core form, on request, so nodes do not pay for them. One place in the source is used if any of its scalars is,
 at any call. A warning for each scalar would fire whenever a whole record is endorsed.
 
-A warning for arithmetic that can wrap was not built. The lowerer's ceilings know nothing of a bid but its type, so nearly every sum of two prices would draw one, and
-the language has no way to say that wrapping is meant. It needs a type for money first.
+The warning for arithmetic that wraps was nearly not built, on the guess that most sums of prices would draw it. The guess was wrong: none of the 28 examples does. The
+lowerer's ceilings did not suit it, because they are upper bounds, and so make every counter in a loop look large. A separate pass follows how large a number from a bid
+has been seen to get, and stays silent where it does not know. It would rather miss a wrap than be ignored, and [the limits](../docs/limits.md) list what it misses.
+
+With its warnings, `bulkhead check` took 10 to 24 ms for each example, the start of the process included, in a test build on a busy machine.

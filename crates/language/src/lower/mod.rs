@@ -29,6 +29,7 @@ mod term;
 mod types;
 mod uncalled;
 mod warnings;
+mod wrapping;
 
 use crate::{
     Diagnostic, ERRORS_MAX, File, STD, Span,

@@ -3,7 +3,7 @@
 //! A parameter whose type is written in full gets a *stand-in*: a value of that type, of which
 //! nothing more is known. Any other parameter gets no value, like a variable whose definition had
 //! an error, so only the code that does not need it is checked. An error is reported only if it
-//! would be one at every call.
+//! would be one at every call that reaches it.
 
 use super::{
     Failed, Lowered, Lowerer, TERM_DEPTH_MAX, WORK_MAX,

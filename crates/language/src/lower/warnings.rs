@@ -1,6 +1,6 @@
 //! What is allowed, but is probably a mistake. A warning never changes what is compiled.
 
-use super::prune::needed_by;
+use super::{prune::needed_by, wrapping::wrapping};
 use crate::{
     Diagnostic, ERRORS_MAX, Span,
     ir::{Op, Program},
@@ -38,6 +38,19 @@ pub fn warnings(program: &Program) -> Vec<Diagnostic> {
             Diagnostic::warning("unused-endorse", span, "this is endorsed, but never used");
         warnings.push(
             warning.help("remove the `endorse`, or use its result: the original gains no trust"),
+        );
+    }
+    for (span, (binary, scalar)) in wrapping(program) {
+        let symbol = binary.symbol();
+        let message = format!("a large bid can make this `{symbol}` wrap around");
+        warnings.push(
+            Diagnostic::warning("wraps", span, message)
+                .note(format!(
+                    "a bid may hold any value of its type, and the result is a `{scalar}`"
+                ))
+                .help(format!(
+                    "widen the operands with `as`, or write `{symbol}|`, which saturates"
+                )),
         );
     }
     warnings.sort_by_key(|warning| warning.primary.span);

@@ -14,6 +14,7 @@ fn survive(text: &str) -> Option<String> {
     match lower(text) {
         Ok(program) => {
             well_formed::check(&program);
+            rendered(text, &bulkhead_language::warnings(&program));
             let mut auction = Auction::new(&program, 0, &[], None);
             program
                 .stages
@@ -182,6 +183,9 @@ proptest! {
 
     #[test]
     fn a_function_that_can_be_called_need_not_be(expression in expression(), typed: [bool; 6]) {
+        // A call may hide a real error: in code that a bare `None` or `[]` rules out, or in the
+        // label of a value without scalars. So every value has a type, and no argument is constant.
+        let expression = expression.replace("None", "terms").replace("[]", "x");
         let names = ["bids", "terms", "x", "y", "n", "yes"];
         let types = ["[{ value: u8 }]", "u8?", "[u8]", "u8", "u8", "bool"];
         let mut parameters = Vec::new();
@@ -190,7 +194,9 @@ proptest! {
         }
         let function = format!("fn it({}) {{ {expression} }}", parameters.join(", "));
         let call = "input bids: [u8] from Carrier {read: sender, trust: sender};
-                    it(bids, None, [1, 2], 3, n, true);";
+                    input terms: u8? from Alice {read: Alice, trust: Alice};
+                    let bids = bids.filter(|bid| bid.value > n);
+                    it(bids, terms, bids.map(|bid| bid.value), n + 1, n, n > 3);";
         let called = survive(&(with_body("n: u8", call) + &function));
         let uncalled = survive(&(with_body("n: u8", "") + &function));
         prop_assert!(called.is_some() || uncalled.is_none(), "{}", function);

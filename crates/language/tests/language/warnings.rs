@@ -36,6 +36,31 @@ fn any_use_of_any_part_is_enough() {
 }
 
 #[test]
+fn arithmetic_that_a_bid_can_make_wrap() {
+    insta::assert_snapshot!(warned(&[
+        "output fees to all = offers.map(|offer| offer.price * 3 + 1);",
+        "let mut total: u32 = 0;",
+        "for offer in offers { total += offer.price; }",
+        "output total to all;",
+        "let lowest = offers.map(|offer| offer.price).min().or(0);",
+        "output paid to all = (declassify lowest to {read: all}) + 50;",
+    ]));
+}
+
+#[test]
+fn widening_saturating_and_capping_prevent_that() {
+    let shown = warned(&[
+        "output wide to all = offers.map(|offer| offer.price as u64 * 3 + 1);",
+        "output saturated to all = offers.map(|offer| offer.price *| 3);",
+        "output capped to all = offers.map(|offer| min(offer.price, 1000) * 3);",
+        "let mut total: u64 = 0;",
+        "for offer in offers { total += offer.price; }",
+        "output total to all; output next to all = n + 1;",
+    ]);
+    assert_eq!(shown, "");
+}
+
+#[test]
 fn the_examples_have_no_warnings() {
     for entry in std::fs::read_dir(examples_folder()).unwrap() {
         let path = entry.unwrap().path();
