@@ -198,7 +198,7 @@ impl std::fmt::Display for Percentiles {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(
             f,
-            "median {} ms, p99 {} ms, longest {} ms",
+            "median {:.0} ms, p99 {:.0} ms, longest {:.0} ms",
             self.p50, self.p99, self.max
         )
     }
