@@ -6,13 +6,13 @@ use bulkhead_protocol::close::{Cause, OutageReport};
 
 const WITNESSES: [usize; 3] = [0, 1, 2];
 const DYING: [usize; 2] = [5, 6];
-const CLOSE: Time = Time {
+pub(super) const CLOSE: Time = Time {
     unix_micros: 1 << 40,
 };
 /// How long before the close a run begins.
-const LEAD: Duration = Duration::from_secs(30);
+pub(super) const LEAD: Duration = Duration::from_secs(30);
 
-fn scheduled_bench() -> Bench {
+pub(super) fn scheduled_bench() -> Bench {
     let mut ledger = fixtures::ledger(1);
     let schedule = Schedule {
         round: 0,
@@ -59,7 +59,7 @@ fn run_with_a_clock_behind_by(lag: Duration) -> Bench {
 }
 
 /// The schedule itself counts as the first move.
-fn close_has_moved(bench: &Bench) -> bool {
+pub(super) fn close_has_moved(bench: &Bench) -> bool {
     bench.ledger.deployment(0).unwrap().moves().count(SHARD) > 1
 }
 
