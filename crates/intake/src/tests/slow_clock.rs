@@ -119,3 +119,54 @@ fn cheaters_cannot_wear_out_a_witness_while_its_honest_peers_are_out_of_touch() 
     }
     assert!(!bench.nodes[0].intake.is_closed());
 }
+
+/// Operator 1 reports and dies, and operator 2 reports too late to agree with it. Operators 3 and 4
+/// are still out of touch. Every honest clock is right, so the reports of either would make a move.
+#[test]
+fn the_last_report_of_a_dead_peer_does_not_help_cheaters_to_wear_out_a_witness() {
+    let death = Duration::from_secs(1);
+    let second_report = death + 2 * timing::CLOCK_SKEW_MAX;
+    let mut bench = scheduled_bench();
+    let mut elapsed = Duration::ZERO;
+    while elapsed < Duration::from_secs(120) {
+        elapsed += timing::INTAKE_TICK;
+        let now = Instant::default() + elapsed;
+        let clock = CLOSE + elapsed;
+        let witness = &mut bench.nodes[0].intake;
+        witness.set_time(now, clock, &bench.ledger);
+        witness.set_ready(&bench.ledger);
+        for peer in (1..7).map(OperatorId) {
+            let true_proposal = clock + timing::MOVE_TIME + timing::LEAST_TIME_MAX;
+            let proposal = match peer.0 {
+                1 if elapsed > death => continue,
+                1 => Some(true_proposal),
+                2 if elapsed >= second_report => Some(true_proposal),
+                2..=4 => None,
+                _ => Some(clock + Duration::from_secs(3600)),
+            };
+            let mut outage_status = OutageStatus::OutOfTouch;
+            if let Some(proposed) = proposal {
+                let report = OutageReport {
+                    shard: SHARD,
+                    close: CLOSE,
+                    moves: 1,
+                    proposed,
+                    cause: Cause::Outage,
+                };
+                let report = fixtures::sign(&bench.ledger, peer, report);
+                outage_status = OutageStatus::Outage(Box::new(report));
+            }
+            let heartbeat = Heartbeat {
+                clock,
+                sent: now,
+                echo: now,
+                close: CLOSE,
+                outage_status,
+            };
+            let message = Message::Heartbeat(heartbeat);
+            witness.receive(peer, message, &bench.ledger, &mut bench.random);
+        }
+        witness.tick(&bench.ledger);
+    }
+    assert!(!bench.nodes[0].intake.is_closed());
+}
