@@ -23,6 +23,12 @@ A living witness renews its proposal with each heartbeat, and a dead one does no
 our own report and two wild ones from the cheaters, a quorum had had its say and there was no move. So the witness gave up after three least times, although every honest clock was right
 and two honest peers had yet to report. Reports are now at odds only among peers that we have heard within 2 s. Five honest operators that can talk always meet that, so the wait still ends.
 
+## A false alarm of the mask ledger
+
+With these mends, seed 2 of the test that garbles frames within one operator reported that 4 masks had covered two values. The cheater's control node had changed one byte of the seeds that
+it gave its own worker. That worker's shares then lay on no polynomial with the others', and the ledger took this for a second value. The mends only reshuffled the run, as any
+change to the worker's sources does, since their hash is in the frames. The ledger now leaves out a cheater's shares once it has garbled its own seeds, and compares the other six as before.
+
 ## What held
 
 These were read with an attack in mind, and not run beyond their own tests.

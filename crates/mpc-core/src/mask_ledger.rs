@@ -18,7 +18,7 @@ use crate::{BlockName, CircuitsSerial, GROUP_WORDS, Seeds, Shares, gf8::Gf8, prf
 use bulkhead_primitives::{AuctionId, Digest, OperatorId, Party, Window};
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +69,8 @@ struct MaskUses {
     pad_shares: BTreeMap<(Pad, CircuitsSerial), BTreeMap<OperatorId, Planes>>,
     /// Known once t + 1 operators have put the pad on under one serial.
     pad_values: BTreeMap<Pad, Vec<u8>>,
+    /// See [`expect_wrong_shares`].
+    with_wrong_seeds: BTreeSet<OperatorId>,
     findings: Findings,
 }
 
@@ -94,6 +96,16 @@ pub fn record<T>(work: impl FnOnce() -> T) -> (T, Findings) {
     let outcome = work();
     let ledger = LEDGER.take().unwrap_or_default();
     (outcome, ledger.findings)
+}
+
+/// Says that a cheater has given its own worker false seeds. Its shares then lie on no polynomial
+/// with the others', which tells it nothing, so from now on they are not compared with those.
+pub fn expect_wrong_shares(cheater: OperatorId) {
+    LEDGER.with_borrow_mut(|ledger| {
+        if let Some(ledger) = ledger {
+            ledger.with_wrong_seeds.insert(cheater);
+        }
+    });
 }
 
 pub(crate) fn is_recording() -> bool {
@@ -136,6 +148,9 @@ pub(crate) fn note_gate_input(
     let sketches = shares.planes.each_ref().map(|plane| sketch(plane, group));
     LEDGER.with_borrow_mut(|ledger| {
         let Some(ledger) = ledger else { return };
+        if ledger.with_wrong_seeds.contains(&seeds.operator()) {
+            return;
+        }
         let planes = sketches.map(|sketch| sketch.to_le_bytes().to_vec());
         let known = ledger.gate_sketches.entry((block, place)).or_default();
         if known.contains_key(&seeds.operator()) {
@@ -181,6 +196,9 @@ fn sketch(plane: &[u64], group: usize) -> u64 {
 pub fn note_pad(pad: Pad, seeds: &Seeds, serial: CircuitsSerial, shares: &[&mut [u8]; 3]) {
     LEDGER.with_borrow_mut(|ledger| {
         let Some(ledger) = ledger else { return };
+        if ledger.with_wrong_seeds.contains(&seeds.operator()) {
+            return;
+        }
         let purpose = match pad {
             Pad::Output { .. } => Purpose::OutputPad,
             Pad::Carry { .. } => Purpose::CarryPad,

@@ -6,10 +6,10 @@ use bulkhead_consensus::Message as Log;
 use bulkhead_control::message::Message as Control;
 use bulkhead_intake::Message as Intake;
 use bulkhead_lab::intercept::{Insider, Meddler, Message, Peer, TappedLink};
-use bulkhead_mpc_core::opening::Vector;
+use bulkhead_mpc_core::{mask_ledger, opening::Vector};
 use bulkhead_mpc_net::wire::{Message as Mpc, Part};
 use bulkhead_primitives::{OperatorId, Signed, Statement, codec};
-use bulkhead_protocol::{bidder::Reply, ledger::Entry};
+use bulkhead_protocol::{bidder::Reply, feed::Feed, ledger::Entry};
 use bulkhead_simulator::damage::damaged;
 use bulkhead_worker::wire::Note;
 use rand::RngExt;
@@ -65,6 +65,9 @@ impl Garbler {
             false => garble(insider, &message),
         };
         copy.iter().for_each(|_| tracing::info!(path = "garbled"));
+        if copy.is_some() && matches!(message, Message::Feed(_, Feed::Seeds { .. })) {
+            mask_ledger::expect_wrong_shares(insider.me);
+        }
         // The copy goes first, since a node often heeds only the first word on a matter.
         copy.into_iter().chain([message]).collect()
     }
