@@ -47,3 +47,41 @@ So did `quic-far-real-pace`, with a liar and a disk lost 3 s before the close: 1
 
 ## Not covered
 No run lost packets on purpose, moved to other circuits, or used the changes to QUIC that came after 24b9e2b. Most of the older schedules were not run again.
+
+## Again, on 3bb6c75
+Since then a worker's window had become a state machine, closes moved for a backlog and for late results, one fetcher served records and carries, recovery asked
+again, each QUIC link had its own endpoint, and small rounds took fewer streams. Another independent check compared the list of promises with the documents, added
+twelve rows to it, and recorded runs with release binaries of 3bb6c75.
+
+No schedule struck with a wipe or a power cut while a record was being stored, and none built a backlog. **None had two stages either**, since `tender` has one, so no
+recorded run could have late results. We added four schedules to `faults.py`, and [`stages.py`](../verify/history/stages.py), which plays `best_and_final` against
+that rule in the clear. It found each of six faults that we put into one of its histories by hand.
+
+Each round had 400,000 bids, but for `far-backlog` with 80,000. **The machine had a load of 40 to 120 on 32 cores.**
+
+| verdict | schedules |
+| --- | --- |
+| all 24 rules held | `far-real-pace`, `quic-far-real-pace`, `quic-far-rush`, `quic-far-stock`, `quic-far-storing`, `quic-all-killed`, `far-backlog`, `killed-after-results`, `blackout-while-storing`, `blackout-in-clearing`, `power-cut-and-wipe`, `wiped-in-the-rush`, `paused-for-three-rounds`, `state-and-blackout`, `shards-partitioned`, `far-blackout` (twice) |
+| only `timely` was broken | `quic-kills`, `quic-pauses`, `wiped-while-storing`, `wiped-in-clearing`, `state-and-wipes`, `rollback-and-liar`, `far-state` |
+| the 14 rules of `stages.py` held | `blackout-in-a-second-stage`, `wiped-between-stages`, `far-false-outages`, and `late-results` at its second run |
+
+No run lost a saved bid, gave a wrong result or two results, or named an honest party.
+
+**Late bids.** At the real pace, 279 of 22,581 sheets were late, and 128 of 22,767 over QUIC. The runs in the second row play the rush 40 times too fast, and lost 10 to 51% of
+some round's sheets. In each such round, the clients themselves sent 47% or more of the late sheets after the close. No late sheet was due a second or more before it, and none
+was sent more than 0.4 s before it. `timely` excuses some runs in the first row that had as many: 19% of the sheets in `far-backlog`, and 17% in `quic-far-storing`.
+
+**The first run of `late-results` failed.** It gave up 120 s after a scheduled close. At a round trip of 400 ms a second stage takes about a minute, and one is due every 20 s,
+so the limit was counting a backlog that the schedule builds on purpose. Each window now has 120 s from its close or from the results before it. With the same faults and
+seed, none took over 80 s and the last was published 182 s after its scheduled close.
+
+**The cause of a move shows in the closes.** After late results put a second stage off by 56.7 s, the next first stage closed at the same moment. After a power cut put one off by
+13.9 s, the next first stage closed a least time later. The rule in `history.py` that each window closes a least time after a moved one is still right, since a program
+with one stage cannot have late results.
+
+| changed test | verdict |
+| --- | --- |
+| 36519c9, the cheater `false-outage` names late results | As strict. Whether reports make a move does not depend on their cause, and beside an honest report of an outage the move is what it was. The opposite lie, which calls late results an outage, is played by no cheater |
+| 2b0eeb3, the percentiles | As strict where it matters. The median and the longest wait may now be 0.1% high, which is the new promise. No figure may be low, the p99 is held tighter, and a new test finds a rank that is off by one |
+
+We did not run the other schedules, `far-overload` among them, nor `memory.py`, `releases.py` or `soak.py`. No run lost packets on purpose.

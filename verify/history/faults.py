@@ -116,6 +116,10 @@ SCHEDULES = [
     # A result reaches its bidder before it is on any disk. First one shard's workers die in that moment, then all.
     Schedule("killed-after-results", "budget", 4,
              each("kill", [f"{n}.1" for n in range(7)], "@result1+1") + " kill:all@result2+1", "--workers 2", many_faulty=True),
+    # That is also when workers store the record and the carry, which other shards then fetch.
+    Schedule("wiped-while-storing", "budget", 4,
+             "wipe:1@result0+1 rollback:4@result0+1 wipe:2.1@result2+1 rollback:5.0@result2+1", "--workers 3"),
+    Schedule("blackout-while-storing", "budget", 4, "lie:3 blackout:all@result1+2", "--workers 2", many_faulty=True),
     # At 60 ms the compiler uses wide gates and folded openings. The computation starts 0.2 s after the close on a
     # quiet machine and 2 s on a busy one, and lasts for seconds, so the faults are staggered. `lane` can be done a second
     # after its close, so a fault that comes later than that needs another round.
@@ -141,6 +145,9 @@ SCHEDULES = [
     Schedule("far-two-faced-and-replaced", "lane", 4, "two-faced:4 wipe:2@-13+1 revive:2@-1+4 wipe:2.0@15.4+1 revive:2.0@29+4", FAR),
     Schedule("far-false-outages-and-pause", "lane", 2, "false-outage:1 false-outage:4 pause:0.1@-4+6", f"{FAR} --workers 2",
              many_faulty=True),
+    # A round takes longer to clear than its window, so closes move for the backlog, however few are faulty.
+    Schedule("far-backlog", "capacity", 7, "lie:1 kill:4@9+1 wipe:4@result3+1", FAR, window_s=4, bids=40,
+             many_faulty=True, must_move="6"),
     # Between machines links are on QUIC, where a process that dies leaves its peers' packets unanswered.
     Schedule("quic-kills", "lane", 3, "lie:3 kill:1@-0.5+2 kill:1@15.4+1 wipe:1@30.2+1", "--quic"),
     Schedule("quic-pauses", "capacity", 2, "pause:0@-0.6+12 isolate:5@0.2+3", "--quic --workers 2"),
@@ -149,6 +156,8 @@ SCHEDULES = [
     Schedule("quic-far-real-pace", "lane", 1, "lie:5 wipe:2@-3+1", f"{FAR} --quic", window_s=60, real_pace=True),
     Schedule("quic-far-stock", "lane", 4, "two-faced:6 kill:2@0.6+1 wipe:3@result1+1 kill:all@result2+1", f"{FAR} --quic",
              many_faulty=True),
+    Schedule("quic-far-storing", "budget", 4, "lie:0 wipe:3@result0+1 kill:all@result1+1 rollback:5@result2+1",
+             f"{FAR} --quic --workers 2", many_faulty=True),
 ]
 
 

@@ -476,6 +476,7 @@ def an_outage_moves_the_close(run):
     for round_, news_us in run.first_news_us.items():
         if round_ in run.moved_us and news_us < run.last_close_us(round_):
             yield f"results of round {round_} were out before the close that bidders were told"
+        # Late results would excuse this, but only a later stage can have those.
         if round_ - 1 in run.moved_us and news_us < run.last_close_us(round_ - 1) + run.least_time_us:
             yield f"round {round_} closed less than its least time after the round before"
 
