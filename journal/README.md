@@ -214,3 +214,4 @@ Entries up to 203 use some words that the code has since dropped. The [glossary]
 | [213](213-names-in-the-editor.md) | Names in the editor |
 | [212](212-errors-and-warnings.md) | Errors and warnings |
 | [214](214-the-last-words-of-the-dead.md) | The last words of the dead |
+| [215](215-the-check-after-the-last-fixes.md) | The check after the last fixes |
