@@ -14,7 +14,8 @@ copy=target/fingerprints
 
 rm -rf $copy/tree
 mkdir -p $copy/tree
-git ls-files -z --cached --others --exclude-standard | tar --null --ignore-failed-read -cf - -T - | tar -xf - -C $copy/tree
+# The files get the present time, or Cargo would take what it built from another commit for up to date.
+git ls-files -z --cached --others --exclude-standard | tar --null --ignore-failed-read -cf - -T - | tar --touch -xf - -C $copy/tree
 source=$copy/tree/crates/deployment/src/lib.rs
 sed -i -z -E 's/(pub const CIRCUITS_HASH: Digest =)[^;]*;/\1 Digest([7; 32]);/' $source
 grep -qF 'Digest([7; 32])' $source
