@@ -148,9 +148,12 @@ def moved_closes_are_kept(run):
 
 
 def results_keep_coming(run):
-    """A backlog adds up over the rounds, so each window is timed from its close or the results before it."""
-    for window, news_us in run.first_news_us.items():
-        wait_us = news_us - max(run.close_us[window], run.first_news_us.get(window - 1, 0))
+    """A backlog adds up over the rounds, so each window's last result is timed from its close or the results before it."""
+    last_us = defaultdict(int)
+    for event in run.events["result"]:
+        last_us[event["round"]] = max(last_us[event["round"]], event["at_us"])
+    for window, result_us in last_us.items():
+        wait_us = result_us - max(run.close_us[window], last_us.get(window - 1, 0))
         if wait_us > PATIENCE_S * history.SECOND_US:
             yield f"window {window} took {wait_us / history.SECOND_US:.0f} s"
 
@@ -185,7 +188,9 @@ def try_schedule(name, folder, binaries):
     workload, out, log = folder / "workload", folder / "out", folder / "log"
     write_workload(workload, seed=sum(name.encode()))
     command = [binaries / "bulkhead-lab", "run", ROOT / "examples/best_and_final.bh", workload, "--out", out]
-    command += ["--window", WINDOW_S, "--patience", PATIENCE_S * ROUNDS, *options.split()]
+    # The player counts from the scheduled close, and only at that distance do the rounds pile up.
+    patience_s = PATIENCE_S * ROUNDS if options == VERY_FAR else PATIENCE_S
+    command += ["--window", WINDOW_S, "--patience", patience_s, *options.split()]
     code, said = call(command + [f"--fault={fault}" for fault in faults.split()], log)
     if code:
         return [f"the run failed: {said[-400:]}"]
