@@ -1,18 +1,24 @@
 // Talking to the agent.
 
+export const isRemote = () => location.protocol === "https:";
+// The owner's token dies with the agent. A colleague's lasts, so a phone keeps it when the tab is closed.
+const storage = () => (isRemote() ? localStorage : sessionStorage);
+
 // The token comes in the address's fragment. It moves to storage that no other port can read, and out of sight.
 function token() {
   if (location.hash.length > 1) {
-    sessionStorage.setItem("token", location.hash.slice(1));
+    storage().setItem("token", location.hash.slice(1));
     history.replaceState(null, "", location.pathname);
   }
-  return sessionStorage.getItem("token") ?? "";
+  return storage().getItem("token") ?? "";
 }
 
 // For each token, what the agent first answered it with. Whoever takes the agent's port afterwards cannot know it.
 const countersigns = new Map();
 
 function isGenuine(token, countersign) {
+  // There the browser has checked the agent's certificate.
+  if (isRemote()) return true;
   if (!countersigns.get(token)) countersigns.set(token, countersign);
   return countersign !== null && countersign === countersigns.get(token);
 }
@@ -35,15 +41,20 @@ export function stringify(value) {
   return `{${Object.entries(value).map(([name, part]) => `${JSON.stringify(name)}:${stringify(part)}`)}}`;
 }
 
+// The version of the rule that this page shows. What it sends is meant for no other.
+let deployment;
+export const keepTo = (name) => (deployment = name);
+
 // Throws the agent's problem with its `status`, which is 0 if the agent did not answer.
-export async function call(path, { method, body, type = "application/json", patienceMs = 90_000 } = {}) {
+export async function call(path, { method, body, type = "application/json", patienceMs = 90_000, isFile } = {}) {
   if (method) await checkAgent();
   const shown = token();
   const headers = { Authorization: `Bearer ${shown}`, "Content-Type": type };
+  if (method && deployment) headers["If-Deployment"] = asBytes(deployment);
   let response, answer;
   try {
     response = await fetch(`/v1/${path}`, { method, body, headers, signal: AbortSignal.timeout(patienceMs) });
-    answer = parse(await response.text());
+    answer = isFile && response.ok ? await response.blob() : parse(await response.text());
   } catch {
     throw { status: 0, error: "the agent did not answer, so it is not known whether anything was sent" };
   }
@@ -51,6 +62,16 @@ export async function call(path, { method, body, type = "application/json", pati
   if (!isGenuine(shown, response.headers.get("countersign"))) throw { status: 401, error: "that is not your agent" };
   return answer;
 }
+
+// Saves the agent's answer byte for byte. A plain link could not send the token.
+export async function download(path, name) {
+  const href = URL.createObjectURL(await call(path, { isFile: true }));
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
+// A header's characters are sent as one byte each.
+const asBytes = (text) => String.fromCharCode(...new TextEncoder().encode(text));
 
 // No bid goes to a port where the agent has not just been heard.
 async function checkAgent() {

@@ -1,8 +1,12 @@
 // The open auctions, a form for one bid, and the upload of many.
 
-import { call, parse, stringify } from "./api.js";
+import { call, stringify } from "./api.js";
+import { Fields, fieldsOf, inWords, isPrice } from "./fields.js";
 import {
+  BRIEF_FIELDS_MAX,
   Listing,
+  cellsOf,
+  columnsOf,
   count,
   fill,
   make,
@@ -13,64 +17,20 @@ import {
   showBid,
   summary,
   withCode,
+  withSchemas,
+  withUnits,
 } from "./parts.js";
+import { Search, meets } from "./search.js";
+import { checkPrices, giveNotice, outcomeBox, send, uploadForm } from "./sending.js";
 
 // A round may gain auctions while it is open.
 const RELIST_MS = 15_000;
 const RELIST_EMPTY_MS = 1_000;
-const COMPLAINTS_SHOWN = 200;
-
-// An input that is not a record has the one field `value`, as in a CSV file.
-const fieldsOf = (input) => Object.entries(input.schema.properties ?? { value: input.schema });
+// How far back it looks for prices to compare a bid with, and how many are enough.
+const ROUNDS_RECALLED = 6;
+const OTHER_BIDS_WANTED = 5;
 
 const exposure = ({ readers }) => readers && make("p.wait", withCode(`Not secret: ${readers} may read it.`));
-
-// A value of this type, to show how one is written.
-function example(schema) {
-  if (schema.anyOf) return example(schema.anyOf[0]);
-  if (schema.properties)
-    return Object.fromEntries(Object.entries(schema.properties).map(([name, it]) => [name, example(it)]));
-  if (schema.type === "array")
-    return (schema.prefixItems ?? Array(schema.minItems).fill(schema.items)).map(example);
-  return { boolean: true, integer: 0, string: schema.examples?.[0] }[schema.type];
-}
-
-function hint(schema) {
-  if (schema.anyOf) return `${hint(schema.anyOf[0])} (or empty)`;
-  if (schema.type === "integer") return `${show(schema.minimum)} to ${show(schema.maximum)}`;
-  return schema.type === "boolean" ? "true or false" : write(example(schema));
-}
-
-// What was typed, as a value. The agent is the judge of whether it fits.
-function read(text) {
-  if (/^-?\d+$/.test(text)) return BigInt(text);
-  try {
-    return text === "" ? null : parse(text);
-  } catch {
-    return text;
-  }
-}
-
-const write = (value) => (value == null ? "" : typeof value === "string" ? value : stringify(value));
-
-// Makes a request, and says in `outcome` what went wrong.
-async function send(outcome, button, path, request, isFile = false) {
-  button.disabled = true;
-  fill(outcome);
-  try {
-    const sent = await call(`${path}?wait_ms=0`, request);
-    if (isFile) fill(outcome, `${count(sent.bids, "bid")} signed. The table shows their receipts.`);
-  } catch ({ error, rows = [] }) {
-    const lines = rows
-      .slice(0, COMPLAINTS_SHOWN)
-      .map((it) => make("li", make("b", `Line ${it.row}: `), withCode(it.error)));
-    const more = rows.length > lines.length && make("li", `… and ${show(rows.length - lines.length)} more`);
-    const heading = make("p.bad", withCode(sentence(isFile ? error : (rows[0]?.error ?? error))));
-    fill(outcome, heading, isFile && rows.length > 0 && make("ul", lines, more));
-  } finally {
-    button.disabled = false;
-  }
-}
 
 export class Bidding {
   #element;
@@ -88,17 +48,59 @@ export class Bidding {
   #chosen = null;
   // The chosen auction's forms, by input.
   #forms = new Map();
-  #heading = make("div.grow");
-  #listing = new Listing(this.#heading, "Only with my bids");
+  #heading = make("div");
+  #reminders = make("div.row");
+  #listing = new Listing(make("div.grow", this.#heading, this.#reminders), "Only with my bids");
   #panel = make("div.card.stack", { id: "panel" });
   #held = make("div.stack.holdings");
   #uploads = make("div.stack");
+  #search;
+  // By input: the last bid that was sent by form.
+  #lastSent = new Map();
+  // For each input that is given once for a group: its card, and how to bring that up to date.
+  #groups = make("div.stack");
+  #groupDrawers = [];
 
-  constructor(element, program, needed) {
+  // `onStanding` begins a standing bid with the limits of the search, if this party can have one.
+  constructor(element, program, needed, onStanding) {
     this.#element = element;
     this.#program = program;
     this.#needed = needed;
-    fill(element, make("div.card", this.#listing.element), make("div.stack", this.#panel, this.#uploads));
+    const onclick = () => onStanding(this.#search.limits.value);
+    const standing = onStanding && make("button.writes", { type: "button", onclick }, "Make it a standing bid");
+    this.#search = new Search(program, this.#listing, () => this.#draw(), standing);
+    fill(this.#listing.tools, this.#search.element);
+    this.#panel.onkeydown = ({ key }) => {
+      if (key === "Escape") this.#backToRow();
+    };
+    const side = make("div.stack", this.#panel, this.#groups, this.#uploads);
+    fill(element, make("div.card", this.#listing.element), side);
+  }
+
+  // All of the open round's.
+  get auctions() {
+    return this.#auctions ?? [];
+  }
+
+  hasBidIn({ auction }) {
+    return this.#bidsIn(auction)?.some((bid) => !bid.withdrawn) ?? false;
+  }
+
+  // The party's bids for an input, each with its auction's parameters: this round's, and earlier ones if those are few.
+  async otherBids(input) {
+    const join = (bids, auctions) => {
+      const parameters = new Map(auctions.map((it) => [it.auction, it.parameters]));
+      const own = bids.filter((bid) => bid.input === input.name && bid.value !== null && parameters.has(bid.auction));
+      return own.map((bid) => ({ value: bid.value, parameters: parameters.get(bid.auction) }));
+    };
+    let others = join([...this.#bids.values()].flat(), this.auctions);
+    const first = Math.max(0, this.#window.round - ROUNDS_RECALLED);
+    for (let round = this.#window.round - 1; round >= first && others.length < OTHER_BIDS_WANTED; round -= 1) {
+      const get = (what) => call(`rounds/${round}/${what}`).catch(() => []);
+      const [bids, stages] = await Promise.all([get("bids"), get("results")]);
+      others = others.concat(join(bids, stages[0]?.auctions ?? []));
+    }
+    return others;
   }
 
   async follow({ window, last_round: lastRound, bids_revision: revision }) {
@@ -106,7 +108,8 @@ export class Bidding {
     if (!window) return;
     if (window.round !== this.#window.round || window.stage !== this.#window.stage) this.#open(window);
     if (revision !== this.#revision) {
-      this.#bids = Map.groupBy(await call(`rounds/${window.round}/bids`), (bid) => bid.auction);
+      const bids = withSchemas(this.#program, await call(`rounds/${window.round}/bids`));
+      this.#bids = Map.groupBy(bids, (bid) => bid.auction);
       this.#revision = revision;
       this.#draw();
     }
@@ -132,6 +135,8 @@ export class Bidding {
     if (auctions.length > 0) this.#relistAt = performance.now() + RELIST_MS;
     if (auctions.length === this.#auctions?.length) return;
     this.#auctions = auctions;
+    this.#search.limits.offer(auctions);
+    this.#openGroups();
     this.#draw();
   }
 
@@ -143,25 +148,81 @@ export class Bidding {
     this.#auctions = this.#chosen = this.#revision = null;
     this.#bids = new Map();
     this.#relistAt = 0;
-    const advice = this.#inputs.length
-      ? "Choose an auction in the table."
-      : "You have nothing to give at this stage.";
-    fill(this.#panel, make("h2", "Make a bid"), lost, make("p.faint", advice));
+    const advice = this.#inputs.length ? "Choose an auction in the table." : "You have nothing to give at this stage.";
+    fill(this.#panel, make("h2.writes", "Make a bid"), lost, make("p.faint", advice));
     fill(
       this.#uploads,
-      this.#inputs.map((input) => this.#upload(input)),
+      this.#inputs.filter((input) => !input.of_group).map((input) => this.#upload(input)),
     );
+    this.#openGroups();
     this.#draw();
   }
 
   #inputsOf(auction) {
-    return this.#inputs.filter((input) => auction.inputs.includes(input.name));
+    return this.#inputs.filter((input) => !input.of_group && auction.inputs.includes(input.name));
+  }
+
+  // What is for the whole group travels in its first auction, and is not shown as a bid there.
+  #bidsIn(auction) {
+    const isOfGroup = (bid) => this.#program.inputs.find((input) => input.name === bid.input).of_group;
+    const bids = this.#bids.get(auction)?.filter((bid) => !isOfGroup(bid));
+    return bids?.length > 0 ? bids : undefined;
+  }
+
+  #openGroups() {
+    this.#groupDrawers = [];
+    fill(this.#reminders);
+    const cards = [];
+    for (const input of this.#inputs.filter((it) => it.of_group)) {
+      const firsts = this.auctions.filter((auction) => auction.inputs.includes(input.name));
+      if (firsts.length > 0) cards.push(this.#groupCard(input, firsts));
+    }
+    fill(this.#groups, cards).hidden = cards.length === 0;
+  }
+
+  #groupCard(input, firsts) {
+    const key = this.#program.group_parameters;
+    const option = (auction) => {
+      const parameters = this.#parametersOf(auction);
+      return make("option", show(Object.fromEntries(key.map((name) => [name, parameters[name]]))));
+    };
+    const group = make("select", { ariaLabel: "Group", hidden: key.length === 0 }, firsts.map(option));
+    const held = make("div.stack");
+    const place = make("div");
+    let form;
+    const draw = () => {
+      const bids = this.#bids.get(firsts[group.selectedIndex].auction) ?? [];
+      const own = bids.filter((bid) => bid.input === input.name);
+      refill(
+        held,
+        own.map((bid) => this.#heldBid(bid, form)),
+      );
+      held.hidden = own.length === 0;
+    };
+    group.onchange = () => {
+      form = this.#form(firsts[group.selectedIndex], input);
+      fill(place, form.element);
+      fill(held);
+      draw();
+    };
+    group.onchange();
+    // The card may be far down the page, and a limit that is forgotten is no limit.
+    const reminder = make("button.link", { onclick: () => place.querySelector("input, select")?.focus() });
+    const remind = () => {
+      const own = [...this.#bids.values()].flat().filter((bid) => bid.input === input.name && !bid.withdrawn);
+      const stated = own.map((bid) => (bid.status === "saved" ? showBid(bid) : bid.status)).join(", ");
+      fill(reminder, `Your ${inWords(input.name)}: ${stated || "not stated"}`);
+    };
+    this.#reminders.append(reminder);
+    this.#groupDrawers.push(draw, remind);
+    const heading = key.length === 0 ? `For all of round ${this.#window.round}` : "For a group of auctions";
+    return make("div.card.stack.group", make("h2", heading), group, held, place);
   }
 
   #draw() {
-    const auctions = (this.#auctions ?? []).filter(
-      (it) => this.#inputsOf(it).length > 0 || this.#bids.has(it.auction),
-    );
+    const open = this.auctions.filter((it) => this.#inputsOf(it).length > 0 || this.#bidsIn(it.auction));
+    const limits = this.#search.limits.value;
+    const auctions = open.filter((it) => meets(it.parameters, limits, this.#program.parameters.properties));
     const tally = Map.groupBy([...this.#bids.values()].flat(), (bid) =>
       bid.status === "saved" && bid.withdrawn ? "withdrawn" : bid.status,
     );
@@ -169,38 +230,45 @@ export class Bidding {
       .sort()
       .map((status) => `${show(tally.get(status).length)} ${status}`)
       .join(", ");
+    const found = auctions.length < open.length ? `${show(auctions.length)} of ` : "";
     fill(
       this.#heading,
-      make("h2", this.#auctions ? count(auctions.length, "open auction") : "Open auctions"),
+      make("h2", this.#auctions ? `${found}${count(open.length, "open auction")}` : "Open auctions"),
       make("p.faint", { id: "tally" }, tallies ? `Your bids: ${tallies}` : "You have not bid in this round"),
     );
-    const parameters = Object.keys(this.#program.parameters.properties);
-    const fields =
-      this.#inputs.length === 1 &&
-      fieldsOf(this.#inputs[0])
-        .map(([name]) => name)
-        .join(" · ");
+    const { headings, keys } = columnsOf(this.#program.parameters);
+    const inputs = this.#inputs.filter((input) => !input.of_group);
+    const fields = inputs.length === 1 ? fieldsOf(inputs[0]).map(([name]) => name) : [];
+    const shown = fields.length > BRIEF_FIELDS_MAX ? fields[0] : fields.join(" · ");
+    const none = open.length > 0 ? "No auction matches." : "No auction is open to you yet.";
     this.#listing.show({
-      headings: ["Auction", ...parameters, ["Your bid ", fields && make("small", fields)], "Receipts"],
+      headings: ["Auction", ...headings, ["Your bid ", make("small", shown)]],
+      keys: [({ auction }) => auction, ...keys],
       items: auctions,
       row: (auction) => this.#row(auction),
       words: ({ auction, parameters }) => [auction, ...Object.values(parameters)],
-      isChosen: ({ auction }) => this.#bids.has(auction),
-      none: this.#auctions ? "No auction is open to you yet." : "Asking the operators…",
+      isChosen: ({ auction }) => !!this.#bidsIn(auction),
+      none: this.#auctions ? none : "Asking the operators…",
     });
-    if (this.#chosen)
-      refill(
-        this.#held,
-        (this.#bids.get(this.#chosen.auction) ?? []).map((bid) => this.#heldBid(bid)),
-      );
-    this.#held.hidden = !this.#held.firstChild;
+    const held = (this.#chosen && this.#bidsIn(this.#chosen.auction)) ?? [];
+    refill(
+      this.#held,
+      held.map((bid) => this.#heldBid(bid, this.#forms.get(bid.input))),
+    );
+    this.#held.hidden = held.length === 0;
+    for (const draw of this.#groupDrawers) draw();
+  }
+
+  #parametersOf(auction) {
+    return withUnits(auction.parameters, this.#program.parameters);
   }
 
   #row(auction) {
+    const bids = this.#bidsIn(auction.auction);
     const cells = [
       make("button.link", { ariaLabel: `Auction ${auction.auction}` }, String(auction.auction)),
-      ...Object.values(auction.parameters).map((value) => show(value)),
-      ...summary(this.#bids.get(auction.auction), this.#needed),
+      ...cellsOf(auction.parameters, this.#program.parameters),
+      bids && summary(bids, this.#needed).map((part) => make("div", part)),
     ];
     const kind = auction.auction === this.#chosen?.auction ? "tr.choice.marked" : "tr.choice";
     return make(
@@ -210,71 +278,73 @@ export class Bidding {
     );
   }
 
+  #backToRow() {
+    this.#element.querySelector("tr.marked button")?.focus();
+  }
+
   #choose(auction) {
     this.#chosen = auction;
     this.#forms = new Map(this.#inputsOf(auction).map((input) => [input.name, this.#form(auction, input)]));
-    const parameters =
-      Object.keys(auction.parameters).length > 0 && make("p.faint", show(auction.parameters));
+    const fact = ([name, value]) => make("div", make("dt", inWords(name)), make("dd", show(value)));
+    const parameters = make("dl.facts", Object.entries(this.#parametersOf(auction)).map(fact));
     const forms = [...this.#forms.values()].map((form) => form.element);
     fill(this.#held);
-    fill(this.#panel, make("div", make("h2", `Auction ${auction.auction}`), parameters), this.#held, forms);
+    const back = make("button.link.back", { onclick: () => this.#backToRow() }, "Back to the list");
+    const title = make("div.row", make("h2.grow", `Auction ${auction.auction}`), back);
+    fill(this.#panel, make("div", title, parameters), this.#held, forms);
     this.#draw();
-    this.#panel.querySelector("input")?.focus();
+    this.#panel.querySelector("input, select")?.focus({ preventScroll: true });
+    this.#panel.scrollIntoView({ block: "nearest" });
   }
 
-  #form({ auction }, input) {
+  #form({ auction, parameters }, input) {
     const { round } = this.#window;
-    const path = (slot) => `rounds/${round}/bids/${input.name}/${auction}/${slot}`;
-    const box = ([name, schema]) =>
-      make("input", {
-        name,
-        placeholder: hint(schema),
-        title: hint(schema),
-        required: !schema.anyOf,
-        autocomplete: "off",
-      });
-    const boxes = fieldsOf(input).map(box);
+    const path = (slot) => `rounds/${round}/bids/${input.name}/${auction}/${slot}?wait_ms=0`;
+    const fields = new Fields(input.schema);
+    // What goes with a price, such as a trailer, is mostly the same from one bid to the next.
+    const prices = fieldsOf(input).filter(([, schema]) => isPrice(schema));
+    if (prices.length > 0 && input.schema.properties)
+      fields.value = { ...this.#lastSent.get(input.name), ...Object.fromEntries(prices.map(([name]) => [name, null])) };
     const slot = make("input", { type: "number", min: 0, max: input.slots - 1, value: 0, required: true });
-    slot.title = "You hold one bid in each slot. A new bid replaces the one in its slot.";
-    const [button, outcome] = [
-      make("button.primary", input.readers ? "Sign and send" : "Seal and send"),
-      make("div.outcome", { role: "status" }),
-    ];
-    const onsubmit = (event) => {
+    const slotAdvice = make("small", "A new bid replaces the one in its slot.");
+    const button = make("button.primary", input.readers ? "Sign and send" : "Seal and send");
+    const outcome = outcomeBox();
+    const onsubmit = async (event) => {
       event.preventDefault();
-      const record = Object.fromEntries(boxes.map((box) => [box.name, read(box.value.trim())]));
-      const body = stringify(input.schema.properties ? record : record.value);
-      send(outcome, button, path(slot.valueAsNumber), { method: "PUT", body });
+      const { value } = fields;
+      const where = path(slot.valueAsNumber);
+      if (!(await giveNotice())) return;
+      const others = prices.length > 0 ? await this.otherBids(input) : [];
+      if (!(await checkPrices(this.#program, input, { value, parameters }, others))) return;
+      if (await send(outcome, button, where, { method: "PUT", body: stringify(value) }))
+        this.#lastSent.set(input.name, value);
     };
-    const label = (box) => make(/^[[{]/.test(box.placeholder) ? "label.wide" : "label", box.name, box);
-    const labels = [boxes.map(label), input.slots > 1 && make("label", "slot", slot)];
     return {
       element: make(
-        "form.stack",
+        "form.stack.writes",
         { onsubmit },
-        make("h3", input.name),
-        make("div.fields", labels),
+        make("h3", inWords(input.name)),
+        input.description && make("p.faint", input.description),
+        make("div.fields", fields.labels, input.slots > 1 && make("label", "slot", slot, slotAdvice)),
         exposure(input),
         button,
         outcome,
       ),
       amend(bid) {
-        boxes.forEach(
-          (box) => (box.value = write(input.schema.properties ? bid.value?.[box.name] : bid.value)),
-        );
+        fields.value = bid.value;
         slot.value = bid.slot;
-        boxes[0]?.select();
+        fields.boxes[0]?.focus();
+        fields.boxes[0]?.select?.();
       },
       withdraw: (bid) => send(outcome, button, path(bid.slot), { method: "DELETE" }),
     };
   }
 
-  #heldBid(bid) {
-    const form = this.#forms.get(bid.input);
+  #heldBid(bid, form) {
     const mayCount = !bid.withdrawn || bid.status === "refused";
     const actions = form && [
-      make("button.link", { onclick: () => form.amend(bid) }, "Amend"),
-      mayCount && make("button.link", { onclick: () => form.withdraw(bid) }, "Withdraw"),
+      make("button.link.writes", { onclick: () => form.amend(bid) }, "Amend"),
+      mayCount && make("button.link.writes", { onclick: () => form.withdraw(bid) }, "Withdraw"),
     ];
     return make(
       "div.held",
@@ -284,48 +354,27 @@ export class Bidding {
       bid.reason && make("p.bad", sentence(bid.reason)),
       bid.earlier &&
         !bid.earlier.withdrawn &&
-        make("p.faint", `Unless this counts, your earlier bid does: ${showBid(bid.earlier)}`),
+        make("p.faint", `Unless this counts, your earlier bid does: ${showBid({ ...bid, ...bid.earlier })}`),
     );
   }
 
   #upload(input) {
     const { round } = this.#window;
-    const file = make("input", {
-      type: "file",
-      accept: ".csv,text/csv",
-      required: true,
-      ariaLabel: "CSV file",
+    const columns = ["auction", ...(input.slots > 1 ? ["slot"] : []), ...fieldsOf(input).map(([name]) => name)];
+    return uploadForm({
+      heading: `Upload ${inWords(input.name)}`,
+      advice: [
+        "A CSV file with the columns ",
+        make("code", columns.join(", ")),
+        ". A row with only its auction withdraws.",
+      ],
+      warning: exposure(input),
+      template: input.csv_template,
+      fileName: `${input.name}.csv`,
+      round,
+      path: `rounds/${round}/bids/${input.name}`,
+      noun: "bid",
+      mayGo: giveNotice,
     });
-    const [button, outcome] = [
-      make("button", `Send to round ${round}`),
-      make("div.outcome", { role: "status" }),
-    ];
-    const onsubmit = async (event) => {
-      event.preventDefault();
-      const request = { method: "POST", body: file.files[0], type: "text/csv" };
-      await send(outcome, button, `rounds/${round}/bids/${input.name}`, request, true);
-      // A browser will not send a file that was mended after it was chosen.
-      file.value = "";
-    };
-    const columns = [
-      "auction",
-      ...(input.slots > 1 ? ["slot"] : []),
-      ...fieldsOf(input).map(([name]) => name),
-    ];
-    const advice = make(
-      "p.faint",
-      "A CSV file with the columns ",
-      make("code", columns.join(",")),
-      ". A row with empty fields withdraws.",
-    );
-    return make(
-      "form.card.stack",
-      { onsubmit },
-      make("div", make("h2", `Upload ${input.name}`), advice),
-      exposure(input),
-      file,
-      button,
-      outcome,
-    );
   }
 }

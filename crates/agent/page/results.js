@@ -1,11 +1,13 @@
 // Results that the agent has verified, and what they give this party.
 
-import { call } from "./api.js";
-import { Listing, count, fill, make, roundName, show, summary } from "./parts.js";
+import { call, download } from "./api.js";
+import { Listing, cellsOf, columnsOf, count, described, fill, make, required, roundName, show, summary, withSchemas, withUnits } from "./parts.js";
 
 // The page knows no rule, so it takes zero, no and none to mean that nothing was won.
-const isSomething = (value) =>
-  value && typeof value === "object" ? Object.values(value).some(isSomething) : !!value;
+function isSomething(value) {
+  if (value && typeof value === "object") return Object.values(value).some(isSomething);
+  return !!value && !/^0(\.0+)?$/.test(value);
+}
 const counts = (bid) => (bid.status === "saved" ? !bid.withdrawn : bid.earlier?.withdrawn === false);
 const tile = (number, words) => make("div.card", make("strong", show(number)), make("span.faint", words));
 
@@ -42,7 +44,7 @@ export class Results {
       (bid) => this.#program.inputs.find((it) => it.name === bid.input).stage < stages.length,
     );
     this.#shown = { key, revision, isSettled: over.every((bid) => bid.status !== "pending") };
-    this.#draw(round, stages, over);
+    this.#draw(round, stages, withSchemas(this.#program, over));
   }
 
   #isMine(result) {
@@ -65,7 +67,8 @@ export class Results {
 
     const results = merge(stages);
     const outputs = this.#program.outputs.filter((output) => output.stage <= last.stage);
-    const byAuction = Map.groupBy(bids, (bid) => bid.auction);
+    const isOfGroup = (bid) => this.#program.inputs.find((it) => it.name === bid.input).of_group;
+    const byAuction = Map.groupBy(bids.filter((bid) => !isOfGroup(bid)), (bid) => bid.auction);
     const lost = bids.filter((bid) => bid.status !== "saved");
     fill(this.#heading, make("h2", count(results.length, "result")));
     this.#list(results, outputs, byAuction);
@@ -96,7 +99,7 @@ export class Results {
 
   #tiles(results, outputs, bids) {
     const { party } = this.#program;
-    const namesParty = ({ schema }) => (schema.anyOf?.[0] ?? schema).type === "string";
+    const namesParty = ({ schema }) => required(schema).format === "party";
     const naming = ({ name }) =>
       tile(
         results.filter((it) => (it.public?.[name] ?? it.private?.[name]) === party).length,
@@ -113,6 +116,23 @@ export class Results {
     );
   }
 
+  // Files for `bulkhead verify`. An award has one for each stage with private outputs, or else for the last.
+  #downloads({ round, stage, privateStages, auction }, bids) {
+    const { stages } = this.#program;
+    const button = (words, kind, query = "") => {
+      const onclick = ({ target }) =>
+        download(`rounds/${round}/proofs/${auction}/${kind}${query}`, `${kind}-round-${round}-auction-${auction}.json`)
+          .then(() => (target.textContent = words))
+          .catch(({ error }) => (target.textContent = `${words}: ${error}`));
+      return make("button", { onclick }, words);
+    };
+    const award = (it) => button(stages.length > 1 ? `Result of ${stages[it]}` : "Result", "award", `?stage=${it}`);
+    return [
+      (privateStages.length > 0 ? privateStages : [stage]).map(award),
+      bids.some((bid) => bid.status === "saved") && button("Receipts", "bids"),
+    ];
+  }
+
   #list(results, outputs, bids) {
     const { party, parameters } = this.#program;
     // A column for each output that is public, or that this party got somewhere.
@@ -121,28 +141,30 @@ export class Results {
     );
     const cell = (result, output) => {
       const value = (output.public ? result.public : result.private)?.[output.name];
-      return make("td", value === party ? make("span.badge", "you") : show(value));
+      return make("td", value === party ? make("span.badge", "you") : show(withUnits(value, output.schema)));
     };
     const row = (result) =>
       make(
         this.#isMine(result) ? "tr.marked" : "tr",
-        [String(result.auction), ...Object.values(result.parameters).map((value) => show(value))].map((it) =>
-          make("td", it),
-        ),
+        make("td", String(result.auction)),
+        cellsOf(result.parameters, parameters).map((it) => make("td", it)),
         result.guilty
           ? make("td.bad", { colSpan: columns.length }, `Aborted: ${result.guilty} is to blame`)
           : columns.map((output) => cell(result, output)),
         summary(bids.get(result.auction), this.#needed).map((it) => make("td", it)),
+        make("td", this.#downloads(result, bids.get(result.auction) ?? [])),
       );
-    const heading = (output) => [output.name, !output.public && make("small", " private")];
+    const heading = (output) => [described(output.name, output), !output.public && make("small", " private")];
     this.#listing.show({
       headings: [
         "Auction",
-        ...Object.keys(parameters.properties),
+        ...columnsOf(parameters).headings,
         ...columns.map(heading),
         "Your bid",
         "Receipts",
+        "Proof",
       ],
+      keys: [(result) => result.auction, ...columnsOf(parameters).keys],
       items: results,
       row,
       words: (it) => [it.auction, ...Object.values(it.parameters), ...Object.values(it.public ?? {})],
@@ -156,11 +178,13 @@ export class Results {
 function merge(stages) {
   const both = (earlier, later) => (earlier || later) && { ...earlier, ...later };
   const merged = new Map();
-  for (const result of stages.flatMap((stage) => stage.auctions)) {
+  const all = stages.flatMap(({ round, stage, auctions }) => auctions.map((it) => ({ ...it, round, stage })));
+  for (const result of all) {
     const earlier = merged.get(result.auction);
     const outputs = {
       public: both(earlier?.public, result.public),
       private: both(earlier?.private, result.private),
+      privateStages: [...(earlier?.privateStages ?? []), ...(result.private ? [result.stage] : [])],
     };
     merged.set(result.auction, { ...result, ...outputs, guilty: earlier?.guilty ?? result.guilty });
   }

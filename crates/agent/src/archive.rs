@@ -23,15 +23,7 @@ pub struct Archive {
 
 impl Archive {
     pub fn open(folder: PathBuf, deployment: DeploymentId) -> Result<Self> {
-        let list = || {
-            fs::DirBuilder::new()
-                .recursive(true)
-                .mode(0o700)
-                .create(&folder)?;
-            fs::File::open(folder.join(".."))?.sync_all()?;
-            fs::read_dir(&folder)?.collect::<Result<Vec<_>, _>>()
-        };
-        let files = list().with_context(|| format!("cannot use {}", folder.display()))?;
+        let files = list_private_folder(&folder)?;
         let windows = files
             .iter()
             .filter_map(|file| window_of_file(deployment, file.file_name().to_str()?))
@@ -75,13 +67,48 @@ impl Archive {
         read(&self.bids_file(round)).await
     }
 
+    pub async fn keep_postings(&self, round: u64, postings: &impl Serialize) -> Result<()> {
+        write_privately(self.postings_file(round), serde_json::to_vec(postings)?).await
+    }
+
+    pub async fn postings<T: DeserializeOwned>(&self, round: u64) -> Result<Option<T>> {
+        read(&self.postings_file(round)).await
+    }
+
+    /// Standing bids are kept here because they belong to one deployment, as its results do.
+    pub fn standing_bids_file(&self) -> PathBuf {
+        self.folder.join("standing-bids.json")
+    }
+
+    fn postings_file(&self, round: u64) -> PathBuf {
+        self.folder.join(format!("postings-{round}.json"))
+    }
+
     fn results_file(&self, Window { round, stage, .. }: Window) -> PathBuf {
         self.folder.join(format!("results-{round}-{stage}.json"))
+    }
+
+    /// It is there once the owner has accepted the rule's next version, and has its name.
+    pub fn successor_file(&self) -> PathBuf {
+        self.folder.join("successor.json")
     }
 
     fn bids_file(&self, round: u64) -> PathBuf {
         self.folder.join(format!("bids-{round}.json"))
     }
+}
+
+/// Makes the folder if need be, durably and for its owner's eyes only.
+pub fn list_private_folder(folder: &Path) -> Result<Vec<fs::DirEntry>> {
+    let list = || {
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(folder)?;
+        fs::File::open(folder.join(".."))?.sync_all()?;
+        fs::read_dir(folder)?.collect::<Result<Vec<_>, _>>()
+    };
+    list().with_context(|| format!("cannot use {}", folder.display()))
 }
 
 /// `None` for a file that holds no results.
@@ -95,8 +122,17 @@ fn window_of_file(deployment: DeploymentId, name: &str) -> Option<Window> {
     })
 }
 
-async fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
-    let bytes = match tokio::fs::read(path).await {
+pub async fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    parse(path, tokio::fs::read(path).await)
+}
+
+/// For a small file that is read once, at the start.
+pub fn read_blocking<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    parse(path, fs::read(path))
+}
+
+fn parse<T: DeserializeOwned>(path: &Path, bytes: std::io::Result<Vec<u8>>) -> Result<Option<T>> {
+    let bytes = match bytes {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
     };

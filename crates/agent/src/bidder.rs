@@ -1,7 +1,16 @@
 //! The agent's side of the cluster: getting admitted, following the calendar, and knowing what is
 //! listed.
 
-use crate::{archive::Archive, problem::Problem, program::Description};
+use crate::{
+    archive::Archive,
+    awards::{AWARDS_FOLDER, Awards},
+    problem::Problem,
+    program::Description,
+    standing::StandingBids,
+    successor::{MEANT, Upgrade},
+    tls::Site,
+    tokens::{TOKENS_FILE, Tokens},
+};
 use anyhow::Result;
 use axum::http::StatusCode;
 use bulkhead_client::{Client, Config, Error, Event, Focus, Listing};
@@ -13,16 +22,17 @@ use bulkhead_protocol::{
     ledger::OPEN_ROUNDS,
     timing,
 };
+use futures::{FutureExt, future::BoxFuture};
 use std::{
     convert::Infallible,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
-use tokio::sync::watch;
+use tokio::sync::{RwLock, watch};
 
 /// How long a request waits for the operators before it says that too few answer.
 pub const TIMEOUT: Duration = Duration::from_secs(20);
@@ -30,39 +40,62 @@ pub const TIMEOUT: Duration = Duration::from_secs(20);
 /// What the agent has from its first moment.
 pub struct AgentContext {
     pub host: Host,
+    pub home: PathBuf,
     pub operators: usize,
     pub started: Instant,
     /// Whether a quorum has said that it does not know the key.
     pub is_unknown: AtomicBool,
     /// Counts whatever changes a bid's status.
     pub bids_revision: Arc<AtomicU64>,
+    /// Under the latest version of the rule that the owner has accepted.
     pub bidder: watch::Sender<Option<Arc<Bidder>>>,
+    /// That and the earlier ones, whose awards can still be proved.
+    pub versions: parking_lot::Mutex<Vec<Arc<Bidder>>>,
+    pub awards: Arc<Awards>,
+    pub tokens: Tokens,
+    /// Set if other machines can reach the agent.
+    pub site: OnceLock<Site>,
 }
 
 /// What it has once the operators have welcomed it.
 pub struct Bidder {
     pub host: Host,
     pub client: Client,
+    pub awards: Arc<Awards>,
+    pub upgrade: Upgrade,
     pub description: Description,
     pub archive: Archive,
+    /// The party's folder.
+    pub home: PathBuf,
+    pub standing: StandingBids,
+    /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
+    pub signing: RwLock<()>,
 }
 
 impl AgentContext {
-    pub fn new(host: Host, config: &Config) -> Self {
+    pub fn open(host: Host, config: &Config, home: &Path) -> Result<Self> {
         let operators = config.cluster.operators.len();
         let started = host.now();
-        Self {
+        Ok(Self {
             host,
+            home: home.into(),
             operators,
             started,
             is_unknown: AtomicBool::new(false),
             bids_revision: Arc::default(),
             bidder: watch::Sender::new(None),
-        }
+            versions: Default::default(),
+            awards: Arc::new(Awards::open(home.join(AWARDS_FOLDER))?),
+            tokens: Tokens::open(home.join(TOKENS_FILE))?,
+            site: OnceLock::new(),
+        })
     }
 
     /// Waits a little for the welcome, so that a script may be started together with the agent.
     pub async fn bidder(&self) -> Result<Arc<Bidder>, Problem> {
+        if let Ok(meant) = MEANT.try_get() {
+            return Ok(meant);
+        }
         let mut bidder = self.bidder.subscribe();
         let welcomed = async { bidder.wait_for(Option::is_some).await.ok()?.clone() };
         if let Some(Some(bidder)) = self.host.timeout(TIMEOUT, welcomed).await {
@@ -78,7 +111,7 @@ impl AgentContext {
     }
 
     pub async fn attend(&self, config: Config, home: &Path, focus: Focus) -> Result<Infallible> {
-        let client = self.connect(config).await?;
+        let client = self.connect(config.clone()).await?;
         // One key may serve in several deployments and clusters in turn.
         let cluster = client.roster().genesis().to_string();
         let deployment = client.welcome().deployment;
@@ -89,18 +122,54 @@ impl AgentContext {
         let host = self.host.clone();
         let subject = client.clone();
         let description = host.compute(move || Description::of(&subject)).await?;
+        let standing = StandingBids::open(archive.standing_bids_file())?;
         let open = client.calendar().await.open;
         let bidder = Arc::new(Bidder {
             host,
             client,
+            awards: self.awards.clone(),
+            upgrade: Upgrade::default(),
             description,
             archive,
+            home: home.into(),
+            standing,
+            signing: RwLock::default(),
         });
+        self.versions.lock().push(bidder.clone());
+        // What was saved under this version has its results, also once the owner has left it.
+        tokio::select! {
+            biased;
+            outcome = self.serve_and_move_on(&bidder, config, home, focus.clone()) => outcome,
+            outcome = bidder.follow_results(open, &focus) => outcome,
+        }
+    }
+
+    /// Bids under one version of the rule until the owner accepts the next, and then attends that.
+    fn serve_and_move_on<'a>(
+        &'a self,
+        bidder: &'a Arc<Bidder>,
+        mut config: Config,
+        home: &'a Path,
+        focus: Focus,
+    ) -> BoxFuture<'a, Result<Infallible>> {
+        async move {
+            config.deployment = match bidder.accepted_successor()? {
+                Some(name) => name,
+                None => self.serve(bidder, &config).await?,
+            };
+            self.attend(config, home, focus).await
+        }
+        .boxed()
+    }
+
+    /// Gives the successor's name, once the owner has accepted it.
+    async fn serve(&self, bidder: &Arc<Bidder>, config: &Config) -> Result<String> {
         self.bidder.send_replace(Some(bidder.clone()));
         tokio::select! {
             biased;
-            never = bidder.client.stay_ready() => Ok(never),
-            outcome = bidder.follow_results(open, &focus) => outcome,
+            never = bidder.client.stay_ready() => match never {},
+            name = bidder.offer_successor(config) => Ok(name),
+            Err(error) = bidder.place_standing_bids() => Err(error),
         }
     }
 
@@ -146,7 +215,7 @@ impl Bidder {
     }
 
     /// As the operators last told it.
-    fn calendar(&self) -> Calendar {
+    pub fn calendar(&self) -> Calendar {
         self.client
             .known_calendar()
             .expect("a bidder is made only once there is a calendar")

@@ -8,6 +8,7 @@ use crate::{
 use anyhow::{Result, anyhow};
 use axum::http::StatusCode;
 use bulkhead_client::{Error, Fate, Progress, Ticket};
+use bulkhead_language::interface::Interface;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -17,8 +18,8 @@ use utoipa::ToSchema;
 /// The last thing that this party has said in one slot.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Bid {
-    auction: u32,
-    input: String,
+    pub auction: u32,
+    pub input: String,
     slot: u8,
     #[serde(flatten)]
     content: Content,
@@ -39,6 +40,14 @@ struct Content {
     value: Value,
 }
 
+/// A bid in the form that its input's schema gives. The folder keeps it as it was typed, which may
+/// be `$2,400`.
+pub fn canonical(interface: &Interface, input: u8, text: &str) -> Option<Value> {
+    let shape = &interface.inputs.get(usize::from(input))?.shape;
+    let words = interface.from_json(shape, &text.parse().ok()?).ok()?;
+    Some(interface.words_to_json(shape, &words))
+}
+
 /// From the best to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -53,12 +62,17 @@ pub enum BidStatus {
     Refused,
 }
 
-/// What became of the bids of one request. They may travel apart, and then the round's list tells of each.
+/// What became of the bids or postings of one request. They may travel apart, and then the round's list tells of each.
 #[derive(Serialize, ToSchema)]
 pub struct Sent {
     /// The worst among them.
     pub status: BidStatus,
-    bids: usize,
+    /// How many bids the request had, if it had bids.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bids: Option<usize>,
+    /// How many postings it had, if it had postings.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub postings: Option<usize>,
     saved: usize,
     #[serde(skip)]
     reason: Option<String>,
@@ -70,11 +84,20 @@ impl Sent {
             .reason
             .as_deref()
             .unwrap_or("only the public record can tell whether the rest counted");
-        format!("{} of {} bids were saved: {reason}", self.saved, self.bids)
+        let sent = match self.postings {
+            Some(postings) => format!("{postings} postings"),
+            None => format!("{} bids", self.bids.unwrap_or(0)),
+        };
+        format!("{} of {sent} were saved: {reason}", self.saved)
     }
 }
 
 impl Bid {
+    /// False only if it is sure that nothing in this slot takes part in the auction.
+    pub fn may_count(&self) -> bool {
+        self.status != BidStatus::Saved || !self.content.withdrawn
+    }
+
     /// For a bid that is archived, and so will not be looked at again.
     pub fn give_up(&mut self) {
         if self.status == BidStatus::Pending {
@@ -83,7 +106,7 @@ impl Bid {
     }
 }
 
-fn judge(fate: Option<Fate>) -> (BidStatus, Option<String>) {
+pub fn judge(fate: Option<Fate>) -> (BidStatus, Option<String>) {
     match fate {
         Some(Fate::Saved) => (BidStatus::Saved, None),
         None => (BidStatus::Pending, None),
@@ -122,7 +145,24 @@ impl Bidder {
             .timeout(TIMEOUT, self.client.take_stock(window))
             .await
             .ok_or_else(Problem::unreachable)?;
-        let tickets = match self.client.submit(window, orders).await {
+        let signing = self.signing.read().await;
+        let submitted = self.client.submit(window, orders).await;
+        drop(signing);
+        Ok(Sent {
+            bids: Some(numbers.len()),
+            ..self.await_saved(submitted, "bid", &numbers, wait).await?
+        })
+    }
+
+    /// Waits so long for what was submitted to be saved. `numbers` has each order's row.
+    pub async fn await_saved(
+        &self,
+        submitted: Result<Vec<Ticket>, Error>,
+        what: &str,
+        numbers: &[usize],
+        wait: Duration,
+    ) -> Result<Sent, Problem> {
+        let tickets = match submitted {
             Ok(tickets) => tickets,
             Err(Error::Orders(wrong)) => {
                 let mut complaints = Vec::new();
@@ -132,7 +172,7 @@ impl Bidder {
                         error,
                     });
                 }
-                return Err(Problem::in_rows(complaints));
+                return Err(Problem::in_rows(what, complaints));
             }
             Err(error) => return Err(anyhow!(error).into()),
         };
@@ -157,7 +197,8 @@ impl Bidder {
         let (status, reason) = worst.unwrap_or(judge(None));
         Ok(Sent {
             status,
-            bids: numbers.len(),
+            bids: None,
+            postings: None,
             saved,
             reason,
         })
@@ -180,7 +221,7 @@ impl Bidder {
             for (bid, value) in filled.sheet.header.bids.iter().zip(&filled.values) {
                 let value = value
                     .as_deref()
-                    .and_then(|text| serde_json::from_str(text).ok());
+                    .and_then(|text| canonical(self.interface(), bid.input, text));
                 let content = Content {
                     version: bid.version,
                     withdrawn: bid.withdrawn,

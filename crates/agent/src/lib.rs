@@ -1,5 +1,5 @@
 //! A bidder's own program. It holds the key, and offers a JSON API and a web page to its owner
-//! alone.
+//! alone, unless the owner lets colleagues in.
 //!
 //! Bids are sealed here, and results are verified and decrypted here. The page is part of this
 //! executable, so no operator ever serves code that sees a bid. No bid is written to a log.
@@ -9,25 +9,37 @@
 //! are shown.
 
 mod archive;
+mod awards;
 mod bidder;
 mod bids;
+mod digits;
 mod guard;
 mod orders;
 mod page;
 mod port;
+pub mod postings;
+mod preferences;
 mod problem;
 mod program;
+mod proofs;
 mod results;
 mod routes;
+mod schemas;
+mod standing;
 mod status;
+mod successor;
 #[cfg(test)]
 mod tests;
+mod tls;
+mod tokens;
 
 pub use port::HttpPort;
+pub use preferences::NAMES_FILE;
+pub use tls::{Remote, Site};
 
 use anyhow::{Context, Result};
 use bidder::AgentContext;
-use bulkhead_client::{Config, Focus};
+use bulkhead_client::{Client, Config, Focus};
 use bulkhead_host::{Host, PlainListener};
 use guard::Guard;
 use std::{
@@ -38,6 +50,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+use tls::TlsPort;
 use tokio::net::{TcpListener, UnixListener};
 
 /// In the bidder's folder while the agent runs: where it listens.
@@ -54,6 +67,7 @@ pub struct Agent {
     config: Config,
     listener: TcpListener,
     socket: Option<UnixListener>,
+    tls: Option<TlsPort>,
     guard: Arc<Guard>,
     notice: Notice,
 }
@@ -78,13 +92,21 @@ impl Agent {
             .inspect_err(|error| tracing::warn!(%error, "cannot make {SOCKET_FILE}"))
             .ok();
         Ok(Self {
-            context: Arc::new(AgentContext::new(host, &config)),
+            context: Arc::new(AgentContext::open(host, &config, home)?),
             config,
             listener,
             socket,
+            tls: None,
             guard: Arc::new(guard),
             notice,
         })
+    }
+
+    /// Listens for other machines too, over TLS. Only colleagues' tokens count there.
+    pub async fn share(&mut self, remote: Remote) -> Result<Site> {
+        let (port, site) = TlsPort::open(remote, &self.notice.0).await?;
+        self.tls = Some(port);
+        Ok(self.context.site.get_or_init(|| site).clone())
     }
 
     /// The token is in the fragment, which a browser sends to nobody.
@@ -92,10 +114,13 @@ impl Agent {
         format!("{}/#{}", self.guard.url(), self.guard.token())
     }
 
-    /// Ends once the running agent has been welcomed by the operators.
-    pub fn welcomed(&self) -> impl Future<Output = ()> + use<> {
+    /// Gives the running agent's client, once the operators have welcomed it.
+    pub fn welcomed(&self) -> impl Future<Output = Option<Client>> + use<> {
         let mut bidder = self.context.bidder.subscribe();
-        async move { drop(bidder.wait_for(Option::is_some).await) }
+        async move {
+            let welcomed = bidder.wait_for(Option::is_some).await.ok()?;
+            Some(welcomed.as_ref()?.client.clone())
+        }
     }
 
     /// Ends only if it cannot go on: the disk has failed, or the operators have certified two histories.
@@ -108,7 +133,13 @@ impl Agent {
             };
             axum::serve(socket, routes::for_socket(self.context.clone())).await
         };
-        let serving = futures::future::try_join(on_port.into_future(), on_socket);
+        let on_tls = async {
+            let Some(port) = self.tls else {
+                return std::future::pending().await;
+            };
+            axum::serve(port, routes::for_tls(self.context.clone())).await
+        };
+        let serving = futures::future::try_join3(on_port.into_future(), on_socket, on_tls);
         tokio::select! {
             biased;
             outcome = self.context.attend(self.config, &self.notice.0, focus) => outcome,

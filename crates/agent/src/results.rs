@@ -23,9 +23,10 @@ pub struct Results {
     stage: u8,
     proof: Proof,
     /// Those in which this party bid, is a parameter or gets an output; or all, with `--all`.
-    auctions: Vec<AuctionResult>,
+    pub auctions: Vec<AuctionResult>,
 }
 
+/// What the agent has checked. A proof for others is at `/v1/rounds/{round}/proofs/{auction}/award`.
 #[derive(Serialize, Deserialize, ToSchema)]
 struct Proof {
     /// The hash that covers every result of this window and of all before it. It is the same for every bidder.
@@ -35,15 +36,15 @@ struct Proof {
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
-struct AuctionResult {
-    auction: u32,
-    parameters: Value,
+pub struct AuctionResult {
+    pub auction: u32,
+    pub parameters: Value,
     /// The outputs to everyone, by name. Null after an abort.
-    public: Option<Value>,
+    pub public: Option<Value>,
     /// The outputs that only this party could decrypt, if there are any.
-    private: Option<Value>,
+    pub private: Option<Value>,
     /// Set if there are private outputs for this party that cannot be decrypted, because the folder lacks the keys.
-    error: Option<String>,
+    pub error: Option<String>,
     /// If the auction ended in an abort: whose fault that was.
     guilty: Option<String>,
     /// The bidders who signed two versions of one bid.
@@ -69,10 +70,12 @@ impl Bidder {
             }
             if self.archive.latest() < Some(window) {
                 let results = self.describe(window, &published)?;
+                self.keep_awards(window, &results).await?;
                 self.archive.keep_results(window, &results).await?;
             }
             if window.stage + 1 == self.stages() {
                 self.archive_bids(window.round).await?;
+                self.archive_postings(window.round + 1).await?;
             }
             self.client.mark_read(&published.head.statement).await?;
             window = window.next(self.stages());

@@ -20,7 +20,7 @@ async fn start(exchange: &Exchange, home: &Path) -> Arc<Bidder> {
     let host = exchange.machine(CARRIER).boot();
     let config = exchange.config(CARRIER);
     let home = home.to_owned();
-    let context = Arc::new(AgentContext::new(host.clone(), &config));
+    let context = Arc::new(AgentContext::open(host.clone(), &config, &home).unwrap());
     let attending = context.clone();
     host.spawn(async move { attending.attend(config, &home, Focus::OWN).await })
         .detach();

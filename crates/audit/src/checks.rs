@@ -8,13 +8,17 @@
 use crate::PublicRecord;
 use anyhow::{Context, Result, ensure};
 use bulkhead_engine::Engine;
+use bulkhead_language::interface::StateKey;
 use bulkhead_primitives::{AuctionId, Digest, OperatorId, Outcome, Party, PublicKey, Window};
 use bulkhead_protocol::{
+    input_schema::InputSchema,
     ledger::{Deployment, Ledger},
     record::Record,
     results::AuctionResult,
     sheet::SheetId,
-    standing::{BidEntry, resolve},
+    shuffle::ParticipationBuilder,
+    standing::{BidEntry, Stands, resolve_in},
+    terms::ListedPostings,
 };
 use serde::Serialize;
 use std::{
@@ -75,51 +79,100 @@ impl PublicRecord {
 
     fn check(&self, ledger: &Ledger, engine: &Engine) -> Result<Findings> {
         let deployment = self.deployed(ledger)?;
-        ensure!(
-            engine.program().hash() == deployment.program.hash,
-            "another program was deployed"
-        );
+        Auditor::check_program(deployment, engine)?;
         let shards = self.shards.iter().map(Record::shard);
         ensure!(
             shards.eq(crate::agreed_shards(deployment)),
             "the results are not those of the agreed windows"
         );
-        let mut findings = Findings {
+        let mut auditor = Auditor::default();
+        for window in self.shards.chunks(deployment.program.shards.into()) {
+            auditor.check_window(window, ledger, engine)?;
+        }
+        Ok(auditor.findings(ledger, deployment))
+    }
+}
+
+/// Checks a deployment's windows in their order, and keeps what ties each to the next.
+#[derive(Default)]
+pub(crate) struct Auditor {
+    /// The link of the last head, or zero.
+    previous: Digest,
+    state_keys: BTreeSet<StateKey>,
+    /// A window whose postings the log had not listed when it was checked. They are listed before
+    /// the next round is agreed, so there is at most one.
+    unlisted: Option<Vec<Record>>,
+    counted: Findings,
+}
+
+impl Auditor {
+    pub fn check_program(deployment: &Deployment, engine: &Engine) -> Result<()> {
+        ensure!(
+            engine.program().hash() == deployment.program.hash,
+            "another program was deployed"
+        );
+        Ok(())
+    }
+
+    /// `window` has the record of each shard of the next window.
+    pub fn check_window(
+        &mut self,
+        window: &[Record],
+        ledger: &Ledger,
+        engine: &Engine,
+    ) -> Result<()> {
+        let head = &window[0].publication.head.statement;
+        let deployment = ledger.deployment(window[0].shard().window.deployment);
+        let deployment = deployment.context("the log has no such deployment")?;
+        ensure!(
+            head.previous == self.previous,
+            "{} does not follow from the window before it",
+            head.window
+        );
+        for shard in window {
+            ensure!(
+                shard.publication.head.statement == *head,
+                "{} has two heads",
+                head.window
+            );
+            let checked = check_shard(shard, ledger, deployment);
+            checked.with_context(|| format!("shard {} is unsound", shard.shard()))?;
+            self.counted.count(shard, engine);
+            self.counted
+                .thinly_held
+                .extend(thinly_held(shard, ledger, engine));
+        }
+        check_shuffle(window, deployment, engine)?;
+        crate::state::check(window, engine, &mut self.state_keys)
+            .with_context(|| format!("the persistent state of {} is unsound", head.window))?;
+        if let Some(earlier) = self.unlisted.take() {
+            self.check_postings(&earlier, deployment)?;
+        }
+        self.check_postings(window, deployment)?;
+        self.previous = head.link();
+        self.counted.windows += 1;
+        Ok(())
+    }
+
+    fn check_postings(&mut self, window: &[Record], deployment: &Deployment) -> Result<()> {
+        let sent_in = window[0].shard().window;
+        if sent_in.stage == 0 && !deployment.has_postings_for(sent_in.round + 1) {
+            self.unlisted = Some(window.to_vec());
+            return Ok(());
+        }
+        crate::check_postings(window, deployment)
+            .with_context(|| format!("the postings of {sent_in} are unsound"))
+    }
+
+    pub fn findings(&self, ledger: &Ledger, deployment: &Deployment) -> Findings {
+        Findings {
             genesis: *ledger.roster().genesis(),
             operators: ledger.roster().keys().to_vec(),
             deployment: deployment.program.name.clone(),
             program: deployment.program.hash,
             blamed: ledger.blamed().iter().map(OperatorId::to_string).collect(),
-            ..Findings::default()
-        };
-        let mut previous = Digest::ZERO;
-        let mut state_keys = BTreeSet::new();
-        for window in self.shards.chunks(deployment.program.shards.into()) {
-            let head = &window[0].publication.head.statement;
-            ensure!(
-                head.previous == previous,
-                "{} does not follow from the window before it",
-                head.window
-            );
-            for shard in window {
-                ensure!(
-                    shard.publication.head.statement == *head,
-                    "{} has two heads",
-                    head.window
-                );
-                let checked = check_shard(shard, ledger, deployment, engine);
-                checked.with_context(|| format!("shard {} is unsound", shard.shard()))?;
-                findings.count(shard, engine);
-                findings
-                    .thinly_held
-                    .extend(thinly_held(shard, ledger, engine));
-            }
-            crate::state::check(window, engine, &mut state_keys)
-                .with_context(|| format!("the persistent state of {} is unsound", head.window))?;
-            previous = head.link();
-            findings.windows += 1;
+            ..self.counted.clone()
         }
-        Ok(findings)
     }
 }
 
@@ -129,7 +182,7 @@ impl Findings {
         self.bids += shard
             .sheets
             .iter()
-            .map(|sheet| sheet.header.bids.len() as u64)
+            .map(|sheet| sheet.header.bids_and_terms() as u64)
             .sum::<u64>();
         self.results += shard.results.len() as u64;
         let blamed = shard.results.iter().flat_map(|result| &result.blamed);
@@ -163,12 +216,7 @@ fn thinly_held(record: &Record, ledger: &Ledger, engine: &Engine) -> Vec<ThinlyH
     found
 }
 
-fn check_shard(
-    record: &Record,
-    ledger: &Ledger,
-    deployment: &Deployment,
-    engine: &Engine,
-) -> Result<()> {
+fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment) -> Result<()> {
     let shard = record.shard();
     let program = &deployment.program;
     record.verify(ledger, &mut rand::rng())?;
@@ -201,43 +249,69 @@ fn check_shard(
         counted && own.eq(cleared),
         "its results are not one for each listed auction, in order"
     );
+    Ok(())
+}
 
-    let mut lines = lines_by_auction(record, deployment);
-    for result in &record.results {
-        let mut lines = lines.remove(&result.auction).unwrap_or_default();
-        lines.sort_unstable();
-        check_guilt(shard.window, result, &lines, engine)
-            .with_context(|| format!("auction {}", result.auction))?;
+/// Repeats the shuffle: holds each shard's results against the bids that all shards took for it.
+fn check_shuffle(window: &[Record], deployment: &Deployment, engine: &Engine) -> Result<()> {
+    let listed = deployment.listed_postings(window[0].shard().window);
+    let listed = listed.context("the postings for the round are not in the log")?;
+    let mut lines = lines_by_auction(window, deployment, &listed);
+    let mut bids_by_party = BTreeMap::new();
+    for line in lines.values().flatten() {
+        *bids_by_party.entry(line.party).or_default() += 1;
+    }
+    let overdrawn = deployment.overdrawn(window[0].shard().window.round, &bids_by_party);
+    for record in window {
+        let shard = record.shard();
+        let mut participation = ParticipationBuilder::default();
+        for result in &record.results {
+            let auction = result.auction;
+            let mut lines = lines.remove(&auction).unwrap_or_default();
+            lines.sort_unstable();
+            check_guilt(
+                shard.window,
+                result,
+                &lines,
+                &overdrawn,
+                &deployment.program.form,
+                engine,
+            )
+            .with_context(|| format!("auction {auction} of shard {shard} is unsound"))?;
+            for line in &lines {
+                participation.add(line.party, [auction]);
+            }
+        }
+        ensure!(
+            participation.finish() == record.participation,
+            "shard {shard} has another list of who bid where than the agreed sets show"
+        );
     }
     Ok(())
 }
 
 /// Each line holds its bid's clear part. The sheets have been inspected, so their lengths add up.
 fn lines_by_auction<'a>(
-    record: &'a Record,
+    window: &'a [Record],
     deployment: &Deployment,
+    listed: &ListedPostings,
 ) -> BTreeMap<AuctionId, Vec<BidEntry<&'a [u8]>>> {
     let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for header in record.sheets.iter().map(|sheet| &sheet.header) {
+    for sheet in window.iter().flat_map(|record| &record.sheets) {
+        let header = &sheet.header;
         let party = header.party;
         let mut clear = &header.clear[..];
-        for bid in &header.bids {
-            let input = bid.input;
-            let slot = bid.slot;
-            let version = bid.version;
-            let withdrawn = bid.withdrawn;
-            let length = if withdrawn {
-                0
-            } else {
-                deployment.program.form.inputs[usize::from(input)].plaintext_bytes
+        for row in listed.rows(header, &deployment.program.form) {
+            let content = clear.split_off(..row.plaintext_bytes).unwrap_or_default();
+            let Some(bid) = row.bid else {
+                continue;
             };
-            let content = clear.split_off(..length).unwrap_or_default();
             lines.entry(bid.auction).or_default().push(BidEntry {
                 party,
-                input,
-                slot,
-                version,
-                withdrawn,
+                input: bid.input,
+                slot: bid.slot,
+                version: bid.version,
+                withdrawn: bid.withdrawn,
                 content,
             });
         }
@@ -245,21 +319,29 @@ fn lines_by_auction<'a>(
     lines
 }
 
-/// Those who are named must be those who equivocated or committed falsely, and no others.
+/// Those who are named must be those who equivocated, overdrew or committed falsely, and no others.
 fn check_guilt(
     window: Window,
     result: &AuctionResult,
     lines: &[BidEntry<&[u8]>],
+    overdrawn: &BTreeSet<Party>,
+    schema: &InputSchema,
     engine: &Engine,
 ) -> Result<()> {
     let mut standing = BTreeMap::new();
-    let stands = |line: &BidEntry<_>| {
-        standing.insert(
-            (usize::from(line.input), line.party, line.slot),
-            line.content,
-        );
-    };
-    let mut guilty: BTreeSet<Party> = resolve(lines, stands).into_iter().collect();
+    let mut guilty = BTreeSet::new();
+    let equivocators = resolve_in(schema, lines, overdrawn, |stands| match stands {
+        Stands::Sent(line) => {
+            standing.insert(
+                (usize::from(line.input), line.party, line.slot),
+                line.content,
+            );
+        }
+        Stands::Zeros { party, .. } => {
+            guilty.insert(party);
+        }
+    });
+    guilty.extend(equivocators);
     if let Outcome::Result { public, .. } = &result.outcome {
         let openings = engine.openings(public)?;
         let opened_inputs: BTreeSet<_> = openings.iter().map(|opening| opening.input).collect();

@@ -76,8 +76,8 @@ impl PublicRecord {
         })
     }
 
-    /// Reads the shards that the log calls for. Only the genesis and the log are checked.
-    pub(crate) fn read(folder: &Path) -> Result<(Self, Ledger)> {
+    /// A record without its shards. Nothing is checked.
+    pub fn read_log(folder: &Path) -> Result<Self> {
         let path = folder.join("record.json");
         let cover = serde_json::from_str(&read(&path)?)
             .with_context(|| format!("{} is damaged", path.display()));
@@ -86,12 +86,17 @@ impl PublicRecord {
             genesis,
             ..
         } = cover?;
-        let mut record = Self {
+        Ok(Self {
             genesis,
             deployment,
             log: read_lines(&folder.join("log.jsonl"))?,
             shards: Vec::new(),
-        };
+        })
+    }
+
+    /// Reads the shards that the log calls for. Only the genesis and the log are checked.
+    pub(crate) fn read(folder: &Path) -> Result<(Self, Ledger)> {
+        let mut record = Self::read_log(folder)?;
         let ledger = record.ledger()?;
         let shards =
             agreed_shards(record.deployed(&ledger)?).map(|shard| read_shard(folder, shard));
@@ -145,6 +150,7 @@ impl PublicRecord {
             sheets,
             results,
             carry,
+            participation,
         } in &self.shards
         {
             let folder = PathBuf::from(publication.cleared.shard.to_string());
@@ -157,7 +163,7 @@ impl PublicRecord {
             });
             file(
                 folder.join("certificate.json"),
-                line(gloss, &(publication, seals, books, carry)),
+                line(gloss, &(publication, seals, books, carry, participation)),
             )?;
             file(
                 folder.join("sheets.jsonl"),
@@ -176,7 +182,7 @@ impl PublicRecord {
 fn sheet_line(engine: &Engine, genesis: &Digest, sheet: &Sheet) -> String {
     let party = engine.interface().party_name(sheet.header.party);
     line(
-        json!({"sheet": sheet.id(genesis), "party": party, "bids": sheet.header.bids.len()}),
+        json!({"sheet": sheet.id(genesis), "party": party, "bids": sheet.header.bids_and_terms()}),
         sheet,
     )
 }
@@ -196,7 +202,7 @@ fn result_line(engine: &Engine, result: &AuctionResult) -> Result<String> {
 fn read_shard(record: &Path, shard: Shard) -> Result<Record> {
     let folder = record.join(shard.to_string());
     let certificate = read_lines(&folder.join("certificate.json"))?.pop();
-    let (publication, seals, books, carry) =
+    let (publication, seals, books, carry, participation) =
         certificate.with_context(|| format!("{shard} has no certificate"))?;
     let sheets = read_lines(&folder.join("sheets.jsonl"))?;
     let results = read_lines(&folder.join("results.jsonl"))?;
@@ -207,6 +213,7 @@ fn read_shard(record: &Path, shard: Shard) -> Result<Record> {
         sheets,
         results,
         carry,
+        participation,
     })
 }
 

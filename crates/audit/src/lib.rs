@@ -3,13 +3,18 @@
 //! All of it hangs from the operators' signatures, so it may come from anybody. It holds no secret.
 //!
 //! [`fetch`] gets it from a running cluster, [`PublicRecord::write`] stores it as a folder, and
-//! [`PublicRecord::audit_folder`] checks every byte of such a folder offline.
+//! [`PublicRecord::audit_folder`] checks every byte of such a folder offline. A [`LiveAudit`] makes
+//! the same checks of a running cluster, window after window.
 
 mod checks;
 mod files;
+mod live;
+mod postings;
 mod state;
 
 pub use checks::{Findings, ThinlyHeld};
+pub use live::{Keep, LiveAudit};
+pub use postings::check_postings;
 
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::{Admin, Client};
@@ -19,9 +24,10 @@ use bulkhead_primitives::{DeploymentId, Shard, codec};
 use bulkhead_protocol::{
     bidder::REPLY_LIST_BYTES_MAX,
     genesis::{Genesis, Unanimous},
-    ledger::{Deployment, Ledger},
+    ledger::{Deployment, Entry, Ledger},
     record::Record,
     sheet::SheetId,
+    voucher::Voucher,
 };
 use futures::{StreamExt, stream};
 use std::{collections::BTreeSet, sync::Arc};
@@ -62,11 +68,7 @@ impl PublicRecord {
         let mut verifier = Verifier::new(&roster);
         let mut log = Vec::new();
         let take = |bytes: &[u8]| {
-            let mut next: Final = codec::decode_within(bytes, REPLY_LIST_BYTES_MAX).ok()?;
-            // Operators group blocks differently, so this one's next lot may begin with some that
-            // we have.
-            next.blocks.retain(|block| block.view > verifier.tip().view);
-            verifier.extend(&next).ok()?;
+            let next = take_final(&mut verifier, bytes)?;
             log.push(next);
             Some(verifier.tip().view)
         };
@@ -90,13 +92,28 @@ impl PublicRecord {
         let mut verifier = Verifier::new(ledger.roster());
         for next in &self.log {
             verifier.extend(next)?;
-            // A cheater can put anything in the log. What the ledger rejects has no effect, here as
-            // anywhere.
-            for entry in next.entries().filter_map(|entry| codec::decode(entry).ok()) {
-                ledger.apply(&entry).ok();
-            }
+            apply(&mut ledger, next);
         }
         Ok(ledger)
+    }
+
+    /// Whether the log took this very voucher. Keys that leak afterwards can sign another, but cannot
+    /// put it into a record that was fetched before.
+    pub fn has_voucher(&self, voucher: &Voucher) -> Result<bool> {
+        let mut ledger = Ledger::new(self.ledger()?.genesis().clone())
+            .context("the genesis has no committee")?;
+        for entry in self.log.iter().flat_map(Final::entries) {
+            let Ok(entry) = codec::decode(entry) else {
+                continue;
+            };
+            if ledger.apply(&entry).is_ok()
+                && let Entry::Voucher(logged) = entry
+                && logged.statement == *voucher
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub fn sheet_ids(&self) -> BTreeSet<SheetId> {
@@ -112,6 +129,23 @@ impl PublicRecord {
         ledger
             .deployment(self.deployment)
             .with_context(|| format!("the log has no deployment {}", self.deployment))
+    }
+}
+
+/// `None`, and the verifier stays where it is, unless these are the log's next final blocks.
+fn take_final(verifier: &mut Verifier, bytes: &[u8]) -> Option<Final> {
+    let mut next: Final = codec::decode_within(bytes, REPLY_LIST_BYTES_MAX).ok()?;
+    // Operators group blocks differently, so this one's next lot may begin with some that we have.
+    next.blocks.retain(|block| block.view > verifier.tip().view);
+    verifier.extend(&next).ok()?;
+    Some(next)
+}
+
+fn apply(ledger: &mut Ledger, next: &Final) {
+    // A cheater can put anything in the log. What the ledger rejects has no effect, here as
+    // anywhere.
+    for entry in next.entries().filter_map(|entry| codec::decode(entry).ok()) {
+        ledger.apply(&entry).ok();
     }
 }
 

@@ -5,7 +5,7 @@
 //! faulty.
 
 use crate::{
-    Error,
+    Error, log,
     quorum_rpc::{Answers, QuorumRpc, repeated},
 };
 use bulkhead_host::{Dial, Event, Host, Limits, LinkKind, Task};
@@ -17,6 +17,7 @@ use bulkhead_protocol::{
     genesis::{Cluster, Genesis, Unanimous},
     motion::{Change, Motion},
 };
+use bytes::Bytes;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -309,36 +310,18 @@ impl Admin {
     /// Reads the log to its end. `take` is offered each encoded lot of final blocks, and gives the
     /// view that the log reaches if it accepts them. The end is where a quorum has nothing more
     /// that is accepted.
-    pub async fn read_log(&self, mut take: impl FnMut(&[u8]) -> Option<u64>) {
-        let mut tip = 0;
-        'pages: loop {
+    pub async fn read_log(&self, take: impl FnMut(&[u8]) -> Option<u64>) {
+        let ask = |tip| {
             let is_answer =
                 move |reply: &Reply| matches!(reply, Reply::Log { after, .. } if *after == tip);
-            let mut inquiry = self.rpc.ask(
-                self.operators.clone(),
-                &Request::Log { after: tip },
-                is_answer,
-            );
-            for _ in 0..self.quorum() {
-                let (operator, reply) = inquiry.next().await;
-                inquiry.excuse(operator);
-                let Reply::Log { finals, .. } = &*reply else {
-                    continue;
-                };
-                let mut reached = None;
-                for lot in finals {
-                    let Some(view) = take(lot) else {
-                        break;
-                    };
-                    reached = Some(view);
-                }
-                if let Some(reached) = reached {
-                    tip = reached;
-                    continue 'pages;
-                }
-            }
-            return;
-        }
+            let request = Request::Log { after: tip };
+            self.rpc.ask(self.operators.clone(), &request, is_answer)
+        };
+        let finals: fn(&Reply) -> &[Bytes] = |reply| match reply {
+            Reply::Log { finals, .. } => finals,
+            _ => &[],
+        };
+        log::read_to_end(0, self.quorum(), ask, finals, take).await;
     }
 
     fn one_honest(&self) -> usize {

@@ -7,14 +7,16 @@
 use crate::{
     Client, Error, Listing, Verdict,
     journal::{JournalRecord, SheetWithValues},
+    posting::SignedPostings,
+    spending::Spending,
     submitter::Command,
+    terms::SignedTerms,
 };
 use bulkhead_engine::{Participant, PreparedBid};
 use bulkhead_host::Rng;
 use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
 use bulkhead_protocol::sheet::{Bid, Header, SHEET_BYTES_MAX, Sheet, SheetId};
-use futures::future::join_all;
 use rand::RngExt;
 use serde_json::Value as Json;
 use std::{
@@ -43,7 +45,7 @@ pub struct Order {
     pub slot: u8,
     /// `None` takes a version above any that this party can have used, which is always safe. A
     /// caller that gives versions answers for them: the same order again is a resend, and another
-    /// under the same version is equivocation.
+    /// under the same version is equivocation. An input that came with a posting has version 0.
     pub version: Option<u64>,
     /// `None` withdraws.
     pub value: Option<Json>,
@@ -76,6 +78,9 @@ pub(crate) struct Register {
     /// For each shard that the operators have been asked about, a version above all from before
     /// this start.
     floors: BTreeMap<Shard, u64>,
+    pub postings: SignedPostings,
+    pub terms: SignedTerms,
+    pub spending: Spending,
 }
 
 /// An order that is ready for a sheet.
@@ -103,10 +108,10 @@ struct Setting {
 
 /// The sheets that carry some orders.
 #[derive(Default)]
-struct Signing {
+pub(crate) struct Signing {
     /// Those that the register does not have yet.
-    fresh: Vec<Arc<SheetWithValues>>,
-    orders_by_sheet: BTreeMap<SheetId, Vec<usize>>,
+    pub fresh: Vec<Arc<SheetWithValues>>,
+    pub orders_by_sheet: BTreeMap<SheetId, Vec<usize>>,
 }
 
 impl Client {
@@ -125,8 +130,12 @@ impl Client {
     /// [`Self::submit`] for auctions that have been seen listed waits for no operator.
     pub async fn take_stock(&self, window: Window) {
         self.get_ready(window.round, &[]).await;
-        let shards = (0..self.program().shards).map(|index| self.recover(window.shard(index)));
-        join_all(shards).await;
+        self.recover(self.intake_shard(window)).await;
+    }
+
+    /// The shard that takes this party's sheets, and whose close is the one that matters to it.
+    pub fn intake_shard(&self, window: Window) -> Shard {
+        window.shard(self.program().intake_shard(self.party()))
     }
 
     /// Runs this party's own program on the orders, and encrypts and signs them in as few sheets as
@@ -148,16 +157,21 @@ impl Client {
         // Most of the work needs no register, so calls may overlap in it.
         let drafts = setting.draft_all(orders).await?;
 
-        let unversioned = drafts.iter().filter(|draft| draft.needs_version);
-        let shards: BTreeSet<Shard> = unversioned
-            .map(|draft| setting.shard_of(draft.row.bid.auction))
-            .collect();
-        join_all(shards.into_iter().map(|shard| self.recover(shard))).await;
+        // What an earlier process signed counts against a strict quota too.
+        let strict_quota = self.strict_quota(window.round);
+        if strict_quota.is_some() || drafts.iter().any(|draft| draft.needs_version) {
+            self.recover(self.intake_shard(window)).await;
+        }
 
         let mut register = self.0.register.clone().lock_owned().await;
         let sign = move || {
             let signing = setting.sign(drafts, &mut register)?;
-            Ok(setting.client.post(window.round, signing, &mut register))
+            register
+                .spending
+                .check_room(window, &signing, strict_quota)?;
+            Ok(setting
+                .client
+                .dispatch(window.round, signing, &mut register))
         };
         if is_light {
             sign()
@@ -167,7 +181,12 @@ impl Client {
     }
 
     /// Writes the sheets down, and has them sent once they are durable.
-    fn post(&self, round: u64, signing: Signing, register: &mut Register) -> Vec<Ticket> {
+    pub(crate) fn dispatch(
+        &self,
+        round: u64,
+        signing: Signing,
+        register: &mut Register,
+    ) -> Vec<Ticket> {
         let Signing {
             fresh,
             orders_by_sheet,
@@ -214,7 +233,7 @@ impl Client {
     ///
     /// A round that opened after this process started has no sheet of an earlier one, so there it
     /// need not ask.
-    async fn recover(&self, shard: Shard) {
+    pub(crate) async fn recover(&self, shard: Shard) {
         if self.0.register.lock().await.floors.contains_key(&shard) {
             return;
         }
@@ -241,7 +260,7 @@ impl Client {
                 fresh,
                 orders_by_sheet: BTreeMap::new(),
             };
-            self.post(shard.window.round, recovered, &mut register);
+            self.dispatch(shard.window.round, recovered, &mut register);
         }
         let highest = register
             .in_window(shard.window)
@@ -256,8 +275,8 @@ impl Client {
 }
 
 impl Setting {
-    fn shard_of(&self, auction: AuctionId) -> Shard {
-        self.window.shard(self.client.program().shard_of(auction))
+    fn shard(&self) -> Shard {
+        self.client.intake_shard(self.window)
     }
 
     /// Runs the sender's program on each order, on many threads if there are many.
@@ -346,8 +365,7 @@ impl Setting {
         drafts.sort_by_cached_key(slot_of);
         let mut drafts = drafts.into_iter().peekable();
 
-        // By shard, and by the number of the pile there.
-        let mut piles: BTreeMap<(u16, usize), Vec<Row>> = BTreeMap::new();
+        let mut piles: BTreeMap<usize, Vec<Row>> = BTreeMap::new();
         // The rows for one slot.
         let mut neighbours = Vec::new();
         while let Some(slot_id) = drafts.peek().map(slot_of) {
@@ -366,16 +384,14 @@ impl Setting {
                     pile = 0;
                 }
                 previous = Some(row.bid.version);
-                let shard = self.client.program().shard_of(row.bid.auction);
-                piles.entry((shard, pile)).or_default().push(row);
+                piles.entry(pile).or_default().push(row);
             }
         }
 
         let rows_max = self.rows_max();
-        for ((shard, _), mut pile) in piles {
+        for mut pile in piles.into_values() {
             for rows in pile.chunks_mut(rows_max) {
-                let sheet =
-                    Arc::new(self.fill(self.window.shard(shard), rows, &mut register.random));
+                let sheet = Arc::new(self.fill(self.shard(), rows, &mut register.random));
                 let orders = rows.iter().flat_map(|row| &row.orders);
                 signing
                     .orders_by_sheet
@@ -418,11 +434,7 @@ impl Setting {
         let earlier = register.versions((self.window, auction, input, slot));
         if needs_version {
             // The highest version counts, and a second bid under a used one would be equivocation.
-            let mut highest = register
-                .floors
-                .get(&self.shard_of(auction))
-                .copied()
-                .unwrap_or(0);
+            let mut highest = register.floors.get(&self.shard()).copied().unwrap_or(0);
             for (signed, index) in earlier {
                 highest = highest.max(signed.sheet.header.bids[*index].version);
             }
@@ -482,6 +494,23 @@ impl Setting {
                 "this party may not give this input in auction {auction}"
             ));
         }
+        if input.of_group {
+            // We may know only part of the listing. Operators know all of it, and check this again.
+            let known = self
+                .listing
+                .iter()
+                .map(|(number, words)| (*number, &words[..]));
+            let first = self
+                .client
+                .engine()
+                .interface()
+                .first_of_group(auction, parameters, known);
+            if first != auction {
+                return Err(format!(
+                    "this input belongs to the group, and is sent to its first auction, {first}"
+                ));
+            }
+        }
         if input.slots == 1 && order.slot != 0 {
             return Err("this input has only slot 0".into());
         }
@@ -515,6 +544,8 @@ impl Setting {
             salt: random.random(),
             bids: rows.iter().map(|row| row.bid).collect(),
             clear: plaintext.into(),
+            postings: Vec::new(),
+            terms: Vec::new(),
         };
         let genesis = self.client.roster().genesis();
         // The pad follows from the header, whose salt is fresh, so no two sheets share a pad.
@@ -534,10 +565,21 @@ impl Register {
             random,
             signed: BTreeMap::new(),
             floors: BTreeMap::new(),
+            postings: SignedPostings::default(),
+            terms: SignedTerms::default(),
+            spending: Spending::default(),
         }
     }
 
+    /// A version above all that earlier processes can have used in the shard, once it is recovered.
+    pub fn floor(&self, shard: Shard) -> u64 {
+        self.floors.get(&shard).copied().unwrap_or(0)
+    }
+
     pub fn remember(&mut self, signed: &Arc<SheetWithValues>) {
+        self.postings.remember(signed);
+        self.terms.remember(signed);
+        self.spending.remember(&signed.sheet.header);
         let Header { shard, bids, .. } = &signed.sheet.header;
         for (row, bid) in bids.iter().enumerate() {
             let slot_id = (shard.window, bid.auction, bid.input, bid.slot);
@@ -549,13 +591,17 @@ impl Register {
     }
 
     pub fn last_round(&self) -> Option<u64> {
-        let ((window, ..), _) = self.signed.last_key_value()?;
-        Some(window.round)
+        let last_slot = self.signed.keys().next_back();
+        let with_bids = last_slot.map(|(window, ..)| window.round);
+        with_bids.max(self.terms.last_round())
     }
 
     pub fn forget_before(&mut self, window: Window) {
         self.signed = self.signed.split_off(&(window, 0, 0, 0));
         self.floors = self.floors.split_off(&window.shard(0));
+        self.postings.forget_before(window);
+        self.terms.forget_before(window);
+        self.spending.forget_before(window);
     }
 
     /// What has been signed in one slot: each sheet, and the row in it.
@@ -567,7 +613,10 @@ impl Register {
     }
 
     fn sheet_ids(&self, window: Window) -> BTreeSet<SheetId> {
-        self.in_window(window).map(|(sheet, _)| sheet.id).collect()
+        let with_bids = self.in_window(window).map(|(sheet, _)| sheet.id);
+        let with_terms = self.terms.sheets(window).map(|sheet| sheet.id);
+        let with_postings = self.postings.sheet_ids(window);
+        with_bids.chain(with_terms).chain(with_postings).collect()
     }
 
     fn in_window(&self, window: Window) -> impl Iterator<Item = &(Arc<SheetWithValues>, usize)> {

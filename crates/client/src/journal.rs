@@ -20,7 +20,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 const LAZY_SYNC: Duration = Duration::from_secs(2);
 /// Sheets that come closer together than this share a sync, a frame to each operator, and often a
@@ -45,8 +45,8 @@ pub struct SheetWithValues {
     pub id: SheetId,
     /// The signed sheet, as the operators get it.
     pub sheet: Sheet,
-    /// For each of the sheet's bids, its value as JSON. `None` for a withdrawal, and throughout a
-    /// sheet that was recovered from the operators after a lost disk.
+    /// For each of the sheet's bids and then its terms, the value as JSON. `None` for a withdrawal,
+    /// and throughout a sheet that was recovered from the operators after a lost disk.
     pub values: Vec<Option<String>>,
 }
 
@@ -120,6 +120,7 @@ pub(crate) enum JournalCommand {
     Append(u64, JournalRecord),
     KeepPadKeys(SeedEpoch, Arc<PadKeys>),
     Sync(AfterSync),
+    Read(u64, oneshot::Sender<Vec<JournalRecord>>),
     Close { before: u64, destroy_before: u64 },
 }
 
@@ -153,6 +154,13 @@ impl JournalHandle {
     /// Runs `action` once everything before it is durable, and never if the disk fails.
     pub fn after_sync(&self, action: impl FnOnce() + Send + 'static) {
         self.send(JournalCommand::Sync(Box::new(action)));
+    }
+
+    /// All that is kept of a round. `None` if the disk has failed.
+    pub async fn read(&self, round: u64) -> Option<Vec<JournalRecord>> {
+        let (answer, records) = oneshot::channel();
+        self.send(JournalCommand::Read(round, answer));
+        records.await.ok()
     }
 
     /// Closes the journals of the rounds before `before`, and destroys those of them that are also
@@ -221,6 +229,9 @@ impl JournalWriter {
                         self.names.keep_pad_keys(epoch, &keys).await?
                     }
                     JournalCommand::Sync(on_durable) => waiting.push(on_durable),
+                    JournalCommand::Read(round, answer) => {
+                        answer.send(self.read(round).await?).ok();
+                    }
                     JournalCommand::Close {
                         before,
                         destroy_before,
@@ -270,6 +281,18 @@ impl JournalWriter {
                 Ok(entry.insert(journal))
             }
         }
+    }
+
+    async fn read(&mut self, round: u64) -> Result<Vec<JournalRecord>, DiskError> {
+        // To open a journal would make it.
+        if !self.names.rounds().await?.contains(&round) {
+            return Ok(Vec::new());
+        }
+        self.sync().await?;
+        // A journal may be open only once. The next record for it opens it again.
+        self.journals.remove(&round);
+        let (_, records) = self.names.open(round).await?;
+        Ok(records)
     }
 
     async fn sync(&mut self) -> Result<(), DiskError> {

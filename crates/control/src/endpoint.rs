@@ -10,8 +10,12 @@ use bulkhead_host::{
 };
 use bulkhead_primitives::{Digest, Instant, OperatorId, PublicKey, codec};
 use bulkhead_protocol::{admin, feed::Report, folder::FolderId};
-use std::collections::{BTreeMap, VecDeque};
-use tokio::sync::mpsc;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::{Mutex, mpsc};
 
 /// A worker's first frame is the whole ledger.
 const WORKER_LIMITS: Limits = Limits {
@@ -28,6 +32,8 @@ const GREETING_BYTES: usize = 16;
 const UNGREETED_PER_PEER_MAX: usize = 4;
 const ADMIN_LINKS_MAX: usize = 256;
 const WORKER_LINKS_MAX: usize = 4096;
+/// All auditors together get one piece of the log in this time, so they cannot keep the node busy.
+const AUDIT_SPACING: Duration = Duration::from_millis(50);
 
 pub(crate) enum Inbound {
     Peer(OperatorId, Box<Message>),
@@ -63,6 +69,8 @@ struct Acceptor {
     admin: PublicKey,
     control: Mesh,
     log: Mesh,
+    /// Gateways that read the log take turns.
+    log_reader: Arc<Mutex<()>>,
     queue: mpsc::Sender<Inbound>,
 }
 
@@ -102,6 +110,7 @@ impl Endpoint {
             admin: config.admin.clone(),
             control: mesh.clone(),
             log: log.0.clone(),
+            log_reader: Arc::default(),
             queue: sender,
         };
         let rate_limiter = RateLimiter::new(RATE_LIMITER_PERIOD);
@@ -217,6 +226,11 @@ impl Acceptor {
         }
         let operator = OperatorId(self.keys.iter().position(|key| key == incoming.peer())? as u8);
         incoming.recognise();
+        if operator == self.me && incoming.kind() == LinkKind::Admin {
+            let link = incoming.admit(ADMIN_LIMITS);
+            let hearing = hear_gateway(self.host.clone(), link, self.log_reader.clone(), queue);
+            return Some((self.host.spawn(hearing), WORKER_LINKS_MAX));
+        }
         if operator == self.me {
             let task = self
                 .host
@@ -255,6 +269,34 @@ async fn hear_admin(mut link: Link, queue: mpsc::Sender<Inbound>) {
             .await
             .ok();
     }
+}
+
+/// One of our gateways asks one question for an auditor, and hangs up when it has the answer.
+async fn hear_gateway(
+    host: Host,
+    mut link: Link,
+    log_reader: Arc<Mutex<()>>,
+    queue: mpsc::Sender<Inbound>,
+) {
+    let frame = link.receiver.recv().await;
+    // A worker has the operator's key, but none of its administrator's powers.
+    let Some(Ok(request @ (admin::Request::Genesis | admin::Request::Log { .. }))) =
+        frame.map(|frame| codec::decode(&frame))
+    else {
+        return;
+    };
+    // A party can abandon questions faster than they are answered. If they kept their places, their
+    // links would pile up here, and in the end push out those of our workers.
+    let turn = tokio::select! {
+        biased;
+        _ = link.receiver.recv() => return,
+        turn = log_reader.lock() => turn,
+    };
+    let question = Inbound::Admin(request, link.sender.clone());
+    queue.send(question).await.ok();
+    host.sleep(AUDIT_SPACING).await;
+    drop(turn);
+    link.receiver.recv().await;
 }
 
 async fn hear_worker(

@@ -10,13 +10,16 @@ use crate::{
     incarnation::NewIncarnation,
     ledger::{Entry, Snapshot},
     motion::Motion,
+    posting::{PostingsPage, PostingsVote, Resolved},
     receipt::Promise,
     record::{Carry, Record},
     results::{AuctionResult, Head, ShardResult},
     seal::{AvailabilityAck, BookPrefix, Seal, agreed_set_digest},
     sheet::{Header, Sheet},
     stock::Continuation,
+    voucher::{self, StoredVoucher, Voucher},
 };
+use bulkhead_mpc_core::PadPart;
 use bulkhead_primitives::{
     Digest, Outcome, Party,
     golden::{GENESIS, Vectors, sample},
@@ -36,6 +39,8 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<Entry>("log entry");
     vectors.encodings::<Snapshot>("snapshot of the ledger");
     vectors.encodings::<Record>("record of a shard");
+    vectors.encodings::<Vec<Resolved>>("resolved postings");
+    vectors.encodings::<StoredVoucher>("stored voucher");
     vectors.encodings::<Folder>("data folder");
     vectors.encodings::<Identity>("identity of a folder");
 
@@ -49,8 +54,10 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<Seal>();
     vectors.statement::<AvailabilityAck>();
     vectors.statement::<Continuation>();
+    vectors.statement::<PostingsVote>();
     vectors.statement::<ShardResult>();
     vectors.statement::<Head>();
+    vectors.statement::<Voucher>();
 
     vectors.digest("id of a genesis", sample::<Genesis>().id());
     vectors.digest("worker's seat", worker_seat("10.0.0.1:7000"));
@@ -63,9 +70,13 @@ fn golden_vectors_are_unchanged() {
         &BookPrefix::of(&sample::<[Digest; 2]>()),
     );
     vectors.digest("agreed set", agreed_set_digest(&[sample()]));
+    vectors.digest("page of postings", sample::<PostingsPage>().digest());
     vectors.digest("carry", sample::<Carry>().digest());
     vectors.digest("leaf of a shard result", sample::<ShardResult>().leaf());
     vectors.digest("link to a head", sample::<Head>().link());
+    vectors.digest("vouched program", voucher::program_digest(&sample()));
+    vectors.digest("part of a pad", sample::<PadPart>().commitment(sample(), 9));
+    vectors.digest("recipient's pads", voucher::leaf(sample(), &[sample()]));
 
     let mut result = sample::<AuctionResult>();
     result.openings_bytes = 1;

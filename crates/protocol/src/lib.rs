@@ -3,7 +3,7 @@
 //! In the order of a bid's life:
 //!
 //! - [`genesis`] founds a cluster, and a [`motion`] deploys a program, admits bidders and lists
-//!   auctions.
+//!   auctions. A party may ask for an auction itself, by a [`posting`].
 //! - A bidder sends a [`sheet`] to every operator, and gathers a [`receipt`] from five.
 //! - At the [`close`] each operator's [`seal`] goes into the log. The first five fix the agreed
 //!   set.
@@ -32,12 +32,16 @@ pub mod limits;
 pub mod motion;
 pub mod operator;
 pub mod page;
+pub mod posting;
 pub mod receipt;
 pub mod record;
 pub mod result_view;
 pub mod results;
 pub mod seal;
 pub mod sheet;
+pub mod shuffle;
 pub mod standing;
 pub mod stock;
+pub mod terms;
 pub mod timing;
+pub mod voucher;

@@ -44,7 +44,7 @@ pub enum Change {
         quotas: Vec<(Party, Quota)>,
     },
     /// Its sheets get no more receipts, and count for nothing from the first round that is not yet
-    /// open.
+    /// open. Its key is revoked in every later version of the rule too.
     Revoke {
         deployment: DeploymentId,
         party: Party,
@@ -68,6 +68,20 @@ pub enum Change {
         deployment: DeploymentId,
         circuits: Circuits,
     },
+    /// Names a later deployment as the rule's next version, for good, and admits some of the
+    /// parties to it under the keys that they have. Nothing else carries over.
+    Succeed {
+        deployment: DeploymentId,
+        successor: DeploymentId,
+        bidders: Vec<Bidder>,
+    },
+}
+
+/// The deployment that has a rule's next version.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successor {
+    pub id: DeploymentId,
+    pub name: String,
 }
 
 /// A program, and every constant that decides which mask goes on which value.
@@ -82,7 +96,7 @@ pub struct Program {
     pub form: InputSchema,
     /// Those that it is deployed with. The ledger has the latest.
     pub first_circuits: Circuits,
-    /// Auction `k` is in shard `k % shards`.
+    /// All take sheets. Auction `k` is cleared in shard `k % clearing_shards()`.
     pub shards: u16,
     pub shape: TripleLayout,
     /// The capacity that the deployment starts with. A [`Change::Limit`] may state another.
@@ -90,6 +104,8 @@ pub struct Program {
     /// The most bids that one input may have in one auction: as many as the operators' budget for
     /// an auction pays for. The ledger admits no party whose slots could add up to more. `None` is
     /// no budget.
+    ///
+    /// In a program with groups it bounds the bids of a whole round, and its auctions too.
     pub max_auction_bids: Option<u64>,
     /// The memory that one batch of auctions is meant to take. How a round is cut picks the masks,
     /// so this is never one operator's own setting.
@@ -99,9 +115,45 @@ pub struct Program {
     pub stream_bids_min: u32,
 }
 
+/// The shard that clears an auction, in a deployment with so many.
+pub fn clearing_shard(auction: AuctionId, shards: u16) -> u16 {
+    (auction % u32::from(shards)) as u16
+}
+
 impl Program {
+    /// How many of the first shards clear auctions. A group must be in one, and any auctions may
+    /// turn out to be a group. So a program with groups has all in shard 0.
+    pub fn clearing_shards(&self) -> u16 {
+        if self.form.group_key.is_some() {
+            1
+        } else {
+            self.shards
+        }
+    }
+
     pub fn shard_of(&self, auction: AuctionId) -> u16 {
-        (auction % u32::from(self.shards)) as u16
+        clearing_shard(auction, self.clearing_shards())
+    }
+
+    /// Those of so many listed auctions that a shard clears, rising.
+    pub fn auctions_of(
+        &self,
+        index: u16,
+        listed: u32,
+    ) -> impl ExactSizeIterator<Item = AuctionId> + use<> {
+        let first = if index < self.clearing_shards() {
+            index.into()
+        } else {
+            listed
+        };
+        (first..listed).step_by(self.clearing_shards().into())
+    }
+
+    /// The shard that takes a party's sheets. It never changes, so a saved sheet never turns invalid,
+    /// and no bid is ever encrypted a second time for another shard.
+    pub fn intake_shard(&self, party: Party) -> u16 {
+        let sum = u64::from(party.role) + u64::from(party.number);
+        (sum % u64::from(self.shards)) as u16
     }
 }
 

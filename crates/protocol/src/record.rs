@@ -1,7 +1,7 @@
 //! The public record of one shard of one window: what went in, what came out, and who vouches for
 //! it.
 //!
-//! All of it hangs from the certified head, so it may be taken from anybody. An auditor reads it,
+//! The sheets are those of the shard's parties, and the results those of its auctions. All of it hangs from the certified head, so it may be taken from anybody. An auditor reads it,
 //! and an operator that has fallen behind adopts it in place of computing.
 
 use crate::{
@@ -10,6 +10,7 @@ use crate::{
     results::{AuctionResult, Publication, results_tree},
     seal::{BookPrefix, Seal, agreed_set_digest},
     sheet::{Sheet, SheetId},
+    shuffle::Participation,
 };
 use bulkhead_primitives::{Digest, Party, Shard, Signature, Signed, codec, verify_together};
 use bytes::Bytes;
@@ -35,6 +36,7 @@ pub struct Record {
     /// In order of auction.
     pub results: Vec<AuctionResult>,
     pub carry: Carry,
+    pub participation: Participation,
 }
 
 /// What each of a shard's auctions hands on to the next window, in order, and after them the state
@@ -121,6 +123,8 @@ pub enum Flaw {
     Results,
     #[error("its carry is not the certified one")]
     Carry,
+    #[error("its list of who bid where is not the certified one")]
+    Participation,
 }
 
 impl Record {
@@ -172,6 +176,10 @@ impl Record {
             Flaw::Results,
         )?;
         require(self.carry.digest() == cleared.carry, Flaw::Carry)?;
+        require(
+            self.participation.digest() == cleared.participation,
+            Flaw::Participation,
+        )?;
         let ids: Vec<_> = sheets.iter().map(|sheet| sheet.id).collect();
         require(self.is_union_of_books(&ids), Flaw::Sheets)?;
         require(

@@ -23,11 +23,13 @@ mod load;
 mod lsp;
 mod merge;
 mod new;
+pub mod player;
 mod renew;
 pub mod run;
 mod status;
 mod test;
 mod up;
+mod verify;
 pub mod worker;
 
 macro_rules! subcommands {
@@ -66,10 +68,12 @@ subcommands! {
     Up => up,
     Load => load,
     Merge => merge,
+    Player => player,
 
     // For a bidder.
     Agent => agent,
     Bidder => bidder,
+    Verify => verify,
 
     // For an operator.
     Admin => admin,

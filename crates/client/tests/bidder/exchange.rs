@@ -188,6 +188,15 @@ impl Exchange {
         self.admin = Admin::of_all(&self.world.host(), &cluster, &admin_key()).unwrap();
     }
 
+    /// Starts an operator again, with empty disks at its workers.
+    pub fn replace_worker_disks(&self, operator: OperatorId) {
+        self.node(operator.0, 0).crash();
+        for number in 1..=WORKERS {
+            self.node(operator.0, number).wipe();
+        }
+        boot(&self.world, self.admin.cluster(), operator, self.policy);
+    }
+
     /// Number 0 is the control node, and the rest are workers.
     pub fn node(&self, operator: u8, number: usize) -> Machine {
         self.world

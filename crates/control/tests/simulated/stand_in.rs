@@ -189,6 +189,7 @@ fn cleared(ledger: &Ledger, shard: Shard) -> Certificate<ShardResult> {
         agreed_set: Digest::ZERO,
         results,
         carry: Digest::ZERO,
+        participation: Digest::ZERO,
     };
     let votes: Vec<_> = committee
         .operators()

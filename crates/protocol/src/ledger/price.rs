@@ -21,6 +21,9 @@ pub(super) enum Kind {
     MoveClose,
     Seat,
     Continuation,
+    PostingsVote,
+    PostingsPage,
+    Voucher,
 }
 
 impl Kind {
@@ -36,6 +39,12 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         Some(Kind::Seal) => 5,
         // One signature, and a map of positions to decode and hash.
         Some(Kind::Continuation) => 4,
+        // One signature, and a list of digests to decode and hash.
+        Some(Kind::PostingsVote) => 4,
+        // One hash. Only an honest page is decoded, and a round's are listed once.
+        Some(Kind::PostingsPage) => 1,
+        // Its five signatures.
+        Some(Kind::Voucher) => 5,
         // One signature, but an operator may restart at will, and each restart goes to every
         // worker.
         Some(Kind::Incarnation | Kind::Seat) => 16,

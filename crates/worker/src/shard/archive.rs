@@ -14,13 +14,19 @@ use super::{
     ShardServer,
     record::EncodedRecord,
     record_reader::{self, Query, QueryQueue, Queues},
-    results::{Audience, ResultIndex, Results},
+    results::{ResultIndex, Results},
+    watchers::{self, Watchers},
 };
-use crate::{Error, gateway::Account, latest::Latest};
+use crate::{
+    Error,
+    gateway::{Account, Subscriber},
+    latest::Latest,
+    wire::Watch,
+};
 use bulkhead_host::Host;
-use bulkhead_primitives::{DeploymentId, Party, Shard, Window, codec};
+use bulkhead_intake::KeptSheet;
+use bulkhead_primitives::{DeploymentId, Shard, Window};
 use bulkhead_protocol::{
-    bidder::{Interest, Reply},
     page::PieceName,
     record::Record,
     results::{Attestation, Publication},
@@ -33,10 +39,6 @@ use tokio::sync::oneshot;
 
 /// How many windows' results stay in memory.
 const RECENT_WINDOWS: usize = 3;
-/// How many tasks share the telling of watchers.
-const TELLING_TASKS_MAX: usize = 8;
-/// How many different interests one party may have waiting on one window.
-const INTERESTS_MAX: usize = 4;
 
 pub fn intake_journal(shard: Shard) -> String {
     format!("intake-{shard}")
@@ -68,10 +70,14 @@ pub struct Announcement {
 }
 
 impl Announcement {
-    pub fn of(record: Record, bidders: Audience, server: &ShardServer) -> Self {
-        let results = Arc::new(Results::new(record.results, record.carry));
+    pub fn of(record: Record, server: &ShardServer) -> Self {
+        let results = Arc::new(Results::new(
+            record.results,
+            record.carry,
+            record.participation,
+        ));
         Self {
-            result_index: Arc::new(ResultIndex::new(server, results, bidders)),
+            result_index: Arc::new(ResultIndex::new(server, results)),
             publication: record.publication,
         }
     }
@@ -87,15 +93,11 @@ impl Announcement {
 /// A shard's results, under the signatures that we have for them.
 #[derive(Clone)]
 pub struct Attested {
-    result_index: Arc<ResultIndex>,
-    attestation: Attestation,
+    pub result_index: Arc<ResultIndex>,
+    pub attestation: Attestation,
 }
 
 impl Attested {
-    pub fn tell(&self, account: &Account, also: &Interest) {
-        self.result_index.tell(&self.attestation, account, also);
-    }
-
     pub fn send_piece(&self, account: &Account, name: PieceName) {
         self.result_index
             .send_piece(&self.attestation, account, name);
@@ -116,7 +118,7 @@ struct ArchiveState {
     stored: BTreeSet<Window>,
     /// Windows too old to be live, whose records have to come from a peer.
     missing: BTreeSet<Window>,
-    watchers: BTreeMap<Window, BTreeMap<Party, Watcher>>,
+    watchers: BTreeMap<Window, Watchers>,
 }
 
 impl ArchiveState {
@@ -130,25 +132,6 @@ impl ArchiveState {
     fn is_published(&self, window: Window) -> bool {
         self.recent.contains_key(&window) || self.stored.contains(&window)
     }
-
-    fn add_watcher(&mut self, window: Window, account: &Arc<Account>, also: &Interest) {
-        let watchers = self.watchers.entry(window).or_default();
-        let new = || Watcher {
-            account: account.clone(),
-            interests: Vec::new(),
-        };
-        let Watcher { interests, .. } = watchers.entry(account.party).or_insert_with(new);
-        if !interests.contains(also) {
-            interests.truncate(INTERESTS_MAX - 1);
-            interests.insert(0, also.clone());
-        }
-    }
-}
-
-#[derive(Clone)]
-struct Watcher {
-    account: Arc<Account>,
-    interests: Vec<Interest>,
 }
 
 impl Archive {
@@ -212,6 +195,12 @@ impl Archive {
         self.state.until(|state| state.is_published(window)).await;
     }
 
+    pub async fn stored(&self, window: Window) {
+        self.state
+            .until(|state| state.stored.contains(&window))
+            .await;
+    }
+
     /// Waits for a window's results.
     pub async fn announcement(&self, window: Window) -> Arc<Announcement> {
         loop {
@@ -220,17 +209,36 @@ impl Archive {
             if let Some(announcement) = recent {
                 return announcement;
             }
-            let (answer, answered) = oneshot::channel();
-            let query = Query::Announcement(answer);
-            let queue = self.queries.queue_for(&query);
-            // The reader is gone only if the worker is stopping.
-            if queue.send((window, query)).await.is_err() {
-                return std::future::pending().await;
-            }
-            if let Ok(announcement) = answered.await {
+            if let Some(announcement) = self.ask_own(window, Query::Announcement).await {
                 return announcement;
             }
         }
+    }
+
+    /// Waits for a window's record, and gives its agreed set.
+    pub async fn stored_sheets(&self, window: Window) -> Vec<KeptSheet> {
+        loop {
+            self.stored(window).await;
+            if let Some(sheets) = self.ask_own(window, Query::Sheets).await {
+                return sheets;
+            }
+        }
+    }
+
+    /// `None` if the record has turned out to be damaged, and is missing again.
+    async fn ask_own<T>(
+        &self,
+        window: Window,
+        query: fn(oneshot::Sender<T>) -> Query,
+    ) -> Option<T> {
+        let (answer, answered) = oneshot::channel();
+        let query = query(answer);
+        let queue = self.queries.queue_for(&query);
+        // The reader is gone only if the worker is stopping.
+        if queue.send((window, query)).await.is_err() {
+            return std::future::pending().await;
+        }
+        answered.await.ok()
     }
 
     /// Dropped if the window is not stored, or if too much is being asked.
@@ -243,16 +251,21 @@ impl Archive {
         }
     }
 
-    pub fn watch(&self, window: Window, account: Arc<Account>, also: Interest) {
+    pub fn subscribe(&self, window: Window, subscriber: &Subscriber, watches: Vec<Watch>) {
         let attested = self.state.update(|state| {
             if !state.is_published(window) {
-                state.add_watcher(window, &account, &also);
+                let watchers = state.watchers.entry(window).or_default();
+                watchers.add(subscriber, &watches);
             }
             state.attested(window)
         });
-        match attested {
-            Some(attested) => attested.tell(&account, &also),
-            None => self.ask(window, Query::Watch(account, also)),
+        if let Some(attested) = attested {
+            watchers::report_now(&attested, subscriber, watches);
+        } else if self.is_stored(window) {
+            for watch in watches {
+                let account = subscriber.account(window.deployment, watch.party);
+                self.ask(window, Query::Watch(account, subscriber.clone(), watch));
+            }
         }
     }
 
@@ -275,12 +288,12 @@ impl Archive {
         };
         let watchers = self.state.update(|state| {
             if state.is_published(window) {
-                return BTreeMap::new();
+                return Watchers::default();
             }
             state.early.insert(window, attested.clone());
             state.watchers.get(&window).cloned().unwrap_or_default()
         });
-        self.tell_results(watchers, attested);
+        watchers.report(&self.host, &attested);
     }
 
     /// Tells everyone who is watching, and from now on anyone who asks.
@@ -297,46 +310,10 @@ impl Archive {
         });
         let head = &announcement.publication.head;
         if early.is_some_and(|early| early.attestation.head.statement == head.statement) {
-            // They have the results. But a bidder may hear fewer than five of us, or cheaters may
-            // have signed only here.
-            let frame = codec::encode(&Reply::Certified(Box::new(head.clone().into())));
-            self.for_each_watcher(watchers, move |watcher| {
-                watcher.account.tell_encoded(&frame)
-            });
+            // They have the results already.
+            watchers.certify(&head.clone().into());
         } else {
-            self.tell_results(watchers, announcement.attested());
-        }
-    }
-
-    fn tell_results(&self, watchers: BTreeMap<Party, Watcher>, attested: Attested) {
-        self.for_each_watcher(watchers, move |watcher| {
-            for also in &watcher.interests {
-                attested.tell(&watcher.account, also);
-            }
-        });
-    }
-
-    /// In the background, on several threads.
-    fn for_each_watcher(
-        &self,
-        watchers: BTreeMap<Party, Watcher>,
-        act: impl Fn(&Watcher) + Send + Sync + 'static,
-    ) {
-        let tasks = self
-            .host
-            .parallelism()
-            .min(TELLING_TASKS_MAX)
-            .min(watchers.len());
-        let job = Arc::new((watchers, act));
-        for task in 0..tasks {
-            let job = job.clone();
-            let work = move || {
-                let (watchers, act) = &*job;
-                for watcher in watchers.values().skip(task).step_by(tasks) {
-                    act(watcher);
-                }
-            };
-            self.host.compute(work).detach();
+            watchers.report(&self.host, &announcement.attested());
         }
     }
 

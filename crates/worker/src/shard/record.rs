@@ -73,7 +73,7 @@ impl EncodedRecord {
         for result in &results.auctions {
             writer.write(result);
         }
-        writer.write(&results.carry);
+        writer.write(&(&results.carry, &results.participation));
         Ok(writer.finish())
     }
 
@@ -90,7 +90,7 @@ impl EncodedRecord {
             take(reader.next(2 * SHEET_BYTES_MAX as usize)?);
         }
         reader.fill(usize::MAX)?;
-        let (results, carry) = reader.next(0)?;
+        let (results, carry, participation) = reader.next(0)?;
         if reader.start < reader.buffer.len() {
             return Err(Unreadable::Malformed);
         }
@@ -101,6 +101,7 @@ impl EncodedRecord {
             sheets: Vec::new(),
             results,
             carry,
+            participation,
         })
     }
 

@@ -1,18 +1,18 @@
 //! A shard's results, arranged for handing each bidder its own.
 
-use super::ShardServer;
+use super::{ShardServer, watchers::Drafting};
 use crate::gateway::Account;
 use bulkhead_primitives::{
     AuctionId, Committee, Digest, OperatorId, Outcome, Party, codec, merkle,
 };
 use bulkhead_protocol::{
-    bidder::{Interest, Reply},
+    bidder::{Interest, Part, Reply},
     input_schema::InputSchema,
     page::{self, Delivery, PieceName},
     record::Carry,
     result_view::ViewCache,
     results::{Attestation, AuctionResult, ProvedResults},
-    sheet::Sheet,
+    shuffle::Participation,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ use std::{
 /// All that it takes to answer a watcher, except for signatures.
 pub struct ResultIndex {
     pub results: Arc<Results>,
-    /// The parties that have a sheet in the agreed set.
+    /// The parties that have a bid in this shard's auctions.
     pub bidders: Vec<Party>,
     audience: Audience,
     me: OperatorId,
@@ -32,10 +32,12 @@ pub struct ResultIndex {
     shards: u16,
     /// The parties that we have sent a long excerpt as one of their senders.
     served: Mutex<BTreeSet<Party>>,
+    pub drafting: Drafting,
 }
 
 impl ResultIndex {
-    pub fn new(server: &ShardServer, results: Arc<Results>, bidders: Audience) -> Self {
+    pub fn new(server: &ShardServer, results: Arc<Results>) -> Self {
+        let bidders = Audience::of(&results.participation, server.program.clearing_shards());
         Self {
             bidders: bidders.0.keys().copied().collect(),
             audience: bidders.with(&results, &server.program.form),
@@ -44,13 +46,16 @@ impl ResultIndex {
             committee: server.worker.roster.committee(),
             shards: server.program.shards,
             served: Mutex::default(),
+            drafting: Drafting::default(),
         }
     }
 
-    /// Sends a party its excerpt, or the table of contents. See [`Delivery`].
-    pub fn tell(&self, attestation: &Attestation, account: &Account, also: &Interest) {
-        let party = account.party;
+    /// What a party is sent unasked, if anything here concerns it. See [`Delivery`].
+    pub fn part(&self, attestation: &Attestation, party: Party, also: &Interest) -> Option<Part> {
         let indexes = self.places(party, also);
+        if indexes.is_empty() {
+            return None;
+        }
         let contents = self.results.contents(party, &indexes);
         let size_bytes = contents.iter().map(|(_, size_bytes)| size_bytes).sum();
         let sends_excerpt = match Delivery::of(size_bytes, self.shards) {
@@ -63,18 +68,12 @@ impl ResultIndex {
             }
             Delivery::InPages => false,
         };
+        let mut excerpt = None;
         if sends_excerpt {
-            account.tell(&Reply::Results(Box::new(self.results.excerpt(
-                attestation,
-                party,
-                &indexes,
-            ))));
-        } else {
-            account.tell(&Reply::Contents {
-                attestation: Box::new(attestation.clone()),
-                auctions: contents,
-            });
+            let proved = self.results.excerpt(attestation, party, &indexes);
+            excerpt = Some(codec::encode(&proved));
         }
+        Some(Part { contents, excerpt })
     }
 
     pub fn send_piece(&self, attestation: &Attestation, account: &Account, name: PieceName) {
@@ -109,6 +108,7 @@ impl ResultIndex {
 pub struct Results {
     pub auctions: Vec<AuctionResult>,
     pub carry: Carry,
+    pub participation: Participation,
     tree: merkle::Tree,
     /// By place.
     view_caches: Vec<ViewCache>,
@@ -119,7 +119,7 @@ pub struct Results {
 
 /// For each party, the auctions in which it has a bid, is a parameter or gets an output.
 #[derive(Default)]
-pub struct Audience(BTreeMap<Party, Places>);
+struct Audience(BTreeMap<Party, Places>);
 
 /// Some of a shard's auctions, one bit for each.
 #[derive(Clone, Default)]
@@ -146,12 +146,15 @@ impl Places {
 }
 
 impl Audience {
-    /// For the part that is known before the results.
-    pub fn add_bidder(&mut self, sheet: &Sheet, shards: u16) {
-        let indexes = self.0.entry(sheet.header.party).or_default();
-        for bid in &sheet.header.bids {
-            indexes.insert((bid.auction / u32::from(shards)) as usize);
+    fn of(participation: &Participation, shards: u16) -> Self {
+        let mut audience = Self::default();
+        for (party, auctions) in &participation.0 {
+            let indexes = audience.0.entry(*party).or_default();
+            for auction in auctions {
+                indexes.insert((auction / u32::from(shards)) as usize);
+            }
         }
+        audience
     }
 
     fn with(mut self, results: &Results, form: &InputSchema) -> Self {
@@ -172,17 +175,23 @@ impl Audience {
 }
 
 impl Results {
-    pub fn new(auctions: Vec<AuctionResult>, carry: Carry) -> Self {
+    pub fn new(auctions: Vec<AuctionResult>, carry: Carry, participation: Participation) -> Self {
         let leaves = auctions.iter().map(AuctionResult::digest).collect();
-        Self::with_leaves(auctions, leaves, carry)
+        Self::with_leaves(auctions, leaves, carry, participation)
     }
 
     /// For results whose digests have been taken already.
-    pub fn with_leaves(auctions: Vec<AuctionResult>, leaves: Vec<Digest>, carry: Carry) -> Self {
+    pub fn with_leaves(
+        auctions: Vec<AuctionResult>,
+        leaves: Vec<Digest>,
+        carry: Carry,
+        participation: Participation,
+    ) -> Self {
         let view_caches = auctions.iter().map(|_| ViewCache::default()).collect();
         Self {
             auctions,
             carry,
+            participation,
             tree: merkle::Tree::new(leaves),
             view_caches,
             long_pages: Mutex::default(),
@@ -247,7 +256,8 @@ impl Results {
             self.auctions[index as usize].view(party, &self.view_caches[index as usize])
         };
         ProvedResults {
-            attestation: attestation.clone(),
+            cleared: attestation.cleared.clone(),
+            shard_proof: attestation.proof.clone(),
             results: indexes.iter().map(view).collect(),
             proof: self.tree.prove(indexes.iter().copied()),
         }

@@ -2,12 +2,11 @@
 //!
 //! Whoever has a sheet in a round has that round's pad keys on its disk. But a rule can also send
 //! an output to a party that never bids, or that bid in an earlier epoch. So a recipient that has
-//! no sheet in this shard of this round gets a [`wrapped_keys`], which is certified and kept with
+//! no bid in this shard's auctions of this round gets a [`wrapped_keys`], which is certified and kept with
 //! the results. A window in which every recipient has bid pays nothing.
 
 use super::ShardServer;
 use crate::view::FeedState;
-use bulkhead_intake::AgreedSet;
 use bulkhead_mpc_core::{MpcBackend, Seeds, Shares, wrapped_keys};
 use bulkhead_mpc_net::Stream;
 use bulkhead_primitives::{Digest, Outcome, Party, PublicKey, Window};
@@ -23,18 +22,17 @@ pub struct KeyWrapper {
 }
 
 impl KeyWrapper {
-    pub async fn new(server: &ShardServer, agreed: &AgreedSet) -> Arc<Self> {
-        let window = agreed.shard.window;
+    /// `bidders` are those with a bid for this shard in the window's agreed sets.
+    pub async fn new(
+        server: &ShardServer,
+        window: Window,
+        mut bidders: BTreeSet<Party>,
+    ) -> Arc<Self> {
         let mut view = server.worker.view();
         while view.deployment(window.deployment).first_open() <= window {
             view = server.worker.view_after(&view).await;
         }
         let seeds = server.worker.view.find(|view| view.seeds_of(window)).await;
-        let mut bidders: BTreeSet<Party> = agreed
-            .sheets
-            .iter()
-            .map(|(_, sheet)| sheet.party())
-            .collect();
         // All stages of a round have one epoch. Their records are certified, so every operator
         // finds the same parties.
         for stage in 0..window.stage {

@@ -117,6 +117,7 @@ fn an_empty_disk_gets_every_record_back_and_is_then_relied_on() {
         site.kill(1);
         site.at(7, 2000).await;
         let records = (0..8).map(|round| format!("record-d0-r{round}-s0-0"));
+        let vouchers = (0..8).map(|round| format!("voucher-d0-r{round}-s0-0"));
         let open = [
             "folder",
             "intake-d0-r8-s0-0",
@@ -126,7 +127,10 @@ fn an_empty_disk_gets_every_record_back_and_is_then_relied_on() {
         .map(String::from);
         assert_eq!(
             site.journals(2, 0).await,
-            open.into_iter().chain(records).collect::<Vec<_>>()
+            open.into_iter()
+                .chain(records)
+                .chain(vouchers)
+                .collect::<Vec<_>>()
         );
     });
     assert_eq!(
