@@ -1,11 +1,11 @@
 //! A bidder's folder: its key, the cluster that it trusts, and the journals of what it has signed.
 
 use crate::files;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bulkhead_client::Config;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{Party, PublicKey};
-use bulkhead_protocol::genesis::Cluster;
+use bulkhead_primitives::{Digest, Party, PublicKey};
+use bulkhead_protocol::{bidder::Welcome, genesis::Cluster};
 use serde::{Deserialize, Serialize};
 use std::{
     fs,
@@ -19,6 +19,7 @@ const LISTED: &str = "listed.toml";
 /// The round whose auctions were last shown to the folder's owner.
 #[derive(Serialize, Deserialize)]
 struct Listed {
+    /// See [`identity`].
     deployment: String,
     round: u64,
 }
@@ -64,23 +65,40 @@ pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
     Ok((Config::new(cluster, deployment, key), lock))
 }
 
-/// Notes that the owner is about to see a round's auctions.
-pub fn note_listed(folder: &Path, deployment: &str, round: u64) -> Result<()> {
+/// Tells a deployment from one of the same name in another cluster, which may use the same folder.
+fn identity(welcome: &Welcome) -> String {
+    let place = (&welcome.genesis, welcome.deployment);
+    Digest::of("listed deployment", &place).to_string()
+}
+
+/// From here on, no listing says which round a bid is for.
+pub fn forget_listed(folder: &Path) -> Result<()> {
+    let file = folder.join(LISTED);
+    if !file.exists() {
+        return Ok(());
+    }
+    fs::remove_file(&file)
+        .and_then(|()| fs::File::open(folder)?.sync_all())
+        .with_context(|| format!("cannot remove {}", file.display()))
+}
+
+/// Notes that the owner has seen a round's auctions.
+pub fn note_listed(folder: &Path, welcome: &Welcome, round: u64) -> Result<()> {
     let listed = Listed {
-        deployment: deployment.into(),
+        deployment: identity(welcome),
         round,
     };
     files::write(&folder.join(LISTED), toml::to_string(&listed)?)
 }
 
 /// `None` if the owner has never listed this deployment's auctions.
-pub fn last_listed(folder: &Path, deployment: &str) -> Result<Option<u64>> {
+pub fn last_listed(folder: &Path, welcome: &Welcome) -> Result<Option<u64>> {
     let file = folder.join(LISTED);
     if !file.exists() {
         return Ok(None);
     }
     let listed: Listed = files::read_toml(&file)?;
-    if listed.deployment != deployment {
+    if listed.deployment != identity(welcome) {
         return Ok(None);
     }
     Ok(Some(listed.round))

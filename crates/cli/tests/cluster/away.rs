@@ -26,12 +26,12 @@ fn a_folder_keeps_its_award_for_good_and_results_fails_without_one() {
     let first = up();
     as_party(
         "shipper-0",
-        r#"bid terms 0 {"reserve":900,"max_transit":9}"#,
+        r#"--round 0 bid terms 0 {"reserve":900,"max_transit":9}"#,
     )
     .succeeds();
     as_party(
         "carrier-0",
-        r#"bid offers 0 {"linehaul":300,"fuel":1,"transit":5}"#,
+        r#"--round 0 bid offers 0 {"linehaul":300,"fuel":1,"transit":5}"#,
     )
     .succeeds();
     drop(first);

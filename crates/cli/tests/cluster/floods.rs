@@ -193,7 +193,7 @@ fn floods_on_every_port_stop_no_bid_and_no_result() {
             &[&home("shipper-0")],
         )
     };
-    as_shipper(r#"bid terms 0 {"reserve":800,"max_transit":9}"#).succeeds();
+    as_shipper(r#"--round 0 bid terms 0 {"reserve":800,"max_transit":9}"#).succeeds();
     let victims = nodes_of(dir, 0);
     for node in [nodes_of(dir, 5), nodes_of(dir, 6)].concat() {
         kill_process(node, Signal::STOP).unwrap();
@@ -256,7 +256,7 @@ fn floods_on_every_port_stop_no_bid_and_no_result() {
 
     // The shipper's links, and the administrator's, are all made during the floods.
     assert!(
-        as_shipper(r#"bid terms 0 {"reserve":900,"max_transit":9}"#)
+        as_shipper(r#"--round 0 bid terms 0 {"reserve":900,"max_transit":9}"#)
             .succeeds()
             .contains("saved")
     );

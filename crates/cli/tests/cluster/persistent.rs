@@ -57,13 +57,14 @@ fn a_bid_saved_before_the_whole_cluster_restarts_still_wins() {
             &[&dir.join("bidders").join(party)],
         )
     };
-    let offer =
-        |linehaul| format!(r#"bid offers 0 {{"linehaul":{linehaul},"fuel":1,"transit":5}}"#);
+    let offer = |linehaul| {
+        format!(r#"--round 0 bid offers 0 {{"linehaul":{linehaul},"fuel":1,"transit":5}}"#)
+    };
 
     let first = up();
     as_party(
         "shipper-0",
-        r#"bid terms 0 {"reserve":900,"max_transit":9}"#,
+        r#"--round 0 bid terms 0 {"reserve":900,"max_transit":9}"#,
     )
     .succeeds();
     for (party, linehaul) in [
@@ -78,7 +79,7 @@ fn a_bid_saved_before_the_whole_cluster_restarts_still_wins() {
                 .contains("saved")
         );
     }
-    as_party("carrier-2", "withdraw offers 0").succeeds();
+    as_party("carrier-2", "--round 0 withdraw offers 0").succeeds();
     assert!(
         as_party("shipper-1", &offer(1))
             .fails()
@@ -88,7 +89,7 @@ fn a_bid_saved_before_the_whole_cluster_restarts_still_wins() {
         fs::write(dir.join("slip.csv"), text).unwrap();
         command.arg(dir.join("slip.csv")).fails()
     };
-    let upload = |text| with_file(text, as_party("carrier-0", "upload offers"));
+    let upload = |text| with_file(text, as_party("carrier-0", "--round 0 upload offers"));
     assert!(upload("auction\n0\n").contains("lacks `linehaul`"));
     assert!(
         upload("auction,linehaul,fuel,transit\n\n0,1,1,256\n").contains("line 3: in `transit`")
@@ -110,11 +111,7 @@ fn a_bid_saved_before_the_whole_cluster_restarts_still_wins() {
         result["private"],
         json!({"carrier-0": {"price": 410, "transit": 5}})
     );
-    assert!(
-        as_party("carrier-1", &format!("--round 0 {}", offer(1)))
-            .fails()
-            .contains("closed")
-    );
+    assert!(as_party("carrier-1", &offer(1)).fails().contains("closed"));
 
     bulkhead("admin --cluster {} revoke lane carrier-1", &[&cluster]).succeeds();
     let admit = "admin --cluster {} admit lane carrier-0=".to_owned()
@@ -197,7 +194,7 @@ fn uploads(workload: &Workload, home: impl Fn(Party) -> std::path::PathBuf) -> V
         );
         fs::write(&file, text).unwrap();
         bulkhead(
-            "bidder {} --patience 600 upload {} {}",
+            "bidder {} --patience 600 --round 0 upload {} {}",
             &[&home(party), input, &file],
         )
     };

@@ -42,3 +42,23 @@ fn a_bid_for_a_round_that_has_closed_does_not_land_on_the_next_rounds_auction() 
     );
     assert_eq!(lines::<Json>(&carrier(BID).succeeds())[0]["round"], 1);
 }
+
+/// The operators cannot tell this bid from one that was given in round 0 and waited for the network.
+#[test]
+fn a_bid_that_names_no_round_and_follows_no_listing_is_refused() {
+    let _turn = Turn::take();
+    let dir = TempDir::new().unwrap();
+    let dir = dir.path();
+    let cluster = dir.join("cluster.toml");
+    let _up = Running::up(bulkhead("up {} {}", &[&dir, &example("tender")]));
+    let home = dir.join("bidders/carrier-0");
+    let carrier = |words: &str| bulkhead(&format!("bidder {{}} {words}"), &[&home]);
+    bulkhead("admin --cluster {} close tender --round 0", &[&cluster]).succeeds();
+    carrier("--round 0 results").succeeds();
+
+    for words in [r#"bid offers 0 {"price":300}"#, "withdraw offers 0"] {
+        let refusal = carrier(words).fails();
+        assert!(refusal.contains("`--round`"), "{refusal}");
+    }
+    assert_eq!(carrier("--round 1 sheets").succeeds(), "");
+}
