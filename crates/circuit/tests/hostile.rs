@@ -5,7 +5,7 @@
 use bulkhead_circuit::{Circuit, CostModel, Number, Wire, public_values, resize};
 use bulkhead_mpc_core::PlaintextBackend;
 use futures::executor::block_on;
-use proptest::{collection::vec, prelude::*};
+use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 
 /// With five variables, these lanes hold every assignment once.
 const LANES: usize = 32;
@@ -137,7 +137,11 @@ fn shapes() -> impl Strategy<Value = CostModel> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(8_000))]
+    // With a fixed seed, a bug that these cases catch once they catch in every run.
+    #![proptest_config(ProptestConfig {
+        rng_seed: RngSeed::Fixed(0),
+        ..ProptestConfig::with_cases(8_000)
+    })]
 
     /// As in `if flag { 250 } else { 365 }`, one wire stands in many places, with either sign.
     #[test]

@@ -330,6 +330,13 @@ fn a_shard_that_moves_is_rebuilt_even_if_nobody_said_that_they_served_it() {
     let script = async |cluster: &Cluster| {
         let (old, control) = (cluster.machine(&worker(0, 0)), cluster.machine(&control(0)));
         while !cluster.has_rejoined(OperatorId(0)).await {}
+        // A worker that is cut off before it has connected is given no shard at all.
+        loop {
+            let statuses = cluster.admin.statuses(Duration::from_secs(1)).await;
+            if statuses[&OperatorId(0)].workers[0].alive {
+                break;
+            }
+        }
         cluster.world.cut(&old, &control);
         until(cluster, || {
             cluster.world.paths().contains_key("shard-moved")

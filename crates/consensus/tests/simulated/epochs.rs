@@ -24,7 +24,7 @@ use std::sync::{
 const NONCE: [u8; 16] = [7; 16];
 
 /// The view of the first epoch that this message votes to finalize, if it does.
-fn finalizes(message: &Message) -> Option<View> {
+pub fn finalizes(message: &Message) -> Option<View> {
     let Message::Engine(ConsensusEpoch::FIRST, Channel::Votes, frame) = message else {
         return None;
     };
@@ -118,14 +118,18 @@ fn the_verifier_refuses_blocks_that_are_cut_anywhere_but_at_the_end_of_their_epo
             ..uncut.clone()
         };
 
+        // The view after the last block may be given up, so the certified descendant can be later.
+        let certified = ending.descendants.last().unwrap().view;
+        assert!(certified > last);
+
         let mut verifier = Verifier::new(&roster());
-        assert_eq!(verifier.extend(&uncut), Err(Unproven::EpochEnd(last + 1)));
+        assert_eq!(verifier.extend(&uncut), Err(Unproven::EpochEnd(certified)));
         assert_eq!(verifier.extend(&ending), Ok(()));
         // This block follows from the tip and a quorum has signed it, but in an epoch that has
         // ended.
         assert_eq!(
             verifier.extend(&past_the_end),
-            Err(Unproven::Certificate(last + 1))
+            Err(Unproven::Certificate(certified))
         );
     });
 }
@@ -288,6 +292,11 @@ fn an_operator_that_starts_an_epoch_late_still_hears_what_was_said_in_it() {
                 .machine(index)
                 .set_flush_time_max(std::time::Duration::from_micros(flush_micros));
         }
+        // A heartbeat that falls between two epochs says that its sender does not vote. If that
+        // is the next leader, its view is given up for a reason that is not this test's.
+        cluster.lose(|_, _, message| {
+            matches!(message, Message::Heartbeat(heartbeat) if heartbeat.view.is_none())
+        });
         cluster.submit(leader, announcement(1, 1, NONCE));
         cluster.until(|| !cluster.endings(slow).is_empty()).await;
         let first_view = cluster.endings(slow)[0].view() + 1;

@@ -10,7 +10,13 @@ use bulkhead_consensus::{ENTRY_BYTES_MAX, Timing};
 use bulkhead_simulator::{LinkConditions, Simulation};
 use cluster::{Cluster, SIZE, Start, TWINS};
 use rand::{RngExt, seq::SliceRandom};
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 const ALL: [usize; SIZE] = [0, 1, 2, 3, 4, 5, 6];
 
@@ -40,6 +46,11 @@ fn next_two_leaders(cluster: &Cluster) -> [usize; 2] {
 #[test]
 fn seven_entries_at_once_take_one_view_and_then_all_is_still() {
     simulate(3, async |cluster| {
+        // Simplex passes over a leader that it has never heard, and in the very first view a
+        // certificate can overtake the next leader's first vote.
+        cluster.order(&ALL).await;
+        cluster.world.sleep(millis(1000)).await;
+
         let before = cluster.status(0).view;
         cluster.order(&ALL).await;
         cluster.world.sleep(millis(10_000)).await;
@@ -169,7 +180,19 @@ fn peers_show_an_old_disk_the_votes_that_it_forgot_and_a_current_one_none() {
     simulate(3, async |cluster| {
         cluster.order(&ALL).await;
         let backup = cluster.machine(0).image();
-        cluster.order(&ALL).await;
+        // Five voters are enough, so the operator need not vote in any one view.
+        let first_forgotten = cluster.status(0).view;
+        let has_voted = Arc::new(AtomicBool::new(false));
+        let seen = has_voted.clone();
+        cluster.lose(move |from, _, message| {
+            if from == 0 && epochs::finalizes(message) >= Some(first_forgotten) {
+                seen.store(true, SeqCst);
+            }
+            false
+        });
+        while !has_voted.load(SeqCst) {
+            cluster.order(&ALL).await;
+        }
         cluster.machine(0).restore(&backup);
         [0, 1]
             .iter()

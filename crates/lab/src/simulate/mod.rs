@@ -34,18 +34,21 @@ use bidder::Bidder;
 use bulkhead_client::Fate;
 use bulkhead_mpc_core::mask_ledger;
 use bulkhead_primitives::{OperatorId, Time};
+use bulkhead_protocol::timing::LEAST_TIME_MAX;
 use bulkhead_simulator::{Simulation, World};
 use faults::FaultInjector;
 use futures::future::join;
 use promises::Aftermath;
 use rand::seq::IndexedRandom;
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// How long faults go on if they keep the programs from ever being deployed.
 const FOUNDING_TROUBLE_MAX: Duration = Duration::from_secs(30);
 /// How long all may take after the last window was to close. Most faults have ended within a
 /// quarter of this.
 const OVERTIME_MAX: Duration = Duration::from_secs(180);
+/// Past the overtime, a backlog of windows must give some bidder a result this often.
+const BACKLOG_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// How long an operator has to rejoin if its disk is wiped so late that this runs past the
 /// overtime.
 const LATE_REJOIN_TIME_MAX: Duration = Duration::from_secs(45);
@@ -158,10 +161,23 @@ async fn play(cluster: &Cluster) -> Result<()> {
     };
     let overdue = async {
         let start = host.wall_clock();
-        while host.wall_clock() < injector.end().unwrap_or(start) + OVERTIME_MAX
-            || (cluster.unfinished_bidders().is_empty()
-                && host.wall_clock() < injector.latest_fault() + LATE_REJOIN_TIME_MAX)
-        {
+        let mut results = 0;
+        let mut latest_result = start;
+        loop {
+            let now = host.wall_clock();
+            let results_now = cluster.history.facts().results.len();
+            if results_now > results {
+                results = results_now;
+                latest_result = now;
+            }
+            let deadline = injector.end().unwrap_or(start) + OVERTIME_MAX;
+            let is_rejoining = cluster.unfinished_bidders().is_empty()
+                && now < injector.latest_fault() + LATE_REJOIN_TIME_MAX;
+            let is_working_off_a_backlog = now < deadline + least_times(&cluster.scenario)
+                && now < latest_result + BACKLOG_PAUSE_MAX;
+            if now >= deadline && !is_rejoining && !is_working_off_a_backlog {
+                break;
+            }
             host.sleep(Duration::from_secs(1)).await;
         }
     };
@@ -178,6 +194,16 @@ async fn play(cluster: &Cluster) -> Result<()> {
         .timeout(INSPECTION_TIME_MAX, inspect(cluster, witness))
         .await;
     inspected.with_context(|| format!("{witness} does not serve the whole public record"))?
+}
+
+/// Faults may hold up every window of a deployment, and each is then owed its least time in turn.
+/// This follows from the scenario and not from the ledger, so a close that runs away still fails.
+fn least_times(scenario: &Scenario) -> Duration {
+    let owed = |exchange: &Arc<Exchange>| {
+        LEAST_TIME_MAX.min(exchange.period / 2) * exchange.windows().count() as u32
+    };
+    let longest = scenario.exchanges.iter().map(owed).max();
+    longest.unwrap_or_default()
 }
 
 /// Deploys every program and starts its bidders. Gives the times at which their windows close.
