@@ -77,6 +77,7 @@ impl JournalNames {
         keys.map_err(|error| DiskError {
             journal: self.keys_journal.clone(),
             reason: error.to_string(),
+            is_damage: true,
         })
     }
 
@@ -102,6 +103,7 @@ impl JournalNames {
             let record = codec::decode(bytes).map_err(|error| DiskError {
                 journal: name.clone(),
                 reason: error.to_string(),
+                is_damage: true,
             })?;
             records.push(record);
         }

@@ -54,7 +54,7 @@ impl Archive {
             .collect();
         let last = volumes.pop().unwrap_or(0);
         for &volume in &volumes {
-            let (_, records) = host.open_journal(&name(volume)).await?;
+            let records = host.read_finished_journal(&name(volume)).await?;
             for stored in &decode(&records)? {
                 replay(stored)?;
             }
@@ -123,7 +123,7 @@ impl Archive {
         let started = self.volumes.partition_point(|&follows| follows <= after);
         match self.volumes[..started].last() {
             Some(&volume) if started < self.volumes.len() => {
-                let (_, records) = self.host.open_journal(&name(volume)).await?;
+                let records = self.host.read_finished_journal(&name(volume)).await?;
                 Ok(following(&decode(&records)?))
             }
             _ => Ok(following(&self.last_volume)),

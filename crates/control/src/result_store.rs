@@ -20,20 +20,23 @@ pub(crate) struct ResultStore {
     last: Option<(u64, Journal, Vec<Published>)>,
 }
 
+fn name(deployment: DeploymentId, volume: u64) -> String {
+    format!("{PREFIX}{deployment}-{volume:012}")
+}
+
+fn decode(records: &[Bytes]) -> Result<Vec<Published>, Error> {
+    let decode =
+        |record: &Bytes| codec::decode(record).map_err(|_| Error::Damaged("record of results"));
+    records.iter().map(decode).collect()
+}
+
 async fn open_volume(
     host: &Host,
     deployment: DeploymentId,
     volume: u64,
 ) -> Result<(Journal, Vec<Published>), Error> {
-    let (journal, records) = host
-        .open_journal(&format!("{PREFIX}{deployment}-{volume:012}"))
-        .await?;
-    let decode =
-        |record: &Bytes| codec::decode(record).map_err(|_| Error::Damaged("record of results"));
-    Ok((
-        journal,
-        records.iter().map(decode).collect::<Result<_, _>>()?,
-    ))
+    let (journal, records) = host.open_journal(&name(deployment, volume)).await?;
+    Ok((journal, decode(&records)?))
 }
 
 impl ResultStore {
@@ -111,7 +114,8 @@ impl ResultStore {
         Ok(match &self.last {
             Some((volume, _, windows)) if wanted == *volume => pick(windows),
             Some((volume, ..)) if wanted < *volume => {
-                pick(&open_volume(&self.host, self.deployment, wanted).await?.1)
+                let name = name(self.deployment, wanted);
+                pick(&decode(&self.host.read_finished_journal(&name).await?)?)
             }
             _ => Vec::new(),
         })

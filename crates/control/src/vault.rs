@@ -78,13 +78,12 @@ impl Vault {
         let mut newest = None;
         // A crash may have left a newer one empty, or an older one standing.
         for generation in generations.collect::<Vec<u64>>() {
-            let (journal, mut records) = host.open_journal(&name(generation)).await?;
             if newest.is_none()
-                && let Some(record) = records.pop()
+                && let Some(record) = host.open_journal(&name(generation)).await?.1.pop()
             {
                 newest = Some((generation, decode(&record)?));
             } else {
-                journal.destroy().await?;
+                host.destroy_journal(&name(generation)).await?;
             }
         }
         let (generation, contents) = newest.unwrap_or_default();
@@ -109,6 +108,43 @@ impl Vault {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use bulkhead_simulator::Simulation;
+
+    #[test]
+    fn a_vault_whose_sync_failed_is_made_durable_before_the_older_one_goes() {
+        for seed in 0..20 {
+            Simulation::new(seed).run(async |world| {
+                let machine = world.machine("a");
+                let host = machine.boot();
+                let mut vault = Vault::open(&host).await.unwrap();
+                vault.contents.kept_from = 7;
+                vault.save().await.unwrap();
+                let (mut journal, _) = host.open_journal(&name(2)).await.unwrap();
+                journal.append(codec::encode(&(FORMAT.to_le_bytes(), &vault.contents)));
+                machine.set_syncs_failing(true);
+                assert!(journal.sync().await.is_err());
+                machine.set_syncs_failing(false);
+                machine.kill();
+                Vault::open(&machine.boot()).await.unwrap();
+                let after_power_cut = Vault::open(&machine.boot()).await.unwrap();
+                assert_eq!(after_power_cut.contents.kept_from, 7, "the vault is lost");
+            });
+        }
+    }
+
+    #[test]
+    fn a_damaged_vault_is_refused_and_kept() {
+        Simulation::new(0).run(async |world| {
+            let machine = world.machine("a");
+            let mut vault = Vault::open(&machine.boot()).await.unwrap();
+            vault.save().await.unwrap();
+            assert!(machine.flip_a_bit(PREFIX, &mut world.rng()));
+            let damaged = machine.image();
+            let outcome = Vault::open(&machine.boot()).await;
+            assert!(matches!(outcome, Err(Error::Disk(error)) if error.is_damage));
+            assert!(machine.image().folders == damaged.folders);
+        });
+    }
 
     #[test]
     fn a_vault_of_another_format_is_refused_and_not_called_damaged() {

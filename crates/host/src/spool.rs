@@ -188,6 +188,7 @@ impl DiskError {
         Self {
             journal: "scratch".into(),
             reason: reason.to_string(),
+            is_damage: false,
         }
     }
 }

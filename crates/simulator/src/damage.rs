@@ -58,6 +58,26 @@ impl Machine {
         self.restore(&image);
     }
 
+    /// Shuts the machine down and flips one bit in the records of a journal whose name has this
+    /// prefix. It lies in the first byte of a page, which is always in use. Says whether there was such a journal with any record.
+    pub fn flip_a_bit(&self, prefix: &str, random: &mut Rng) -> bool {
+        const PAGE_BYTES: usize = 4096;
+        self.shut_down();
+        let mut image = self.image();
+        let prefix = format!("journal-{prefix}");
+        let folders = image.folders.iter_mut();
+        let matching = folders.filter(|(name, _)| name.starts_with(&prefix));
+        let files = matching.flat_map(|(_, files)| files.values_mut());
+        let with_records = files.filter(|file| file.len() >= 2 * PAGE_BYTES);
+        let Some(file) = with_records.choose(random) else {
+            return false;
+        };
+        let page = random.random_range(1..file.len() / PAGE_BYTES);
+        file[page * PAGE_BYTES] ^= 1 << random.random_range(0..8);
+        self.restore(&image);
+        true
+    }
+
     /// Crashes the machine and damages one record of a journal under a good checksum, so that it is
     /// decoded.
     pub async fn damage_a_record(&self, random: &mut Rng) -> Result<(), DiskError> {

@@ -88,6 +88,14 @@ impl Content {
             change.apply(&mut self.durable);
         }
     }
+
+    /// As Linux does: what was not written can still be read, and no later sync will write it.
+    fn fail_to_sync(&mut self, random: &mut Rng) {
+        for change in self.unsynced.drain(..) {
+            change.tear(&mut self.durable, random);
+        }
+        self.durable.resize(self.visible.len(), 0);
+    }
 }
 
 type Folders = BTreeMap<String, BTreeMap<String, Arc<Mutex<Content>>>>;
@@ -96,6 +104,8 @@ pub struct Drive {
     executor: Arc<Executor>,
     folders: Mutex<Folders>,
     full: Mutex<bool>,
+    fails_syncs: Mutex<bool>,
+    fails_removals: Mutex<Option<String>>,
     flush_time_max: Mutex<Duration>,
 }
 
@@ -106,6 +116,8 @@ impl Drive {
             executor,
             folders: Mutex::default(),
             full: Mutex::new(false),
+            fails_syncs: Mutex::new(false),
+            fails_removals: Mutex::new(None),
             flush_time_max,
         }
     }
@@ -114,8 +126,23 @@ impl Drive {
         *self.full.lock() = full;
     }
 
+    pub fn set_syncs_failing(&self, failing: bool) {
+        *self.fails_syncs.lock() = failing;
+    }
+
+    pub fn set_removals_failing(&self, prefix: Option<&str>) {
+        *self.fails_removals.lock() = prefix.map(Into::into);
+    }
+
     pub fn set_flush_time_max(&self, span: Duration) {
         *self.flush_time_max.lock() = span;
+    }
+
+    /// As the kernel does in its own time.
+    pub fn write_back(&self) {
+        for content in self.folders.lock().values().flat_map(BTreeMap::values) {
+            content.lock().sync();
+        }
     }
 
     pub fn lose_power(&self) {
@@ -185,6 +212,22 @@ impl Mounted {
         }
     }
 
+    fn refuse(&self, kind: ErrorKind) -> io::Error {
+        self.process.refused_a_write.store(true, Ordering::Relaxed);
+        kind.into()
+    }
+
+    fn sync(&self, content: &mut Content) -> io::Result<()> {
+        if *self.drive.fails_syncs.lock() && !content.unsynced.is_empty() {
+            tracing::info!(path = "disk-sync-failed");
+            let executor = &self.drive.executor;
+            executor.draw(|random| content.fail_to_sync(random));
+            return Err(self.refuse(ErrorKind::Other));
+        }
+        content.sync();
+        Ok(())
+    }
+
     async fn flush(&self) -> io::Result<()> {
         let span_max = *self.drive.flush_time_max.lock();
         self.wait(span_max).await
@@ -208,7 +251,7 @@ impl Disk for Mounted {
                     "it is open already",
                 ));
             }
-            content.sync();
+            self.sync(&mut content)?;
             let file = Arc::new(OpenFile {
                 disk: self.clone(),
                 content: shared.clone(),
@@ -222,6 +265,15 @@ impl Disk for Mounted {
         Box::pin(async move {
             self.flush().await?;
             let mut folders = self.drive.folders.lock();
+            if name.is_none()
+                && let Some(prefix) = &*self.drive.fails_removals.lock()
+                && folder.starts_with(prefix)
+                && let Some(files) = folders.get_mut(folder)
+            {
+                tracing::info!(path = "disk-removal-half-done");
+                files.clear();
+                return Err(self.refuse(ErrorKind::Interrupted));
+            }
             let found = match name {
                 Some(name) => folders
                     .get_mut(folder)
@@ -307,10 +359,6 @@ impl File for OpenFile {
             self.disk.wait(CALL_TIME_MAX).await?;
             if *self.disk.drive.full.lock() {
                 tracing::info!(path = "disk-write-refused");
-                self.disk
-                    .process
-                    .refused_a_write
-                    .store(true, Ordering::Relaxed);
                 let length = self
                     .disk
                     .drive
@@ -319,7 +367,7 @@ impl File for OpenFile {
                 self.content
                     .lock()
                     .change(Change::Write(offset as usize, bytes.slice(..length)));
-                return Err(ErrorKind::StorageFull.into());
+                return Err(self.disk.refuse(ErrorKind::StorageFull));
             }
             self.content
                 .lock()
@@ -339,8 +387,7 @@ impl File for OpenFile {
     fn sync(&self) -> Attempt<'_, ()> {
         Box::pin(async move {
             self.disk.flush().await?;
-            self.content.lock().sync();
-            Ok(())
+            self.disk.sync(&mut self.content.lock())
         })
     }
 }

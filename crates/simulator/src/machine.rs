@@ -102,7 +102,7 @@ impl Machine {
             .is_some_and(|process| process.is_alive())
     }
 
-    /// Whether the running process has met a full disk.
+    /// Whether the running process has met a full or failing disk.
     pub fn has_refused_a_write(&self) -> bool {
         self.0
             .process
@@ -117,6 +117,13 @@ impl Machine {
         if self.kill() {
             self.0.drive.lose_power();
         }
+    }
+
+    /// Ends the process, writes out what it had not synced, and switches the machine off.
+    pub fn shut_down(&self) {
+        self.kill();
+        self.0.drive.write_back();
+        self.0.drive.lose_power();
     }
 
     /// Cuts the power, and closes no connection. A peer finds out only by writing, and attempts to
@@ -171,6 +178,18 @@ impl Machine {
     /// While the disk is full, writes fail, after perhaps writing a part.
     pub fn set_disk_full(&self, full: bool) {
         self.0.drive.set_full(full);
+    }
+
+    /// While they fail, a sync writes a part at most, and the rest can be read until the power is
+    /// cut. No later sync writes it. So [`Self::kill`] the process, to have the next one find it.
+    pub fn set_syncs_failing(&self, failing: bool) {
+        self.0.drive.set_syncs_failing(failing);
+    }
+
+    /// The removal of a folder whose name has this prefix fails after its files have gone. That
+    /// leaves what a crash between the two steps would.
+    pub fn set_removals_failing(&self, prefix: Option<&str>) {
+        self.0.drive.set_removals_failing(prefix);
     }
 
     /// How long a flush may take. 2 ms, unless set.

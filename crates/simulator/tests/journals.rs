@@ -1,6 +1,6 @@
 //! What a journal promises, held against disks that tear, fill and lose power.
 
-use bulkhead_host::SpoolBudget;
+use bulkhead_host::{Condition, SpoolBudget};
 use bulkhead_simulator::Simulation;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -69,6 +69,103 @@ fn after_one_failed_sync_none_succeeds() {
         machine.set_disk_full(false);
         assert!(journal.sync().await.is_err());
     });
+}
+
+#[test]
+fn what_is_read_back_after_a_failed_sync_outlives_a_power_cut() {
+    for seed in 0..50 {
+        Simulation::new(seed).run(|world| async move {
+            let machine = world.machine("a");
+            let (mut journal, _) = machine.boot().open_journal("j").await.unwrap();
+            machine.set_syncs_failing(true);
+            for number in 0..5 {
+                journal.append(record(0, number));
+            }
+            assert!(journal.sync().await.is_err());
+            drop(journal);
+            // While the disk fails, nothing on it is given out as durable.
+            machine.kill();
+            assert!(machine.boot().open_journal("j").await.is_err());
+            machine.kill();
+
+            machine.set_syncs_failing(false);
+            let (mut journal, mut saved) = machine.boot().open_journal("j").await.unwrap();
+            assert_eq!(saved.len(), 5, "the kernel's cache has them all");
+            saved.push(record(1, 5));
+            journal.append(record(1, 5));
+            journal.sync().await.unwrap();
+            let (_, found) = machine.boot().open_journal("j").await.unwrap();
+            assert!(found == saved, "seed {seed}: saved records are lost");
+        });
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_harmless_or_an_error_and_nothing_is_cut() {
+    Simulation::new(0).run(|world| async move {
+        let machine = world.machine("a");
+        let (mut journal, _) = machine.boot().open_journal("j").await.unwrap();
+        let saved: Vec<_> = (0..5).map(|number| record(0, number)).collect();
+        for record in &saved {
+            journal.append(record.clone());
+            journal.sync().await.unwrap();
+        }
+        drop(journal);
+        machine.shut_down();
+        let whole = machine.image();
+        let length = whole.folders["journal-j"].values().next().unwrap().len();
+
+        let mut errors = 0;
+        let near_an_edge = |offset: &usize| (offset + 16) % 2048 < 32 || offset.is_multiple_of(97);
+        for offset in (0..length).filter(near_an_edge) {
+            let mut image = whole.clone();
+            for file in image.folders.get_mut("journal-j").unwrap().values_mut() {
+                file[offset] ^= 1 << (offset % 8);
+            }
+            machine.restore(&image);
+            match machine.boot().open_journal("j").await {
+                Ok((_, found)) => assert!(found == saved, "a bit at {offset} has cut the journal"),
+                Err(error) => {
+                    assert!(error.is_damage && machine.image().folders == image.folders);
+                    errors += 1;
+                }
+            }
+        }
+        assert!(errors > 100);
+    });
+}
+
+#[test]
+fn a_journal_that_has_lost_its_end_or_its_header_is_damaged_and_can_be_set_aside() {
+    let harms: [fn(&mut Vec<u8>); 3] = [
+        |file| file.truncate(2 * 4096),
+        |file| file.truncate(100),
+        |file| file[..4096].fill(0),
+    ];
+    for harm in harms {
+        Simulation::new(0).run(|world| async move {
+            let machine = world.machine("a");
+            let (mut journal, _) = machine.boot().open_journal("j").await.unwrap();
+            for number in [11, 12, 13] {
+                journal.append(record(0, number));
+                journal.sync().await.unwrap();
+            }
+            let mut image = machine.image();
+            let mut files = image.folders.get_mut("journal-j").unwrap().values_mut();
+            let file = files.next().unwrap();
+            harm(file);
+            let damaged = file.clone();
+            machine.restore(&image);
+
+            let host = machine.boot();
+            assert_eq!(host.check_journal("j").await.unwrap(), Condition::Damaged);
+            host.set_journal_aside("j").await.unwrap();
+            assert_eq!(host.check_journal("j").await.unwrap(), Condition::Whole);
+            host.set_journal_aside("j").await.unwrap();
+            assert_eq!(machine.image().folders["damaged-j"]["0"], damaged);
+            assert_eq!(host.journals().await.unwrap(), ["j"]);
+        });
+    }
 }
 
 #[test]

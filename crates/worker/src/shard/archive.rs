@@ -7,8 +7,8 @@
 //! The latest results are in memory. For anything else the `record_reader` reads the record's
 //! journal.
 //!
-//! A record counts as stored once the window's intake journal is gone, which a crash cannot leave
-//! half done.
+//! A record counts as stored once the window's intake journal is gone. A removal that a crash left
+//! half done is finished when the worker starts (`disk_check`).
 
 use super::{
     ShardServer,

@@ -12,7 +12,7 @@
 //! whole (`handover`).
 
 use crate::{Error, worker::Worker};
-use bulkhead_host::Journal;
+use bulkhead_host::{Host, Journal};
 use bulkhead_primitives::{DeploymentId, codec};
 use bulkhead_protocol::{
     feed::{Report, Served},
@@ -107,6 +107,26 @@ pub struct DiskHistoryJournal {
 
 fn journal_name(deployment: DeploymentId, index: u16) -> String {
     format!("mark-d{deployment}-{index}")
+}
+
+/// Makes this disk vouch for no incarnation of a shard so far.
+pub async fn forget_history(
+    host: &Host,
+    deployment: DeploymentId,
+    index: u16,
+) -> Result<(), Error> {
+    let name = journal_name(deployment, index);
+    host.set_journal_aside(&name).await?;
+    // A disk with no note at all may pass for one that has never served, and so has lost nothing.
+    let (mut journal, _) = host.open_journal(&name).await?;
+    journal.append(codec::encode(&Note::Announced(host.rng().random())));
+    Ok(journal.sync().await?)
+}
+
+/// The inverse of [`journal_name`].
+pub fn history_named(journal: &str) -> Option<(DeploymentId, u16)> {
+    let (deployment, index) = journal.strip_prefix("mark-d")?.split_once('-')?;
+    Some((deployment.parse().ok()?, index.parse().ok()?))
 }
 
 impl DiskHistoryJournal {

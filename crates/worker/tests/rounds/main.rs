@@ -6,6 +6,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod disks;
 mod gateway;
 mod interval;
 mod memory;

@@ -1,0 +1,205 @@
+//! A journal's file: a header of ours, and then the library's checksummed pages.
+//!
+//! A power cut can leave any picture in pages that were never synced, so checksums alone cannot
+//! tell a torn tail from damage. The header can. After each sync it is told how many bytes of
+//! records are durable. It reaches the medium later, so it may say too little, and never too much.
+//! What lies beyond that length may be torn, and is cut. What lies within it must be whole.
+
+use crate::backend::{Attempt, Disk, File};
+use bytes::Bytes;
+use commonware_cryptography::Crc32;
+use parking_lot::Mutex;
+use std::{io, sync::Arc};
+
+const PAGE_BYTES: usize = 4096;
+/// The rest of a page is two slots, each with a length of 2 bytes and the checksum of so many.
+pub const PAGE_DATA_BYTES: u16 = 4084;
+const PAGE_SLOT_BYTES: usize = 6;
+const HEADER_BYTES: u64 = PAGE_BYTES as u64;
+/// The header has two slots, each with a length and its checksum. They are written in turn, and in
+/// different sectors, so that a torn write leaves the other.
+const HEADER_SLOT_OFFSETS: [usize; 2] = [0, PAGE_BYTES / 2];
+const CHUNK_BYTES: u64 = 64 * PAGE_BYTES as u64;
+
+/// The library's name for its first section.
+pub const FILE_NAME: &str = "0000000000000000";
+
+pub struct JournalFile {
+    file: Arc<dyn File>,
+    /// As it was opened.
+    length: u64,
+    /// The length of the records that each of the header's slots says are synced.
+    slots: [Option<u64>; 2],
+}
+
+impl JournalFile {
+    /// Changes nothing, except that a missing file is made.
+    pub async fn open(disk: &dyn Disk, folder: &str) -> io::Result<Self> {
+        let (file, length) = disk.open(folder, FILE_NAME).await?;
+        let mut header = file.read(0, length.min(HEADER_BYTES) as usize).await?;
+        header.resize(PAGE_BYTES, 0);
+        Ok(Self {
+            file,
+            length,
+            slots: HEADER_SLOT_OFFSETS.map(|offset| decode_slot(&header[offset..])),
+        })
+    }
+
+    fn synced_bytes(&self) -> u64 {
+        self.slots.into_iter().flatten().max().unwrap_or(0)
+    }
+
+    fn chunks(&self, from: u64) -> impl Iterator<Item = (u64, usize)> + use<> {
+        let length = self.length;
+        let offsets = (from..length).step_by(CHUNK_BYTES as usize);
+        offsets.map(move |offset| (offset, CHUNK_BYTES.min(length - offset) as usize))
+    }
+
+    /// Whether anything that is known to have been synced cannot be read.
+    pub async fn is_damaged(&self) -> io::Result<bool> {
+        // The header is synced before any page is written.
+        if self.slots == [None, None] {
+            return Ok(self.length > HEADER_BYTES);
+        }
+        let mut unseen_bytes = self.synced_bytes();
+        for (offset, length) in self.chunks(HEADER_BYTES) {
+            if unseen_bytes == 0 {
+                break;
+            }
+            let chunk = self.file.read(offset, length).await?;
+            for page in chunk.as_chunks().0 {
+                let expected_bytes = unseen_bytes.min(PAGE_DATA_BYTES.into());
+                if checked_bytes(page) < expected_bytes {
+                    return Ok(true);
+                }
+                unseen_bytes -= expected_bytes;
+            }
+        }
+        Ok(unseen_bytes > 0)
+    }
+
+    /// Makes all that can be read durable.
+    ///
+    /// A sync is not enough. When Linux fails to write a page it reports that once, marks the page
+    /// clean, and keeps it in its cache. The next process can read it, and its sync writes nothing.
+    pub async fn write_back(&self) -> io::Result<()> {
+        if self.length <= HEADER_BYTES {
+            // It has no pages, and `pages` writes its header.
+            return Ok(());
+        }
+        self.copy_to(&*self.file).await
+    }
+
+    pub async fn copy_to(&self, copy: &dyn File) -> io::Result<()> {
+        for (offset, length) in self.chunks(0) {
+            let chunk = self.file.read(offset, length).await?;
+            copy.write(offset, chunk.into(), false).await?;
+        }
+        copy.sync().await
+    }
+
+    pub async fn clear(self) -> io::Result<()> {
+        self.file.resize(0).await?;
+        self.file.sync().await
+    }
+
+    /// A disk for the library, on which the pages are the only file. The library cuts them at the
+    /// first that is bad, so the file must not be damaged.
+    pub async fn pages(&mut self) -> io::Result<Arc<dyn Disk>> {
+        if self.length <= HEADER_BYTES {
+            let mut header = vec![0; PAGE_BYTES];
+            for offset in HEADER_SLOT_OFFSETS {
+                let slot = encode_slot(0);
+                header[offset..][..slot.len()].copy_from_slice(&slot);
+            }
+            self.file.write(0, header.into(), true).await?;
+            self.length = HEADER_BYTES;
+            self.slots = [Some(0); 2];
+        }
+        let pages = Arc::new(Pages(self.file.clone()));
+        let unopened = Some((pages as Arc<dyn File>, self.length - HEADER_BYTES));
+        Ok(Arc::new(PagesFolder(Mutex::new(unopened))))
+    }
+
+    /// Records of this length are durable. It costs no flush: the next sync takes it along, or the
+    /// kernel writes it in its own time.
+    pub async fn note_synced(&mut self, record_bytes: u64) -> io::Result<()> {
+        if record_bytes <= self.synced_bytes() {
+            return Ok(());
+        }
+        let older = usize::from(self.slots[1] < self.slots[0]);
+        self.slots[older] = Some(record_bytes);
+        let offset = HEADER_SLOT_OFFSETS[older] as u64;
+        let slot = encode_slot(record_bytes);
+        self.file.write(offset, slot.into(), false).await
+    }
+}
+
+fn encode_slot(record_bytes: u64) -> Vec<u8> {
+    let length = record_bytes.to_be_bytes();
+    [&length[..], &Crc32::checksum(&length).to_be_bytes()].concat()
+}
+
+fn decode_slot(slot: &[u8]) -> Option<u64> {
+    let record_bytes = u64::from_be_bytes(*slot.first_chunk()?);
+    let is_whole = slot.starts_with(&encode_slot(record_bytes));
+    is_whole.then_some(record_bytes)
+}
+
+/// How much of a page's data a good checksum covers, as the library would judge it.
+fn checked_bytes(page: &[u8; PAGE_BYTES]) -> u64 {
+    let (data, slots) = page.split_at(PAGE_DATA_BYTES.into());
+    let mut longest = 0;
+    for slot in slots.as_chunks::<PAGE_SLOT_BYTES>().0 {
+        let length = u16::from_be_bytes([slot[0], slot[1]]);
+        if let Some(covered) = data.get(..length.into())
+            && Crc32::checksum(covered).to_be_bytes() == slot[2..]
+        {
+            longest = longest.max(length);
+        }
+    }
+    longest.into()
+}
+
+/// The library opens its file once, and removes nothing.
+struct PagesFolder(Mutex<Option<(Arc<dyn File>, u64)>>);
+
+impl Disk for PagesFolder {
+    fn open<'a>(&'a self, _: &'a str, _: &'a str) -> Attempt<'a, (Arc<dyn File>, u64)> {
+        let pages = self.0.lock().take();
+        Box::pin(async { pages.ok_or(io::ErrorKind::ResourceBusy.into()) })
+    }
+
+    fn remove<'a>(&'a self, _: &'a str, _: Option<&'a str>) -> Attempt<'a, ()> {
+        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
+    }
+
+    fn list<'a>(&'a self, _: &'a str) -> Attempt<'a, Vec<String>> {
+        Box::pin(async { Ok(vec![FILE_NAME.into()]) })
+    }
+
+    fn folders(&self) -> Attempt<'_, Vec<String>> {
+        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
+    }
+}
+
+/// The file without its header.
+struct Pages(Arc<dyn File>);
+
+impl File for Pages {
+    fn read(&self, offset: u64, length: usize) -> Attempt<'_, Vec<u8>> {
+        self.0.read(HEADER_BYTES + offset, length)
+    }
+
+    fn write(&self, offset: u64, bytes: Bytes, then_sync: bool) -> Attempt<'_, ()> {
+        self.0.write(HEADER_BYTES + offset, bytes, then_sync)
+    }
+
+    fn resize(&self, length: u64) -> Attempt<'_, ()> {
+        self.0.resize(HEADER_BYTES + length)
+    }
+
+    fn sync(&self) -> Attempt<'_, ()> {
+        self.0.sync()
+    }
+}

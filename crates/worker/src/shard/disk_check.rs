@@ -1,0 +1,41 @@
+//! Putting the disk in order when the worker starts, before anything on it is believed.
+//!
+//! Records are left out, since there may be very many. Each is checked when it is read.
+
+use super::{
+    archive::shard_named,
+    incarnation::{forget_history, history_named},
+};
+use crate::Error;
+use bulkhead_host::{Condition, Host};
+
+pub async fn check_disk(host: &Host) -> Result<(), Error> {
+    for name in host.journals().await? {
+        let intake = shard_named(&name, "intake");
+        let history = history_named(&name);
+        if intake.is_none() && history.is_none() && shard_named(&name, "attempts").is_none() {
+            continue;
+        }
+        match host.check_journal(&name).await? {
+            Condition::Whole => {}
+            // The bare name of an intake's journal would keep its record from counting as stored.
+            Condition::Absent => host.destroy_journal(&name).await?,
+            Condition::Damaged => {
+                tracing::warn!(
+                    path = "journal-damaged",
+                    journal = name,
+                    "a journal is damaged, and is set aside"
+                );
+                // The disk has forgotten promises, so it must count as old before it looks whole.
+                if let Some(shard) = intake {
+                    forget_history(host, shard.window.deployment, shard.index).await?;
+                }
+                match history {
+                    Some((deployment, index)) => forget_history(host, deployment, index).await?,
+                    None => host.set_journal_aside(&name).await?,
+                }
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,100 @@
+//! Disks that fail, rot, or are caught halfway through a removal.
+
+use crate::trial::{Site, Trial};
+use std::time::Duration;
+
+fn has_folder(site: &Site, operator: u8, folder: &str) -> bool {
+    site.worker(operator, 0)
+        .image()
+        .folders
+        .contains_key(folder)
+}
+
+/// Waits until the failing disk has ended a worker's process.
+async fn stopped(site: &Site, operator: u8) {
+    while site.worker(operator, 0).is_up() {
+        site.world.sleep(Duration::from_millis(1)).await;
+    }
+}
+
+#[test]
+fn a_crash_of_all_inside_the_removal_of_their_sheets_loses_no_record() {
+    let findings = Trial::default().run(1, async |site| {
+        site.at(0, -1000).await;
+        for operator in 0..7 {
+            let worker = site.worker(operator, 0);
+            worker.set_removals_failing(Some("journal-intake-"));
+        }
+        for operator in 0..7 {
+            stopped(site, operator).await;
+            site.worker(operator, 0).set_removals_failing(None);
+        }
+        (0..7).for_each(|operator| site.start_worker(operator, 0));
+        for operator in 0..7 {
+            site.serving(operator).await;
+            assert!(!has_folder(site, operator, "journal-intake-d0-r0-s0-0"));
+        }
+    });
+    assert_eq!(findings.count("disk-removal-half-done"), 7);
+    assert_eq!(findings.count("record-adopted"), 0);
+}
+
+#[test]
+fn a_worker_keeps_a_damaged_journal_aside_and_rebuilds() {
+    for journal in ["intake-d0-r0-s0-0", "mark-d0-0"] {
+        let findings = Trial::default().run(2, async |site| {
+            site.at(0, -500).await;
+            let worker = site.worker(3, 0);
+            assert!(worker.flip_a_bit(journal, &mut site.world.rng()));
+            let mut damaged = worker.image().folders[&format!("journal-{journal}")].clone();
+            site.start_worker(3, 0);
+            site.serving(3).await;
+            let aside = worker.image().folders.remove(&format!("damaged-{journal}"));
+            let aside = aside.expect("the damaged journal has been cut");
+            assert!(aside["0"] == damaged.pop_first().unwrap().1);
+        });
+        let paths = ["journal-damaged", "shard-rebuilding", "shard-restarted"];
+        assert_eq!(paths.map(|path| findings.count(path)), [1, 1, 0]);
+        assert_eq!(findings.saved, 1.0);
+    }
+}
+
+#[test]
+fn a_record_with_a_flipped_bit_is_not_cut_while_no_peer_has_given_another() {
+    const RECORD: &str = "journal-record-d0-r0-s0-0";
+    let findings = Trial::default().run(3, async |site| {
+        site.at(0, 2000).await;
+        let mut damaged = Vec::new();
+        // The seventh lacks the record for a while, and asks the others for it.
+        let whole: Vec<_> = (0..7).map(|it| site.worker(it, 0).image()).collect();
+        for operator in 0..6 {
+            let worker = site.worker(operator, 0);
+            assert!(worker.flip_a_bit("record-d0-r0-", &mut site.world.rng()));
+            damaged.push(worker.image().folders[RECORD].clone());
+            site.start_worker(operator, 0);
+        }
+        let mut without = whole[6].clone();
+        without.folders.remove(RECORD);
+        site.worker(6, 0).restore(&without);
+        site.start_worker(6, 0);
+        site.world.sleep(Duration::from_secs(20)).await;
+        for (operator, damaged) in (0..).zip(&damaged) {
+            let now = &site.worker(operator, 0).image().folders[RECORD];
+            assert!(now == damaged, "a damaged record has been cut");
+        }
+
+        site.worker(6, 0).shut_down();
+        let mut with = site.worker(6, 0).image();
+        with.folders
+            .insert(RECORD.into(), whole[6].folders[RECORD].clone());
+        with.folders.remove("journal-intake-d0-r0-s0-0");
+        site.worker(6, 0).restore(&with);
+        site.start_worker(6, 0);
+        for (operator, damaged) in (0..).zip(&damaged) {
+            while site.worker(operator, 0).image().folders.get(RECORD) == Some(damaged) {
+                site.world.sleep(Duration::from_secs(1)).await;
+            }
+        }
+    });
+    assert!(findings.count("record-damaged") >= 6);
+}
