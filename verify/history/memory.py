@@ -89,6 +89,8 @@ class Site:
             words += ["--operator", "127.0.0.1", "--key", key, "--admin", admin]
         self.bulkhead(*words)
         for operator in OPERATORS:
+            for node in [[], ["--index", 0]]:
+                self.bulkhead("folder", "--config", f"operator-{operator}/operator.toml", *node)
             self.controls.append(self.start(operator, "control"))
             self.workers[operator] = self.start(operator, "worker")
 

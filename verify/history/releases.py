@@ -172,6 +172,8 @@ class Cluster:
             hosts += ["--operator", "127.0.0.1", "--admin", admin]
         self.command("configure", ".", "--port", free_ports(14), *hosts)
         for operator in OPERATORS:
+            for node in [[], ["--index", 0]]:
+                self.command("folder", "--config", f"operator-{operator}/operator.toml", *node)
             self.start(operator, self.binary)
         wait_for("the ceremony ends", lambda: [status["phase"] for status in self.statuses()] == ["ready"] * 7)
 

@@ -19,7 +19,7 @@ SCENARIOS=$PWD/verify/scenarios
 TERMS='{"reserve": 900000, "max_transit": 48}'
 OFFER='{"linehaul": 500, "fuel": 1, "transit": 9}'
 STATUS=0
-declare -A pids
+declare -A pids has_folder
 
 # Ends the processes in `pids`, and unmounts what MOUNTED lists.
 finish() {
@@ -60,8 +60,25 @@ site() {
     $B configure . --port 24000 ${MEMORY:+--memory $MEMORY} "${words[@]}" &>/dev/null
 }
 
-# start OPERATOR NODE OPTION...: NODE is `control`, or a worker's index. WRAP goes before the command.
+# folder OPERATOR NODE OPTION...: runs `bulkhead folder`. NODE is `control`, or a worker's index.
+folder() {
+    local index=()
+    [ "$2" = control ] || index=(--index "$2")
+    "$B" folder --config "operator-$1/operator.toml" "${index[@]}" "${@:3}" >/dev/null
+    has_folder[$1.$2]=1
+}
+
+# wipe OPERATOR NODE: gives a node that is stopped a new folder, in place of the one that it has.
+wipe() {
+    local name=control
+    [ "$2" = control ] || name=worker-$2
+    rm -rf "operator-$1/$name"/*
+    folder "$1" "$2" --replaces any
+}
+
+# start OPERATOR NODE OPTION...: a node's first start makes its folder. WRAP goes before the command.
 start() {
+    [ -n "${has_folder[$1.$2]}" ] || folder "$1" "$2"
     local role=(control)
     [ "$2" = control ] || role=(worker --index "$2")
     $WRAP "$B" "${role[@]}" --config "operator-$1/operator.toml" "${@:3}" 2>>"operator-$1/$2.log" &

@@ -63,6 +63,7 @@ pub(crate) async fn found(
                 "this disk belongs to a cluster with other keys than the cluster file's",
             ));
         }
+        folder.join(genesis.statement.id()).await?;
         return Ok(Founded {
             genesis,
             first_incarnation: false,
@@ -94,6 +95,7 @@ pub(crate) async fn found(
         .outcome_of(&genesis.statement)
         .map(|outcome| outcome.seeds.clone());
     let workers = founding.workers;
+    folder.join(genesis.statement.id()).await?;
     let took_part = seeds.is_some();
     if took_part {
         folder.become_founder().await?;

@@ -27,7 +27,7 @@ mod placement;
 mod result_store;
 mod vault;
 
-use bulkhead_folder::OwnFolder;
+use bulkhead_folder::{OwnFolder, Owner};
 use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::{Committee, Digest, OperatorId, PublicKey, Roster, SecretKey};
 use bulkhead_protocol::{
@@ -72,7 +72,9 @@ pub enum Error {
     Listen { address: String, source: io::Error },
     #[error(transparent)]
     Disk(#[from] DiskError),
-    #[error("this node's {0} cannot be read; start it again on an empty disk")]
+    #[error(
+        "this node's {0} cannot be read; keep this folder, and make a new one with `bulkhead folder`"
+    )]
     Damaged(&'static str),
     #[error(
         "this disk is in another format ({0}) than this release reads; keep it, and run the release that wrote it"
@@ -104,7 +106,8 @@ pub async fn run_watched(
         listen = context.config.listen,
         "the control node has started"
     );
-    let mut folder = OwnFolder::open(&context.host).await?;
+    let owner = Owner::control(context.key.public());
+    let mut folder = OwnFolder::open(&context.host, owner).await?;
     let mut vault = vault::Vault::open(&context.host).await?;
     let (mut endpoint, log_links) = endpoint::Endpoint::open(&context).await?;
     let founded = founding::found(&context, &mut folder, &mut vault, &mut endpoint).await?;

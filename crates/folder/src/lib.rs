@@ -1,19 +1,28 @@
 //! What a node's data folder remembers of its own seat. [`bulkhead_protocol::folder`] has the
 //! rules.
 //!
+//! - A node never makes its own folder. An empty one may be a disk that has failed to mount, and a
+//!   node that took it for new would retire the good one.
+//! - A folder names its format, and from its first use its cluster and whose it is. No other node
+//!   starts on it, and no other cluster's ledger has a say over it.
 //! - A folder syncs its generation before its node acts as the holder. So it never takes a seat
 //!   twice.
 //! - A folder that has been replaced syncs that before its node stops. So no node starts on it
 //!   again, even cut off.
 //!
-//! Only the operator undoes either, with [`admit`].
+//! Only the operator makes a folder, or lets one take a seat again, with [`admit`].
 
 #[cfg(test)]
 mod golden;
+#[cfg(test)]
+mod tests;
 
-use bulkhead_host::{DiskError, Host};
-use bulkhead_primitives::codec;
-use bulkhead_protocol::folder::{Folder, FolderId, Generation, Identity, Role};
+use bulkhead_host::{Condition, DiskError, Host};
+use bulkhead_primitives::{Digest, PublicKey, codec};
+use bulkhead_protocol::{
+    folder::{Folder, FolderId, Generation, Identity, Role},
+    genesis::FORMAT,
+};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -27,38 +36,94 @@ pub enum Error {
          or have it take the seat back with `bulkhead folder --replaces {by}`"
     )]
     Retired { by: Generation },
-    #[error("this folder's record of itself cannot be read; start the node again on an empty disk")]
+    #[error(
+        "this node's folder is empty. Mount its disk, or make a new folder with `bulkhead folder`"
+    )]
+    Empty,
+    #[error(
+        "this folder's record of itself cannot be read. Keep it, and make a new folder with \
+         `bulkhead folder`"
+    )]
     Damaged,
+    #[error(
+        "this folder is in another format ({0}) than this release reads. Keep it, and run the \
+         release that wrote it"
+    )]
+    OtherFormat(u32),
+    #[error(
+        "this folder belongs to another cluster ({:.16}) than its control node does ({:.16}). See \
+         that both have the right disk. A new cluster needs new folders, from `bulkhead folder`",
+        .folder.to_string(),
+        .found.to_string()
+    )]
+    OtherCluster { folder: Digest, found: Digest },
+    #[error(
+        "this folder belongs to another operator's key, or to another kind of node. Mount the \
+         right disk, or make a new folder with `bulkhead folder`"
+    )]
+    OtherOwner,
     #[error(transparent)]
     Disk(#[from] DiskError),
+}
+
+/// Whose a folder is, by a digest of the operator's identity key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Owner {
+    Control(Digest),
+    Worker(Digest),
+}
+
+impl Owner {
+    pub fn control(key: &PublicKey) -> Self {
+        Self::Control(Digest::of("folder owner", key))
+    }
+
+    pub fn worker(key: &PublicKey) -> Self {
+        Self::Worker(Digest::of("folder owner", key))
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub genesis: Digest,
+    pub owner: Owner,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub identity: Identity,
     pub retired_by: Option<Generation>,
+    /// `None` until a node on this folder has learnt of its cluster. It never changes afterwards.
+    pub membership: Option<Membership>,
 }
 
-/// `None` if the folder is empty.
+/// `None` if the folder is empty. It is then left so.
 pub async fn read(host: &Host) -> Result<Option<Record>, Error> {
-    let (_, records) = host.open_journal(JOURNAL).await?;
-    let Some(record) = records.last() else {
-        return Ok(None);
-    };
-    codec::decode(record).map(Some).map_err(|_| Error::Damaged)
+    if host.check_journal(JOURNAL).await? != Condition::Absent
+        && let Some(record) = host.open_journal(JOURNAL).await?.1.pop()
+    {
+        return decode(&record).map(Some);
+    }
+    // Nothing is written before the record, so other data may be any cluster's, or retired.
+    if host.journals().await?.iter().any(|name| name != JOURNAL) {
+        return Err(Error::Damaged);
+    }
+    Ok(None)
 }
 
-async fn write(
-    host: &Host,
-    identity: Identity,
-    retired_by: Option<Generation>,
-) -> Result<(), Error> {
-    let record = Record {
-        identity,
-        retired_by,
-    };
+/// The format comes first, so that every release can read it.
+fn decode(record: &[u8]) -> Result<Record, Error> {
+    let (format, rest) = record.split_first_chunk().ok_or(Error::Damaged)?;
+    let format = u32::from_le_bytes(*format);
+    if format != FORMAT {
+        return Err(Error::OtherFormat(format));
+    }
+    codec::decode(rest).map_err(|_| Error::Damaged)
+}
+
+async fn write(host: &Host, record: Record) -> Result<(), Error> {
     let (mut journal, _) = host.open_journal(JOURNAL).await?;
-    journal.append(codec::encode(&record));
+    journal.append(codec::encode(&(FORMAT.to_le_bytes(), record)));
     Ok(journal.sync().await?)
 }
 
@@ -69,55 +134,86 @@ pub async fn admit(host: &Host, generation: Option<Generation>) -> Result<Identi
         id: host.rng().random(),
         generation,
     };
-    write(host, identity, None).await?;
+    let record = Record {
+        identity,
+        retired_by: None,
+        membership: read(host).await?.and_then(|record| record.membership),
+    };
+    write(host, record).await?;
     Ok(identity)
+}
+
+/// What an operator does who knows that an empty disk is a new one. It is for those who run a whole
+/// cluster, such as a simulation, and never for a node.
+pub async fn admit_if_empty(host: &Host) -> Result<(), Error> {
+    if read(host).await?.is_none() {
+        admit(host, None).await?;
+    }
+    Ok(())
 }
 
 /// The folder of a running node.
 pub struct OwnFolder {
     host: Host,
-    identity: Identity,
+    owner: Owner,
+    record: Record,
 }
 
 impl OwnFolder {
-    /// To start a node on an empty folder is to say that it replaces whichever holds the seat.
-    pub async fn open(host: &Host) -> Result<Self, Error> {
-        let identity = match read(host).await? {
-            Some(Record {
-                retired_by: Some(by),
-                ..
-            }) => return Err(Error::Retired { by }),
-            Some(record) => record.identity,
-            None => admit(host, None).await?,
-        };
+    pub async fn open(host: &Host, owner: Owner) -> Result<Self, Error> {
+        let record = read(host).await?.ok_or(Error::Empty)?;
+        if record.membership.is_some_and(|it| it.owner != owner) {
+            return Err(Error::OtherOwner);
+        }
+        if let Some(by) = record.retired_by {
+            return Err(Error::Retired { by });
+        }
         Ok(Self {
             host: host.clone(),
-            identity,
+            owner,
+            record,
         })
     }
 
     pub fn id(&self) -> FolderId {
-        self.identity.id
+        self.record.identity.id
+    }
+
+    /// Ties the folder to a cluster for good, or fails if it is another's. This comes before the
+    /// node stores or believes anything of that cluster.
+    pub async fn join(&mut self, genesis: Digest) -> Result<(), Error> {
+        match self.record.membership {
+            Some(membership) if membership.genesis == genesis => Ok(()),
+            Some(membership) => Err(Error::OtherCluster {
+                folder: membership.genesis,
+                found: genesis,
+            }),
+            None => {
+                let owner = self.owner;
+                self.record.membership = Some(Membership { genesis, owner });
+                write(&self.host, self.record).await
+            }
+        }
     }
 
     /// For a control node that has taken part in the first ceremony.
     pub async fn become_founder(&mut self) -> Result<(), Error> {
-        self.identity = Identity {
+        self.record.identity = Identity {
             id: Folder::FOUNDER.id,
             generation: Some(Folder::FOUNDER.generation),
         };
-        write(&self.host, self.identity, None).await
+        write(&self.host, self.record).await
     }
 
     /// Compares this folder with the one that a ledger names, and syncs what follows from that.
     /// [`Role::Retired`] comes as an error.
     pub async fn learn_holder(&mut self, holder: Option<Folder>) -> Result<Role, Error> {
-        let role = self.identity.role(holder);
+        let role = self.record.identity.role(holder);
         match role {
             Role::Retired { by } => return Err(self.retire(by).await),
-            Role::Holder(folder) if self.identity.generation.is_none() => {
-                self.identity.generation = Some(folder.generation);
-                write(&self.host, self.identity, None).await?;
+            Role::Holder(folder) if self.record.identity.generation.is_none() => {
+                self.record.identity.generation = Some(folder.generation);
+                write(&self.host, self.record).await?;
             }
             Role::Holder(_) | Role::Claimant(_) | Role::Early => {}
         }
@@ -131,7 +227,11 @@ impl OwnFolder {
             by,
             "another folder holds this node's seat"
         );
-        match write(&self.host, self.identity, Some(by)).await {
+        let retired = Record {
+            retired_by: Some(by),
+            ..self.record
+        };
+        match write(&self.host, retired).await {
             Ok(()) => Error::Retired { by },
             Err(error) => error,
         }

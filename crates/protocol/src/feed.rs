@@ -25,7 +25,11 @@ use serde::{Deserialize, Serialize};
 pub enum Feed {
     /// The folder that holds this worker's seat. It comes before `Start`, and again if the worker
     /// is replaced.
-    Seat(Option<Folder>),
+    Seat {
+        /// The cluster whose ledger says so.
+        genesis: Digest,
+        holder: Option<Folder>,
+    },
     Start {
         me: OperatorId,
         ledger: Box<Snapshot>,

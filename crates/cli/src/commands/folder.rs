@@ -1,4 +1,4 @@
-use crate::{files, node};
+use crate::files;
 use anyhow::{Context, Result};
 use bulkhead_folder::{Error, Record};
 use bulkhead_host::{Host, Runtime, Threads};
@@ -6,6 +6,8 @@ use bulkhead_protocol::{folder::Generation, operator::Operator};
 use std::path::PathBuf;
 
 /// Make a node's data folder, and say which one it replaces
+///
+/// No node starts without one. Mount the disk first.
 ///
 /// The log counts the folders of each node, and `status` shows the numbers. Once a node has started
 /// on a new folder, the one that it replaces is retired: a node that runs on that stops with exit
@@ -20,6 +22,9 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     index: Option<usize>,
     /// The number of the folder that it replaces, or `any`. Without this, it is the node's first
+    ///
+    /// With `any` it replaces whichever folder holds the seat, however much later a node starts on
+    /// it. So give the number, unless you start the node at once.
     #[arg(long, value_name = "NUMBER", value_parser = replaces)]
     replaces: Option<Replaces>,
 }
@@ -54,7 +59,8 @@ pub fn run(
             .get(index)
             .with_context(|| format!("{} has no worker {index}", config.display()))?,
     };
-    let _lock = node::take_folder(&process.folder)?;
+    files::create_private_folder(&process.folder)?;
+    let _lock = files::lock(&process.folder)?;
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
     let outcome = runtime.block_on(admit(&runtime.host(&process.folder), replaces))?;
     crate::print_line(format!("{} {outcome}", process.folder.display()))

@@ -13,10 +13,10 @@ use axum::{
     routing::get,
 };
 use bulkhead_agent::HttpPort;
-use bulkhead_host::{Host, PlainListener};
+use bulkhead_host::PlainListener;
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::operator::{Operator, Process};
-use std::{convert::Infallible, fs::File, path::Path, sync::Arc};
+use std::{convert::Infallible, path::Path, sync::Arc};
 use tokio::signal::unix::{SignalKind, signal};
 
 const MONITOR_CONNECTIONS_MAX: usize = 64;
@@ -27,20 +27,12 @@ pub fn read_operator(path: &Path) -> Result<(Operator, SecretKey)> {
     Ok((operator, key))
 }
 
-/// What a node does when it finds its folder empty.
+/// An option that service files may still pass.
 #[derive(Debug, Clone, Copy, clap::Args)]
-pub struct EmptyFolder {
-    /// Start only on a folder that `bulkhead folder` has made, or that has been used. Without this,
-    /// an empty folder replaces the node's last one, even if a disk has only failed to mount.
-    #[arg(long)]
+pub struct FormerOptions {
+    /// It has no effect, since no node makes a folder.
+    #[arg(long, hide = true)]
     no_new_folder: bool,
-}
-
-/// Makes a node's folder if there is none, and keeps other processes out for as long as the file is
-/// held.
-pub fn take_folder(folder: &Path) -> Result<File> {
-    files::create_private_folder(folder)?;
-    files::lock(folder)
 }
 
 /// Whether a node has stopped because another folder holds its seat.
@@ -64,8 +56,6 @@ pub struct Reading {
 /// so stopping takes no more than dropping it.
 pub async fn run<E: Into<anyhow::Error>>(
     process: &Process,
-    host: &Host,
-    empty_folder: EmptyFolder,
     node: impl Future<Output = Result<Infallible, E>>,
     read: impl Fn() -> Reading + Send + Sync + 'static,
 ) -> Result<()> {
@@ -73,14 +63,12 @@ pub async fn run<E: Into<anyhow::Error>>(
         signal(SignalKind::terminate())?,
         signal(SignalKind::interrupt())?,
     );
-    let _lock = take_folder(&process.folder)?;
-    if empty_folder.no_new_folder {
-        ensure!(
-            bulkhead_folder::read(host).await?.is_some(),
-            "{} is empty. Mount its disk, or make a new folder with `bulkhead folder`",
-            process.folder.display()
-        );
-    }
+    ensure!(
+        process.folder.exists(),
+        "there is no folder {}. Mount its disk, or make a new folder with `bulkhead folder`",
+        process.folder.display()
+    );
+    let _lock = files::lock(&process.folder)?;
     tokio::select! {
         biased;
         _ = terminate.recv() => {}

@@ -279,8 +279,10 @@ fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) 
             memory_bytes: policy.memory_bytes(),
             circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
         };
-        host.spawn(bulkhead_worker::run(host.clone(), config, key.clone()))
-            .detach();
+        start_on_a_folder(
+            &host,
+            bulkhead_worker::run(host.clone(), config, key.clone()),
+        );
     }
     let host = world.machine(&control).boot();
     let cluster = cluster.clone();
@@ -292,8 +294,20 @@ fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) 
         workers: gateways,
         policy,
     };
-    host.spawn(bulkhead_control::run(host.clone(), config, key))
-        .detach();
+    start_on_a_folder(&host, bulkhead_control::run(host.clone(), config, key));
+}
+
+/// Makes a folder first if the disk is empty, as the node's operator would.
+fn start_on_a_folder<T: Send + 'static>(
+    host: &Host,
+    node: impl Future<Output = T> + Send + 'static,
+) {
+    let disk = host.clone();
+    host.spawn(async move {
+        bulkhead_folder::admit_if_empty(&disk).await.unwrap();
+        node.await
+    })
+    .detach();
 }
 
 struct Lying {

@@ -81,7 +81,8 @@ impl Node {
         });
         for mut link in std::mem::take(&mut self.workers.waiting) {
             let holder = self.worker_folder(&link.address);
-            link.send(&Feed::Seat(holder));
+            let genesis = *self.ledger.roster().genesis();
+            link.send(&Feed::Seat { genesis, holder });
             if link.is_on(holder) {
                 self.start_feed(link);
             } else {

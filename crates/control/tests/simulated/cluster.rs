@@ -173,6 +173,7 @@ impl Cluster {
             operator_key(OperatorId(operator)),
             publish,
         );
+        let node = on_a_folder(host.clone(), node);
         host.spawn(async move {
             let Err(error) = node.await;
             failures.lock().push(error);
@@ -309,4 +310,13 @@ impl Cluster {
             head.link()
         });
     }
+}
+
+/// Makes a folder first if the disk is empty, as the node's operator would.
+pub async fn on_a_folder<T>(
+    host: bulkhead_host::Host,
+    node: impl Future<Output = Result<T, bulkhead_control::Error>>,
+) -> Result<T, bulkhead_control::Error> {
+    bulkhead_folder::admit_if_empty(&host).await?;
+    node.await
 }

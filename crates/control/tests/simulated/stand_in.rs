@@ -1,7 +1,7 @@
 //! A stand-in for a worker. It follows the feed, and forges the seals and results that a real one
 //! would earn.
 
-use bulkhead_folder::OwnFolder;
+use bulkhead_folder::{OwnFolder, Owner};
 use bulkhead_host::{Host, Limits, LinkKind, Sender};
 use bulkhead_mpc_core::Seeds;
 use bulkhead_primitives::{Certificate, Digest, OperatorId, SeedEpoch, Shard, Window, codec};
@@ -51,7 +51,10 @@ pub enum Conduct {
 
 pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<Told>>) {
     let (key, process) = (operator_key(me), Digest(host.rng().random()));
-    let mut folder = OwnFolder::open(&host).await.unwrap();
+    bulkhead_folder::admit_if_empty(&host).await.unwrap();
+    let mut folder = OwnFolder::open(&host, Owner::worker(key.public()))
+        .await
+        .unwrap();
     loop {
         host.sleep(Duration::from_millis(50)).await;
         let Ok(mut link) = host
@@ -72,7 +75,7 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
         {
             early.extend([codec::decode::<(u64, Feed)>(&frame).unwrap()]);
             while let Some(feed) = early.remove(&next) {
-                if let Feed::Seat(holder) = feed
+                if let Feed::Seat { holder, .. } = feed
                     && let Role::Claimant(claim) = folder.learn_holder(holder).await.unwrap()
                 {
                     link.sender.send(codec::encode(&Report::Claim(claim)));
@@ -127,7 +130,7 @@ impl Told {
                     attestation.head.statement,
                 );
             }
-            Feed::Seat(_) | Feed::Tick => {}
+            Feed::Seat { .. } | Feed::Tick => {}
         }
     }
 

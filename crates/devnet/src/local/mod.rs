@@ -193,11 +193,15 @@ impl LocalCluster {
     }
 
     /// Starts a node on whatever its folder holds, unless it is running or the cluster has been
-    /// stopped.
+    /// stopped. If there is no folder, it makes one that replaces the last. An empty one, such as a
+    /// mount point, it leaves for the node to refuse.
     pub fn start(&self, node: Node) -> Result<()> {
         let mut state = self.state.lock();
         if state.stopped || state.running.contains_key(&node) {
             return Ok(());
+        }
+        if self.layout.folder(node).symlink_metadata().is_err() {
+            self.admit_again(node)?;
         }
         let subcommand = if node.worker.is_some() {
             "worker"
@@ -250,7 +254,7 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Lets a stopped node's folder take the seat back from the one that has replaced it.
+    /// Lets a stopped node's folder, made if there is none, take the seat from whichever holds it.
     pub fn admit_again(&self, node: Node) -> Result<()> {
         let mut arguments: Vec<OsString> = ["folder", "--replaces", "any", "--config"]
             .map(Into::into)

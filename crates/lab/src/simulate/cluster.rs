@@ -179,7 +179,15 @@ impl Cluster {
         let host = machine.boot();
         let history = self.history.clone();
         let process = match member {
-            Member::Node(node) => self.node(&host, *node, is_replaced),
+            Member::Node(node) => {
+                let node = self.node(&host, *node, is_replaced);
+                let host = host.clone();
+                // An operator who has put in an empty disk makes a folder on it.
+                Box::pin(async move {
+                    bulkhead_folder::admit_if_empty(&host).await?;
+                    node.await
+                })
+            }
             Member::Bidder(bidder) => self.bidder(&host, bidder.clone(), member.name()),
         };
         let may_stop =

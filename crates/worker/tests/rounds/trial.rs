@@ -4,6 +4,7 @@ use bulkhead_client::Admin;
 use bulkhead_compiler::{Options, compile};
 use bulkhead_devnet::play::{Happening, Outcome, Play, play_workload};
 use bulkhead_engine::Engine;
+use bulkhead_host::Host;
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Digest, OperatorId, SecretKey, Time, Window};
 use bulkhead_protocol::{
@@ -74,6 +75,19 @@ fn admin_key() -> SecretKey {
 
 fn address(machine: &Machine) -> String {
     format!("{}:1", machine.name())
+}
+
+/// Makes a folder first if the disk is empty, as the node's operator would.
+fn start_on_a_folder<T: Send + 'static>(
+    host: Host,
+    node: impl Future<Output = T> + Send + 'static,
+) {
+    let disk = host.clone();
+    host.spawn(async move {
+        bulkhead_folder::admit_if_empty(&disk).await.unwrap();
+        node.await
+    })
+    .detach();
 }
 
 impl Trial {
@@ -206,7 +220,7 @@ impl Site {
         };
         let host = self.control(operator).boot();
         let node = bulkhead_control::run(host.clone(), config, operator_key(OperatorId(operator)));
-        host.spawn(async { node.await.unwrap() }).detach();
+        start_on_a_folder(host, async { node.await.unwrap() });
     }
 
     pub fn start_worker(&self, operator: u8, index: u8) {
@@ -235,7 +249,7 @@ impl Site {
         };
         let host = machine.boot();
         let node = bulkhead_worker::run(host.clone(), config, operator_key(OperatorId(operator)));
-        host.spawn(async { node.await.unwrap() }).detach();
+        start_on_a_folder(host, async { node.await.unwrap() });
     }
 
     pub fn kill(&self, operator: u8) {

@@ -1,0 +1,74 @@
+use super::*;
+use bulkhead_primitives::SecretKey;
+use bulkhead_simulator::Simulation;
+
+const OURS: Digest = Digest([1; 32]);
+const THEIRS: Digest = Digest([2; 32]);
+
+fn key(operator: u8) -> PublicKey {
+    SecretKey::from_seed(&[operator; 32]).public().clone()
+}
+
+async fn open(host: &Host) -> Result<OwnFolder, Error> {
+    OwnFolder::open(host, Owner::worker(&key(0))).await
+}
+
+#[test]
+fn no_node_starts_on_an_empty_disk_or_writes_to_it() {
+    Simulation::new(0).run(async |world| {
+        let machine = world.machine("a");
+        assert!(matches!(open(&machine.boot()).await, Err(Error::Empty)));
+        assert!(machine.image().folders.is_empty());
+    });
+}
+
+#[test]
+fn a_folder_stays_its_clusters_and_its_owners_even_if_it_is_admitted_again() {
+    Simulation::new(0).run(async |world| {
+        let host = world.machine("a").boot();
+        admit(&host, Some(1)).await.unwrap();
+        open(&host).await.unwrap().join(OURS).await.unwrap();
+        for _ in 0..2 {
+            let mut folder = open(&host).await.unwrap();
+            let joined = folder.join(THEIRS).await;
+            assert!(matches!(joined, Err(Error::OtherCluster { .. })));
+            folder.join(OURS).await.unwrap();
+            for stranger in [Owner::control(&key(0)), Owner::worker(&key(1))] {
+                let opened = OwnFolder::open(&host, stranger).await;
+                assert!(matches!(opened, Err(Error::OtherOwner)));
+            }
+            admit(&host, None).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_retired_folder_with_a_flipped_bit_does_not_come_back() {
+    Simulation::new(0).run(async |world| {
+        let machine = world.machine("a");
+        let host = machine.boot();
+        admit(&host, Some(1)).await.unwrap();
+        open(&host).await.unwrap().retire(2).await;
+        assert!(machine.flip_a_bit(JOURNAL, &mut world.rng()));
+        let damaged = machine.image();
+        let host = machine.boot();
+        assert!(admit_if_empty(&host).await.is_err());
+        assert!(matches!(open(&host).await, Err(Error::Disk(error)) if error.is_damage));
+        assert!(machine.image().folders == damaged.folders);
+    });
+}
+
+#[test]
+fn data_without_a_record_of_its_folder_is_not_taken_for_a_new_folder() {
+    Simulation::new(0).run(async |world| {
+        let host = world.machine("a").boot();
+        host.open_journal("record-d0-r0-s0-0").await.unwrap();
+        assert!(matches!(admit(&host, Some(1)).await, Err(Error::Damaged)));
+    });
+}
+
+#[test]
+fn a_folder_of_another_format_is_refused_and_not_called_damaged() {
+    let record = (FORMAT + 1).to_le_bytes();
+    assert!(matches!(decode(&record), Err(Error::OtherFormat(_))));
+}
