@@ -482,6 +482,11 @@ impl<'a> FaultInjector<'a> {
         span: Duration,
         random: &mut Rng,
     ) -> Option<()> {
+        // A bidder goes by its own clock, so with a wrong one it cannot be punctual.
+        let is_bidder = matches!(victims, [Member::Bidder(_)]);
+        if is_bidder && self.cluster.scenario.punctual {
+            return None;
+        }
         if self.state.borrow().is_a_clock_far_off {
             return None;
         }
