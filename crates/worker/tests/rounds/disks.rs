@@ -1,6 +1,9 @@
-//! Disks that fail, rot, or are caught halfway through a removal.
+//! Disks that fail, rot, are foreign, or are caught halfway through a removal.
 
 use crate::trial::{Site, Trial};
+use bulkhead_folder::Error::OtherCluster;
+use bulkhead_primitives::OperatorId;
+use bulkhead_protocol::fixtures::operator_key;
 use std::time::Duration;
 
 fn has_folder(site: &Site, operator: u8, folder: &str) -> bool {
@@ -97,4 +100,27 @@ fn a_record_with_a_flipped_bit_is_not_cut_while_no_peer_has_given_another() {
         }
     });
     assert!(findings.count("record-damaged") >= 6);
+}
+
+/// The two clusters have the same operators' keys and addresses, and differ only in their genesis.
+#[test]
+fn a_worker_stops_on_another_clusters_folder_and_leaves_it_as_it_was() {
+    let mut foreign = None;
+    Trial::default().run(4, async |site| {
+        site.at(0, 2000).await;
+        site.worker(6, 0).shut_down();
+        foreign = Some(site.worker(6, 0).image());
+    });
+    let foreign = foreign.unwrap();
+    Trial::default().run(5, async |site| {
+        site.at(0, -2000).await;
+        site.worker(6, 0).restore(&foreign);
+        let host = site.worker(6, 0).boot();
+        let config = site.worker_config(6, 0);
+        let worker = bulkhead_worker::run(host.clone(), config, operator_key(OperatorId(6)));
+        let Err(error) = host.spawn(worker).await;
+        let is_foreign = matches!(error, bulkhead_worker::Error::Folder(OtherCluster { .. }));
+        assert!(is_foreign, "it stopped because {error}");
+        assert!(site.worker(6, 0).image().folders == foreign.folders);
+    });
 }

@@ -236,16 +236,25 @@ impl Site {
         );
     }
 
-    pub fn start_release(&self, operator: u8, index: u8, memory_bytes: u64, circuits_hash: Digest) {
+    pub fn worker_config(&self, operator: u8, index: u8) -> bulkhead_worker::Config {
         let machine = self.worker(operator, index);
-        let config = bulkhead_worker::Config {
+        bulkhead_worker::Config {
             control: address(&self.control(operator)),
             listen: address(&machine),
             address: address(&machine),
             cold: self.trial.policy.cold,
             grace: self.trial.policy.grace(),
+            memory_bytes: self.trial.policy.memory_bytes(),
+            circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
+        }
+    }
+
+    pub fn start_release(&self, operator: u8, index: u8, memory_bytes: u64, circuits_hash: Digest) {
+        let machine = self.worker(operator, index);
+        let config = bulkhead_worker::Config {
             memory_bytes,
             circuits_hash,
+            ..self.worker_config(operator, index)
         };
         let host = machine.boot();
         let node = bulkhead_worker::run(host.clone(), config, operator_key(OperatorId(operator)));
