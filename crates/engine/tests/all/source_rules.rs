@@ -507,7 +507,7 @@ pub fn releasing(seed: u64) -> String {
 /// It keeps one value in state, and hands another to a second stage.
 pub fn carrying(seed: u64) -> String {
     let mut writer = Writer::new(seed);
-    writer.draws = seed % 3 == 0;
+    writer.draws = seed.is_multiple_of(3);
     let (kept, carried, released) = (
         writer.ty(2, false).optional(),
         writer.ty(3, true),
@@ -551,7 +551,11 @@ pub fn finishing(seed: u64) -> String {
     writer.bind("shown".into(), &row.optional());
     let rest = writer.ty(2, true);
     let rest = writer.of(&rest, 2);
-    let stage = if seed % 4 == 0 { "stage two;" } else { "" };
+    let stage = if seed.is_multiple_of(4) {
+        "stage two;"
+    } else {
+        ""
+    };
     let inputs = INPUTS.replace("c: bool }", "c: bool, hidden: u3 }");
     format!("{HEAD}{inputs}
     let offers = offers.map(|o| {{ hidden: o.hidden, ..declassify {{ sender: o.sender, slot: o.slot, a: o.a, b: o.b, c: o.c }} to {{read: shipper}} }});
@@ -572,7 +576,7 @@ pub fn dropping(seed: u64) -> String {
         writer.of(&Ty::Bool, 1),
     );
     let inputs = INPUTS.replace("c: bool }", "c: bool, wanted: bool }");
-    let abort = if seed % 5 == 0 {
+    let abort = if seed.is_multiple_of(5) {
         format!("if {test} {{ abort shipper; }}")
     } else {
         String::new()

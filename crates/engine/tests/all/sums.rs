@@ -128,11 +128,10 @@ fn the_width_of_a_digit_does_not_change_the_key_that_is_found() {
     }
 }
 
-/// Here the totals do not rise with the key, so trying all values of a digit would find another key
-/// than bisection.
+/// The language refuses signed amounts. The programs of [`crate::generator`] give the engine some.
 #[test]
-fn nor_does_it_when_amounts_are_negative_or_outgrow_their_type() {
-    agrees_in_every_shape("some.key_reaching(3, |row| row.key, |row| row.change)");
+fn nor_does_it_when_amounts_outgrow_their_type() {
+    agrees_in_every_shape("some.key_reaching(3, |row| row.key, |row| row.change as u8)");
     agrees_in_every_shape("rows.key_reaching(100 as u7, |row| row.loads, |row| row.key)");
 }
 

@@ -63,7 +63,7 @@ impl Writer {
         match self.0.random_range(0..8) {
             0 => format!("(if {} {{ {left} }} else {{ {right} }})", self.flag(depth)),
             1 => format!(
-                "{}({left}, {right})",
+                "({}({left}, {right}) as {ty})",
                 self.one_of(&["min", "max", "distance"])
             ),
             2 => format!(
@@ -125,8 +125,9 @@ impl Writer {
             2 => format!("{rows}.min_by(|row| {number}).map(|row| row.sender)"),
             3 => format!("{rows}.smallest(3, |row| {number})[2].map(|row| row.a)"),
             4 => format!(
-                "{rows}.key_reaching(p as {ty}, |row| {}, |row| {number})",
-                self.number("u7", 0)
+                "{rows}.key_reaching(p as {ty}, |row| {}, |row| {number} as {})",
+                self.number("u7", 0),
+                ty.replace('i', "u")
             ),
             5 => format!("{rows}.any(|row| {})", self.flag(2)),
             6 => format!("{rows}.sort_by(|row| {number}).get(p % 4).map(|row| row.b)"),

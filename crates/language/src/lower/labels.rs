@@ -2,7 +2,7 @@
 //! scalars.
 
 use super::{
-    Failed, Lowered, Lowerer,
+    BYTES_A_TERM, Failed, Lowered, Lowerer,
     builder::Fact,
     term::{List, Term},
     uncalled::StandIns,
@@ -65,6 +65,7 @@ impl<'a> Lowerer<'a> {
         let value = self.settle(value)?;
         self.released_type =
             (change == Change::Declassify).then(|| self.type_of(&value).to_string());
+        self.work += self.released_type.as_ref().map_or(0, String::len) / BYTES_A_TERM;
         self.relabel(
             value,
             Labelling {
