@@ -205,6 +205,7 @@ pub mod tests {
             last_round: None,
             auctions: 1,
             published: None,
+            serials: Default::default(),
         };
         let worker = WorkerStatus {
             address: "a:7001".into(),

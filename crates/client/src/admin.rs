@@ -6,17 +6,18 @@
 
 use crate::{
     Error,
-    quorum_rpc::{Answers, QuorumRpc, repeated},
+    quorum_rpc::{QuorumRpc, repeated},
 };
 use bulkhead_host::{Dial, Event, Host, Limits, LinkKind, Task};
 use bulkhead_primitives::{
-    AuctionId, Committee, DeploymentId, Digest, OperatorId, SecretKey, Window, codec,
+    AuctionId, Committee, DeploymentId, OperatorId, SecretKey, Window, codec,
 };
 use bulkhead_protocol::{
     admin::{FRAME_BYTES_MAX, MOTION_BYTES_MAX, Reply, Request, Status},
     genesis::{Cluster, Genesis, Unanimous},
     motion::{Change, Motion},
 };
+use rand::RngExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -30,14 +31,59 @@ const LIMITS: Limits = Limits {
 };
 const WORDS_IN_A_MOTION: usize = 50_000;
 const POLL: Duration = Duration::from_millis(25);
+/// How long the other operators are given once t + 1 have refused. It decides only whether the
+/// administrator learns that the refusal is final.
+const WAIT_FOR_REFUSALS: Duration = Duration::from_secs(2);
 
-/// The operators would not enact a motion.
+/// Why a motion was not enacted. The reason is one that t + 1 operators gave alike. If their reasons
+/// differ it is one of them, which may be a cheater's.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("the motion was declined: {reason}")]
-pub struct Declined {
-    /// The reason that t + 1 operators gave alike. If their reasons differ it is one of them, which
-    /// may be a cheater's. A motion that is too large is declined without asking anyone.
-    pub reason: String,
+pub enum NotEnacted {
+    /// This is final: no approval given so far can ever make the change.
+    #[error("the motion was declined: {0}")]
+    Declined(String),
+    /// Some of our operators have not approved it. Those of others may still enact it.
+    #[error(
+        "not approved by {}: {reason}. The change is still made if enough other operators approve it",
+        names(operators)
+    )]
+    Refused {
+        /// Those that have refused.
+        operators: Vec<OperatorId>,
+        /// Why.
+        reason: String,
+    },
+}
+
+fn names(operators: &[OperatorId]) -> String {
+    let names: Vec<_> = operators.iter().map(ToString::to_string).collect();
+    names.join(", ")
+}
+
+/// What the operators have said of one attempt to enact a motion.
+#[derive(Default)]
+struct Tally {
+    enacted: BTreeSet<OperatorId>,
+    declined: usize,
+    /// Of those that have declined or refused.
+    reasons: BTreeMap<OperatorId, String>,
+}
+
+impl Tally {
+    fn add(&mut self, operator: OperatorId, reply: &Reply) {
+        if let Reply::Declined { reason, .. } | Reply::Refused { reason, .. } = reply {
+            self.declined += usize::from(matches!(reply, Reply::Declined { .. }));
+            self.reasons.insert(operator, reason.clone());
+        } else {
+            self.enacted.insert(operator);
+        }
+    }
+
+    fn reason(&self, one_honest: usize) -> String {
+        let reason = repeated(self.reasons.values(), one_honest);
+        let reason = reason.or(self.reasons.values().next());
+        reason.cloned().unwrap_or_default()
+    }
 }
 
 /// The administrator of one or more operators. Clones share their connections.
@@ -114,55 +160,78 @@ impl Admin {
         self.committee
     }
 
-    /// Approves a motion, and waits until the log has enacted it. Repeating it does no harm.
-    /// Motions that are under way together need different serial numbers. The outcome is taken on
-    /// the word of t + 1 operators, or of all of ours if they are fewer.
-    pub async fn enact(&self, motion: Motion) -> Result<(), Declined> {
+    /// Approves a motion, and waits until the log has enacted it. Repeating it does no harm. The
+    /// outcome is taken on the word of t + 1 operators, or of all of ours if they are fewer.
+    ///
+    /// If this is cancelled, the approvals stand for
+    /// [some rounds](bulkhead_protocol::motion::APPROVAL_ROUNDS) more.
+    pub async fn enact(&self, motion: Motion) -> Result<(), NotEnacted> {
         if codec::encode(&motion).len() > MOTION_BYTES_MAX {
-            return Err(Declined {
-                reason: format!("it is larger than {MOTION_BYTES_MAX} bytes"),
-            });
+            let reason = format!("it is larger than {MOTION_BYTES_MAX} bytes");
+            return Err(NotEnacted::Declined(reason));
         }
-        let wanted = motion.serial;
+        let id = motion.id();
+        let ours = self.host.rng().random();
         let is_answer = move |reply: &Reply| match reply {
-            Reply::Enacted { serial } | Reply::Declined { serial, .. } => *serial == wanted,
+            Reply::Enacted { motion } | Reply::Declined { motion, .. } => *motion == id,
+            Reply::Refused { attempt, .. } => *attempt == ours,
             _ => false,
         };
-        let judge = |answers: &Answers<Reply>| {
-            let mut reasons = Vec::new();
-            for reply in answers.values() {
-                if let Reply::Declined { reason, .. } = &**reply {
-                    reasons.push(reason);
-                }
-            }
-            let enacted = answers.len() - reasons.len();
-            if enacted >= self.one_honest() {
-                return Some(Ok(()));
-            }
-            // Fewer refusals could all be from cheaters.
-            if reasons.len() < self.one_honest() {
-                return None;
-            }
-            let first = *reasons.first()?;
-            let reason = repeated(reasons, self.one_honest()).unwrap_or(first);
-            Some(Err(Declined {
-                reason: reason.clone(),
-            }))
+        let request = Request::Approve {
+            motion,
+            attempt: ours,
         };
-        self.rpc
-            .ask(self.operators.clone(), &Request::Approve(motion), is_answer)
-            .until(judge)
-            .await
+        let mut inquiry = self.rpc.ask(self.operators.clone(), &request, is_answer);
+        let mut tally = Tally::default();
+        while tally.enacted.len() < self.one_honest() {
+            // A quorum that has not signed leaves too few, even with the cheaters among it.
+            let is_final = tally.declined >= self.one_honest()
+                || tally.reasons.len() >= self.committee.quorum();
+            if is_final {
+                return Err(NotEnacted::Declined(tally.reason(self.one_honest())));
+            }
+            let answer = if tally.enacted.len() + tally.reasons.len() == self.operators.len() {
+                None
+            } else if tally.reasons.len() >= self.one_honest() {
+                self.host.timeout(WAIT_FOR_REFUSALS, inquiry.next()).await
+            } else {
+                // Fewer refusals could all be from cheaters.
+                Some(inquiry.next().await)
+            };
+            let Some((operator, reply)) = answer else {
+                return Err(NotEnacted::Refused {
+                    operators: tally.reasons.keys().copied().collect(),
+                    reason: tally.reason(self.one_honest()),
+                });
+            };
+            // If it were asked again after a restart, an operator that has refused might sign.
+            inquiry.excuse(operator);
+            tally.add(operator, &reply);
+        }
+
+        if !tally.reasons.is_empty() {
+            // Those that have refused it will see it enacted too.
+            inquiry = self.rpc.ask(self.operators.clone(), &request, is_answer);
+        }
+        while tally.enacted.len() < self.enough_to_read_back() {
+            let (operator, reply) = inquiry.next().await;
+            tally.add(operator, &reply);
+        }
+        Ok(())
     }
 
-    /// Enacts a change under a serial number that follows from it, so that administrators who make
-    /// the same change need not agree on one. The same change is then made only once, ever.
-    pub async fn change(&self, change: Change) -> Result<(), Declined> {
-        self.enact(Motion {
-            serial: Self::serial_of(&change),
-            change,
-        })
-        .await
+    /// Enacts a change as the next of its kind. A schedule or a limit is made anew each time, and
+    /// any other change only once.
+    pub async fn change(&self, change: Change) -> Result<(), NotEnacted> {
+        let mut serial = 0;
+        if let Change::Reschedule { deployment, .. } | Change::Limit { deployment, .. } = change {
+            let next = |status: &Status| {
+                let deployment = status.deployments.get(deployment as usize)?;
+                Some(deployment.serials.next_for(&change))
+            };
+            serial = self.until(self.enough_to_read_back(), next).await;
+        }
+        self.enact(Motion { serial, change }).await
     }
 
     /// Adds auctions to a round, from number `first` on, in as many motions as it takes.
@@ -172,7 +241,7 @@ impl Admin {
         round: u64,
         first: AuctionId,
         parameters: impl IntoIterator<Item = Vec<u64>>,
-    ) -> Result<(), Declined> {
+    ) -> Result<(), NotEnacted> {
         let parameters: Vec<_> = parameters.into_iter().collect();
         let auction_words = 1 + parameters.first().map_or(0, Vec::len);
         let at_once = WORDS_IN_A_MOTION.div_ceil(auction_words);
@@ -187,16 +256,6 @@ impl Admin {
             .await?;
         }
         Ok(())
-    }
-
-    /// The serial number under which [`Self::change`] enacts this change.
-    pub fn serial_of(change: &Change) -> u64 {
-        let digest = Digest::of("motion serial", change);
-        let mut serial = 0;
-        for byte in &digest.0[..6] {
-            serial = serial << 8 | u64::from(*byte);
-        }
-        serial
     }
 
     /// Has the operators close a window now, and returns once a quorum (or all of ours, if they are
@@ -343,6 +402,16 @@ impl Admin {
 
     fn one_honest(&self) -> usize {
         self.committee.one_honest().min(self.operators.len())
+    }
+
+    /// How many must have seen a motion enacted, and how many are asked before the next, so that an
+    /// honest one is among both. A separate administrator has only its own operators to go by.
+    fn enough_to_read_back(&self) -> usize {
+        if self.operators.len() == self.committee.size() {
+            self.quorum()
+        } else {
+            self.one_honest()
+        }
     }
 
     fn quorum(&self) -> usize {

@@ -5,6 +5,7 @@ use bulkhead_mpc_core::{Holders, Seed};
 use bulkhead_primitives::{Certificate, Digest, SeedEpoch, Signature, Signed, Window};
 use bulkhead_protocol::{
     genesis::{Genesis, Unanimous},
+    motion::Approval,
     results::{Head, ShardResult},
 };
 use serde::{Deserialize, Serialize};
@@ -48,8 +49,8 @@ pub enum Message {
     Erased {
         before: SeedEpoch,
     },
-    /// My signatures on motions, by their digests.
-    Approvals(Vec<(Digest, Signature)>),
+    /// Mine, of the motions that are waiting.
+    Approvals(Vec<Signed<Approval>>),
     Cleared(Certificate<ShardResult>),
     Head(Signed<Head>),
     /// Asks for this window and some after it.

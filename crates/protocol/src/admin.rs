@@ -9,7 +9,7 @@ use crate::{
     feed::Counters,
     folder::Generation,
     genesis::{Genesis, Unanimous},
-    motion::Motion,
+    motion::{Motion, Serials},
 };
 use bulkhead_primitives::{DeploymentId, Digest, OperatorId, SeedEpoch, Window, link::LinkStatus};
 use bytes::Bytes;
@@ -21,9 +21,13 @@ pub const FRAME_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered once the log has enacted the motion, or as soon as this operator will not approve
-    /// it.
-    Approve(Motion),
+    /// Answered once the motion's fate is final, or at once if this operator refuses it. Each repeat
+    /// renews the approval.
+    Approve {
+        motion: Motion,
+        /// Drawn anew for each command. The repeats of an attempt that was refused are refused too.
+        attempt: u64,
+    },
     /// Closes a window now, at this operator, whatever the schedule says.
     Close(Window),
     Status,
@@ -47,10 +51,18 @@ pub enum Request {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Enacted {
-        serial: u64,
+        motion: Digest,
     },
+    /// No log can ever enact it.
     Declined {
-        serial: u64,
+        motion: Digest,
+        reason: String,
+    },
+    /// No approval of this operator's stands, and this attempt will get none. Five others can still
+    /// enact the motion.
+    Refused {
+        motion: Digest,
+        attempt: u64,
         reason: String,
     },
     Closing(Window),
@@ -91,9 +103,9 @@ pub struct Status {
     pub links: Vec<LinkStatus>,
     pub workers: Vec<WorkerStatus>,
     pub deployments: Vec<DeploymentStatus>,
-    /// The serial numbers of motions that this operator approves and the log has not enacted, each
-    /// with the operators known to approve.
-    pub motions: Vec<(u64, Vec<OperatorId>)>,
+    /// The ids of motions that this operator approves and the log has not enacted, each with the
+    /// operators known to approve.
+    pub motions: Vec<(Digest, Vec<OperatorId>)>,
     #[serde(rename = "named")]
     pub blamed: Vec<OperatorId>,
     /// The grace period; `None` if it is turned off.
@@ -166,6 +178,7 @@ pub struct DeploymentStatus {
     pub last_round: Option<u64>,
     pub auctions: u64,
     pub published: Option<Window>,
+    pub serials: Serials,
 }
 
 impl DeploymentStatus {

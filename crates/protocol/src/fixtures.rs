@@ -7,12 +7,12 @@ use crate::{
     input_schema::{InputSchema, InputSpec, SenderRole},
     ledger::{Entry, Ledger},
     limits::{Capacity, Quota},
-    motion::{Bidder, Change, Motion, Program, Schedule},
+    motion::{ApprovedMotion, Bidder, Change, Program, Schedule},
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
     sheet::{Bid, Header, Sheet},
 };
 use bulkhead_primitives::{
-    Certificate, Committee, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement,
+    Committee, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement,
 };
 use bytes::Bytes;
 
@@ -133,13 +133,15 @@ pub fn sign<T: Statement>(ledger: &Ledger, signer: OperatorId, statement: T) -> 
 }
 
 pub fn motion(ledger: &Ledger, change: Change) -> Entry {
-    let motion = Motion { serial: 0, change };
+    let motion = ledger.next_motion(change);
+    let id = motion.id();
     let committee = ledger.roster().committee();
-    let votes: Vec<_> = committee
+    let approvals = committee
         .operators()
-        .map(|signer| sign(ledger, signer, motion.clone()))
+        .take(committee.quorum())
+        .map(|signer| sign(ledger, signer, ledger.approval(signer, id, &motion.change)))
         .collect();
-    Entry::Motion(Certificate::gather(&motion, &votes, committee).expect("everybody voted"))
+    Entry::Motion(ApprovedMotion { motion, approvals })
 }
 
 /// The announcement of an operator's next incarnation in a shard.

@@ -9,7 +9,7 @@ use crate::{
     genesis::{FORMAT, Genesis, NewEpoch},
     incarnation::NewIncarnation,
     ledger::{Entry, Snapshot},
-    motion::Motion,
+    motion::{Approval, Motion},
     receipt::Promise,
     record::{Carry, Record},
     results::{AuctionResult, Head, ShardResult},
@@ -41,7 +41,7 @@ fn golden_vectors_are_unchanged() {
 
     vectors.statement::<Genesis>();
     vectors.statement::<NewEpoch>();
-    vectors.statement::<Motion>();
+    vectors.statement::<Approval>();
     vectors.statement::<NewIncarnation>();
     vectors.statement::<NewGeneration>();
     vectors.statement::<OutageReport>();
@@ -53,6 +53,7 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<Head>();
 
     vectors.digest("id of a genesis", sample::<Genesis>().id());
+    vectors.digest("id of a motion", sample::<Motion>().id());
     vectors.digest("worker's seat", worker_seat("10.0.0.1:7000"));
     vectors.digest("name of a selection", sample::<Selection>().name());
     vectors.digest("selected auctions", selection_digest(&[sample()]));

@@ -1,27 +1,99 @@
 //! Changes that take the approval of five operators.
+//!
+//! A cheater can keep an approval, and use it when it likes. So a [`Motion`] has a place in a
+//! sequence, and cannot undo a later one, and an [`Approval`] has an end.
 
 use crate::{
     circuits::Circuits,
+    incarnation::Incarnation,
     input_schema::InputSchema,
     limits::{Capacity, Quota},
 };
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{
-    AuctionId, DeploymentId, Digest, Party, PublicKey, Statement, Time, Window,
+    AuctionId, DeploymentId, Digest, Party, PublicKey, Roster, Signed, Statement, Time, Window,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// The log enacts a motion once. To make the same change twice, give it another serial number.
+/// For how many more rounds an approval stands after its administrator last asked for it.
+pub const APPROVAL_ROUNDS: u64 = 100;
+
+/// The log enacts a motion once. It follows from the change and the ledger alone, so administrators
+/// who make the same change arrive at the same motion.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Motion {
+    /// Its place: see [`Serials`].
     pub serial: u64,
     pub change: Change,
 }
 
-impl Statement for Motion {
-    const DOMAIN: &'static str = "motion";
+impl Motion {
+    pub fn id(&self) -> Digest {
+        Digest::of("motion", self)
+    }
+}
+
+/// How many changes of each kind that can be made again a deployment has had. The next motion of
+/// the kind has that serial, and any other for the same place is dead once one is enacted.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Serials {
+    pub schedule: u64,
+    pub limits: u64,
+}
+
+impl Serials {
+    /// Any other change can be made only once, or names its own place, and has the serial 0.
+    pub fn next_for(&self, change: &Change) -> u64 {
+        match change {
+            Change::Reschedule { .. } => self.schedule,
+            Change::Limit { .. } => self.limits,
+            _ => 0,
+        }
+    }
+}
+
+/// One operator's word for a motion. Each has its own end, so administrators need not agree on one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Approval {
+    /// The motion's [id](Motion::id).
+    pub motion: Digest,
+    /// The control node's. A restart forgets the approval, so it must end it too.
+    pub incarnation: Incarnation,
+    /// It has lapsed once more [rounds are agreed](crate::ledger::Ledger::rounds_agreed) than this.
+    pub last_round: u64,
+}
+
+impl Statement for Approval {
+    const DOMAIN: &'static str = "approval";
+}
+
+/// A motion as it goes into the log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApprovedMotion {
+    pub motion: Motion,
+    /// In rising order of operator. There may be more than a quorum, or a cheater could void the
+    /// entry again and again by ending its own approval.
+    pub approvals: Vec<Signed<Approval>>,
+}
+
+impl ApprovedMotion {
+    /// Whether a quorum has signed for this very motion. The ledger says if their approvals stand.
+    #[must_use]
+    pub fn verify(&self, roster: &Roster) -> bool {
+        // The order is strict, so that no operator can be counted twice.
+        let are_distinct = self
+            .approvals
+            .is_sorted_by(|earlier, later| earlier.signer < later.signer);
+        if self.approvals.len() < roster.committee().quorum() || !are_distinct {
+            return false;
+        }
+        let id = self.motion.id();
+        self.approvals
+            .iter()
+            .all(|approval| approval.statement.motion == id && approval.verify(roster))
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +140,22 @@ pub enum Change {
         deployment: DeploymentId,
         circuits: Circuits,
     },
+}
+
+impl Change {
+    /// The deployment that it changes. `None` if it makes one.
+    pub fn deployment(&self) -> Option<DeploymentId> {
+        match self {
+            Self::Deploy { .. } => None,
+            Self::Admit { deployment, .. }
+            | Self::Limit { deployment, .. }
+            | Self::Revoke { deployment, .. }
+            | Self::List { deployment, .. }
+            | Self::Reschedule { deployment, .. }
+            | Self::Retire { deployment }
+            | Self::MoveCircuits { deployment, .. } => Some(*deployment),
+        }
+    }
 }
 
 /// A program, and every constant that decides which mask goes on which value.

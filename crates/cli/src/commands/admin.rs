@@ -18,14 +18,17 @@ use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Party, Time};
 use bulkhead_protocol::{
-    ledger::Deployment,
-    motion::{Change, Motion, Schedule},
+    ledger::{Deployment, Ledger},
+    motion::{APPROVAL_ROUNDS, Change, Motion, Schedule},
 };
 use bulkhead_workload::{Listing, check_state_keys};
 use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
+
+/// How long to wait before the log is read again.
+const POLL: Duration = Duration::from_millis(50);
 
 /// Deploy programs, admit bidders, list auctions and set the schedule
 ///
@@ -36,10 +39,8 @@ use std::{
 pub struct Arguments {
     #[command(flatten)]
     access: Access,
-    /// The same change is made only once. To make it again, give each time another number here
-    #[arg(long, global = true, value_name = "N", default_value_t = 0)]
-    again: u32,
-    /// How long to wait for the other operators. This operator's approval stands afterwards too
+    /// How long to wait for the other operators. This operator's approval then stands for 100 more
+    /// rounds, or until its control node restarts
     #[arg(long = "patience", global = true, value_name = "SECONDS", default_value = "120", value_parser = seconds)]
     timeout: Duration,
     #[command(subcommand)]
@@ -174,7 +175,6 @@ struct Tuning {
 struct AdminSession {
     host: Host,
     admin: Admin,
-    again: u32,
     /// Whether it speaks for a quorum, so that nobody else has to arrive at the same motion.
     is_alone: bool,
 }
@@ -182,7 +182,6 @@ struct AdminSession {
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments {
         access,
-        again,
         timeout,
         action,
     } = arguments;
@@ -193,7 +192,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         host: host.clone(),
         is_alone: admin.operators().len() >= quorum,
         admin,
-        again,
     };
     if !session.is_alone {
         eprintln!("This is done once the administrators of {quorum} operators have asked for it.");
@@ -201,7 +199,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let outcome = runtime.block_on(host.timeout(timeout, session.act(action)));
     let done = outcome.with_context(|| {
         format!(
-            "not done after {} s; it takes {quorum} operators that are up and approve",
+            "not done after {} s; it takes {quorum} operators that are up and approve. It may still be done: \
+             an approval stands for {APPROVAL_ROUNDS} more rounds, or until its control node restarts",
             timeout.as_secs()
         )
     })?;
@@ -243,11 +242,11 @@ impl AdminSession {
                 party: name,
             } => {
                 let (deployment, interface) = self.find(&deployment).await?;
-                self.enact(Change::Revoke {
+                let revocation = Change::Revoke {
                     deployment: deployment.id,
                     party: party(&interface, &name)?,
-                })
-                .await?;
+                };
+                self.enact(&deployment, revocation).await?;
                 Ok(format!("revoked {name}"))
             }
             Action::List {
@@ -259,18 +258,7 @@ impl AdminSession {
                 deployment,
                 clock,
                 round,
-            } => {
-                let (deployment, _) = self.find(&deployment).await?;
-                let round = round.unwrap_or(deployment.first_open().round);
-                let schedule = self.schedule(&clock, round)?;
-                self.enact(Change::Reschedule {
-                    deployment: deployment.id,
-                    schedule,
-                })
-                .await?;
-                self.warn_of_overrun(&deployment.program.name).await?;
-                Ok("rescheduled".into())
-            }
+            } => self.reschedule(&deployment, &clock, round).await,
             Action::Close {
                 deployment,
                 round,
@@ -281,10 +269,10 @@ impl AdminSession {
             }
             Action::Retire { deployment: name } => {
                 let (deployment, _) = self.find(&name).await?;
-                self.enact(Change::Retire {
+                let retirement = Change::Retire {
                     deployment: deployment.id,
-                })
-                .await?;
+                };
+                self.enact(&deployment, retirement).await?;
                 Ok(format!("retired `{name}`"))
             }
         }
@@ -330,14 +318,52 @@ impl AdminSession {
             );
         }
 
-        let done = format!("deployed `{name}`, program {}", program.hash);
+        let mut done = format!("deployed `{name}`, program {}", program.hash);
         let schedule = self.schedule(clock, 0)?;
-        self.enact(Change::Deploy {
+        let change = Change::Deploy {
             program: program.into(),
             schedule,
-        })
-        .await?;
+        };
+        // The motion may be one that was enacted long ago.
+        let deployment = self.read_back(&name, Motion { serial: 0, change }).await?;
+        ensure!(
+            deployment.last_round().is_none(),
+            "`{name}` was deployed before, and is retired for good; give the new deployment another --name"
+        );
+        if deployment.schedule != schedule {
+            done += "; its schedule has been changed since, and stays as it is";
+        }
         Ok(done)
+    }
+
+    async fn reschedule(&self, name: &str, clock: &Clock, round: Option<u64>) -> Result<String> {
+        let (before, _) = self.find(name).await?;
+        let mut schedule = self.schedule(clock, round.unwrap_or(before.first_open().round))?;
+        // Rounds may have closed since the others gave the same command.
+        let is_same_clock =
+            schedule.close == before.schedule.close && schedule.period == before.schedule.period;
+        if round.is_none() && is_same_clock {
+            schedule = before.schedule;
+        }
+        // An administrator who comes after the others have set it must not start another motion.
+        if schedule == before.schedule && !before.has_moved_close() {
+            return Ok(format!("`{name}` has this schedule already"));
+        }
+        let change = Change::Reschedule {
+            deployment: before.id,
+            schedule,
+        };
+        let after = self.enact(&before, change).await?;
+        ensure!(
+            after.schedule == schedule,
+            "the schedule was set, and another has replaced it since"
+        );
+        self.warn_of_overrun(name).await?;
+        if after.first_open() != before.first_open() {
+            let round = after.first_open().round;
+            eprintln!("A window has closed meanwhile. The earliest open round is now {round}.");
+        }
+        Ok("rescheduled".into())
     }
 
     async fn list(&self, name: &str, file: &Path, round: Option<u64>) -> Result<String> {
@@ -354,7 +380,13 @@ impl AdminSession {
             let parameters = run.iter().map(|listing| listing.parameters.clone());
             self.admin
                 .list(deployment.id, run[0].round, run[0].auction, parameters)
-                .await?;
+                .await
+                .with_context(|| {
+                    format!(
+                        "not all of round {} was listed; what came before in the file stays listed",
+                        run[0].round
+                    )
+                })?;
         }
         Ok(format!("listed {}", auctions.len()))
     }
@@ -394,7 +426,7 @@ impl AdminSession {
                 if deployment.first_open() != window {
                     break;
                 }
-                self.host.sleep(Duration::from_millis(50)).await;
+                self.host.sleep(POLL).await;
             }
         }
         Ok(format!(
@@ -435,11 +467,16 @@ impl AdminSession {
                 .await?;
         }
         let circuits = current.next(CIRCUITS_HASH, network);
-        self.enact(Change::MoveCircuits {
+        let change = Change::MoveCircuits {
             deployment: deployment.id,
             circuits,
-        })
-        .await?;
+        };
+        let after = self.enact(&deployment, change).await?;
+        ensure!(
+            after.circuits() == circuits,
+            "`{name}` was moved, and has moved on since to the circuits with {}",
+            describe_circuits(&after.circuits())
+        );
         self.warn_of_overrun(name).await?;
         Ok(format!(
             "moved `{name}` to the circuits with {}",
@@ -457,14 +494,36 @@ impl AdminSession {
         Ok(())
     }
 
-    async fn enact(&self, change: Change) -> Result<()> {
-        let serial = Admin::serial_of(&change) + u64::from(self.again);
-        Ok(self.admin.enact(Motion { serial, change }).await?)
+    /// Makes the next change to a deployment as we have read it, and gives the deployment as the
+    /// log shows it afterwards.
+    async fn enact(&self, before: &Deployment, change: Change) -> Result<Deployment> {
+        let serial = before.serials().next_for(&change);
+        self.read_back(&before.program.name, Motion { serial, change })
+            .await
+    }
+
+    /// Enacts a motion, and reads the log until that shows it.
+    async fn read_back(&self, name: &str, motion: Motion) -> Result<Deployment> {
+        let id = motion.id();
+        self.admin.enact(motion).await?;
+        loop {
+            let ledger = self.ledger().await?;
+            if ledger.has_enacted(&id)
+                && let Some(deployment) = ledger.deployment_named(name)
+            {
+                return Ok(deployment.clone());
+            }
+            self.host.sleep(POLL).await;
+        }
     }
 
     /// From the log itself, so that no operator can make us approve something else than we mean.
+    async fn ledger(&self) -> Result<Ledger> {
+        PublicRecord::fetch_log(&self.admin, 0).await?.ledger()
+    }
+
     async fn find(&self, name: &str) -> Result<(Deployment, Interface)> {
-        let ledger = PublicRecord::fetch_log(&self.admin, 0).await?.ledger()?;
+        let ledger = self.ledger().await?;
         let deployment = ledger.deployment_named(name).with_context(|| {
             let names: Vec<_> = ledger
                 .deployments()

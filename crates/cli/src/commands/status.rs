@@ -131,11 +131,8 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
     {
         line("POOR LINK", warning);
     }
-    for (serial, approvers) in &status.motions {
-        line(
-            "motion",
-            format!("{serial}, approved by {}", list(approvers)),
-        );
+    for (id, approvers) in &status.motions {
+        line("motion", format!("{id}, approved by {}", list(approvers)));
     }
     if status.genesis.is_some() {
         line("folders", folders(status));

@@ -19,7 +19,7 @@ impl Node {
             Request::Status => Some(Reply::Status(self.status().into())),
             Request::Genesis => Some(Reply::Genesis(self.genesis.clone())),
             _ if !self.rejoin.is_caught_up() => None,
-            Request::Approve(motion) => self.approve(motion, &admin),
+            Request::Approve { motion, attempt } => self.approve(motion, attempt, &admin),
             Request::Log { after } => {
                 self.read_log(after, admin.clone());
                 None
@@ -147,6 +147,7 @@ impl Node {
             last_round: deployment.last_round(),
             auctions: deployment.auctions(open.round).len() as u64,
             published: self.series.get(&deployment.id).and_then(Series::published),
+            serials: deployment.serials(),
         }
     }
 }

@@ -2,19 +2,20 @@
 //!
 //! A node signs only what its own administrator has handed it, and a program only after compiling
 //! and checking it itself. Peers exchange signatures and never motions, so no peer can make a node
-//! compile or store anything. Approvals live in memory: after a restart the administrator approves
-//! again.
+//! compile or store anything. Approvals live in memory, and the ledger counts none from before a
+//! restart. The administrator then approves again.
+//!
+//! What a node answers stays true. It *refuses* only while no approval of its own stands. Once it
+//! has signed, it *declines* only for a reason that no later entry can undo, and else keeps waiting.
 
 use super::{Node, publishing::SHARDS_IN_A_FRAME};
 use crate::message::Message;
 use bulkhead_host::{Sender, Task};
-use bulkhead_primitives::{
-    Certificate, Committee, Digest, OperatorId, Signature, Statement, codec,
-};
+use bulkhead_primitives::{Committee, Digest, OperatorId, Signed, codec};
 use bulkhead_protocol::{
     admin::{MOTION_BYTES_MAX, Reply},
     ledger::{Entry, Ledger, Rejection},
-    motion::{Change, Motion},
+    motion::{Approval, ApprovedMotion, Change, Motion},
 };
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -25,9 +26,12 @@ use std::{
 
 const PENDING_MAX: usize = 1024;
 const LISTENERS_MAX: usize = 8;
-/// Any five approvals make a certificate, and each would take its own room in the log. So the
-/// lowest numbered of the five submits at once, and the others only after this many heartbeats.
-const HEARTBEATS_OF_DEFERENCE: u8 = 2;
+/// Any five approvals make an entry, and each would take its own room in the log. So the lowest
+/// numbered of the five submits at once, and the others only after this many heartbeats.
+const HEARTBEATS_OF_DEFERENCE: u32 = 2;
+/// An entry may have been dropped, or have come at a moment when the ledger refused it. So it is
+/// submitted again after this many heartbeats. The log ignores that while it has the entry waiting.
+const HEARTBEATS_TO_RESUBMIT: u32 = 10;
 
 type Verdict = Result<(), String>;
 
@@ -35,33 +39,53 @@ type Verdict = Result<(), String>;
 pub(super) struct Motions {
     pending: BTreeMap<Digest, Pending>,
     /// Each peer's latest approvals, unchecked, oldest first.
-    heard: BTreeMap<OperatorId, VecDeque<(Digest, Signature)>>,
+    heard: BTreeMap<OperatorId, VecDeque<Signed<Approval>>>,
+    /// The latest attempts that we have refused, with the reasons. A repeat may be on its way.
+    refused: VecDeque<(u64, String)>,
 }
 
 struct Pending {
     motion: Motion,
-    listeners: VecDeque<Sender>,
+    /// The latest requests for it: each one's attempt, and its link.
+    listeners: VecDeque<(u64, Sender)>,
     /// We have not signed while this runs.
     check: Option<Task<Verdict>>,
-    /// Checked.
-    approvals: BTreeMap<OperatorId, Signature>,
-    /// Heartbeats since it had a quorum and its turn had come.
-    ripe_heartbeats: u8,
-    submitted: bool,
+    /// Checked. Those that have ended are dropped after each block.
+    approvals: BTreeMap<OperatorId, Signed<Approval>>,
+    /// For how many heartbeats the ledger would have taken it without a break. `None` if it would
+    /// not now.
+    ripe_heartbeats: Option<u32>,
+    /// The approvals that we have submitted it with, while the ledger would take that entry.
+    submitted: Option<Vec<Signed<Approval>>>,
 }
 
 impl Pending {
     fn tell(&self, reply: &Reply) {
-        for listener in &self.listeners {
+        for (_, listener) in &self.listeners {
             listener.send(codec::encode(reply));
         }
     }
 
-    fn decline(&self, reason: String) {
-        self.tell(&Reply::Declined {
-            serial: self.motion.serial,
-            reason,
-        });
+    /// Takes a peer's approval if it is the first of that peer's that counts. Returns false for a
+    /// forgery.
+    fn hear(&mut self, approval: Signed<Approval>, ledger: &Ledger) -> bool {
+        if self.approvals.contains_key(&approval.signer)
+            || !ledger.stands(&approval, &self.motion.change)
+        {
+            return true;
+        }
+        let is_sound = approval.verify(ledger.roster());
+        if is_sound {
+            self.approvals.insert(approval.signer, approval);
+        }
+        is_sound
+    }
+
+    fn entry(&self, approvals: &[Signed<Approval>]) -> Entry {
+        Entry::Motion(ApprovedMotion {
+            motion: self.motion.clone(),
+            approvals: approvals.to_vec(),
+        })
     }
 }
 
@@ -69,12 +93,12 @@ impl Motions {
     /// Cancelling this loses nothing.
     pub async fn next_verdict(&mut self) -> (Digest, Verdict) {
         poll_fn(|context| {
-            for (digest, pending) in &mut self.pending {
+            for (id, pending) in &mut self.pending {
                 if let Some(check) = &mut pending.check
                     && let Poll::Ready(verdict) = Pin::new(check).poll(context)
                 {
                     pending.check = None;
-                    return Poll::Ready((*digest, verdict));
+                    return Poll::Ready((*id, verdict));
                 }
             }
             Poll::Pending
@@ -82,16 +106,24 @@ impl Motions {
         .await
     }
 
-    pub fn status(&self) -> Vec<(u64, Vec<OperatorId>)> {
+    pub fn status(&self) -> Vec<(Digest, Vec<OperatorId>)> {
         self.pending
-            .values()
-            .map(|pending| {
-                (
-                    pending.motion.serial,
-                    pending.approvals.keys().copied().collect(),
-                )
-            })
+            .iter()
+            .map(|(id, pending)| (*id, pending.approvals.keys().copied().collect()))
             .collect()
+    }
+
+    /// Gives the reply to an attempt that we refuse, now and whenever it is repeated.
+    fn refuse(&mut self, motion: Digest, attempt: u64, reason: String) -> Reply {
+        if self.refused.iter().all(|(other, _)| *other != attempt) {
+            self.refused.push_front((attempt, reason.clone()));
+            self.refused.truncate(PENDING_MAX);
+        }
+        Reply::Refused {
+            motion,
+            attempt,
+            reason,
+        }
     }
 }
 
@@ -155,25 +187,30 @@ fn check_memory(change: &Change, ledger: &Ledger, workers: usize, worker_bytes: 
 
 impl Node {
     /// Gives the answer if there is one already.
-    pub(super) fn approve(&mut self, motion: Motion, admin: &Sender) -> Option<Reply> {
-        let digest = motion.digest(self.ledger.roster().genesis());
-        let serial = motion.serial;
-        if self.ledger.has_enacted(&digest) {
-            return Some(Reply::Enacted { serial });
+    pub(super) fn approve(
+        &mut self,
+        motion: Motion,
+        attempt: u64,
+        admin: &Sender,
+    ) -> Option<Reply> {
+        let id = motion.id();
+        if self.ledger.has_enacted(&id) {
+            return Some(Reply::Enacted { motion: id });
         }
-        if self.motions.pending.len() == PENDING_MAX && !self.motions.pending.contains_key(&digest)
+        // Until the log has this incarnation, an approval that an earlier one gave still stands.
+        if !self.rejoin.is_recorded() {
+            return None;
+        }
+        let mut refused = self.motions.refused.iter();
+        if let Some((_, reason)) = refused.find(|(other, _)| *other == attempt) {
+            return Some(self.motions.refuse(id, attempt, reason.clone()));
+        }
+        if !self.motions.pending.contains_key(&id)
+            && let Err(reason) = self.has_room_for(&motion.change)
         {
-            return Some(Reply::Declined {
-                serial,
-                reason: "too many motions are waiting already".into(),
-            });
+            return Some(self.motions.refuse(id, attempt, reason));
         }
-        let worker_bytes = self.context.config.policy.memory_bytes();
-        let workers = self.context.config.workers.len();
-        if let Err(reason) = check_memory(&motion.change, &self.ledger, workers, worker_bytes) {
-            return Some(Reply::Declined { serial, reason });
-        }
-        let pending = self.motions.pending.entry(digest).or_insert_with(|| {
+        let pending = self.motions.pending.entry(id).or_insert_with(|| {
             let copy = motion.clone();
             let committee = self.context.committee;
 
@@ -183,58 +220,90 @@ impl Node {
                 listeners: VecDeque::new(),
                 check,
                 approvals: BTreeMap::new(),
-                ripe_heartbeats: 0,
-                submitted: false,
+                ripe_heartbeats: None,
+                submitted: None,
             }
         });
-        pending.listeners.push_front(admin.clone());
+        pending.listeners.push_front((attempt, admin.clone()));
         pending.listeners.truncate(LISTENERS_MAX);
+        if pending.check.is_none() {
+            self.sign_approval(id);
+        }
         None
     }
 
-    pub(super) fn judged(&mut self, digest: Digest, verdict: Verdict) {
-        let Some(mut pending) = self.motions.pending.remove(&digest) else {
+    fn has_room_for(&self, change: &Change) -> Verdict {
+        if self.motions.pending.len() == PENDING_MAX {
+            return Err("too many motions are waiting already".into());
+        }
+        let worker_bytes = self.context.config.policy.memory_bytes();
+        let workers = self.context.config.workers.len();
+        check_memory(change, &self.ledger, workers, worker_bytes)
+    }
+
+    /// Gives our approval of a pending motion, or puts its end off.
+    fn sign_approval(&mut self, id: Digest) {
+        let me = self.context.me;
+        let Some(pending) = self.motions.pending.get_mut(&id) else {
             return;
         };
+        let statement = self.ledger.approval(me, id, &pending.motion.change);
+        if pending.approvals.get(&me).map(|ours| ours.statement) == Some(statement) {
+            return;
+        }
+        let approval = Signed::new(statement, self.ledger.roster(), me, &self.context.key);
+        pending.approvals.insert(me, approval.clone());
+        self.endpoint.broadcast(&Message::Approvals(vec![approval]));
+    }
+
+    pub(super) fn judged(&mut self, id: Digest, verdict: Verdict) {
+        let Some(mut pending) = self.motions.pending.remove(&id) else {
+            return;
+        };
+        let verdict = match self.ledger.allows_motion(&pending.motion) {
+            Err(Rejection::Invalid(reason)) => {
+                let reason = reason.into();
+                return pending.tell(&Reply::Declined { motion: id, reason });
+            }
+            // An approval would lie in wait for the day when the reason has gone.
+            Err(Rejection::NotNow(reason)) => Err(reason.into()),
+            // It gets its turn once the log has taken an earlier motion.
+            Ok(()) | Err(_) => verdict,
+        };
         if let Err(reason) = verdict {
-            pending.decline(reason);
+            for (attempt, listener) in &pending.listeners {
+                let reply = self.motions.refuse(id, *attempt, reason.clone());
+                listener.send(codec::encode(&reply));
+            }
             return;
         }
-        // Any other rejection may pass once the log has taken an earlier motion.
-        if let Err(Rejection::Invalid(reason)) = self.ledger.allows_change(&pending.motion.change) {
-            pending.decline(reason.into());
-            return;
-        }
-        let signature = self.context.key.sign(&digest);
-        pending.approvals.insert(self.context.me, signature);
-        self.endpoint
-            .broadcast(&Message::Approvals(vec![(digest, signature)]));
-        for (&peer, heard) in &self.motions.heard {
-            let latest = heard.iter().rfind(|(other, _)| *other == digest);
-            if let Some((_, signature)) = latest
-                && self.ledger.roster().verify(peer, &digest, signature)
-            {
-                pending.approvals.insert(peer, *signature);
+        for heard in self.motions.heard.values() {
+            if let Some(latest) = heard.iter().rfind(|it| it.statement.motion == id) {
+                pending.hear(latest.clone(), &self.ledger);
             }
         }
-        self.motions.pending.insert(digest, pending);
+        self.motions.pending.insert(id, pending);
+        self.sign_approval(id);
         self.press_motions();
     }
 
-    pub(super) fn hear_approvals(&mut self, from: OperatorId, approvals: Vec<(Digest, Signature)>) {
+    pub(super) fn hear_approvals(&mut self, from: OperatorId, approvals: Vec<Signed<Approval>>) {
         let heard = self.motions.heard.entry(from).or_default();
         let mut news = false;
-        for (digest, signature) in approvals.into_iter().take(PENDING_MAX) {
-            match self.motions.pending.get_mut(&digest) {
-                Some(pending) if pending.approvals.contains_key(&from) => {}
-                Some(pending) if self.ledger.roster().verify(from, &digest, &signature) => {
-                    pending.approvals.insert(from, signature);
-                    news = true;
-                }
-                // A forgery. The rest of a cheater's message is not worth checking.
-                Some(_) => break,
-                None => heard.push_back((digest, signature)),
+        for approval in approvals.into_iter().take(PENDING_MAX) {
+            if approval.signer != from {
+                break;
             }
+            let Some(pending) = self.motions.pending.get_mut(&approval.statement.motion) else {
+                heard.push_back(approval);
+                continue;
+            };
+            let known = pending.approvals.len();
+            // After a forgery, the rest of a cheater's message is not worth checking.
+            if !pending.hear(approval, &self.ledger) {
+                break;
+            }
+            news |= pending.approvals.len() > known;
         }
         heard.drain(..heard.len().saturating_sub(PENDING_MAX));
         if news {
@@ -242,43 +311,43 @@ impl Node {
         }
     }
 
-    /// Answers for the motions whose fate is settled, and submits those that are ready.
+    /// Answers for the motions whose fate is final, and submits those that are ready.
     pub(super) fn press_motions(&mut self) {
         let ledger = &self.ledger;
         let me = self.context.me;
         let quorum = self.context.committee.quorum();
-        self.motions.pending.retain(|digest, pending| {
-            if ledger.has_enacted(digest) {
-                pending.tell(&Reply::Enacted {
-                    serial: pending.motion.serial,
-                });
+        self.motions.pending.retain(|&id, pending| {
+            if ledger.has_enacted(&id) {
+                pending.tell(&Reply::Enacted { motion: id });
                 return false;
             }
-            match ledger.allows_change(&pending.motion.change) {
-                Err(Rejection::Invalid(reason)) => {
-                    pending.decline(reason.into());
-                    return false;
-                }
-                Err(_) => return true,
-                Ok(()) => {}
+            let allowed = ledger.allows_motion(&pending.motion);
+            if let Err(Rejection::Invalid(reason)) = allowed {
+                let reason = reason.into();
+                pending.tell(&Reply::Declined { motion: id, reason });
+                return false;
             }
-            let is_ready = pending.check.is_none() && pending.approvals.len() >= quorum;
-            if !is_ready || pending.submitted {
+            let change = &pending.motion.change;
+            pending.approvals.retain(|_, it| ledger.stands(it, change));
+            if !pending.approvals.contains_key(&me) {
+                // Ours is yet to be given, or has lapsed since the administrator stopped asking.
+                return pending.check.is_some();
+            }
+            if allowed.is_err() || pending.approvals.len() < quorum {
+                pending.ripe_heartbeats = None;
+                pending.submitted = None;
                 return true;
             }
+            pending
+                .submitted
+                .take_if(|approvals| !ledger.quorum_stands(approvals, change));
+            let ripe_heartbeats = *pending.ripe_heartbeats.get_or_insert(0);
             let is_lowest = pending.approvals.keys().next() == Some(&me);
-            if is_lowest || pending.ripe_heartbeats >= HEARTBEATS_OF_DEFERENCE {
-                let signatures = pending
-                    .approvals
-                    .iter()
-                    .take(quorum)
-                    .map(|(signer, signature)| (*signer, *signature));
-                let certificate = Certificate {
-                    statement: pending.motion.clone(),
-                    signatures: signatures.collect(),
-                };
-                self.log.submit(codec::encode(&Entry::Motion(certificate)));
-                pending.submitted = true;
+            let is_our_turn = is_lowest || ripe_heartbeats >= HEARTBEATS_OF_DEFERENCE;
+            if is_our_turn && pending.submitted.is_none() {
+                let approvals: Vec<_> = pending.approvals.values().cloned().collect();
+                self.log.submit(codec::encode(&pending.entry(&approvals)));
+                pending.submitted = Some(approvals);
             }
             true
         });
@@ -286,14 +355,16 @@ impl Node {
 
     pub(super) fn repeat_approvals(&mut self) {
         let mut ours = Vec::new();
-        for (digest, pending) in &mut self.motions.pending {
-            let is_ripe = pending.approvals.len() >= self.context.committee.quorum()
-                && self.ledger.allows_change(&pending.motion.change).is_ok();
-            if is_ripe {
-                pending.ripe_heartbeats = pending.ripe_heartbeats.saturating_add(1);
-            }
-            if let Some(signature) = pending.approvals.get(&self.context.me) {
-                ours.push((*digest, *signature));
+        for pending in self.motions.pending.values_mut() {
+            ours.extend(pending.approvals.get(&self.context.me).cloned());
+            let Some(heartbeats) = &mut pending.ripe_heartbeats else {
+                continue;
+            };
+            *heartbeats = heartbeats.wrapping_add(1);
+            if heartbeats.is_multiple_of(HEARTBEATS_TO_RESUBMIT)
+                && let Some(approvals) = &pending.submitted
+            {
+                self.log.submit(codec::encode(&pending.entry(approvals)));
             }
         }
         if !ours.is_empty() {

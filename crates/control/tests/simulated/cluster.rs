@@ -16,6 +16,7 @@ use bulkhead_protocol::{
 use bulkhead_simulator::{Machine, World};
 use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
+use rand::RngExt;
 use std::{
     collections::BTreeMap,
     sync::{Arc, LazyLock},
@@ -123,10 +124,7 @@ impl Cluster {
                 schedule,
             },
         };
-        assert_eq!(
-            self.approve(&ALL, motion).await,
-            Reply::Enacted { serial: 0 }
-        );
+        self.enact(&ALL, motion).await;
         self.until(|| {
             ALL.iter()
                 .all(|&operator| self.told(operator, 0, |told| told.shards.len()) > 0)
@@ -267,13 +265,17 @@ impl Cluster {
 
     /// The first answer.
     pub async fn approve(&self, operators: &[u8], motion: Motion) -> Reply {
-        select_all(
-            operators
-                .iter()
-                .map(|&operator| Box::pin(self.ask(operator, Request::Approve(motion.clone())))),
-        )
-        .await
-        .0
+        let attempt = self.world.rng().random();
+        let request = Request::Approve { motion, attempt };
+        let ask = |&operator| Box::pin(self.ask(operator, request.clone()));
+        select_all(operators.iter().map(ask)).await.0
+    }
+
+    pub async fn enact(&self, operators: &[u8], motion: Motion) {
+        let enacted = Reply::Enacted {
+            motion: motion.id(),
+        };
+        assert_eq!(self.approve(operators, motion).await, enacted);
     }
 
     /// Closes a round, and checks that these operators' first workers get one unbroken chain of

@@ -11,7 +11,7 @@ use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Committee, DeploymentId, Party, SecretKey, Shard, Window};
 use bulkhead_protocol::{
     limits::Quota,
-    motion::{Bidder, Change, Motion, Program, Schedule},
+    motion::{Bidder, Change, Program, Schedule},
 };
 use bulkhead_workload::{Arbitrary, Tidewater, Workload};
 use rand::RngExt;
@@ -156,15 +156,8 @@ impl Exchange {
     pub async fn deploy(&self, admin: &Admin) -> anyhow::Result<()> {
         let deployment = self.id;
         let program = Box::new(self.program.clone());
-        self.enact(
-            admin,
-            0,
-            Change::Deploy {
-                program,
-                schedule: Schedule::BY_HAND,
-            },
-        )
-        .await?;
+        let schedule = Schedule::BY_HAND;
+        admin.change(Change::Deploy { program, schedule }).await?;
         let bidder = |(party, key): (&Party, &SecretKey)| Bidder {
             party: *party,
             key: key.public().clone(),
@@ -192,10 +185,9 @@ impl Exchange {
                 parameters,
             }
         });
-        let motions = (2..)
-            .zip(listings.chain([admission]))
-            .map(|(serial, change)| self.enact(admin, serial, change));
-        futures::future::try_join_all(motions).await.map(drop)
+        let changes = listings.chain([admission]);
+        futures::future::try_join_all(changes.map(|change| admin.change(change))).await?;
+        Ok(())
     }
 
     /// Sets the windows closing by the clock.
@@ -205,25 +197,12 @@ impl Exchange {
             close: host.wall_clock() + self.period + Duration::from_secs(1),
             period: self.period,
         };
-        self.enact(
-            admin,
-            1,
-            Change::Reschedule {
-                deployment: self.id,
-                schedule,
-            },
-        )
-        .await?;
+        let change = Change::Reschedule {
+            deployment: self.id,
+            schedule,
+        };
+        admin.change(change).await?;
         Ok(schedule)
-    }
-
-    async fn enact(&self, admin: &Admin, serial: u64, change: Change) -> anyhow::Result<()> {
-        Ok(admin
-            .enact(Motion {
-                serial: u64::from(self.id) << 32 | serial,
-                change,
-            })
-            .await?)
     }
 }
 

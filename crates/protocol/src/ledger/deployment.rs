@@ -1,11 +1,11 @@
 //! One deployed program: its bidders, its auctions, and how far its windows have come.
 
-use super::{Admission, Rejection, UNUSABLE_NETWORK, require};
+use super::{Admission, Rejection, UNUSABLE_NETWORK, require, require_now};
 use crate::{
     circuits::{Circuits, CircuitsSerial},
     close::{MoveClose, Moves},
     limits::Capacity,
-    motion::{Program, Schedule},
+    motion::{Program, Schedule, Serials},
     seal::Seal,
     stock::{Continuation, Continuations},
 };
@@ -38,6 +38,7 @@ pub struct Deployment {
     pub id: DeploymentId,
     pub program: Program,
     pub schedule: Schedule,
+    pub(super) serials: Serials,
     circuits: Circuits,
     moves: Moves,
     pub(super) capacity: Capacity,
@@ -80,6 +81,7 @@ impl Deployment {
             circuits: program.first_circuits,
             program,
             schedule,
+            serials: Serials::default(),
             moves: Moves::default(),
             admissions: Arc::default(),
             parties: Arc::default(),
@@ -160,6 +162,20 @@ impl Deployment {
     /// The close of each of a window's shards.
     pub fn closes_of(&self, window: Window) -> impl Iterator<Item = Time> {
         (0..self.program.shards).map(move |index| self.close_of(window.shard(index)))
+    }
+
+    /// Whether an outage has put off the close of some window that is not agreed.
+    pub fn has_moved_close(&self) -> bool {
+        let stages = self.program.form.stages;
+        let mut open = self.windows().filter(|window| *window >= self.first_open);
+        open.any(|window| {
+            let scheduled = self.schedule.close_of(window, stages);
+            self.closes_of(window).any(|close| close != scheduled)
+        })
+    }
+
+    pub fn serials(&self) -> Serials {
+        self.serials
     }
 
     pub fn moves(&self) -> &Moves {
@@ -252,7 +268,7 @@ impl Deployment {
             "an auction has the wrong number of parameters",
         )?;
         let auctions = u64::from(first) + parameters.len() as u64;
-        require(
+        require_now(
             auctions <= self.auctions_max(),
             "the round would have more auctions than the capacity",
         )?;
@@ -320,7 +336,7 @@ impl Deployment {
     pub(super) fn allows_schedule(&self, schedule: &Schedule) -> Result<(), Rejection> {
         for (shard, _) in self.seals.range(self.first_open.shard(0)..) {
             let new_close = schedule.close_of(shard.window, self.program.form.stages);
-            require(
+            require_now(
                 new_close <= self.close_of(*shard),
                 "that would put off the close of a window that is being sealed; try again when it is agreed",
             )?;
@@ -332,6 +348,7 @@ impl Deployment {
     /// yet in the log.
     pub(super) fn reschedule(&mut self, schedule: Schedule) {
         self.schedule = schedule;
+        self.serials.schedule += 1;
         self.moves.cancel();
         for index in 0..self.program.shards {
             let mut first_unsealed = self.first_open;

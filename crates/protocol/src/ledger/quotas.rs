@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod tests;
 
-use super::{Deployment, Rejection, require};
+use super::{Deployment, Rejection, require, require_now};
 use crate::{
     limits::{Capacity, Quota},
     motion::Bidder,
@@ -103,15 +103,15 @@ impl Deployment {
         changes: &[(Party, Quota)],
     ) -> Result<(), Rejection> {
         let load = self.load(round, changes);
-        require(
+        require_now(
             load.bids <= capacity.bids,
             "the quotas of bids would add up to more than the capacity",
         )?;
-        require(
+        require_now(
             load.sheets <= capacity.sheets,
             "the quotas of sheets would add up to more than the capacity",
         )?;
-        require(
+        require_now(
             self.program
                 .max_auction_bids
                 .is_none_or(|most| load.largest_auction <= most),
@@ -119,7 +119,8 @@ impl Deployment {
         )
     }
 
-    pub(super) fn allows_admitting(&self, bidders: &[Bidder]) -> Result<(), Rejection> {
+    /// Whether these could be admitted if there were room.
+    pub fn are_newcomers(&self, bidders: &[Bidder]) -> Result<(), Rejection> {
         let mut parties = BTreeSet::new();
         let mut keys = BTreeSet::new();
         for Bidder { party, key, .. } in bidders {
@@ -133,6 +134,11 @@ impl Deployment {
             let is_new_key = self.party_with_key(key).is_none() && keys.insert(key);
             require(is_new_key, "a key belongs to another party")?;
         }
+        Ok(())
+    }
+
+    pub(super) fn allows_admitting(&self, bidders: &[Bidder]) -> Result<(), Rejection> {
+        self.are_newcomers(bidders)?;
         self.fits(
             self.capacity,
             self.first_future_round(),
@@ -173,7 +179,7 @@ impl Deployment {
         for (party, _) in quotas {
             let admission = self
                 .admission(*party)
-                .ok_or(Rejection::Invalid("a party is not admitted"))?;
+                .ok_or(Rejection::NotNow("a party is not admitted"))?;
             require(
                 admission.until_round.is_none(),
                 "a party's admission has been revoked",
@@ -187,6 +193,7 @@ impl Deployment {
     }
 
     pub(super) fn set_limits(&mut self, capacity: Option<Capacity>, quotas: &[(Party, Quota)]) {
+        self.serials.limits += 1;
         self.capacity = capacity.unwrap_or(self.capacity);
         let round = self.first_future_round();
         for (party, quota) in quotas {

@@ -423,6 +423,9 @@ fn a_new_schedule_cannot_put_off_the_close_of_a_shard_that_has_a_seal_in_the_log
     assert_eq!(ledger.apply(&made[0]), Ok(()));
     assert_eq!(ledger.allows(&made[1]), Err(Rejection::Superseded));
     seal(&mut ledger, shards[0], 1..4);
+    // Its first place has been taken meanwhile.
+    assert!(ledger.allows(&an_hour_later).is_err());
+    let an_hour_later = reschedule(&ledger, 0, CLOSE + 3_600 * SECOND);
     assert_eq!(ledger.apply(&an_hour_later), Ok(()));
 }
 
@@ -537,9 +540,9 @@ fn a_motion_without_signatures_is_not_judged() {
         deployment: 0,
         bidders: Vec::new(),
     };
-    let unsigned = Certificate {
-        statement: Motion { serial: 0, change },
-        signatures: Vec::new(),
+    let unsigned = ApprovedMotion {
+        motion: ledger.next_motion(change),
+        approvals: Vec::new(),
     };
     let Entry::Motion(invalid) = motion(&ledger, Change::Retire { deployment: 9 }) else {
         unreachable!()
@@ -550,8 +553,8 @@ fn a_motion_without_signatures_is_not_judged() {
     );
     for certificate in [
         unsigned,
-        Certificate {
-            signatures: Vec::new(),
+        ApprovedMotion {
+            approvals: Vec::new(),
             ..invalid
         },
     ] {

@@ -87,19 +87,6 @@ impl AdminSession {
         let parties: Vec<_> = keys.iter().map(|(party, _)| *party).collect();
         let Plan { lowered, newcomers } = plan(&deployment, &parties, options)?;
 
-        let mut lines = Vec::new();
-        if !lowered.is_empty() {
-            lines.push(
-                "to make room, these have less from the first round that is not yet open:".into(),
-            );
-            lines.extend(describe(&interface, &lowered));
-            self.enact(Change::Limit {
-                deployment: deployment.id,
-                capacity: None,
-                quotas: lowered,
-            })
-            .await?;
-        }
         let mut bidders = Vec::new();
         for ((party, key), (_, quota)) in keys.into_iter().zip(&newcomers) {
             bidders.push(Bidder {
@@ -108,13 +95,42 @@ impl AdminSession {
                 quota: *quota,
             });
         }
-        self.enact(Change::Admit {
+        let mut lines = Vec::new();
+        if !lowered.is_empty() {
+            // Nobody's quota is lowered for newcomers that cannot come.
+            deployment.are_newcomers(&bidders)?;
+            lines.push(
+                "to make room, these have less from the first round that is not yet open:".into(),
+            );
+            lines.extend(describe(&interface, &lowered));
+            let lowering = Change::Limit {
+                deployment: deployment.id,
+                capacity: None,
+                quotas: lowered,
+            };
+            self.enact(&deployment, lowering).await?;
+        }
+        let admission = Change::Admit {
             deployment: deployment.id,
             bidders,
-        })
-        .await?;
+        };
+        let deployment = match self.enact(&deployment, admission).await {
+            Err(error) if !lines.is_empty() => return Err(error.context(lines.join("\n"))),
+            outcome => outcome?,
+        };
 
-        let (deployment, _) = self.find(name).await?;
+        // The motion may be one that was enacted long ago.
+        let mut quotas = Vec::new();
+        for party in &parties {
+            let admission = deployment.admission(*party);
+            let quota = admission.and_then(|it| it.quota(u64::MAX)).with_context(|| {
+                format!(
+                    "{} was admitted before, and is revoked for good; a party that comes back takes a new number and a new key",
+                    interface.party_name(*party)
+                )
+            })?;
+            quotas.push((*party, quota));
+        }
         let mut first_round = 0;
         if let Some(admission) = deployment.admission(parties[0]) {
             (first_round, _) = admission.first_quota();
@@ -127,7 +143,7 @@ impl AdminSession {
         } else {
             lines.push(format!("admitted {}", parties.len()));
         }
-        lines.extend(describe(&interface, &newcomers));
+        lines.extend(describe(&interface, &quotas));
         Ok(lines.join("\n"))
     }
 
@@ -166,22 +182,24 @@ impl AdminSession {
             capacity.unwrap_or(deployment.capacity()),
             &quotas,
         )?;
-        self.enact(Change::Limit {
+        let is_in_force = |deployment: &Deployment| {
+            let now = deployment.quotas(deployment.first_future_round());
+            let has_quota = |(party, quota): &(Party, Quota)| now.get(party) == Some(quota);
+            quotas.iter().all(has_quota) && capacity.is_none_or(|it| it == deployment.capacity())
+        };
+        // An administrator who comes after the others have set them must not start another motion.
+        if is_in_force(&deployment) {
+            return Ok(show(&deployment, &interface));
+        }
+        let change = Change::Limit {
             deployment: deployment.id,
             capacity,
             quotas: quotas.clone(),
-        })
-        .await?;
-
-        let (deployment, _) = self.find(name).await?;
-        let now = deployment.quotas(deployment.first_future_round());
-        let has_quotas = quotas
-            .iter()
-            .all(|(party, quota)| now.get(party) == Some(quota));
-        let has_capacity = capacity.is_none_or(|capacity| capacity == deployment.capacity());
+        };
+        let deployment = self.enact(&deployment, change).await?;
         ensure!(
-            has_quotas && has_capacity,
-            "this very change was made before, and undone since; to make it again, give --again another number"
+            is_in_force(&deployment),
+            "the limits were set, and have been changed again since"
         );
         Ok(show(&deployment, &interface))
     }

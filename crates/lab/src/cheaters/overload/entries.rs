@@ -3,16 +3,14 @@
 
 use super::ENTRIES_A_HEARTBEAT;
 use crate::intercept::Insider;
-use bulkhead_primitives::{
-    Certificate, Digest, OperatorId, Signature, Signed, Statement, Time, Window, codec,
-};
+use bulkhead_primitives::{Digest, OperatorId, Signature, Signed, Statement, Time, Window, codec};
 use bulkhead_protocol::{
     close::{Cause, MoveClose, OutageReport},
     folder::Folder,
     genesis::{NewEpoch, Unanimous},
     incarnation::{NewIncarnation, Scope},
     ledger::{Entry, Ledger},
-    motion::{Change, Motion},
+    motion::{ApprovedMotion, Change, Motion},
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
 };
 use bytes::Bytes;
@@ -47,8 +45,8 @@ pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes
 /// Changes nothing that is looked at before the first forgery is found.
 fn vary(entry: &mut Entry, serial: u64) {
     let last_signature = match entry {
-        Entry::Motion(certificate) => {
-            certificate.statement.serial = serial;
+        Entry::Motion(approved) => {
+            approved.motion.serial = serial;
             return;
         }
         Entry::Incarnation(announcement) => {
@@ -95,9 +93,9 @@ fn unsigned_listing(ledger: &Ledger, parameters: Vec<Vec<u64>>) -> Option<Entry>
         first,
         parameters,
     };
-    Some(Entry::Motion(Certificate {
-        statement: Motion { serial: 0, change },
-        signatures: Vec::new(),
+    Some(Entry::Motion(ApprovedMotion {
+        motion: Motion { serial: 0, change },
+        approvals: Vec::new(),
     }))
 }
 

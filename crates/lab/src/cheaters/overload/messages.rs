@@ -7,9 +7,10 @@ use bulkhead_consensus::{Block, BlockRef, Final, Message as Log};
 use bulkhead_control::message::{Message as Control, Published};
 use bulkhead_intake::{BookName, Message as Intake};
 use bulkhead_mpc_net::wire::{Message as Mpc, Part, Want};
-use bulkhead_primitives::{Certificate, Digest, Window, merkle};
+use bulkhead_primitives::{Certificate, Digest, Signed, Window, merkle};
 use bulkhead_protocol::{
     incarnation::Scope,
+    motion::Approval,
     results::{Head, ShardResult},
     seal::{AvailabilityAck, BookPrefix, Seal},
     sheet::Sheet,
@@ -153,10 +154,19 @@ pub fn for_control(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes
             }
             return Some(frames);
         }
-        4 => (
-            Control::Approvals(vec![(Digest::ZERO, forgery(insider)); 1024]),
-            50,
-        ),
+        4 => {
+            let statement = Approval {
+                motion: Digest::ZERO,
+                incarnation: 0,
+                last_round: u64::MAX,
+            };
+            let forged = Signed {
+                statement,
+                signer: insider.me,
+                signature: forgery(insider),
+            };
+            (Control::Approvals(vec![forged; 1024]), 50)
+        }
         5 => (Control::WantSeeds(0), 6),
         _ => {
             let Some(Message::Control(Control::Standing(mut standings))) = seen.standing.clone()
