@@ -88,21 +88,38 @@ impl<'a, F: Fetch> Fetcher<'a, F> {
             if let Some(data) = self.go_round().await {
                 return data;
             }
-            let pause = self.host.sleep(self.fetch.pause());
-            tokio::select! {
-                biased;
-                data = self.attempts.success() => return data,
-                () = pause => {}
+            if let Some(data) = self.pause().await {
+                return data;
             }
-            self.lap = self.lap.saturating_add(1);
         }
     }
 
-    /// Makes only the lap of this number, for a caller that has other work between laps. Hedged
-    /// attempts that outlast the lap are given up.
+    /// Makes only the lap of this number, for a caller that has other work between laps. But if
+    /// hedged attempts outlast the lap, further laps follow until none is under way.
     pub async fn run_lap(mut self, lap: u32) -> Option<F::Data> {
         self.lap = lap;
-        self.go_round().await
+        loop {
+            if let Some(data) = self.go_round().await {
+                return Some(data);
+            }
+            if self.attempts.sources.is_empty() {
+                return None;
+            }
+            if let Some(data) = self.pause().await {
+                return Some(data);
+            }
+        }
+    }
+
+    /// Waits for the next lap, unless an attempt succeeds first.
+    async fn pause(&mut self) -> Option<F::Data> {
+        let pause = self.host.sleep(self.fetch.pause());
+        self.lap = self.lap.saturating_add(1);
+        tokio::select! {
+            biased;
+            data = self.attempts.success() => Some(data),
+            () = pause => None,
+        }
     }
 
     async fn go_round(&mut self) -> Option<F::Data> {

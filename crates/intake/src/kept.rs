@@ -33,6 +33,8 @@ pub struct Summary {
     pub round: u64,
     pub bids: u32,
     pub weight_bytes: u32,
+    /// What it takes in a record.
+    pub encoded_bytes: u32,
 }
 
 impl Summary {
@@ -43,6 +45,7 @@ impl Summary {
             deployment: sheet.header.shard.window.deployment,
             bids: sheet.header.bids.len() as u32,
             weight_bytes: sheet.weight_bytes() as u32,
+            encoded_bytes: bulkhead_primitives::codec::encoded_bytes(sheet) as u32,
         }
     }
 }

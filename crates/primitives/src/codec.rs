@@ -19,6 +19,12 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     append(Vec::new(), value).into()
 }
 
+/// The length of [`encode`]'s bytes, without making them.
+pub fn encoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("every sequence that we encode knows its length")
+}
+
 pub(crate) fn append<T: Serialize + ?Sized>(to: Vec<u8>, value: &T) -> Vec<u8> {
     postcard::to_extend(value, to).expect("every sequence that we encode knows its length")
 }

@@ -2,7 +2,9 @@
 //! it.
 //!
 //! All of it hangs from the certified head, so it may be taken from anybody. An auditor reads it,
-//! and an operator that has fallen behind adopts it in place of computing.
+//! and an operator that has fallen behind adopts it in place of computing. The head also certifies
+//! its [size](RecordSize), and is in the first piece. So no source can make a receiver take more
+//! than the true record has.
 
 use crate::{
     bidder::REPLY_LIST_BYTES_MAX,
@@ -11,7 +13,9 @@ use crate::{
     seal::{BookPrefix, Seal, agreed_set_digest},
     sheet::{Sheet, SheetId},
 };
-use bulkhead_primitives::{Digest, Party, Shard, Signature, Signed, codec, verify_together};
+use bulkhead_primitives::{
+    Digest, Party, Roster, Shard, Signature, Signed, codec, verify_together,
+};
 use bytes::Bytes;
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -20,6 +24,12 @@ use std::collections::BTreeSet;
 /// An encoded record travels in pieces of this size, all from one operator: two copies may differ
 /// in whose signatures certify them.
 pub const PIECE_BYTES: usize = 1 << 20;
+/// The publication and the seals, with which a record opens, take no more than this.
+pub const OPENING_BYTES_MAX: usize = 16 << 10;
+/// The longest encoding of a list's length.
+const LENGTH_BYTES_MAX: u64 = 10;
+/// The longest encoding of an index in a book.
+const INDEX_BYTES_MAX: u64 = 5;
 /// The bidders' signatures in a record are checked in batches of this many.
 const SIGNATURES_AT_ONCE_MAX: usize = 1024;
 
@@ -35,6 +45,26 @@ pub struct Record {
     /// In order of auction.
     pub results: Vec<AuctionResult>,
     pub carry: Carry,
+}
+
+/// The size of those parts of a record that are equally long in every copy.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordSize {
+    pub sheets: u64,
+    /// Of all the sheets' encodings.
+    pub sheets_bytes: u64,
+    /// Of the encodings of the results and the carry.
+    pub results_bytes: u64,
+}
+
+/// The most that the books under these seals take in a record, with the number of sheets that
+/// follows them. Copies differ in it, since they number the sheets differently.
+pub fn books_bytes_max(seals: &[Signed<Seal>]) -> u64 {
+    let mut bytes = 2 * LENGTH_BYTES_MAX;
+    for seal in seals {
+        bytes += LENGTH_BYTES_MAX + INDEX_BYTES_MAX * u64::from(seal.statement.book.sheets);
+    }
+    bytes
 }
 
 /// What each of a shard's auctions hands on to the next window, in order, and after them the state
@@ -105,6 +135,50 @@ pub struct Piece {
     pub number: u32,
     pub of: u32,
     pub bytes: Bytes,
+}
+
+impl Piece {
+    /// Whether it is cut as a piece of a record with so many pieces must be. A worker serves a
+    /// record in the pieces in which it got it, so every receiver must ask the same of them.
+    #[must_use]
+    pub fn fits(&self, pieces: u32) -> bool {
+        if self.of != pieces || self.number >= pieces {
+            return false;
+        }
+        if self.number + 1 == pieces {
+            (1..=PIECE_BYTES).contains(&self.bytes.len())
+        } else {
+            self.bytes.len() == PIECE_BYTES
+        }
+    }
+
+    /// Whether this is the first piece of a certified record of the shard, and announces no more
+    /// pieces than that record can have. What follows the seals may still be false.
+    #[must_use]
+    pub fn opens_record_of(&self, shard: Shard, roster: &Roster) -> bool {
+        if self.number != 0 || !self.fits(self.of) {
+            return false;
+        }
+        let opening = &self.bytes[..self.bytes.len().min(OPENING_BYTES_MAX)];
+        let Ok(((publication, seals), _)) =
+            codec::decode_start::<(Publication, Vec<Signed<Seal>>)>(opening)
+        else {
+            return false;
+        };
+        let cleared = &publication.cleared;
+        // The record of another shard or window is certified too.
+        if cleared.shard != shard
+            || agreed_set_digest(&seals) != cleared.agreed_set
+            || !publication.verify(roster)
+        {
+            return false;
+        }
+        let bytes_max = OPENING_BYTES_MAX as u64
+            + books_bytes_max(&seals)
+            + cleared.record.sheets_bytes
+            + cleared.record.results_bytes;
+        u64::from(self.of) <= bytes_max.div_ceil(PIECE_BYTES as u64)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

@@ -59,6 +59,7 @@ fn result(results: Results) -> ShardResult {
         agreed_set: Digest::ZERO,
         results: Digest([results as u8; 32]),
         carry: Digest::ZERO,
+        record: Default::default(),
     }
 }
 

@@ -192,6 +192,7 @@ fn cleared(ledger: &Ledger, shard: Shard) -> Certificate<ShardResult> {
         agreed_set: Digest::ZERO,
         results,
         carry: Digest::ZERO,
+        record: Default::default(),
     };
     let votes: Vec<_> = committee
         .operators()

@@ -12,8 +12,9 @@
 
 use super::{
     ShardServer,
+    query_queue::QueryQueue,
     record::EncodedRecord,
-    record_reader::{self, Query, QueryQueue, Queues},
+    record_reader::{CarryReader, Query},
     results::{Audience, ResultIndex, Results},
 };
 use crate::{Error, gateway::Account, latest::Latest};
@@ -105,7 +106,7 @@ impl Attested {
 pub struct Archive {
     host: Host,
     state: Latest<ArchiveState>,
-    queries: QueryQueue,
+    queries: Arc<QueryQueue>,
 }
 
 #[derive(Default)]
@@ -156,7 +157,7 @@ impl Archive {
         host: &Host,
         deployment: DeploymentId,
         index: u16,
-    ) -> Result<(Self, Queues), Error> {
+    ) -> Result<(Self, Arc<QueryQueue>), Error> {
         let journals: BTreeSet<String> = host.journals().await?.into_iter().collect();
         let mut state = ArchiveState::default();
         for journal in &journals {
@@ -169,13 +170,13 @@ impl Archive {
                 state.stored.insert(shard.window);
             }
         }
-        let (queries, receiver) = record_reader::queues();
+        let queries = Arc::<QueryQueue>::default();
         let archive = Self {
             host: host.clone(),
             state: Latest::new(state),
-            queries,
+            queries: queries.clone(),
         };
-        Ok((archive, receiver))
+        Ok((archive, queries))
     }
 
     pub fn is_stored(&self, window: Window) -> bool {
@@ -214,6 +215,15 @@ impl Archive {
 
     /// Waits for a window's results.
     pub async fn announcement(&self, window: Window) -> Arc<Announcement> {
+        self.announcement_for(window, None).await
+    }
+
+    /// The same, but if the record has to be read, `reader` pays for that.
+    pub async fn announcement_for(
+        &self,
+        window: Window,
+        reader: Option<CarryReader>,
+    ) -> Arc<Announcement> {
         loop {
             self.published(window).await;
             let recent = self.state.read(|state| state.recent.get(&window).cloned());
@@ -221,25 +231,18 @@ impl Archive {
                 return announcement;
             }
             let (answer, answered) = oneshot::channel();
-            let query = Query::Announcement(answer);
-            let queue = self.queries.queue_for(&query);
-            // The reader is gone only if the worker is stopping.
-            if queue.send((window, query)).await.is_err() {
-                return std::future::pending().await;
-            }
+            self.queries
+                .push(window, Query::Announcement(reader.clone(), answer));
             if let Ok(announcement) = answered.await {
                 return announcement;
             }
         }
     }
 
-    /// Dropped if the window is not stored, or if too much is being asked.
+    /// Dropped if the window is not stored, or if its asker has too many waiting.
     pub fn ask(&self, window: Window, query: Query) {
         if self.is_stored(window) {
-            self.queries
-                .queue_for(&query)
-                .try_send((window, query))
-                .ok();
+            self.queries.push(window, query);
         }
     }
 

@@ -4,12 +4,13 @@
 use super::results::Results;
 use bulkhead_host::{DiskError, Host, Journal, Spool, Spooled};
 use bulkhead_intake::{AgreedSet, KeptSheet};
-use bulkhead_primitives::{Shard, codec};
+use bulkhead_primitives::{Shard, Signed, codec};
 use bulkhead_protocol::{
     bidder::REPLY_LIST_BYTES_MAX,
     page,
-    record::{PIECE_BYTES, Record},
+    record::{OPENING_BYTES_MAX, PIECE_BYTES, Record, RecordSize, books_bytes_max},
     results::Publication,
+    seal::Seal,
     sheet::{SHEET_BYTES_MAX, Sheet, SheetId},
 };
 use bytes::Bytes;
@@ -78,18 +79,29 @@ impl EncodedRecord {
     }
 
     /// Gives the sheets to `take` one by one, and returns the rest.
-    /// The bytes may be a cheater's. This is heavy work.
+    /// All but the publication and the seals may be a cheater's, so no part may be longer than
+    /// those two allow. This is heavy work.
     pub fn read(&self, mut take: impl FnMut(Sheet)) -> Result<Record, Unreadable> {
         let mut reader = Reader {
             pieces: self.pieces.iter(),
             buffer: Vec::new(),
             start: 0,
         };
-        let (publication, seals, books, sheets): (_, _, _, usize) = reader.next(usize::MAX)?;
+        let (publication, seals): (Publication, Vec<Signed<Seal>>) =
+            reader.next(OPENING_BYTES_MAX)?;
+        let size = publication.cleared.record;
+        let (books, sheets): (_, u64) = reader.next(books_bytes_max(&seals) as usize)?;
+        if sheets > size.sheets {
+            return Err(Unreadable::Malformed);
+        }
         for _ in 0..sheets {
             take(reader.next(2 * SHEET_BYTES_MAX as usize)?);
         }
-        reader.fill(usize::MAX)?;
+        let results_bytes = size.results_bytes as usize;
+        reader.fill(results_bytes.saturating_add(1))?;
+        if reader.buffer.len() > results_bytes {
+            return Err(Unreadable::Malformed);
+        }
         let (results, carry) = reader.next(0)?;
         if reader.start < reader.buffer.len() {
             return Err(Unreadable::Malformed);
@@ -115,6 +127,19 @@ impl EncodedRecord {
             Ok(())
         });
         writing.await
+    }
+}
+
+/// The size of the record that [`EncodedRecord::of`] will make of these.
+pub fn size_of(agreed: &AgreedSet, results: &Results) -> RecordSize {
+    let mut sheets_bytes = 0;
+    for (_, sheet) in &agreed.sheets {
+        sheets_bytes += u64::from(sheet.summary().encoded_bytes);
+    }
+    RecordSize {
+        sheets: agreed.sheets.len() as u64,
+        sheets_bytes,
+        results_bytes: codec::encoded_bytes(&(&results.auctions, &results.carry)) as u64,
     }
 }
 
