@@ -43,12 +43,17 @@ impl Delivery {
     pub fn of(size_bytes: u64, shards: u16) -> Self {
         if size_bytes <= SMALL_EXCERPT_BYTES {
             Self::FromAll
-        } else if size_bytes <= UNASKED_SHARD_BYTES_MIN.max(UNASKED_BYTES / u64::from(shards)) {
+        } else if size_bytes <= unasked_bytes_max(shards) {
             Self::FromAssigned
         } else {
             Self::InPages
         }
     }
+}
+
+/// The most of one shard's results that an operator sends unasked, without their proof.
+pub fn unasked_bytes_max(shards: u16) -> u64 {
+    UNASKED_SHARD_BYTES_MIN.max(UNASKED_BYTES / u64::from(shards))
 }
 
 /// Each party has t + 1 senders for each shard, and every operator is a sender about equally often.

@@ -51,6 +51,7 @@ pub struct Setup {
     pub auctions: Vec<Vec<u64>>,
     pub quota: Quota,
     pub policy: Policy,
+    pub shards: u16,
 }
 
 impl Default for Setup {
@@ -61,6 +62,7 @@ impl Default for Setup {
             auctions,
             quota: Quota::UNLIMITED,
             policy: Policy::default(),
+            shards: 1,
         }
     }
 }
@@ -124,6 +126,7 @@ impl Exchange {
             auctions,
             quota,
             policy,
+            shards,
         }: Setup,
     ) -> Self {
         let contact = |operator: OperatorId| Contact {
@@ -150,7 +153,8 @@ impl Exchange {
                 .into(),
         );
         let program =
-            bulkhead_deployment::describe("lane", source, &engine, 1, TripleLayout::SMALL).into();
+            bulkhead_deployment::describe("lane", source, &engine, shards, TripleLayout::SMALL)
+                .into();
         let bidder = |party| Bidder {
             party,
             key: party_key(party).public().clone(),
