@@ -13,11 +13,15 @@ use bulkhead_engine::{Participant, PreparedBid};
 use bulkhead_host::Rng;
 use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
-use bulkhead_protocol::sheet::{Bid, Header, SHEET_BYTES_MAX, Sheet, SheetId};
-use futures::future::join_all;
+use bulkhead_protocol::{
+    sheet::{Bid, Header, SHEET_BYTES_MAX, Sheet, SheetId},
+    versions,
+};
+use futures::future::{join, join_all};
 use rand::RngExt;
 use serde_json::Value as Json;
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
@@ -27,9 +31,7 @@ use tokio::sync::oneshot;
 const LIGHT_ORDERS: usize = 256;
 /// So many orders go through the sender's program in one heavy task.
 const ORDERS_A_TASK: usize = 2048;
-/// Enough until the year 2112.
-const VERSIONS_A_MICROSECOND: u64 = 1 << 12;
-/// About a second's worth.
+/// How far a version may jump above one that a caller gave.
 const JUMP_MAX: u64 = 1 << 32;
 
 /// A bid, an amendment or a withdrawal.
@@ -73,9 +75,8 @@ pub(crate) struct Register {
     random: Rng,
     /// Each version in each slot, with its sheet and its row there.
     signed: BTreeMap<SlotId, Vec<(Arc<SheetWithValues>, usize)>>,
-    /// For each shard that the operators have been asked about, a version above all from before
-    /// this start.
-    floors: BTreeMap<Shard, u64>,
+    /// The shards whose sheets have been taken back from the operators.
+    recovered: BTreeSet<Shard>,
 }
 
 /// An order that is ready for a sheet.
@@ -99,6 +100,8 @@ struct Setting {
     epoch: SeedEpoch,
     listing: Listing,
     pad_keys: Arc<PadKeys>,
+    /// Where our range of versions begins, in each shard in which some order needs one.
+    floors: BTreeMap<Shard, u64>,
 }
 
 /// The sheets that carry some orders.
@@ -124,9 +127,10 @@ impl Client {
     /// Fetches all that it takes to sign in this window and to choose versions there. After it, a
     /// [`Self::submit`] for auctions that have been seen listed waits for no operator.
     pub async fn take_stock(&self, window: Window) {
-        self.get_ready(window.round, &[]).await;
-        let shards = (0..self.program().shards).map(|index| self.recover(window.shard(index)));
-        join_all(shards).await;
+        let shards = (0..self.program().shards).map(|index| window.shard(index));
+        let shards = shards.collect();
+        join(self.get_ready(window.round, &[]), self.floors(&shards)).await;
+        join_all(shards.into_iter().map(|shard| self.recover(shard))).await;
     }
 
     /// Runs this party's own program on the orders, and encrypts and signs them in as few sheets as
@@ -135,23 +139,28 @@ impl Client {
         let mut auctions: Vec<_> = orders.iter().map(|order| order.auction).collect();
         auctions.sort_unstable();
         auctions.dedup();
-        let (epoch, listing) = self.listing(window.round, &auctions).await;
-        let pad_keys = self.pad_keys(epoch).await.ok_or(Error::Expired(window))?;
+        let unversioned = orders.iter().filter(|order| order.version.is_none());
+        let shards: BTreeSet<Shard> = unversioned
+            .map(|order| window.shard(self.program().shard_of(order.auction)))
+            .collect();
+        let fetching = async {
+            let (epoch, listing) = self.listing(window.round, &auctions).await;
+            (epoch, listing, self.pad_keys(epoch).await)
+        };
+        let ((epoch, listing, pad_keys), floors) = join(fetching, self.floors(&shards)).await;
+        let pad_keys = pad_keys.ok_or(Error::Expired(window))?;
         let setting = Arc::new(Setting {
             client: self.clone(),
             window,
             epoch,
             listing,
             pad_keys,
+            floors,
         });
         let is_light = orders.len() <= LIGHT_ORDERS;
         // Most of the work needs no register, so calls may overlap in it.
         let drafts = setting.draft_all(orders).await?;
 
-        let unversioned = drafts.iter().filter(|draft| draft.needs_version);
-        let shards: BTreeSet<Shard> = unversioned
-            .map(|draft| setting.shard_of(draft.row.bid.auction))
-            .collect();
         join_all(shards.into_iter().map(|shard| self.recover(shard))).await;
 
         let mut register = self.0.register.clone().lock_owned().await;
@@ -164,6 +173,11 @@ impl Client {
         } else {
             self.0.host.compute(sign).await
         }
+    }
+
+    async fn floors(&self, shards: &BTreeSet<Shard>) -> BTreeMap<Shard, u64> {
+        let floors = shards.iter().map(|shard| self.version_floor(shard.index));
+        shards.iter().copied().zip(join_all(floors).await).collect()
     }
 
     /// Writes the sheets down, and has them sent once they are durable.
@@ -208,14 +222,13 @@ impl Client {
 
     /// No process can know that its disk is current, so before it first chooses a version in a
     /// shard it takes back the sheets that the operators hold under its own signature. Every saved
-    /// sheet is with one of any quorum. A cheater may be hiding an unsaved one, to bring it out at
-    /// the close. So versions also follow the clock, which puts them above that one; and jump at
-    /// random, which keeps them off it if the clock was set back.
+    /// sheet is with one of any quorum. So it can show them, and knows of versions that a caller
+    /// gave.
     ///
     /// A round that opened after this process started has no sheet of an earlier one, so there it
     /// need not ask.
     async fn recover(&self, shard: Shard) {
-        if self.0.register.lock().await.floors.contains_key(&shard) {
+        if self.0.register.lock().await.recovered.contains(&shard) {
             return;
         }
         // The register is not held meanwhile, or a slow operator would hold up bids that need none
@@ -227,7 +240,7 @@ impl Client {
         }
 
         let mut register = self.0.register.lock().await;
-        if register.floors.contains_key(&shard) {
+        if register.recovered.contains(&shard) {
             return;
         }
         if !fresh.is_empty() {
@@ -243,15 +256,7 @@ impl Client {
             };
             self.post(shard.window.round, recovered, &mut register);
         }
-        let highest = register
-            .in_window(shard.window)
-            .map(|(it, row)| it.sheet.header.bids[*row].version)
-            .max();
-        let now = self.0.host.wall_clock();
-        let by_clock = now.unix_micros.saturating_mul(VERSIONS_A_MICROSECOND);
-        let jump = register.random.random_range(1..=JUMP_MAX);
-        let floor = highest.unwrap_or(0).max(by_clock).saturating_add(jump);
-        register.floors.insert(shard, floor);
+        register.recovered.insert(shard);
     }
 }
 
@@ -418,18 +423,15 @@ impl Setting {
         let earlier = register.versions((self.window, auction, input, slot));
         if needs_version {
             // The highest version counts, and a second bid under a used one would be equivocation.
-            let mut highest = register
-                .floors
-                .get(&self.shard_of(auction))
-                .copied()
-                .unwrap_or(0);
+            let floor = self.floors[&self.shard_of(auction)];
+            let mut highest = floor;
             for (signed, index) in earlier {
                 highest = highest.max(signed.sheet.header.bids[*index].version);
             }
             for other in neighbours.iter() {
                 highest = highest.max(other.bid.version);
             }
-            let Some(version) = highest.checked_add(1) else {
+            let Some(version) = self.version_after(highest, floor) else {
                 let complaint = (row.orders[0], "this slot has run out of versions".into());
                 return Err(Error::Orders(vec![complaint]));
             };
@@ -453,6 +455,20 @@ impl Setting {
         }
         neighbours.push(row);
         Ok(())
+    }
+
+    /// The next version in a slot whose highest is at least the floor of our range.
+    fn version_after(&self, highest: u64, floor: u64) -> Option<u64> {
+        match (highest - floor).cmp(&versions::RANGE) {
+            Ordering::Less => highest.checked_add(1),
+            // What follows is the range of the next process.
+            Ordering::Equal => None,
+            // A caller gave this version, and no range covers it. An earlier process may have gone
+            // on from it too, in a sheet that a cheater hides, and the jump keeps us off that one.
+            Ordering::Greater => {
+                highest.checked_add(self.client.0.host.rng().random_range(1..=JUMP_MAX))
+            }
+        }
     }
 
     /// This party in the order's auction, or why it may not give that order.
@@ -533,7 +549,7 @@ impl Register {
         Self {
             random,
             signed: BTreeMap::new(),
-            floors: BTreeMap::new(),
+            recovered: BTreeSet::new(),
         }
     }
 
@@ -555,7 +571,7 @@ impl Register {
 
     pub fn forget_before(&mut self, window: Window) {
         self.signed = self.signed.split_off(&(window, 0, 0, 0));
-        self.floors = self.floors.split_off(&window.shard(0));
+        self.recovered = self.recovered.split_off(&window.shard(0));
     }
 
     /// What has been signed in one slot: each sheet, and the row in it.

@@ -313,6 +313,15 @@ impl<Reply> Inquiry<Reply> {
         self.reminder = self.rpc.host.sleep(self.rpc.after_answer(blurred));
     }
 
+    /// Puts another request in place of the first, and keeps the answers that are unread.
+    pub fn ask_instead(&mut self, request: &impl Serialize) {
+        if let Some(question) = self.rpc.state.lock().questions.get_mut(&self.number) {
+            question.frame = codec::encode(request);
+        }
+        self.repeat();
+        self.remind_in(Duration::ZERO);
+    }
+
     /// Asks again now.
     pub fn repeat(&self) {
         self.rpc.state.lock().repeat(self.number);

@@ -8,6 +8,7 @@
 use crate::{
     close::Moves,
     genesis::Genesis,
+    incarnation::Scope,
     ledger::OPEN_ROUNDS,
     motion::{Program, Schedule},
     page::PieceName,
@@ -15,6 +16,7 @@ use crate::{
     record::Piece,
     results::{Attestation, ProvedResults, SignedHead},
     sheet::{Refusal, Sheet, SheetId},
+    versions::{Reservation, Reserved},
 };
 use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, SeedEpoch, Shard, Time, Window};
 use bytes::Bytes;
@@ -69,6 +71,12 @@ pub enum Request {
     Selection(Selection),
     /// Only the [hash](selection_digest) of that page. All are asked for it.
     SelectionDigest(Selection),
+    /// For a range of [versions](crate::versions) in a shard. With `None` it only asks how things
+    /// stand.
+    Reserve {
+        scope: Scope,
+        wanted: Option<Reservation>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -170,6 +178,7 @@ pub enum Reply {
         name: Digest,
         digest: Digest,
     },
+    Reserved(Box<Reserved>),
 }
 
 /// What never changes about a party's membership of a deployment.

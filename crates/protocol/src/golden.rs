@@ -16,6 +16,7 @@ use crate::{
     seal::{AvailabilityAck, BookPrefix, Seal, agreed_set_digest},
     sheet::{Header, Sheet},
     stock::Continuation,
+    versions::reservation_digest,
 };
 use bulkhead_primitives::{
     Digest, Outcome, Party,
@@ -64,6 +65,10 @@ fn golden_vectors_are_unchanged() {
         &BookPrefix::of(&sample::<[Digest; 2]>()),
     );
     vectors.digest("agreed set", agreed_set_digest(&[sample()]));
+    vectors.digest(
+        "reservation of versions",
+        reservation_digest(&GENESIS, sample(), 1, [2; 16]),
+    );
     vectors.digest("carry", sample::<Carry>().digest());
     vectors.digest("leaf of a shard result", sample::<ShardResult>().leaf());
     vectors.digest("link to a head", sample::<Head>().link());

@@ -41,3 +41,4 @@ pub mod sheet;
 pub mod standing;
 pub mod stock;
 pub mod timing;
+pub mod versions;

@@ -192,6 +192,10 @@ impl Exchange {
         self.admin = Admin::of_all(&self.world.host(), &cluster, &admin_key()).unwrap();
     }
 
+    pub fn restart_operator(&self, operator: OperatorId) {
+        boot(&self.world, self.admin.cluster(), operator, self.policy);
+    }
+
     /// Number 0 is the control node, and the rest are workers.
     pub fn node(&self, operator: u8, number: usize) -> Machine {
         self.world

@@ -1,0 +1,272 @@
+//! How a bidder's process gets versions above all that its party has used: rules V1 to V3 of
+//! `docs/protocol.md`.
+//!
+//! A process cannot know what earlier ones have signed. Its disk may be old or empty, and a cheater
+//! may be hiding an unsaved sheet, to bring it out at the close. So before it first chooses a
+//! version in a shard, it has a quorum of workers grant it a [`Reservation`]: a range of versions
+//! with a number. A worker grants only rising numbers, and two quorums share an honest worker, so a
+//! later process gets a higher range. This is the first phase of Paxos (Lamport, 1998).
+//!
+//! Workers keep reservations in memory only. A number therefore begins with a height of the log,
+//! and a worker grants only heights from its own start to its present one. Its start is an entry of
+//! the log, and so above every height that it granted before it restarted.
+
+use crate::{
+    incarnation::{Incarnation, NewIncarnation, Scope},
+    ledger::Ledger,
+};
+use bulkhead_primitives::{Digest, OperatorId, Party, Roster, SecretKey, Signature, Signed};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A version has 32 bits for a height, these for a count at that height, and [`RANGE_BITS`].
+const COUNT_BITS: u32 = 16;
+const RANGE_BITS: u32 = 16;
+/// How many versions a process has for one slot of one window.
+pub const RANGE: u64 = (1 << RANGE_BITS) - 1;
+
+/// A range of versions in one shard of every window. The party signs it, so that no operator can
+/// make one up and use up the party's versions.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    number: u64,
+    /// Tells the process that asks from an earlier one that asked for the same number.
+    nonce: [u8; 16],
+    signature: Signature,
+}
+
+impl Reservation {
+    fn height(&self) -> u64 {
+        self.number >> COUNT_BITS
+    }
+}
+
+/// What the party signs.
+pub(crate) fn reservation_digest(
+    genesis: &Digest,
+    scope: Scope,
+    number: u64,
+    nonce: [u8; 16],
+) -> Digest {
+    Digest::of("reservation of versions", &(genesis, scope, number, nonce))
+}
+
+/// A worker's answer to a party that asks for a reservation.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reserved {
+    pub scope: Scope,
+    /// The last that this incarnation has granted to the party.
+    pub granted: Option<Reservation>,
+    /// The lowest height that the worker grants.
+    pub since: u64,
+    /// The highest, which is that of its ledger.
+    pub height: u64,
+    pub incarnation: Incarnation,
+    /// As in a [receipt](crate::receipt::Basis::Book).
+    pub seen: Vec<Signed<NewIncarnation>>,
+}
+
+/// What one incarnation of a worker has granted in one shard.
+pub struct Grants {
+    scope: Scope,
+    operator: OperatorId,
+    incarnation: Incarnation,
+    since: u64,
+    granted: BTreeMap<Party, Reservation>,
+}
+
+impl Grants {
+    /// The ledger must have the incarnation's announcement.
+    pub fn new(
+        scope: Scope,
+        operator: OperatorId,
+        incarnation: Incarnation,
+        ledger: &Ledger,
+    ) -> Self {
+        Self {
+            scope,
+            operator,
+            incarnation,
+            since: ledger.height(),
+            granted: BTreeMap::new(),
+        }
+    }
+
+    /// Grants what is wanted if it can. `None` once the incarnation has ended.
+    pub fn answer(
+        &mut self,
+        party: Party,
+        wanted: Option<Reservation>,
+        ledger: &Ledger,
+    ) -> Option<Reserved> {
+        if ledger.incarnation(self.scope, self.operator) != self.incarnation {
+            return None;
+        }
+        let last = self.granted.get(&party).map(|granted| granted.number);
+        // An earlier incarnation may have granted any height below ours, and the next one will
+        // know nothing of heights above the log's.
+        if let Some(wanted) = wanted
+            && (self.since..=ledger.height()).contains(&wanted.height())
+            && Some(wanted.number) > last
+        {
+            self.granted.insert(party, wanted);
+        }
+        let operators = ledger.roster().committee().operators();
+        let seen = operators.filter_map(|operator| ledger.announcement(self.scope, operator));
+        Some(Reserved {
+            scope: self.scope,
+            granted: self.granted.get(&party).cloned(),
+            since: self.since,
+            height: ledger.height(),
+            incarnation: self.incarnation,
+            seen: seen.cloned().collect(),
+        })
+    }
+}
+
+/// A bidder's attempt to get a reservation.
+pub struct Reserving<'a> {
+    roster: &'a Roster,
+    key: &'a SecretKey,
+    scope: Scope,
+    nonce: [u8; 16],
+    /// The lowest and the highest height that each operator last said it grants.
+    heights: BTreeMap<OperatorId, (u64, u64)>,
+    /// The highest number that another process of the party is known to have asked for.
+    taken: u64,
+    /// Each number that we have asked for, and who has granted it in which incarnation. Grants of
+    /// the earlier ones still count, or cheaters could keep us asking anew for ever.
+    asked: BTreeMap<u64, BTreeMap<OperatorId, Incarnation>>,
+    /// The latest incarnation of each operator that any answer has shown.
+    latest: BTreeMap<OperatorId, Incarnation>,
+}
+
+impl<'a> Reserving<'a> {
+    /// The nonce must be fresh.
+    pub fn new(roster: &'a Roster, key: &'a SecretKey, scope: Scope, nonce: [u8; 16]) -> Self {
+        Self {
+            roster,
+            key,
+            scope,
+            nonce,
+            heights: BTreeMap::new(),
+            taken: 0,
+            asked: BTreeMap::new(),
+            latest: BTreeMap::new(),
+        }
+    }
+
+    pub fn hear(&mut self, operator: OperatorId, answer: &Reserved) {
+        self.heights.insert(operator, (answer.since, answer.height));
+        for news in answer.seen.iter().take(self.roster.committee().size()) {
+            let NewIncarnation {
+                scope, incarnation, ..
+            } = news.statement;
+            let is_news = Some(&incarnation) > self.latest.get(&news.signer);
+            if is_news && scope == self.scope && news.verify(self.roster) {
+                self.latest.insert(news.signer, incarnation);
+            }
+        }
+        let Some(granted) = &answer.granted else {
+            return;
+        };
+        if granted.nonce == self.nonce {
+            if let Some(grants) = self.asked.get_mut(&granted.number) {
+                grants.insert(operator, answer.incarnation);
+            }
+            return;
+        }
+        if granted.number > self.taken {
+            let digest = self.digest(granted.number, granted.nonce);
+            if self.key.public().verify(&digest, &granted.signature) {
+                self.taken = granted.number;
+            }
+        }
+    }
+
+    /// What to ask for, if the answers show that what we last asked for will not do.
+    pub fn ask_anew(&mut self) -> Option<Reservation> {
+        let committee = self.roster.committee();
+        if self.heights.len() < committee.quorum() {
+            return None;
+        }
+        let mut heights: Vec<u64> = self.heights.values().map(|(_, height)| *height).collect();
+        heights.sort_unstable();
+        // Cheaters alone could name a height that the log has not reached, which nobody grants.
+        let reached = heights[heights.len() - committee.one_honest()];
+        let starts = self.heights.values().map(|(since, _)| *since);
+        let height = starts.filter(|since| *since <= reached).max()?;
+
+        let number = self.taken.saturating_add(1).max(height << COUNT_BITS);
+        if self.asked.range(number..).next().is_some() {
+            return None;
+        }
+        self.asked.insert(number, BTreeMap::new());
+        Some(Reservation {
+            number,
+            nonce: self.nonce,
+            signature: self.key.sign(&self.digest(number, self.nonce)),
+        })
+    }
+
+    /// Once a quorum has granted a reservation: the version after which the [`RANGE`] begins.
+    pub fn floor(&self) -> Option<u64> {
+        for (number, grants) in &self.asked {
+            // A worker that has been replaced does not know what its successor has granted.
+            let standing = grants
+                .iter()
+                .filter(|(operator, incarnation)| Some(*incarnation) >= self.latest.get(operator));
+            if standing.count() >= self.roster.committee().quorum() {
+                return Some(number.saturating_mul(1 << RANGE_BITS));
+            }
+        }
+        None
+    }
+
+    fn digest(&self, number: u64, nonce: [u8; 16]) -> Digest {
+        reservation_digest(self.roster.genesis(), self.scope, number, nonce)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{bidder_key, ledger, party, restart};
+    use bulkhead_primitives::Window;
+
+    #[test]
+    fn a_grant_from_a_worker_that_has_been_replaced_does_not_count() {
+        let shard = Window::first(0).shard(0);
+        let scope = Scope::of(shard);
+        let replaced = OperatorId(0);
+        let behind = ledger(1);
+        let mut ahead = behind.clone();
+        ahead.apply(&restart(&behind, shard, replaced)).unwrap();
+
+        let mut workers: Vec<Grants> = (0..6)
+            .map(|number| Grants::new(scope, OperatorId(number), 0, &behind))
+            .collect();
+        let key = bidder_key(party(0));
+        let mut reserving = Reserving::new(behind.roster(), &key, scope, [0; 16]);
+        let mut ask = |reserving: &mut Reserving, number: u8, wanted: &Option<Reservation>| {
+            let operator = OperatorId(number);
+            let known = if operator == replaced {
+                &behind
+            } else {
+                &ahead
+            };
+            let answer = workers[operator.index()].answer(party(0), wanted.clone(), known);
+            reserving.hear(operator, &answer.unwrap());
+        };
+        for number in 0..5 {
+            ask(&mut reserving, number, &None);
+        }
+        let wanted = reserving.ask_anew();
+        for number in 0..5 {
+            ask(&mut reserving, number, &wanted);
+        }
+        assert_eq!(reserving.floor(), None);
+        ask(&mut reserving, 5, &wanted);
+        assert!(reserving.floor().is_some());
+    }
+}
