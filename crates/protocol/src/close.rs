@@ -176,6 +176,16 @@ impl Moves {
         moves.spent + recent
     }
 
+    /// How many moves there have been in all. Each move and each new schedule raises this, and
+    /// nothing lowers it.
+    pub fn total(&self) -> u64 {
+        let counts = self.0.values().flat_map(|moves| {
+            let recent = moves.recent.values().map(|moved| moved.times);
+            recent.chain([moves.spent])
+        });
+        counts.fold(0, u64::saturating_add)
+    }
+
     pub(crate) fn add(&mut self, shard: Shard, close: Time, cause: Cause) {
         let moved = self.count_move(shard);
         moved.close = close;
