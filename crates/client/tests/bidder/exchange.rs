@@ -21,6 +21,7 @@ use bulkhead_simulator::{Machine, World};
 use bytes::Bytes;
 use serde_json::{Value as Json, json};
 use std::{
+    collections::VecDeque,
     io,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -69,6 +70,9 @@ impl Default for Setup {
 
 /// Changes a reply from an operator, or loses it.
 pub type Lie = Arc<dyn Fn(OperatorId, Reply) -> Option<Reply> + Send + Sync>;
+
+/// Gives any number of replies in place of one.
+pub type Flood = Arc<dyn Fn(OperatorId, Reply) -> Vec<Reply> + Send + Sync>;
 
 pub fn operator_key(operator: OperatorId) -> SecretKey {
     SecretKey::from_seed(&[operator.0; 32])
@@ -225,6 +229,11 @@ impl Exchange {
 
     /// Boots the party's machine, on whatever its disk holds.
     pub async fn client_hearing(&self, party: Party, lie: Lie) -> Client {
+        let flood = move |operator, reply| lie(operator, reply).into_iter().collect();
+        self.client_flooded(party, Arc::new(flood)).await
+    }
+
+    pub async fn client_flooded(&self, party: Party, lie: Flood) -> Client {
         let backends = self.machine(party).boot().backends().clone();
         let network = Arc::new(Lying {
             network: backends.network.clone(),
@@ -320,7 +329,7 @@ fn start_on_a_folder<T: Send + 'static>(
 
 struct Lying {
     network: Arc<dyn Network>,
-    lie: Lie,
+    lie: Flood,
 }
 
 impl Network for Lying {
@@ -349,6 +358,7 @@ impl Network for Lying {
                 reader: connection.reader,
                 from,
                 lie: self.lie.clone(),
+                unread: VecDeque::new(),
             });
             Ok(Connection {
                 reader,
@@ -361,7 +371,8 @@ impl Network for Lying {
 struct Misheard {
     reader: Box<dyn Reader>,
     from: OperatorId,
-    lie: Lie,
+    lie: Flood,
+    unread: VecDeque<Reply>,
 }
 
 impl Reader for Misheard {
@@ -371,10 +382,11 @@ impl Reader for Misheard {
         frame_bytes_max: usize,
     ) -> Poll<io::Result<Bytes>> {
         loop {
-            let frame = ready!(self.reader.poll_read(context, frame_bytes_max))?;
-            if let Some(reply) = (self.lie)(self.from, codec::decode(&frame).unwrap()) {
+            if let Some(reply) = self.unread.pop_front() {
                 return Poll::Ready(Ok(codec::encode(&reply)));
             }
+            let frame = ready!(self.reader.poll_read(context, frame_bytes_max))?;
+            self.unread = (self.lie)(self.from, codec::decode(&frame).unwrap()).into();
         }
     }
 }
