@@ -108,7 +108,7 @@ async fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
 }
 
 /// Replaces a file whole and durably, with one that only its owner has ever been able to read.
-pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
+async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
     let failure = format!("cannot write {}", path.display());
     let write = move || {
         let mut folder = std::path::absolute(&path)?;

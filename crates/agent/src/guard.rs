@@ -1,4 +1,4 @@
-//! Who may use the agent's port.
+//! Who may use the agent's port, which is for its page. Programs have the socket.
 //!
 //! - Other machines cannot connect: it listens on the loopback interface only.
 //! - Other users of this machine can connect, but lack the token. It is new at each start, so one
@@ -117,7 +117,7 @@ pub async fn demand_token(
         return (countersign, response).into_response();
     }
     let advice =
-        "send the header in the bidder's agent.header; it is new each time the agent starts";
+        "open the address that the agent last printed; a program uses agent.sock in its folder";
     (
         [(header::WWW_AUTHENTICATE, "Bearer")],
         Problem::new(StatusCode::UNAUTHORIZED, advice),

@@ -34,17 +34,14 @@ use std::{
     convert::Infallible,
     fs, io,
     net::Ipv4Addr,
-    os::unix::fs::PermissionsExt,
+    os::{fd::AsRawFd, unix::fs::PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 use tokio::net::{TcpListener, UnixListener};
 
-/// In the bidder's folder while the agent runs: where it listens.
-const URL_FILE: &str = "agent.url";
-/// Likewise: the whole header that carries the token, for `curl -H @FILE`. Any user can read a command line.
-const HEADER_FILE: &str = "agent.header";
-/// Likewise: a socket with the same API. Unlike a port, no other user can take it over when the agent has gone.
+/// In the bidder's folder while the agent runs. It is all that programs are told of: unlike a port, no other
+/// user can take it over when the agent has gone.
 const SOCKET_FILE: &str = "agent.sock";
 /// On the port, which other users of the machine can reach. The socket has no limit.
 const CONNECTIONS_MAX: usize = 512;
@@ -58,8 +55,7 @@ pub struct Agent {
     notice: Notice,
 }
 
-/// The folder in which the agent has said how to reach it. Dropping it takes that back, so that a script does
-/// not send bids to whoever has the port next.
+/// The folder that has the agent's socket. Dropping it removes the socket.
 struct Notice(PathBuf);
 
 impl Agent {
@@ -69,11 +65,7 @@ impl Agent {
         let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
         let guard = Guard::new(listener.local_addr()?.port());
         let notice = Notice(home.into());
-        let header = format!("Authorization: Bearer {}", guard.token());
-        for (name, line) in [(HEADER_FILE, header), (URL_FILE, guard.url())] {
-            archive::write_privately(home.join(name), (line + "\n").into()).await?;
-        }
-        // A socket's path has about 100 bytes at most, and some file systems have no sockets.
+        // Some file systems have no sockets. The page works without one.
         let socket = listen_privately(home)
             .inspect_err(|error| tracing::warn!(%error, "cannot make {SOCKET_FILE}"))
             .ok();
@@ -128,7 +120,11 @@ fn listen_privately(home: &Path) -> io::Result<UnixListener> {
     let draft = home
         .join(hiding_place.path().file_name().unwrap_or_default())
         .join("s");
-    let socket = UnixListener::bind(&draft)?;
+    // A socket's path has about 100 bytes at most. On Linux an open folder has a short name too.
+    let socket = UnixListener::bind(&draft).or_else(|_| {
+        let folder = fs::File::open(hiding_place.path())?;
+        UnixListener::bind(format!("/proc/self/fd/{}/s", folder.as_raw_fd()))
+    })?;
     fs::set_permissions(&draft, private(0o600))?;
     fs::rename(&draft, home.join(SOCKET_FILE))?;
     Ok(socket)
@@ -136,8 +132,6 @@ fn listen_privately(home: &Path) -> io::Result<UnixListener> {
 
 impl Drop for Notice {
     fn drop(&mut self) {
-        for name in [URL_FILE, HEADER_FILE, SOCKET_FILE] {
-            fs::remove_file(self.0.join(name)).ok();
-        }
+        fs::remove_file(self.0.join(SOCKET_FILE)).ok();
     }
 }

@@ -50,8 +50,8 @@ type Answer<T> = Result<Json<T>, Problem>;
 #[openapi(
     info(
         title = "Bulkhead agent",
-        description = "Bid as one party, and read verified results. The bidder's folder has the address in \
-            agent.url and the token in agent.header; agent.sock there needs no token. Any error is a \
+        description = "Bid as one party, and read verified results. A program connects to agent.sock in the \
+            bidder's folder, and needs no token. The port and its token are for the page. Any error is a \
             Problem: 401 without the token, and 503 while too few operators answer."
     ),
     components(schemas(Problem, Sent)),

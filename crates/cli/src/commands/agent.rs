@@ -9,14 +9,14 @@ use std::path::PathBuf;
 /// Bid from a web page, or from any program by plain HTTP
 ///
 /// Holds one bidder's key, and serves a page and a JSON API to its owner on this machine until
-/// Ctrl-C. Prints the page's address. A program connects to the socket HOME/agent.sock, or else to
-/// the address in HOME/agent.url with the header in HOME/agent.header. The API is described at
+/// Ctrl-C. Prints the page's address. A program connects to the socket HOME/agent.sock, and never to
+/// the port, which another user could take once the agent has gone. The API is described at
 /// /openapi.json.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The bidder's folder, from `bulkhead bidder HOME init`
     home: PathBuf,
-    /// The port to listen on, at 127.0.0.1 [default: any that is free]
+    /// The port for the page, at 127.0.0.1 [default: any that is free]
     #[arg(long)]
     port: Option<u16>,
     /// Fetch the public results of every auction, and not only of those that concern this party

@@ -1,10 +1,6 @@
 //! No request, however damaged or large, stops a bidder's agent or makes it hold much memory.
 
-use crate::{
-    Running, Turn,
-    agent::{Agent, serve},
-    bulkhead, example,
-};
+use crate::{Running, Turn, agent::Agent, bulkhead, example};
 use bulkhead_host::Rng;
 use bulkhead_simulator::damage::{awkward_number, damaged};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
@@ -137,9 +133,9 @@ fn peak_memory_bytes(process: &Running) -> Option<usize> {
 fn bad_requests_harm_no_agent() {
     let _turn = Turn::take();
     let folder = TempDir::new().unwrap();
-    let agent = Agent(folder.path().join("bidders/carrier-0"));
+    let agent = Agent::at(folder.path().join("bidders/carrier-0"));
     let _operators = Running::up(bulkhead("up {} {}", &[&folder.path(), &example("tender")]));
-    let running = serve(&mut bulkhead("agent {}", &[&agent.0]));
+    let running = agent.start();
     let bid = || {
         agent
             .ask(

@@ -6,7 +6,7 @@
 
 use crate::{
     Expect, Running, Turn,
-    agent::{Agent, serve},
+    agent::Agent,
     bulkhead, example,
     processes::{nodes_in, until},
 };
@@ -182,11 +182,11 @@ fn floods_on_every_port_stop_no_bid_and_no_result() {
     victim.workers[0].monitor = Some(monitors[1].clone());
     fs::write(&config, toml::to_string(&victim).unwrap()).unwrap();
     let _cluster = Running::up(with_few_files(&up));
-    let _agent = serve(&mut with_few_files(&bulkhead(
+    let agent = Agent::at(home("carrier-0"));
+    let _agent = agent.serve(&mut with_few_files(&bulkhead(
         "agent {} --port 0",
         &[&home("carrier-0")],
     )));
-    let agent = Agent(home("carrier-0"));
     let as_shipper = |words: &str| {
         bulkhead(
             &format!("bidder {{}} --patience 240 {words}"),
