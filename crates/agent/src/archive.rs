@@ -5,6 +5,7 @@
 
 use anyhow::{Context, Result};
 use bulkhead_primitives::{DeploymentId, Window};
+use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::BTreeSet,
@@ -13,12 +14,11 @@ use std::{
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
-use tokio::sync::watch;
 
 pub struct Archive {
     folder: PathBuf,
     /// Those whose results are here.
-    windows: watch::Sender<BTreeSet<Window>>,
+    windows: Mutex<BTreeSet<Window>>,
 }
 
 impl Archive {
@@ -38,28 +38,17 @@ impl Archive {
             .collect();
         Ok(Self {
             folder,
-            windows: watch::Sender::new(windows),
+            windows: Mutex::new(windows),
         })
     }
 
-    pub fn latest(&self) -> Option<Window> {
-        self.windows.borrow().last().copied()
-    }
-
-    /// Waits until there are results of this window or a later one, and gives the first such window.
-    pub async fn first_from(&self, window: Window) -> Option<Window> {
-        let mut windows = self.windows.subscribe();
-        let windows = windows
-            .wait_for(|all| all.last() >= Some(&window))
-            .await
-            .ok()?;
-        windows.range(window..).next().copied()
+    pub fn has(&self, window: Window) -> bool {
+        self.windows.lock().contains(&window)
     }
 
     pub async fn keep_results(&self, window: Window, results: &impl Serialize) -> Result<()> {
         write_privately(self.results_file(window), serde_json::to_vec(results)?).await?;
-        self.windows
-            .send_if_modified(|windows| windows.insert(window));
+        self.windows.lock().insert(window);
         Ok(())
     }
 

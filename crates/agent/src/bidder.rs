@@ -1,7 +1,7 @@
 //! The agent's side of the cluster: getting admitted, following the calendar, and knowing what is
 //! listed.
 
-use crate::{archive::Archive, problem::Problem, program::Description};
+use crate::{archive::Archive, problem::Problem, program::Description, results};
 use anyhow::Result;
 use axum::http::StatusCode;
 use bulkhead_client::{Client, Config, Error, Event, Focus, Listing};
@@ -45,6 +45,10 @@ pub struct Bidder {
     pub client: Client,
     pub description: Description,
     pub archive: Archive,
+    pub focus: Focus,
+    /// The first window whose results the agent is still waiting for. Those of earlier ones are in
+    /// the archive, or are fetched when they are asked for.
+    pub awaited: watch::Sender<Window>,
 }
 
 impl AgentContext {
@@ -89,18 +93,20 @@ impl AgentContext {
         let host = self.host.clone();
         let subject = client.clone();
         let description = host.compute(move || Description::of(&subject)).await?;
-        let open = client.calendar().await.open;
+        let start = results::Start::find(&client, &archive).await?;
         let bidder = Arc::new(Bidder {
             host,
             client,
             description,
             archive,
+            focus,
+            awaited: watch::Sender::new(start.awaited),
         });
         self.bidder.send_replace(Some(bidder.clone()));
         tokio::select! {
             biased;
             never = bidder.client.stay_ready() => Ok(never),
-            outcome = bidder.follow_results(open, &focus) => outcome,
+            outcome = bidder.follow_results(start.unread) => outcome,
         }
     }
 

@@ -1,11 +1,15 @@
 //! Following the results, one window after another, without a gap across restarts.
 //!
 //! A window's results reach the archive before anyone is shown them, and before the client is told
-//! that they are read. So a crash can only make the agent fetch a window again.
+//! that they are read. So a crash can only make the agent fetch a window again. Windows from before
+//! the agent's time are fetched when somebody asks for them.
 
-use crate::bidder::{Bidder, TIMEOUT};
+use crate::{
+    archive::Archive,
+    bidder::{Bidder, TIMEOUT},
+};
 use anyhow::Result;
-use bulkhead_client::{Ending, Focus, Opened, Progress, Published};
+use bulkhead_client::{Client, Ending, Opened, Progress, Published};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::timing;
 use serde::{Deserialize, Serialize};
@@ -51,31 +55,69 @@ struct AuctionResult {
     blamed: Vec<String>,
 }
 
+/// Where an agent takes up the results.
+pub struct Start {
+    /// The earliest window that the archive or the client has yet to see.
+    pub unread: Window,
+    /// The earliest from there on that the archive lacks.
+    pub awaited: Window,
+}
+
+impl Start {
+    /// A bidder with no past starts at the window that is open. That is on its disk before it
+    /// serves, so that it starts there again if it is killed before its first result.
+    pub async fn find(client: &Client, archive: &Archive) -> Result<Self> {
+        let stages = client.program().form.stages;
+        let mut unread = client.calendar().await.open;
+        if let Some(window) = client.first_unread() {
+            unread = unread.min(window);
+        }
+        client.mark_awaited(unread).await?;
+        let mut awaited = unread;
+        while archive.has(awaited) {
+            awaited = awaited.next(stages);
+        }
+        Ok(Self { unread, awaited })
+    }
+}
+
 impl Bidder {
-    /// A bidder with no past starts at `open`.
-    pub async fn follow_results(&self, open: Window, focus: &Focus) -> Result<Infallible> {
-        // It starts at the earliest window that the archive or the client has yet to see.
-        let mut window = open;
-        if let Some(archived) = self.archive.latest() {
-            window = window.min(archived.next(self.stages()));
+    /// A window's results. It waits for them, and fetches them if the agent has passed that window
+    /// by: it started later, or has lost its folder.
+    pub async fn results(&self, window: Window) -> Result<Results> {
+        let mut awaited = self.awaited.subscribe();
+        awaited.wait_for(|awaited| *awaited > window).await?;
+        if let Some(results) = self.archive.results(window).await? {
+            return Ok(results);
         }
-        if let Some(unread) = self.client.first_unread() {
-            window = window.min(unread);
+        let results = self.describe(window, &self.fetch(window).await?)?;
+        self.archive.keep_results(window, &results).await?;
+        Ok(results)
+    }
+
+    async fn fetch(&self, window: Window) -> Result<Published> {
+        let published = self.client.readable_results(window, &self.focus).await?;
+        if let Err(error) = published.check_readable() {
+            tracing::error!(%error, "a private result cannot be read");
         }
+        Ok(published)
+    }
+
+    pub async fn follow_results(&self, mut window: Window) -> Result<Infallible> {
         loop {
-            let published = self.client.readable_results(window, focus).await?;
-            if let Err(error) = published.check_readable() {
-                tracing::error!(%error, "a private result cannot be read");
-            }
-            if self.archive.latest() < Some(window) {
+            let published = self.fetch(window).await?;
+            if !self.archive.has(window) {
                 let results = self.describe(window, &published)?;
                 self.archive.keep_results(window, &results).await?;
             }
+            let next = window.next(self.stages());
+            self.awaited
+                .send_modify(|awaited| *awaited = next.max(*awaited));
             if window.stage + 1 == self.stages() {
                 self.archive_bids(window.round).await?;
             }
             self.client.mark_read(&published.head.statement).await?;
-            window = window.next(self.stages());
+            window = next;
         }
     }
 

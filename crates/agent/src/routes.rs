@@ -290,9 +290,11 @@ async fn results(
     let mut stages = Vec::new();
     for stage in 0..bidder.stages() {
         let window = bidder.window(round, stage);
-        if let Some(results) = bidder.archive.results(window).await? {
-            stages.push(results);
+        if window >= *bidder.awaited.borrow() {
+            break;
         }
+        let results = bidder.host.timeout(TIMEOUT, bidder.results(window)).await;
+        stages.push(results.ok_or_else(Problem::unreachable)??);
     }
     Ok(Json(stages))
 }
@@ -329,22 +331,14 @@ async fn stream_results(
         seen.next(bidder.stages())
     } else if let Some(round) = from {
         bidder.window(round, 0)
-    } else if let Some(latest) = bidder.archive.latest() {
-        latest.next(bidder.stages())
     } else {
-        bidder.window(0, 0)
+        *bidder.awaited.borrow()
     };
-    let events = stream::try_unfold((bidder, start), async |(bidder, from)| {
-        let Some(window) = bidder.archive.first_from(from).await else {
-            return anyhow::Ok(None);
-        };
+    let events = stream::try_unfold((bidder, start), async |(bidder, window)| {
         let event = Event::default().id(format!("{}-{}", window.round, window.stage));
-        let event = match bidder.archive.results::<Results>(window).await? {
-            Some(results) => event.json_data(results)?,
-            None => event.comment("the file of this window's results has been removed"),
-        };
+        let event = event.json_data(bidder.results(window).await?)?;
         let next = window.next(bidder.stages());
-        Ok(Some((event, (bidder, next))))
+        anyhow::Ok(Some((event, (bidder, next))))
     });
     Ok(Sse::new(events).keep_alive(KeepAlive::default()))
 }

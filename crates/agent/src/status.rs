@@ -15,7 +15,7 @@ pub struct Status {
     window: Option<OpenWindow>,
     /// Null unless the rule is retired. No round after this one will open.
     last_round: Option<u64>,
-    /// The last window of which there are results.
+    /// The last window whose results can be asked for.
     latest_results: Option<PastWindow>,
     /// Changes whenever the status of some bid may have.
     bids_revision: u64,
@@ -78,7 +78,7 @@ impl AgentContext {
             window: bidder.and_then(Bidder::open_window),
             last_round: bidder.and_then(Bidder::last_round),
             latest_results: bidder
-                .and_then(|bidder| bidder.archive.latest())
+                .and_then(|bidder| bidder.awaited.borrow().previous(bidder.stages()))
                 .map(|Window { round, stage, .. }| PastWindow { round, stage }),
             bids_revision: self.bids_revision.load(Relaxed),
         }

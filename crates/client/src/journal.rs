@@ -36,6 +36,8 @@ pub(crate) enum JournalRecord {
     Objection(SheetId, Refusal),
     /// The bidder has dealt with this window's results.
     Read(Head),
+    /// The bidder has begun to wait for this round's results, though it may have no sheet there.
+    Awaited,
 }
 
 /// A sheet, and what it says.
