@@ -1,7 +1,7 @@
 // Talking to the agent.
 
 // The token comes in the address's fragment. It moves to storage that no other port can read, and out of sight.
-function token() {
+function takeToken() {
   if (location.hash.length > 1) {
     sessionStorage.setItem("token", location.hash.slice(1));
     history.replaceState(null, "", location.pathname);
@@ -9,12 +9,20 @@ function token() {
   return sessionStorage.getItem("token") ?? "";
 }
 
-// For each token, what the agent first answered it with. Whoever takes the agent's port afterwards cannot know it.
-const countersigns = new Map();
+// All that the page shows came from one agent, so it speaks to no other.
+const token = takeToken();
 
-function isGenuine(token, countersign) {
-  if (!countersigns.get(token)) countersigns.set(token, countersign);
-  return countersign !== null && countersign === countersigns.get(token);
+// The next agent on this port has an address that differs only in its fragment, so the browser loads nothing anew.
+addEventListener("hashchange", () => {
+  if (takeToken() !== token) location.reload();
+});
+
+// What the agent first answered the token with. Whoever takes the agent's port afterwards cannot know it.
+let firstCountersign = null;
+
+function isGenuine(countersign) {
+  firstCountersign ??= countersign;
+  return countersign !== null && countersign === firstCountersign;
 }
 
 // A number here has 53 bits, and a program's may have 64. Where the browser cannot give the digits, the
@@ -38,8 +46,7 @@ export function stringify(value) {
 // Throws the agent's problem with its `status`, which is 0 if the agent did not answer.
 export async function call(path, { method, body, type = "application/json", patienceMs = 90_000 } = {}) {
   if (method) await checkAgent();
-  const shown = token();
-  const headers = { Authorization: `Bearer ${shown}`, "Content-Type": type };
+  const headers = { Authorization: `Bearer ${token}`, "Content-Type": type };
   let response, answer;
   try {
     response = await fetch(`/v1/${path}`, { method, body, headers, signal: AbortSignal.timeout(patienceMs) });
@@ -48,7 +55,7 @@ export async function call(path, { method, body, type = "application/json", pati
     throw { status: 0, error: "the agent did not answer, so it is not known whether anything was sent" };
   }
   if (!response.ok) throw { status: response.status, ...answer };
-  if (!isGenuine(shown, response.headers.get("countersign"))) throw { status: 401, error: "that is not your agent" };
+  if (!isGenuine(response.headers.get("countersign"))) throw { status: 401, error: "that is not your agent" };
   return answer;
 }
 
