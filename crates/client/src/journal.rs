@@ -286,6 +286,9 @@ impl JournalWriter {
     async fn close(&mut self, before: u64, destroy_before: u64) -> Result<(), DiskError> {
         self.sync().await?;
         self.journals = self.journals.split_off(&before);
+        if destroy_before == 0 {
+            return Ok(());
+        }
         let rounds = self.names.rounds().await?;
         for round in rounds.range(..destroy_before.min(before)) {
             let name = self.names.name(*round);
