@@ -5,7 +5,7 @@ use bulkhead_primitives::SecretKey;
 use serde::de::DeserializeOwned;
 use std::{
     fs,
-    io::Write,
+    io::{self, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::Path,
 };
@@ -24,13 +24,49 @@ pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     fs::write(path, contents).with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// A crash leaves the old contents or the new, and once this returns, the new.
+pub fn write_durably(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    let write = || {
+        let draft = path.with_added_extension("new");
+        let mut file = fs::File::create(&draft)?;
+        file.write_all(contents.as_ref())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        sync_folder(folder_of(path))
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
 /// For its owner's eyes only.
 pub fn create_private_folder(folder: &Path) -> Result<()> {
-    let made = fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(folder);
-    made.with_context(|| format!("cannot create {}", folder.display()))
+    create_folders(folder, 0o700).with_context(|| format!("cannot create {}", folder.display()))
+}
+
+/// What is synced in a folder is lost with it, unless its name is synced too, and so on upwards.
+fn create_folders(folder: &Path, mode: u32) -> io::Result<()> {
+    let mut missing = Vec::new();
+    for ancestor in folder.ancestors() {
+        if ancestor != Path::new("") && !ancestor.exists() {
+            missing.push(ancestor);
+        }
+    }
+    let mut builder = fs::DirBuilder::new();
+    builder.recursive(true).mode(mode).create(folder)?;
+    for made in missing {
+        sync_folder(folder_of(made))?;
+    }
+    Ok(())
+}
+
+fn folder_of(path: &Path) -> &Path {
+    match path.parent() {
+        Some(folder) if folder != Path::new("") => folder,
+        _ => Path::new("."),
+    }
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    fs::File::open(folder)?.sync_all()
 }
 
 /// Keeps other processes out of a folder for as long as the file is held. Two would garble one
@@ -65,11 +101,8 @@ pub fn read_key(path: &Path) -> Result<SecretKey> {
 pub fn create_key(path: &Path) -> Result<SecretKey> {
     let key = SecretKey::generate(&mut rand::rng());
     let write = || {
-        let folder = match path.parent() {
-            Some(folder) if folder != Path::new("") => folder,
-            _ => Path::new("."),
-        };
-        fs::create_dir_all(folder)?;
+        let folder = folder_of(path);
+        create_folders(folder, 0o777)?;
         let mut file = fs::File::options()
             .write(true)
             .create_new(true)
@@ -77,7 +110,7 @@ pub fn create_key(path: &Path) -> Result<SecretKey> {
             .open(path)?;
         writeln!(file, "{}", *Zeroizing::new(hex::encode(key.expose_seed())))?;
         file.sync_all()?;
-        fs::File::open(folder)?.sync_all()
+        sync_folder(folder)
     };
     write().with_context(|| format!("cannot create {}", path.display()))?;
     Ok(key)

@@ -43,7 +43,7 @@ pub fn create(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<Publ
         cluster: cluster.clone(),
     })?;
     files::create_private_folder(folder)?;
-    files::write(&folder.join(SETTINGS), settings)?;
+    files::write_durably(&folder.join(SETTINGS), settings)?;
     let key = files::read_or_create_key(&folder.join(KEY))?;
     Ok(key.public().clone())
 }
@@ -88,7 +88,7 @@ pub fn note_listed(folder: &Path, welcome: &Welcome, round: u64) -> Result<()> {
         deployment: identity(welcome),
         round,
     };
-    files::write(&folder.join(LISTED), toml::to_string(&listed)?)
+    files::write_durably(&folder.join(LISTED), toml::to_string(&listed)?)
 }
 
 /// `None` if the owner has never listed this deployment's auctions.

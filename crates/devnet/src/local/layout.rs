@@ -101,8 +101,19 @@ impl Layout {
 fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     let text = toml::to_string(value)?;
     let failure = || format!("cannot write {}", path.display());
-    if let Some(folder) = path.parent() {
-        std::fs::create_dir_all(folder).with_context(failure)?;
-    }
-    std::fs::write(path, text).with_context(failure)
+    // No node starts without these files, so they must be as durable as its folder.
+    let write = || {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().skip(1).filter(|it| !it.exists()).count();
+        if let Some(folder) = path.parent() {
+            std::fs::create_dir_all(folder)?;
+        }
+        std::fs::write(&path, text)?;
+        // The file, the folders that are new, and the one that holds the first of those.
+        for changed in path.ancestors().take(missing + 2) {
+            std::fs::File::open(changed)?.sync_all()?;
+        }
+        std::io::Result::Ok(())
+    };
+    write().with_context(failure)
 }
