@@ -31,9 +31,10 @@ use bulkhead_folder::{OwnFolder, Owner};
 use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::{Committee, Digest, OperatorId, PublicKey, Roster, SecretKey};
 use bulkhead_protocol::{
-    admin::Status,
+    admin::{Hindrance, Status},
     genesis::Cluster,
     operator::{Operator, Policy},
+    timing,
 };
 use std::{convert::Infallible, io, time::Duration};
 use tokio::sync::watch;
@@ -111,10 +112,23 @@ pub async fn run_watched(
     let mut vault = vault::Vault::open(&context.host).await?;
     let (mut endpoint, log_links) = endpoint::Endpoint::open(&context).await?;
     let founded = founding::found(&context, &mut folder, &mut vault, &mut endpoint).await?;
+    let _watching = context
+        .host
+        .spawn(watch_disk(context.host.clone(), context.status.clone()));
     node::Node::open(context, folder, vault, endpoint, log_links, founded)
         .await?
         .run()
         .await
+}
+
+/// A node that waits for its disk writes no new status, so its last one would stand for good.
+async fn watch_disk(host: Host, status: watch::Sender<Status>) {
+    loop {
+        host.sleep(timing::HEARTBEAT).await;
+        if host.is_disk_hanging() {
+            status.send_modify(|status| status.hindrance = Some(Hindrance::DiskHangs));
+        }
+    }
 }
 
 /// Who and where this node is.

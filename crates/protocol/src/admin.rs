@@ -79,6 +79,8 @@ pub enum Reply {
 pub struct Status {
     pub operator: Option<OperatorId>,
     pub phase: Phase,
+    /// What keeps it from taking part, whatever its phase.
+    pub hindrance: Option<Hindrance>,
     /// `None` until the ceremony is over.
     pub genesis: Option<Digest>,
     /// The number of the folder that holds the control node's seat.
@@ -116,6 +118,21 @@ pub struct Status {
     pub sent_bytes: u64,
     /// What each of its workers has.
     pub worker_memory_bytes: u64,
+}
+
+impl Status {
+    /// Whether the control node takes its full part.
+    pub fn is_ready(&self) -> bool {
+        self.phase == Phase::Ready && self.hindrance.is_none()
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Hindrance {
+    DiskHangs,
+    /// It hears too few peers to make a quorum with them.
+    NoQuorum,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

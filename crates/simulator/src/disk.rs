@@ -104,6 +104,7 @@ pub struct Drive {
     executor: Arc<Executor>,
     folders: Mutex<Folders>,
     full: Mutex<bool>,
+    hangs: Mutex<bool>,
     fails_syncs: Mutex<bool>,
     fails_removals: Mutex<Option<String>>,
     flush_time_max: Mutex<Duration>,
@@ -116,6 +117,7 @@ impl Drive {
             executor,
             folders: Mutex::default(),
             full: Mutex::new(false),
+            hangs: Mutex::new(false),
             fails_syncs: Mutex::new(false),
             fails_removals: Mutex::new(None),
             flush_time_max,
@@ -124,6 +126,10 @@ impl Drive {
 
     pub fn set_full(&self, full: bool) {
         *self.full.lock() = full;
+    }
+
+    pub fn set_hanging(&self, hanging: bool) {
+        *self.hangs.lock() = hanging;
     }
 
     pub fn set_syncs_failing(&self, failing: bool) {
@@ -229,6 +235,9 @@ impl Mounted {
     }
 
     async fn flush(&self) -> io::Result<()> {
+        while *self.drive.hangs.lock() {
+            self.wait(Duration::from_millis(100)).await?;
+        }
         let span_max = *self.drive.flush_time_max.lock();
         self.wait(span_max).await
     }

@@ -180,6 +180,11 @@ impl Machine {
         self.0.drive.set_full(full);
     }
 
+    /// While the disk hangs, no flush ends.
+    pub fn set_disk_hanging(&self, hanging: bool) {
+        self.0.drive.set_hanging(hanging);
+    }
+
     /// While they fail, a sync writes a part at most, and the rest can be read until the power is
     /// cut. No later sync writes it. So [`Self::kill`] the process, to have the next one find it.
     pub fn set_syncs_failing(&self, failing: bool) {

@@ -2,7 +2,7 @@ use crate::{access::Operators, links, network};
 use anyhow::{Result, bail};
 use bulkhead_primitives::{Time, Window};
 use bulkhead_protocol::{
-    admin::{DeploymentStatus, PeerStatus, Phase, Request, Status, WorkerStatus},
+    admin::{DeploymentStatus, Hindrance, PeerStatus, Phase, Request, Status, WorkerStatus},
     circuits::{Circuits, Stall},
 };
 use std::{
@@ -41,9 +41,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let mut unready = Vec::new();
     for (operator, status) in &statuses {
-        let is_ready = status
-            .as_ref()
-            .is_some_and(|status| status.phase == Phase::Ready);
+        let is_ready = status.as_ref().is_some_and(Status::is_ready);
         if !is_ready {
             unready.push(operator);
         }
@@ -164,7 +162,11 @@ fn phase(status: &Status) -> String {
         Phase::Rejoining => format!("rejoining, {progress}"),
         Phase::Rebuilding => format!("rebuilding an empty or old disk, {progress}"),
         Phase::CatchingUp => "voting, and fetching results or seeds".into(),
-        Phase::Ready => "ready".into(),
+        Phase::Ready => match status.hindrance {
+            None => "ready".into(),
+            Some(Hindrance::DiskHangs) => "its disk hangs".into(),
+            Some(Hindrance::NoQuorum) => "hears too few peers for a quorum".into(),
+        },
     }
 }
 

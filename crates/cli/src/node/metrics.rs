@@ -5,7 +5,7 @@ use super::Reading;
 use crate::links;
 use bulkhead_primitives::link::{LinkStatus, Transport};
 use bulkhead_protocol::{
-    admin::{DeploymentStatus, PeerStatus, Phase, Status},
+    admin::{DeploymentStatus, PeerStatus, Status},
     feed::Counters,
 };
 use prometheus_client::{
@@ -222,7 +222,7 @@ impl Page {
 
 pub fn of_control(status: &Status) -> Reading {
     let mut page = Page::default();
-    let ready = status.phase == Phase::Ready;
+    let ready = status.is_ready();
     page.one(
         "ready",
         "Whether this node has caught up and takes its full part.",

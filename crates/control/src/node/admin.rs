@@ -5,7 +5,7 @@ use crate::Error;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{Time, Window, codec};
 use bulkhead_protocol::{
-    admin::{DeploymentStatus, PeerStatus, Reply, Request, Status},
+    admin::{DeploymentStatus, Hindrance, PeerStatus, Reply, Request, Status},
     ledger::Deployment,
 };
 
@@ -80,6 +80,16 @@ impl Node {
         }
     }
 
+    fn hindrance(&self) -> Option<Hindrance> {
+        if self.context.host.is_disk_hanging() {
+            Some(Hindrance::DiskHangs)
+        } else if self.is_cut_off() {
+            Some(Hindrance::NoQuorum)
+        } else {
+            None
+        }
+    }
+
     pub(super) fn status(&self) -> Status {
         let log = self.log.status();
         let peer = |peer: &bulkhead_consensus::PeerStatus| PeerStatus {
@@ -92,6 +102,7 @@ impl Node {
         Status {
             operator: Some(self.context.me),
             phase: self.phase(),
+            hindrance: self.hindrance(),
             genesis: Some(*self.ledger.roster().genesis()),
             folder: Some(self.ledger.control_folder(self.context.me).generation),
             epoch: self.ledger.epoch(),

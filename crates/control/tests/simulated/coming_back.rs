@@ -1,6 +1,6 @@
 use crate::{cluster::ALL, simulate};
 use bulkhead_control::Error;
-use bulkhead_protocol::admin::Phase;
+use bulkhead_protocol::admin::{Hindrance, Phase};
 use bulkhead_simulator::LinkConditions;
 use rand::{RngExt, seq::SliceRandom};
 use std::time::Duration;
@@ -183,5 +183,33 @@ fn operators_crash_and_lose_their_disks_in_turn_in_a_storm() {
             cluster.clear(&ALL, round).await;
             cluster.ready(&ALL).await;
         }
+    });
+}
+
+#[test]
+fn a_node_whose_disk_hangs_is_not_ready() {
+    simulate(1, async |cluster| {
+        cluster.start().await;
+        cluster.control(6).set_disk_hanging(true);
+        cluster.clear(&ALL[..6], 2).await;
+        cluster.world.sleep(Duration::from_secs(15)).await;
+        assert_eq!(cluster.status(6).hindrance, Some(Hindrance::DiskHangs));
+        assert!(!cluster.status(6).is_ready() && cluster.status(5).is_ready());
+        cluster.control(6).set_disk_hanging(false);
+        cluster.until(|| cluster.status(6).is_ready()).await;
+    });
+}
+
+#[test]
+fn a_node_is_ready_only_while_it_hears_a_quorum() {
+    simulate(1, async |cluster| {
+        cluster.start().await;
+        for (operator, is_ready) in [(6, true), (5, true), (4, false)] {
+            cluster.control(operator).pause();
+            cluster.world.sleep(Duration::from_secs(15)).await;
+            assert_eq!(cluster.status(0).is_ready(), is_ready);
+        }
+        cluster.control(4).resume();
+        cluster.until(|| cluster.status(0).is_ready()).await;
     });
 }

@@ -80,7 +80,9 @@ impl Host {
     ) -> Result<Journal, DiskError> {
         let failed = |error: io::Error| failure(name, error);
         let mut file = self.undamaged_file(name).await?;
-        file.write_back().await.map_err(failed)?;
+        self.wait_for_disk(file.write_back())
+            .await
+            .map_err(failed)?;
         let records = self.replay(name, &mut file, take).await?;
         note_synced(name, &mut file, &records).await?;
         Ok(Journal {
@@ -157,7 +159,10 @@ impl Host {
         if !name.bytes().all(is_plain) {
             return Err(failure(name, "that is not a journal's name"));
         }
-        let file = JournalFile::open(&*self.backends().disk, &folder(name)).await;
+        let folder = folder(name);
+        let file = self
+            .wait_for_disk(JournalFile::open(&*self.backends().disk, &folder))
+            .await;
         file.map_err(|error| failure(name, error))
     }
 
@@ -206,7 +211,11 @@ impl Host {
 
     /// Durably removes a journal that is not open, if there is one.
     pub async fn destroy_journal(&self, name: &str) -> Result<(), DiskError> {
-        match self.backends().disk.remove(&folder(name), None).await {
+        let folder = folder(name);
+        match self
+            .wait_for_disk(self.backends().disk.remove(&folder, None))
+            .await
+        {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => outcome.map_err(|error| failure(name, error)),
         }
@@ -264,6 +273,11 @@ impl Journal {
     /// After a sync that failed or was cancelled, every later one fails: a kernel may forget the
     /// pages that it could not write, and then report the next flush as a success.
     pub async fn sync(&mut self) -> Result<(), DiskError> {
+        let host = self.host.clone();
+        host.wait_for_disk(self.commit()).await
+    }
+
+    async fn commit(&mut self) -> Result<(), DiskError> {
         let failed = |error: Error| failure(&self.name, error);
         let (mut file, mut records) = self
             .open

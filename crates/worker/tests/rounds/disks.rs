@@ -124,3 +124,17 @@ fn a_worker_stops_on_another_clusters_folder_and_leaves_it_as_it_was() {
         assert!(site.worker(6, 0).image().folders == foreign.folders);
     });
 }
+
+#[test]
+fn a_worker_whose_disk_hangs_does_not_say_that_it_serves() {
+    Trial::default().run(6, async |site| {
+        site.at(0, -2000).await;
+        site.worker(6, 0).set_disk_hanging(true);
+        site.world.sleep(Duration::from_secs(20)).await;
+        let host = site.world.host();
+        let serving = host.timeout(Duration::from_secs(5), site.serving(6));
+        assert!(serving.await.is_none(), "it says that it serves");
+        site.worker(6, 0).set_disk_hanging(false);
+        site.serving(6).await;
+    });
+}
