@@ -41,6 +41,11 @@ fn seeds_whose_clocks_may_jump_by_hours_keep_every_promise() {
 }
 
 #[test]
+fn seeds_whose_disks_fail_as_they_do_on_linux_keep_every_promise() {
+    passes(6_000_000..6_000_008);
+}
+
+#[test]
 fn so_does_one_with_all_640_bidders() {
     simulate(1, Size::AllBidders).unwrap();
 }

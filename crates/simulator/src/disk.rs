@@ -136,6 +136,10 @@ impl Drive {
         *self.fails_syncs.lock() = failing;
     }
 
+    pub fn are_syncs_failing(&self) -> bool {
+        *self.fails_syncs.lock()
+    }
+
     pub fn set_removals_failing(&self, prefix: Option<&str>) {
         *self.fails_removals.lock() = prefix.map(Into::into);
     }
@@ -224,7 +228,7 @@ impl Mounted {
     }
 
     fn sync(&self, content: &mut Content) -> io::Result<()> {
-        if *self.drive.fails_syncs.lock() && !content.unsynced.is_empty() {
+        if self.drive.are_syncs_failing() && !content.unsynced.is_empty() {
             tracing::info!(path = "disk-sync-failed");
             let executor = &self.drive.executor;
             executor.draw(|random| content.fail_to_sync(random));

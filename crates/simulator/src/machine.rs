@@ -191,6 +191,10 @@ impl Machine {
         self.0.drive.set_syncs_failing(failing);
     }
 
+    pub fn are_syncs_failing(&self) -> bool {
+        self.0.drive.are_syncs_failing()
+    }
+
     /// The removal of a folder whose name has this prefix fails after its files have gone. That
     /// leaves what a crash between the two steps would.
     pub fn set_removals_failing(&self, prefix: Option<&str>) {

@@ -199,7 +199,12 @@ impl Cluster {
                 if !may_stop && !is_replaced && !machine.has_refused_a_write() {
                     history.accuse(format!("{} stopped: {error:#}", machine.name()));
                 }
-                machine.crash();
+                // The kernel runs on, and keeps the pages that it could not write.
+                if machine.are_syncs_failing() {
+                    machine.kill();
+                } else {
+                    machine.crash();
+                }
             }
         })
         .detach();

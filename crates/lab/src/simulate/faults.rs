@@ -63,10 +63,16 @@ pub enum Fault {
     /// The administrators move a deployment to the circuits for another network, so windows are
     /// computed twice.
     Retuning,
+    /// Syncs fail, and the next process finds in the kernel's cache what they did not write.
+    FailedSync,
+    /// A process ends inside the removal of a journal.
+    HalfRemoval,
+    /// One bit flips in what a worker has synced of its sheets or its incarnations.
+    FlippedBit,
 }
 
 impl Fault {
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 22] = [
         Self::Crash,
         Self::PowerCut,
         Self::Death,
@@ -86,6 +92,9 @@ impl Fault {
         Self::Replacement,
         Self::ClockJump,
         Self::Retuning,
+        Self::FailedSync,
+        Self::HalfRemoval,
+        Self::FlippedBit,
     ];
 
     /// No simulation with a lower seed draws it.
@@ -96,6 +105,7 @@ impl Fault {
             Self::Replacement => 500_000,
             Self::ClockJump => 3_000_000,
             Self::Retuning => 3_500_000,
+            Self::FailedSync | Self::HalfRemoval | Self::FlippedBit => 6_000_000,
             _ => 0,
         }
     }
@@ -247,6 +257,9 @@ impl<'a> FaultInjector<'a> {
             | Fault::PowerCut
             | Fault::Death
             | Fault::FullDisk
+            | Fault::FailedSync
+            | Fault::HalfRemoval
+            | Fault::FlippedBit
             | Fault::OldDisk
             | Fault::EmptyDisk => {
                 return self.restart(fault, &victims, span, random).await;
@@ -339,7 +352,8 @@ impl<'a> FaultInjector<'a> {
         let committee = self.cluster.scenario.committee;
         let spares_bidders = matches!(fault, Fault::Death | Fault::OldDisk);
         let operators = match (fault, random.random_range(0..6)) {
-            (Fault::PowerCut, _) | (Fault::Storm, 0..3) => committee.size(),
+            (Fault::PowerCut, _)
+            | (Fault::Storm | Fault::FailedSync | Fault::HalfRemoval, 0..3) => committee.size(),
             (Fault::Partition, _) => random.random_range(1..=committee.size() / 2),
             (_, 0) if !spares_bidders => {
                 let bidder = self.cluster.bidders.lock().choose(random).cloned();
@@ -411,7 +425,11 @@ impl<'a> FaultInjector<'a> {
         let is_faulty = !grace
             || matches!(
                 fault,
-                Fault::Death | Fault::OldDisk | Fault::EmptyDisk | Fault::RollingWipe
+                Fault::Death
+                    | Fault::OldDisk
+                    | Fault::EmptyDisk
+                    | Fault::RollingWipe
+                    | Fault::FlippedBit
             );
         if victims.is_empty() || (is_faulty && !self.make_faulty(&operators)) {
             return None;
@@ -429,12 +447,20 @@ impl<'a> FaultInjector<'a> {
         let age = random.random_range(0..4);
         let harm = |machine: &Machine| match fault {
             Fault::FullDisk => machine.set_disk_full(true),
+            Fault::FailedSync => machine.set_syncs_failing(true),
+            Fault::HalfRemoval => machine.set_removals_failing(Some("")),
+            Fault::FlippedBit => {
+                let random = &mut cluster.world.rng();
+                machine.flip_a_bit(pick(&["intake-", "intake-", "mark-"], random), random);
+            }
             Fault::EmptyDisk | Fault::RollingWipe => machine.wipe(),
             Fault::OldDisk => machine.restore(&self.backup(machine, age)),
             _ => machine.crash(),
         };
         self.hold(fault, &machines, span, harm, |machine| {
-            machine.set_disk_full(false)
+            machine.set_disk_full(false);
+            machine.set_syncs_failing(false);
+            machine.set_removals_failing(None);
         })
         .await;
         if fault == Fault::Death {
@@ -649,6 +675,10 @@ impl<'a> FaultInjector<'a> {
         let state = self.state.borrow();
         if state.seized.contains(&member.name()) {
             return false;
+        }
+        // Any other process stops on a damaged journal, and waits for a person.
+        if fault == Fault::FlippedBit {
+            return matches!(member, Member::Node(node) if node.worker.is_some());
         }
         match member {
             Member::Bidder(bidder) => {
