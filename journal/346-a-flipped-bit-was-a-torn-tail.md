@@ -18,7 +18,8 @@ also miss every journal of one page.
 | a stored record | It is fetched again, and stays as it is until a peer has given a whole one |
 | a folder's record of itself, any journal of a control node, or any of a bidder | The process exits with 1, and names the journal |
 
-**What it cannot see.** If the power fails before the header has followed the very last sync, and that last commit is then damaged too, it passes for a torn tail. A file
+**What it cannot see.** If the power fails before the header has followed the very last sync, and that last commit is damaged too before the journal is next opened, it passes
+for a torn tail. (A stored record or a full volume may not be opened for a long time. Those can have no torn tail, so each of their pages must be good.) A file
 that has lost every byte passes for an empty journal, except in a folder's record of itself. Either disk is then an old one that does not know it.
 
 **Tests.** `a_flipped_bit_is_harmless_or_an_error_and_nothing_is_cut` in `simulator`; `a_worker_keeps_a_damaged_journal_aside_and_rebuilds` and

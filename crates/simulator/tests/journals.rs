@@ -169,6 +169,23 @@ fn a_journal_that_has_lost_its_end_or_its_header_is_damaged_and_can_be_set_aside
 }
 
 #[test]
+fn a_finished_journal_is_not_cut_even_if_its_header_missed_the_last_sync() {
+    Simulation::new(0).run(|world| async move {
+        let machine = world.machine("a");
+        let (mut journal, _) = machine.boot().open_journal("j").await.unwrap();
+        journal.append(record(0, 11));
+        journal.sync().await.unwrap();
+        // An image has only what is durable.
+        machine.restore(&machine.image());
+        assert!(machine.flip_a_bit("j", &mut world.rng()));
+        let damaged = machine.image();
+        let outcome = machine.boot().read_finished_journal("j").await;
+        assert!(outcome.is_err_and(|error| error.is_damage));
+        assert!(machine.image().folders == damaged.folders);
+    });
+}
+
+#[test]
 fn after_a_cancelled_sync_none_succeeds() {
     Simulation::new(0).run(|world| async move {
         let (mut journal, _) = world.host().open_journal("j").await.unwrap();

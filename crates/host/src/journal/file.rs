@@ -24,6 +24,13 @@ const CHUNK_BYTES: u64 = 64 * PAGE_BYTES as u64;
 /// The library's name for its first section.
 pub const FILE_NAME: &str = "0000000000000000";
 
+/// What the caller knows of the end of a journal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Tail {
+    MayBeTorn,
+    Synced,
+}
+
 pub struct JournalFile {
     file: Arc<dyn File>,
     /// As it was opened.
@@ -56,12 +63,21 @@ impl JournalFile {
     }
 
     /// Whether anything that is known to have been synced cannot be read.
-    pub async fn is_damaged(&self) -> io::Result<bool> {
+    pub async fn is_damaged(&self, tail: Tail) -> io::Result<bool> {
         // The header is synced before any page is written.
         if self.slots == [None, None] {
             return Ok(self.length > HEADER_BYTES);
         }
         let mut unseen_bytes = self.synced_bytes();
+        // A power cut may have kept the last sync from the header, and no later one has come.
+        let pages = self
+            .length
+            .saturating_sub(HEADER_BYTES)
+            .div_ceil(PAGE_BYTES as u64);
+        if tail == Tail::Synced && pages > 0 {
+            let least_bytes = (pages - 1) * u64::from(PAGE_DATA_BYTES) + 1;
+            unseen_bytes = unseen_bytes.max(least_bytes);
+        }
         for (offset, length) in self.chunks(HEADER_BYTES) {
             if unseen_bytes == 0 {
                 break;

@@ -12,7 +12,7 @@ use commonware_codec::RangeCfg;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{Error, segmented::variable};
 use commonware_utils::{NZU16, NZUsize};
-use file::{FILE_NAME, JournalFile, PAGE_DATA_BYTES};
+use file::{FILE_NAME, JournalFile, PAGE_DATA_BYTES, Tail};
 use std::{io, num::NonZeroUsize};
 
 const FOLDER_PREFIX: &str = "journal-";
@@ -79,7 +79,7 @@ impl Host {
         take: impl FnMut(Bytes),
     ) -> Result<Journal, DiskError> {
         let failed = |error: io::Error| failure(name, error);
-        let mut file = self.undamaged_file(name).await?;
+        let mut file = self.undamaged_file(name, Tail::MayBeTorn).await?;
         self.wait_for_disk(file.write_back())
             .await
             .map_err(failed)?;
@@ -108,8 +108,9 @@ impl Host {
         name: &str,
         take: impl FnMut(Bytes),
     ) -> Result<(), DiskError> {
-        let mut file = self.undamaged_file(name).await?;
-        self.replay(name, &mut file, take).await.map(drop)
+        let mut file = self.undamaged_file(name, Tail::Synced).await?;
+        let records = self.replay(name, &mut file, take).await?;
+        note_synced(name, &mut file, &records).await
     }
 
     /// Looks at a journal that is not open, and changes nothing.
@@ -121,7 +122,7 @@ impl Host {
         if !files.iter().any(|file| file == FILE_NAME) {
             return Ok(Condition::Absent);
         }
-        match self.undamaged_file(name).await {
+        match self.undamaged_file(name, Tail::MayBeTorn).await {
             Ok(_) => Ok(Condition::Whole),
             Err(error) if error.is_damage => Ok(Condition::Damaged),
             Err(error) => Err(error),
@@ -166,9 +167,9 @@ impl Host {
         file.map_err(|error| failure(name, error))
     }
 
-    async fn undamaged_file(&self, name: &str) -> Result<JournalFile, DiskError> {
+    async fn undamaged_file(&self, name: &str, tail: Tail) -> Result<JournalFile, DiskError> {
         let file = self.journal_file(name).await?;
-        let is_damaged = file.is_damaged().await;
+        let is_damaged = file.is_damaged(tail).await;
         if is_damaged.map_err(|error| failure(name, error))? {
             let reason = "it is damaged, or was written by an older release. Nothing has been cut \
                           off it. Keep this folder, and go on with a new one";
