@@ -10,6 +10,8 @@ is a second cause, and is mended in intake's recovery.
 that for a folder that does not exist. `--no-new-folder` is still accepted, and has no effect. A folder that has data and no record of itself is called damaged, and
 cannot be made anew over that data.
 
+A running node used to make its folder again too, if the disk was detached under it. It now holds the folder open, and stops once the path leads elsewhere.
+
 A folder may still be made under a mount point by mistake, and come to light when the mount fails. One that was made as the runbook says names its number, which the
 good folder has taken by then. So its node exits with 3, and retires nobody. Only `--replaces any` names no number, and its help says when to use it.
 

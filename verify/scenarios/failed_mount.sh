@@ -37,4 +37,11 @@ done
 eventually 90 all_serve || bug "the good folders do not serve again"
 $B admin close lane --round 0 >/dev/null
 timeout 90 $B bidder shipper-0 --round 0 results | grep '"winner":"carrier-0"' || bug "the saved bids are lost"
+
+# A disk goes away under a running worker. It must stop, and not keep the next round's sheets under the mount point.
+mv operator-6/worker-0 operator-6/disk
+mkdir operator-6/worker-0
+$B admin close lane --round 1 >/dev/null
+has_stopped() { ! kill -0 "${pids[6.0]}"; }
+eventually 60 has_stopped && [ -z "$(ls operator-6/worker-0)" ] || bug "a worker has gone on under its mount point"
 exit $STATUS

@@ -6,14 +6,14 @@ mod metrics;
 pub use metrics::{of_control, of_worker};
 
 use crate::files;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use axum::{
     Router,
     http::{StatusCode, header::CONTENT_TYPE},
     routing::get,
 };
 use bulkhead_agent::HttpPort;
-use bulkhead_host::PlainListener;
+use bulkhead_host::{Host, PlainListener, Runtime};
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::operator::{Operator, Process};
 use std::{convert::Infallible, path::Path, sync::Arc};
@@ -33,6 +33,16 @@ pub struct FormerOptions {
     /// It has no effect, since no node makes a folder.
     #[arg(long, hide = true)]
     no_new_folder: bool,
+}
+
+/// A host on the node's folder, which no node ever makes.
+pub fn host(runtime: &Runtime, process: &Process) -> Result<Host> {
+    runtime.host_in_existing(&process.folder).with_context(|| {
+        format!(
+            "cannot use {}. Mount its disk, or make a new folder with `bulkhead folder`",
+            process.folder.display()
+        )
+    })
 }
 
 /// Whether a node has stopped because another folder holds its seat.
@@ -62,11 +72,6 @@ pub async fn run<E: Into<anyhow::Error>>(
     let (mut terminate, mut interrupt) = (
         signal(SignalKind::terminate())?,
         signal(SignalKind::interrupt())?,
-    );
-    ensure!(
-        process.folder.exists(),
-        "there is no folder {}. Mount its disk, or make a new folder with `bulkhead folder`",
-        process.folder.display()
     );
     let _lock = files::lock(&process.folder)?;
     tokio::select! {
