@@ -7,17 +7,18 @@
 
 mod checks;
 mod files;
+mod log;
 mod state;
 
 pub use checks::{Findings, ThinlyHeld};
+pub use log::fetch_ledger;
 
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::{Admin, Client};
 use bulkhead_consensus::{Final, Verifier};
 use bulkhead_host::Host;
-use bulkhead_primitives::{DeploymentId, Shard, codec};
+use bulkhead_primitives::{DeploymentId, Shard};
 use bulkhead_protocol::{
-    bidder::REPLY_LIST_BYTES_MAX,
     genesis::{Genesis, Unanimous},
     ledger::{Deployment, Ledger},
     record::Record,
@@ -59,18 +60,8 @@ impl PublicRecord {
             .statement
             .roster()
             .context("the genesis has no committee")?;
-        let mut verifier = Verifier::new(&roster);
         let mut log = Vec::new();
-        let take = |bytes: &[u8]| {
-            let mut next: Final = codec::decode_within(bytes, REPLY_LIST_BYTES_MAX).ok()?;
-            // Operators group blocks differently, so this one's next lot may begin with some that
-            // we have.
-            next.blocks.retain(|block| block.view > verifier.tip().view);
-            verifier.extend(&next).ok()?;
-            log.push(next);
-            Some(verifier.tip().view)
-        };
-        admin.read_log(take).await;
+        log::read(admin, &roster, |next| log.push(next)).await;
         Ok(Self {
             genesis,
             deployment,
@@ -90,11 +81,7 @@ impl PublicRecord {
         let mut verifier = Verifier::new(ledger.roster());
         for next in &self.log {
             verifier.extend(next)?;
-            // A cheater can put anything in the log. What the ledger rejects has no effect, here as
-            // anywhere.
-            for entry in next.entries().filter_map(|entry| codec::decode(entry).ok()) {
-                ledger.apply(&entry).ok();
-            }
+            log::apply(&mut ledger, next);
         }
         Ok(ledger)
     }

@@ -10,13 +10,14 @@ use crate::{
 };
 use bulkhead_host::{Dial, Event, Host, Limits, LinkKind, Task};
 use bulkhead_primitives::{
-    AuctionId, Committee, DeploymentId, OperatorId, SecretKey, Window, codec,
+    AuctionId, Committee, DeploymentId, Digest, OperatorId, SecretKey, Window, codec,
 };
 use bulkhead_protocol::{
     admin::{FRAME_BYTES_MAX, MOTION_BYTES_MAX, Reply, Request, Status},
     genesis::{Cluster, Genesis, Unanimous},
     motion::{Change, Motion},
 };
+use bytes::Bytes;
 use rand::RngExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -365,38 +366,32 @@ impl Admin {
         }
     }
 
-    /// Reads the log to its end. `take` is offered each encoded lot of final blocks, and gives the
-    /// view that the log reaches if it accepts them. The end is where a quorum has nothing more
-    /// that is accepted.
-    pub async fn read_log(&self, mut take: impl FnMut(&[u8]) -> Option<u64>) {
-        let mut tip = 0;
-        'pages: loop {
-            let is_answer =
-                move |reply: &Reply| matches!(reply, Reply::Log { after, .. } if *after == tip);
-            let mut inquiry = self.rpc.ask(
-                self.operators.clone(),
-                &Request::Log { after: tip },
-                is_answer,
-            );
-            for _ in 0..self.quorum() {
-                let (operator, reply) = inquiry.next().await;
-                inquiry.excuse(operator);
-                let Reply::Log { finals, .. } = &*reply else {
-                    continue;
-                };
-                let mut reached = None;
-                for lot in finals {
-                    let Some(view) = take(lot) else {
-                        break;
-                    };
-                    reached = Some(view);
-                }
-                if let Some(reached) = reached {
-                    tip = reached;
-                    continue 'pages;
-                }
-            }
-            return;
+    /// The next encoded lots of final blocks after a view, as one operator tells them.
+    pub async fn log_after(&self, operator: OperatorId, after: u64) -> Vec<Bytes> {
+        let is_answer =
+            move |reply: &Reply| matches!(reply, Reply::Log { after: its, .. } if *its == after);
+        let mut inquiry = self.rpc.ask([operator], &Request::Log { after }, is_answer);
+        match &*inquiry.next().await.1 {
+            Reply::Log { finals, .. } => finals.clone(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// More of a lot of which [`Self::log_after`] gave only the head. See [`Request::LogPiece`].
+    pub async fn log_piece(
+        &self,
+        operator: OperatorId,
+        after: u64,
+        view: u64,
+        top: Digest,
+    ) -> Bytes {
+        let is_answer =
+            move |reply: &Reply| matches!(reply, Reply::LogPiece { top: its, .. } if *its == top);
+        let request = Request::LogPiece { after, view, top };
+        let mut inquiry = self.rpc.ask([operator], &request, is_answer);
+        match &*inquiry.next().await.1 {
+            Reply::LogPiece { blocks, .. } => blocks.clone(),
+            _ => Bytes::new(),
         }
     }
 
@@ -414,7 +409,8 @@ impl Admin {
         }
     }
 
-    fn quorum(&self) -> usize {
+    /// A quorum, or all that it speaks for if those are fewer.
+    pub fn quorum(&self) -> usize {
         self.committee.quorum().min(self.operators.len())
     }
 }

@@ -142,6 +142,7 @@ fn start(folder: &std::path::Path, one_way_ms: u64) -> anyhow::Result<Vec<Operat
             me,
             key,
             timing: Timing::default(),
+            judge: Box::new(bulkhead_consensus::Credulous),
         };
         let log = runtime.block_on(Log::open(&host, config, (mesh.clone(), inbox), |_| ()))?;
         let roster = roster.clone();

@@ -5,9 +5,11 @@
 //! - Every operator delivers the same blocks in the same order, from genesis, whatever its disk
 //!   held.
 //! - An entry that is submitted is delivered **at least once**, provided that its submitter stays
-//!   up and a quorum can talk for long enough. A cheater can add any entry, so whoever applies the
-//!   log must ignore entries that are invalid or repeated. Entries do not keep the order of their
-//!   submission.
+//!   up, a quorum can talk for long enough, and the [`Judge`] does not find it void meanwhile. A
+//!   cheater can add any entry, so whoever applies the log must ignore entries that are invalid or
+//!   repeated. Entries do not keep the order of their submission.
+//! - Beside [joint](Effect::Joint) entries and their blocks, cheaters can add only
+//!   [`CHEATERS_BYTES_PER_DAY_MAX`] (`allowance`).
 //! - What is delivered carries a quorum's signatures, which a [`Verifier`] checks offline.
 //!
 //! Agreement is Commonware's Simplex, which orders digests. Around it, this crate holds the entries
@@ -23,7 +25,7 @@
 //!
 //! 1. A new process announces itself in the log. The first block that holds a valid announcement is
 //!    the last of its epoch, and the genesis of the next. The ledger's [`EpochBoundary`] says which
-//!    are valid. That is the only meaning that any entry has here.
+//!    are valid.
 //! 2. That block may become final only through later blocks of its epoch. They are kept as its
 //!    proof ([`Final::descendants`]). Their entries do not count, and wait for another block.
 //! 3. Each epoch has an engine and a journal of its own. Views count on from one epoch to the next.
@@ -41,11 +43,13 @@
 //!
 //! [`EpochBoundary`]: bulkhead_protocol::ledger::EpochBoundary
 
+mod allowance;
 mod archive;
 mod block;
 mod chain;
 mod engine;
 mod epoch;
+mod judge;
 mod mempool;
 mod message;
 mod node;
@@ -53,25 +57,33 @@ mod pacemaker;
 mod peers;
 mod pending_blocks;
 
+pub use allowance::{CHEATERS_BURST_BYTES_MAX, CHEATERS_BYTES_PER_DAY_MAX};
 pub use block::{
-    BLOCK_BYTES_MAX, Block, BlockRef, ENTRY_BYTES_MAX, Final, Unproven, Verifier, View, leader,
+    BLOCK_BYTES_MAX, Block, BlockRef, ENTRY_BYTES_MAX, Final, PartialLot, Unproven, Verifier, View,
+    leader,
 };
 pub use epoch::ConsensusEpoch;
+#[cfg(feature = "credulous")]
+pub use judge::Credulous;
+pub use judge::{Effect, Judge, Trial};
 pub use message::{Channel, Heartbeat, LIMITS, Message};
 
+use archive::{Query, Wanted};
 use bulkhead_host::{DiskError, Host, Inbox, Mesh, Task};
 use bulkhead_primitives::{OperatorId, Roster, SecretKey, Time};
 use bytes::Bytes;
 use node::{Command, Node};
 use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, time::Duration};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 pub struct Config {
     pub roster: Roster,
     pub me: OperatorId,
     pub key: SecretKey,
     pub timing: Timing,
+    /// As things stand at genesis.
+    pub judge: Box<dyn Judge>,
 }
 
 /// These decide how soon things happen, never what is agreed. Operators may differ in them.
@@ -170,7 +182,7 @@ impl Log {
         self.commands.send(Command::QuietUntil(time)).ok();
     }
 
-    /// Sends an entry to all, again and again, until it is final. One that is over
+    /// Sends an entry to all, again and again, until it is final or void. One that is over
     /// [`ENTRY_BYTES_MAX`], or that finds many megabytes of ours already waiting, is dropped with a
     /// warning.
     pub fn submit(&self, entry: Bytes) {
@@ -214,10 +226,29 @@ impl Log {
 pub struct History(mpsc::UnboundedSender<Command>);
 
 impl History {
-    /// The next megabyte or so of what became final after `view`. Empty if there is none.
+    /// The next megabyte or so of what became final after `view`. Empty if there is none. Of a lot
+    /// that is longer than a frame it gives only the head: see [`Verifier::gather`].
     pub async fn after(&self, view: View) -> Vec<Final> {
-        let (answer, finals) = tokio::sync::oneshot::channel();
-        self.0.send(Command::Read(view, answer)).ok();
+        let (answer, finals) = oneshot::channel();
+        self.read(view, Wanted::Lots(Box::new(|lots| _ = answer.send(lots))));
         finals.await.unwrap_or_default()
+    }
+
+    /// A block of one of the lots that [`Self::after`] gives, and up to a frameful of its ancestors,
+    /// newest first.
+    pub async fn ancestors(&self, after: View, top: BlockRef) -> Vec<Block> {
+        let (answer, blocks) = oneshot::channel();
+        let answer = Box::new(|blocks| _ = answer.send(blocks));
+        self.read(after, Wanted::Ancestors(top, answer));
+        blocks.await.unwrap_or_default()
+    }
+
+    fn read(&self, after: View, wanted: Wanted) {
+        let query = Query {
+            after,
+            wanted,
+            took: oneshot::channel().0,
+        };
+        self.0.send(Command::Read(query)).ok();
     }
 }

@@ -1,16 +1,21 @@
 //! Entries that wait for a block.
 //!
 //! Each operator has an account of its own, with a limit on what may wait and on how fast it may be
-//! refilled, and a share of each block. So a flood crowds out nobody, and grows the log only
-//! slowly.
+//! refilled, and a share of each block. So a flood crowds out nobody.
+//!
+//! An entry is *ready* if we would propose it: it has an effect, and our allowance pays for it. Only
+//! those count as work, or cheaters could keep views turning with entries that no block takes.
 
-use crate::{BLOCK_BYTES_MAX, ENTRY_BYTES_MAX, Final, View, block::weight};
+use crate::{BLOCK_BYTES_MAX, ENTRY_BYTES_MAX, Effect, Final, Judge, View, block::weight};
 use bulkhead_primitives::{Committee, Digest, Instant, OperatorId};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const ACCOUNT_BYTES_MAX: usize = 16 << 20;
 const REFILL_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
+/// How many of one peer's entries may wait that are not joint. Each is judged again when the tip
+/// moves, and a cheater can make any number. An honest peer sends the rest again later.
+const NOT_JOINT_MAX: usize = 256;
 const REMEMBERED_MAX: usize = 8192;
 /// An entry is sent again after 2, 4 and 8 heartbeats, and then after every 8.
 const RESEND_HEARTBEATS_MAX: u32 = 8;
@@ -29,6 +34,8 @@ pub(crate) struct Mempool {
 struct Account {
     queue: VecDeque<Waiting>,
     digests: BTreeSet<Digest>,
+    ready: BTreeSet<Digest>,
+    not_joint: usize,
     bytes: usize,
     /// Bytes taken and not yet made good by the passing of time.
     debt: usize,
@@ -38,19 +45,56 @@ struct Account {
 struct Waiting {
     digest: Digest,
     entry: Bytes,
+    /// Void only while its sender's log is ahead of ours.
+    effect: Effect,
     heartbeats: u32,
 }
 
+/// What the node makes of entries, at its tip.
+pub(crate) struct Screen<'a> {
+    pub tip: View,
+    pub judge: &'a dyn Judge,
+    /// Whether we would propose an entry that has this effect.
+    pub would_carry: &'a dyn Fn(&[u8], Effect) -> bool,
+}
+
+impl Account {
+    fn retain(&mut self, mut stays: impl FnMut(&mut Waiting) -> bool) {
+        self.queue.retain_mut(|waiting| {
+            let stays = stays(waiting);
+            if !stays {
+                self.digests.remove(&waiting.digest);
+                self.ready.remove(&waiting.digest);
+                self.bytes -= footprint(&waiting.entry);
+            }
+            stays
+        });
+        self.not_joint = self.queue.iter().filter(|it| !it.is_joint()).count();
+    }
+
+    fn ready(&self) -> impl Iterator<Item = &Waiting> {
+        let queue = self.queue.iter();
+        queue.filter(|waiting| self.ready.contains(&waiting.digest))
+    }
+}
+
+impl Waiting {
+    fn is_joint(&self) -> bool {
+        self.effect == Effect::Joint
+    }
+}
+
 /// A block that is being filled.
-struct Draft {
+struct Draft<Admit> {
     entries: Vec<Bytes>,
     room: usize,
     taken: BTreeSet<Digest>,
+    admit: Admit,
 }
 
-impl Draft {
-    fn add(&mut self, digest: Digest, entry: &Bytes) {
-        if weight(entry) <= self.room && self.taken.insert(digest) {
+impl<Admit: FnMut(&[u8], Effect) -> bool> Draft<Admit> {
+    fn add(&mut self, digest: Digest, entry: &Bytes, effect: Effect) {
+        if weight(entry) <= self.room && self.taken.insert(digest) && (self.admit)(entry, effect) {
             self.room -= weight(entry);
             self.entries.push(entry.clone());
         }
@@ -61,13 +105,13 @@ impl Draft {
     fn add_from<'a>(&mut self, account: &'a Account, share: usize) -> Option<&'a Waiting> {
         let room_for_others = self.room.saturating_sub(share);
         let mut left_out = None;
-        for waiting in &account.queue {
+        for waiting in account.ready() {
             if self.taken.contains(&waiting.digest) {
                 continue;
             }
             let weight = weight(&waiting.entry);
             if weight <= self.room - room_for_others {
-                self.add(waiting.digest, &waiting.entry);
+                self.add(waiting.digest, &waiting.entry, waiting.effect);
                 continue;
             }
             left_out.get_or_insert(waiting);
@@ -101,16 +145,35 @@ impl Mempool {
         }
     }
 
+    /// How many entries are ready.
     pub fn len(&self) -> usize {
         self.accounts
             .iter()
-            .map(|account| account.queue.len())
+            .map(|account| account.ready.len())
             .sum()
+    }
+
+    /// How many of our own wait for an allowance.
+    pub fn held_back(&self) -> usize {
+        let ours = &self.accounts[self.me.index()];
+        ours.queue.len() - ours.ready.len()
+    }
+
+    /// Those of the entries that are ready.
+    pub fn digests(&self) -> impl Iterator<Item = &Digest> {
+        self.accounts.iter().flat_map(|account| &account.ready)
     }
 
     /// Takes an entry that its sender, whose log ends at `tip`, has not seen final. Returns false
     /// if the entry is over a limit.
-    pub fn add(&mut self, from: OperatorId, tip: View, entry: Bytes, now: Instant) -> bool {
+    pub fn add(
+        &mut self,
+        from: OperatorId,
+        tip: View,
+        entry: Bytes,
+        now: Instant,
+        screen: &Screen,
+    ) -> bool {
         let digest = entry_digest(&entry);
         let weight = footprint(&entry);
         let account = &mut self.accounts[from.index()];
@@ -129,15 +192,51 @@ impl Mempool {
         if entry.len() > ENTRY_BYTES_MAX || used + weight > ACCOUNT_BYTES_MAX {
             return false;
         }
-        account.bytes += weight;
         account.debt += weight;
-        account.digests.insert(digest);
-        account.queue.push_back(Waiting {
+        let waiting = Waiting {
             digest,
+            effect: screen.judge.effect(&entry),
             entry,
             heartbeats: 0,
-        });
+        };
+        // A sender that is ahead of us may know better, so its entry is judged once more.
+        if waiting.effect == Effect::Void && tip <= screen.tip {
+            return true;
+        }
+        if !waiting.is_joint() && from != self.me && account.not_joint >= NOT_JOINT_MAX {
+            return false;
+        }
+        account.bytes += weight;
+        account.not_joint += usize::from(!waiting.is_joint());
+        account.digests.insert(digest);
+        if (screen.would_carry)(&waiting.entry, waiting.effect) {
+            account.ready.insert(digest);
+        }
+        account.queue.push_back(waiting);
         true
+    }
+
+    /// The tip has moved. Drops the entries that are void there.
+    pub fn judge_again(&mut self, screen: &Screen) {
+        for account in &mut self.accounts {
+            account.retain(|waiting| {
+                if waiting.effect != Effect::Void {
+                    return screen.judge.still_counts(&waiting.entry);
+                }
+                waiting.effect = screen.judge.effect(&waiting.entry);
+                waiting.effect != Effect::Void
+            });
+        }
+        self.find_ready(screen);
+    }
+
+    /// Works out anew which entries are ready, since time and blocks change our allowance.
+    pub fn find_ready(&mut self, screen: &Screen) {
+        for account in &mut self.accounts {
+            let queue = account.queue.iter();
+            let ready = queue.filter(|it| (screen.would_carry)(&it.entry, it.effect));
+            account.ready = ready.map(|waiting| waiting.digest).collect();
+        }
     }
 
     pub fn settle(&mut self, delivered: &Final) {
@@ -146,21 +245,10 @@ impl Mempool {
             .entries()
             .map(|entry| entry_digest(entry))
             .collect();
-        for Account {
-            queue,
-            digests: held,
-            bytes,
-            ..
-        } in &mut self.accounts
-        {
-            queue.retain(|waiting| {
-                let settled = digests.contains(&waiting.digest);
-                if settled {
-                    held.remove(&waiting.digest);
-                    *bytes -= footprint(&waiting.entry);
-                }
-                !settled
-            });
+        for account in &mut self.accounts {
+            if !account.digests.is_disjoint(&digests) {
+                account.retain(|waiting| !digests.contains(&waiting.digest));
+            }
         }
         self.settled
             .extend(digests.iter().map(|&digest| (digest, view)));
@@ -178,7 +266,7 @@ impl Mempool {
     pub fn submitters_of_any_but(&self, taken: &BTreeSet<Digest>) -> Vec<OperatorId> {
         let accounts = self.accounts.iter().zip((0..).map(OperatorId));
         accounts
-            .filter(|(account, _)| !account.digests.is_subset(taken))
+            .filter(|(account, _)| !account.ready.is_subset(taken))
             .map(|(_, operator)| operator)
             .collect()
     }
@@ -190,15 +278,21 @@ impl Mempool {
     /// further entries: a flood would then make every honest leader's block as dear as a cheater's.
     ///
     /// What was `offered` comes before all those, so that no entry of the same block can make it
-    /// stale.
-    pub fn fill_block(&self, offered: Vec<Bytes>, taken: BTreeSet<Digest>) -> Vec<Bytes> {
+    /// stale. `admit` has the last word on each entry that fits, in the order of the block.
+    pub fn fill_block(
+        &self,
+        offered: Vec<(Bytes, Effect)>,
+        taken: BTreeSet<Digest>,
+        admit: impl FnMut(&[u8], Effect) -> bool,
+    ) -> Vec<Bytes> {
         let mut draft = Draft {
             entries: Vec::new(),
             room: BLOCK_BYTES_MAX,
             taken,
+            admit,
         };
-        for entry in offered {
-            draft.add(entry_digest(&entry), &entry);
+        for (entry, effect) in offered {
+            draft.add(entry_digest(&entry), &entry, effect);
         }
         let share = draft.room / self.accounts.len();
         let mut oversized = Vec::new();
@@ -217,7 +311,7 @@ impl Mempool {
         }
         draft.add_from(&self.accounts[self.me.index()], draft.room);
         for waiting in oversized {
-            draft.add(waiting.digest, &waiting.entry);
+            draft.add(waiting.digest, &waiting.entry, waiting.effect);
         }
         draft.entries
     }
@@ -247,11 +341,16 @@ impl Mempool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Block, BlockRef};
+    use crate::{Block, BlockRef, judge::Credulous};
 
     const ME: OperatorId = OperatorId(0);
     const PEER: OperatorId = OperatorId(1);
     const FLOODER: OperatorId = OperatorId(2);
+    const ANY: Screen = Screen {
+        tip: 0,
+        judge: &Credulous,
+        would_carry: &|_, _| true,
+    };
 
     fn settled_at(view: View, entries: Vec<Bytes>) -> Final {
         let parent = BlockRef {
@@ -276,9 +375,9 @@ mod tests {
             Bytes::from_static(b"seal"),
         );
         pool.settle(&settled_at(5, vec![entry.clone()]));
-        pool.add(PEER, 4, entry.clone(), Instant::default());
+        pool.add(PEER, 4, entry.clone(), Instant::default(), &ANY);
         assert_eq!(pool.len(), 0);
-        pool.add(PEER, 5, entry, Instant::default());
+        pool.add(PEER, 5, entry, Instant::default(), &ANY);
         assert_eq!(pool.len(), 1);
     }
 
@@ -296,24 +395,28 @@ mod tests {
         let mut pool = Mempool::new(Committee::Seven, ME);
         let junk = |index: u8| Bytes::from(vec![index; ENTRY_BYTES_MAX]);
         let taken = (0..100)
-            .filter(|&index| pool.add(FLOODER, 0, junk(index), Instant::default()))
+            .filter(|&index| pool.add(FLOODER, 0, junk(index), Instant::default(), &ANY))
             .count();
         assert_eq!(taken, ACCOUNT_BYTES_MAX / footprint(&junk(0)));
 
         let seal = Bytes::from_static(b"seal");
-        assert!(pool.add(PEER, 0, seal.clone(), Instant::default()));
-        assert!(pool.fill_block(Vec::new(), BTreeSet::new()).contains(&seal));
+        assert!(pool.add(PEER, 0, seal.clone(), Instant::default(), &ANY));
+        assert!(
+            pool.fill_block(Vec::new(), BTreeSet::new(), |_, _| true)
+                .contains(&seal)
+        );
 
         pool.settle(&settled_at(1, (0..100).map(junk).collect()));
         assert!(
-            !pool.add(FLOODER, 1, junk(200), Instant::default()),
+            !pool.add(FLOODER, 1, junk(200), Instant::default(), &ANY),
             "only time refills an account"
         );
         assert!(pool.add(
             FLOODER,
             1,
             junk(200),
-            Instant::LONG_AGO + std::time::Duration::from_secs(5)
+            Instant::LONG_AGO + std::time::Duration::from_secs(5),
+            &ANY
         ));
     }
 
@@ -322,11 +425,11 @@ mod tests {
         let mut pool = Mempool::new(Committee::Seven, ME);
         for cheater in [1, 2] {
             let half = Bytes::from(vec![100 + cheater; BLOCK_BYTES_MAX / 2 - weight(&[100])]);
-            assert!(pool.add(OperatorId(cheater), 0, half, Instant::default()));
+            assert!(pool.add(OperatorId(cheater), 0, half, Instant::default(), &ANY));
         }
         let seal = Bytes::from_static(b"seal");
-        pool.add(OperatorId(3), 0, seal.clone(), Instant::default());
-        let block = pool.fill_block(Vec::new(), BTreeSet::new());
+        pool.add(OperatorId(3), 0, seal.clone(), Instant::default(), &ANY);
+        let block = pool.fill_block(Vec::new(), BTreeSet::new(), |_, _| true);
         assert!(block.contains(&seal));
         assert_eq!(block.len(), 2, "one of the long entries still fits");
     }
@@ -340,9 +443,10 @@ mod tests {
                 0,
                 format!("junk {number}").into(),
                 Instant::default(),
+                &ANY,
             );
         }
-        let block = pool.fill_block(Vec::new(), BTreeSet::new());
+        let block = pool.fill_block(Vec::new(), BTreeSet::new(), |_, _| true);
         assert!(block.iter().map(|entry| weight(entry)).sum::<usize>() <= BLOCK_BYTES_MAX / 7);
     }
 }

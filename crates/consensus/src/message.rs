@@ -36,6 +36,13 @@ pub enum Message {
     Heartbeat(Heartbeat),
     /// The answer to the heartbeat that was sent at this time.
     Echo(Instant),
+    /// As `Want`, but please send the blocks between it and my `tip` too.
+    WantAncestors {
+        block_ref: BlockRef,
+        tip: View,
+    },
+    /// A block that was wanted, then its parent, and so on for as long as the frame has room.
+    Ancestors(Vec<Block>),
 }
 
 pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
@@ -49,8 +56,8 @@ impl Message {
         match self {
             Self::Engine(..) => ("engine", 2048),
             Self::Entry { .. } => ("entries", 4096),
-            Self::Block(_) | Self::Finals(_) => ("blocks", 512),
-            Self::Want { .. } | Self::Since(_) => ("questions", 16),
+            Self::Block(_) | Self::Finals(_) | Self::Ancestors(_) => ("blocks", 512),
+            Self::Want { .. } | Self::WantAncestors { .. } | Self::Since(_) => ("questions", 16),
             Self::Heartbeat(_) | Self::Echo(_) => ("pulses", 256),
         }
     }

@@ -21,12 +21,14 @@ mod endpoint;
 mod founding;
 #[cfg(test)]
 mod golden;
+mod judge;
 pub mod message;
 mod node;
 mod placement;
 mod result_store;
 mod vault;
 
+use bulkhead_consensus::Judge;
 use bulkhead_folder::{OwnFolder, Owner};
 use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::{Committee, Digest, OperatorId, PublicKey, Roster, SecretKey};
@@ -99,6 +101,20 @@ pub async fn run_watched(
     key: SecretKey,
     status: watch::Sender<Status>,
 ) -> Result<Infallible, Error> {
+    run_judged(host, config, key, status, Box::new(|judge| judge)).await
+}
+
+/// Is given the ledger's judge of the log's entries, and gives the one that the log is to have.
+pub type WrapJudge = Box<dyn FnOnce(Box<dyn Judge>) -> Box<dyn Judge> + Send>;
+
+/// The same, with the log's judge wrapped, as the host may be.
+pub async fn run_judged(
+    host: Host,
+    config: Config,
+    key: SecretKey,
+    status: watch::Sender<Status>,
+    wrap_judge: WrapJudge,
+) -> Result<Infallible, Error> {
     let context = NodeContext::new(host, config, key, status)?;
     let address = &context.config.cluster.operators[context.me.index()].control;
     tracing::info!(
@@ -115,10 +131,12 @@ pub async fn run_watched(
     let _watching = context
         .host
         .spawn(watch_disk(context.host.clone(), context.status.clone()));
-    node::Node::open(context, folder, vault, endpoint, log_links, founded)
-        .await?
-        .run()
-        .await
+    node::Node::open(
+        context, folder, vault, endpoint, log_links, founded, wrap_judge,
+    )
+    .await?
+    .run()
+    .await
 }
 
 /// A node that waits for its disk writes no new status, so its last one would stand for good.

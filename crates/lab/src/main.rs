@@ -1,5 +1,5 @@
 use bulkhead::commands::{control, folder, keygen, worker};
-use bulkhead_lab::{hostile, relay, run, simulate};
+use bulkhead_lab::{cheaters::Credulity, hostile, relay, run, simulate};
 use clap::Parser;
 use std::process::ExitCode;
 
@@ -47,14 +47,18 @@ fn main() -> ExitCode {
         Command::Control {
             product,
             misconduct,
-        } => misconduct
-            .adopt(false)
-            .and_then(|wrap| control::run_on(product, wrap)),
+        } => {
+            let credulity = Credulity::default();
+            let wrap_judge = credulity.wrap_judge();
+            misconduct
+                .adopt(false, credulity)
+                .and_then(|wrap| control::run_on(product, wrap, wrap_judge))
+        }
         Command::Worker {
             product,
             misconduct,
         } => misconduct
-            .adopt(true)
+            .adopt(true, Credulity::default())
             .and_then(|wrap| worker::run_on(product, wrap)),
         Command::Keygen(arguments) => keygen::run(arguments),
         Command::Folder(arguments) => folder::run(arguments),

@@ -9,10 +9,14 @@
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::{Cheat, bidders::Trick},
+    intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Cluster, Member, Scenario, Staged, stage},
 };
 use bulkhead_primitives::{OperatorId, Party, codec};
-use bulkhead_protocol::ledger::{Entry, Rejection};
+use bulkhead_protocol::{
+    feed::Report,
+    ledger::{Entry, Rejection},
+};
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
 
@@ -221,8 +225,38 @@ fn holds_that_are_voided_cost_only_time() {
     // than a flush.
     let mut apart = scenario(LANE, &[Cheat::Fickle]);
     apart.weather.delay = Duration::from_millis(30)..Duration::from_millis(31);
-    let staged = withstands_in(apart, &paths);
-    assert!(rejected_seals(&staged, Rejection::Superseded, |signer| !is_cheater(signer)) > 0);
+    apart
+        .meddlers
+        .push(Box::new(|| Box::<VoidedSeals>::default()));
+    withstands_in(apart, &[paths[0], "seal-voided"]);
+}
+
+/// Watches an honest worker for a seal that it has submitted and that its ledger then refuses as
+/// superseded. No honest leader puts such a seal into the log.
+#[derive(Default)]
+struct VoidedSeals(Vec<Entry>);
+
+impl Meddler for VoidedSeals {
+    fn outgoing(&mut self, insider: &mut Insider, _: &TappedLink, sent: Message) -> Vec<Message> {
+        if let Message::Report(Report::Submit(seal @ Entry::Seal(_))) = &sent
+            && !is_cheater(&insider.me)
+        {
+            self.0.push(seal.clone());
+        }
+        vec![sent]
+    }
+
+    fn incoming(&mut self, insider: &mut Insider, _: &TappedLink, heard: Message) -> Vec<Message> {
+        if let Some(ledger) = &insider.ledger
+            && self
+                .0
+                .iter()
+                .any(|seal| ledger.allows(seal) == Err(Rejection::Superseded))
+        {
+            tracing::info!(path = "seal-voided");
+        }
+        vec![heard]
+    }
 }
 
 #[test]

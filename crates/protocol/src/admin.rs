@@ -46,6 +46,13 @@ pub enum Request {
         worker: String,
         drain: bool,
     },
+    /// The block `top` of this view, and a frameful of its ancestors. It is for a lot that is too
+    /// long for one reply, and of which `Log` has given only the last block.
+    LogPiece {
+        after: u64,
+        view: u64,
+        top: Digest,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +79,11 @@ pub enum Reply {
     Log {
         after: u64,
         finals: Vec<Bytes>,
+    },
+    /// An encoded list of `bulkhead_consensus::Block`s, newest first.
+    LogPiece {
+        top: Digest,
+        blocks: Bytes,
     },
 }
 

@@ -11,7 +11,6 @@ use crate::{
     values::{seconds, size},
 };
 use anyhow::{Context, Result, ensure};
-use bulkhead_audit::PublicRecord;
 use bulkhead_client::Admin;
 use bulkhead_deployment::{CIRCUITS_HASH, sizing};
 use bulkhead_host::Host;
@@ -519,7 +518,7 @@ impl AdminSession {
 
     /// From the log itself, so that no operator can make us approve something else than we mean.
     async fn ledger(&self) -> Result<Ledger> {
-        PublicRecord::fetch_log(&self.admin, 0).await?.ledger()
+        bulkhead_audit::fetch_ledger(&self.admin).await
     }
 
     async fn find(&self, name: &str) -> Result<(Deployment, Interface)> {

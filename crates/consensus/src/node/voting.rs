@@ -31,7 +31,9 @@ impl Node {
         self.pacemaker.restart(tip + 1);
         self.ticket = None;
         self.lead = None;
-        self.gap = None;
+        self.allowances.begin_epoch();
+        self.deferred.clear();
+        self.wanted_ancestors.clear();
         self.votes = [None, None];
         self.trail.clear();
         self.questions.clear();

@@ -3,7 +3,7 @@
 
 use crate::filter::{self, Filter};
 use bulkhead_consensus::{
-    Config, ConsensusEpoch, Final, LIMITS, Log, Message, Status, Timing, Verifier,
+    Config, ConsensusEpoch, Credulous, Final, LIMITS, Log, Message, Status, Timing, Verifier,
 };
 use bulkhead_host::{Host, Mesh, Tasks};
 use bulkhead_primitives::{OperatorId, Roster, SecretKey, Signed, codec};
@@ -239,6 +239,7 @@ async fn operate(
         me,
         key: key(index),
         timing: Timing::default(),
+        judge: Box::new(Credulous),
     };
     let mut log = Log::open(&host, config, (mesh, inbox), |stored| follower.take(stored))
         .await

@@ -5,6 +5,7 @@ mod censors;
 mod cluster;
 mod epochs;
 mod filter;
+mod growth;
 
 use bulkhead_consensus::{ENTRY_BYTES_MAX, Timing};
 use bulkhead_simulator::{LinkConditions, Simulation};

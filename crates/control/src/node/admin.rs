@@ -2,6 +2,7 @@
 
 use super::{Node, publishing::Series};
 use crate::Error;
+use bulkhead_consensus::BlockRef;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{Time, Window, codec};
 use bulkhead_protocol::{
@@ -21,7 +22,21 @@ impl Node {
             _ if !self.rejoin.is_caught_up() => None,
             Request::Approve { motion, attempt } => self.approve(motion, attempt, &admin),
             Request::Log { after } => {
-                self.read_log(after, admin.clone());
+                let history = self.log.history();
+                self.read_log(admin.clone(), async move {
+                    let stored = history.after(after).await;
+                    let finals = stored.iter().map(codec::encode).collect();
+                    Reply::Log { after, finals }
+                });
+                None
+            }
+            Request::LogPiece { after, view, top } => {
+                let history = self.log.history();
+                self.read_log(admin.clone(), async move {
+                    let blocks = history.ancestors(after, BlockRef { view, digest: top });
+                    let blocks = codec::encode(&blocks.await);
+                    Reply::LogPiece { top, blocks }
+                });
                 None
             }
             Request::Close(window) => self.close(window),
@@ -68,14 +83,11 @@ impl Node {
         Ok(())
     }
 
-    fn read_log(&mut self, after: u64, admin: Sender) {
+    fn read_log(&mut self, admin: Sender, read: impl Future<Output = Reply> + Send + 'static) {
         self.readers.retain(|reader| !reader.is_finished());
         if self.readers.len() < READERS_MAX {
-            let history = self.log.history();
             self.readers.push(self.context.host.spawn(async move {
-                let stored = history.after(after).await;
-                let finals = stored.iter().map(codec::encode).collect();
-                admin.send(codec::encode(&Reply::Log { after, finals }));
+                admin.send(codec::encode(&read.await));
             }));
         }
     }

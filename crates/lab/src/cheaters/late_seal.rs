@@ -1,7 +1,8 @@
 //! Holds nobody's book, and keeps its own seal back until the results are known.
 //!
 //! If the log took it then, a round would have a second set of inputs. It takes the log's own door
-//! for this, since its control node would not pass the seal on.
+//! for this, since its control node would not pass the seal on. No honest leader proposes it, so its
+//! own log is handed it too.
 
 use crate::intercept::{Insider, Meddler, Message, TappedLink};
 use bulkhead_consensus::Message as Log;
@@ -13,10 +14,15 @@ use bulkhead_worker::wire::Note;
 #[derive(Default)]
 pub struct LateSeal {
     kept: Vec<CertifiedSeal>,
+    for_own_log: Vec<Log>,
 }
 
 impl Meddler for LateSeal {
     fn incoming(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+        if let Message::Log(Log::Heartbeat(_)) = message {
+            let entries = self.for_own_log.drain(..).map(Message::Log);
+            return entries.chain([message]).collect();
+        }
         if let Message::Report(Report::Seals(_)) = message {
             return vec![];
         }
@@ -56,11 +62,15 @@ impl Meddler for LateSeal {
                     insider.confess("submitted a seal after the agreement");
                 }
                 let tip = heartbeat.tip;
-                let entries = late
-                    .into_iter()
-                    .map(|held| codec::encode(&Entry::Seal(held)));
+                let entries = late.into_iter().map(|held| Log::Entry {
+                    tip,
+                    entry: codec::encode(&Entry::Seal(held)),
+                });
+                let entries: Vec<_> = entries.collect();
+                self.for_own_log.extend(entries.clone());
                 entries
-                    .map(|entry| Message::Log(Log::Entry { tip, entry }))
+                    .into_iter()
+                    .map(Message::Log)
                     .chain([message])
                     .collect()
             }

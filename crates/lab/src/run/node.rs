@@ -11,7 +11,7 @@ use super::{
     stall::{Stall, Staller},
 };
 use crate::{
-    cheaters::Cheat,
+    cheaters::{Cheat, Credulity},
     intercept::{Identity, Interceptor},
 };
 use anyhow::{Context, Result, bail};
@@ -100,6 +100,7 @@ impl Misconduct {
     pub fn adopt(
         self,
         is_worker: bool,
+        credulity: Credulity,
     ) -> Result<impl FnOnce(Host, &SecretKey, &Operator) -> Host> {
         if let Some(kernels) = self.kernels {
             kernels.choose();
@@ -115,13 +116,13 @@ impl Misconduct {
             };
             let cluster = bulkhead::files::read_toml(&operator.cluster);
             cluster
-                .and_then(|cluster| obey(&host, identity(cluster), source))
+                .and_then(|cluster| obey(&host, identity(cluster), source, credulity))
                 .expect(DISOBEDIENCE)
         })
     }
 }
 
-fn obey(host: &Host, identity: Identity, source: Source) -> Result<Host> {
+fn obey(host: &Host, identity: Identity, source: Source, credulity: Credulity) -> Result<Host> {
     let grid = Grid::default();
     let wired = grid.wrap(host, identity.cluster.keys());
     let (impairment, impaired) = Impairment::wrap(&wired, identity.clone());
@@ -138,6 +139,7 @@ fn obey(host: &Host, identity: Identity, source: Source) -> Result<Host> {
         } = source.read()?;
         impairment.set(conditions);
         grid.set(power);
+        credulity.follow(&cheats);
         // A meddler has state, so it is replaced only when its orders change.
         if cheats != current_cheats || stalls != current_stalls {
             let mut meddlers: Vec<_> = cheats.iter().map(|cheat| cheat.meddler()).collect();

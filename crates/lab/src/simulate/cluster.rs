@@ -4,6 +4,7 @@ use super::{
     bidder::Bidder, closes::CloseChecker, history::History, replaced::Replacements,
     scenario::Scenario, wiretap::Wiretap,
 };
+use crate::cheaters::Credulity;
 use crate::intercept::{Identity, Interceptor};
 use bulkhead_client::Admin;
 use bulkhead_deployment::CIRCUITS_HASH;
@@ -269,7 +270,16 @@ impl Cluster {
             workers,
             policy,
         };
-        Box::pin(async { match bulkhead_control::run(host, config, key).await? {} })
+        let credulity = Credulity::default();
+        credulity.follow(
+            self.scenario
+                .cheats
+                .get(&operator)
+                .map_or(&[], Vec::as_slice),
+        );
+        let status = Default::default();
+        let node = bulkhead_control::run_judged(host, config, key, status, credulity.wrap_judge());
+        Box::pin(async { match node.await? {} })
     }
 
     fn bidder(&self, host: &Host, bidder: Arc<Bidder>, name: String) -> Process {

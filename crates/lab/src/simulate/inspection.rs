@@ -2,8 +2,6 @@
 
 use super::exchange::Exchange;
 use anyhow::{Context, Result};
-use bulkhead_client::Admin;
-use bulkhead_consensus::{Final, Verifier};
 use bulkhead_host::{Dial, Event, Host, Limits, LinkKind};
 use bulkhead_primitives::{Shard, codec};
 use bulkhead_protocol::{
@@ -21,22 +19,6 @@ const LIMITS: Limits = Limits {
     queue_bytes: 4 * PIECE_BYTES,
 };
 const ASK_AGAIN: Duration = Duration::from_millis(500);
-
-pub async fn ledger(admin: &Admin) -> Result<Ledger> {
-    let mut ledger =
-        Ledger::new(admin.genesis().await.statement).context("the genesis is malformed")?;
-    let mut verifier = Verifier::new(ledger.roster());
-    let take = |encoded: &[u8]| {
-        let next: Final = codec::decode(encoded).ok()?;
-        verifier.extend(&next).ok()?;
-        for entry in next.entries().filter_map(|entry| codec::decode(entry).ok()) {
-            ledger.apply(&entry).ok();
-        }
-        Some(next.view())
-    };
-    admin.read_log(take).await;
-    Ok(ledger)
-}
 
 /// Every shard's record, from one operator. Waits for as long as it lacks one.
 pub async fn records(

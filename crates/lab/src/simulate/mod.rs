@@ -243,7 +243,7 @@ async fn open(cluster: &Cluster) -> Result<Vec<Time>> {
 async fn inspect(cluster: &Cluster, witness: OperatorId) -> Result<()> {
     let host = cluster.world.host();
     let contact = &cluster.contacts.operators[witness.index()];
-    let ledger = inspection::ledger(&cluster.admin).await?;
+    let ledger = bulkhead_audit::fetch_ledger(&cluster.admin).await?;
     for exchange in &cluster.scenario.exchanges {
         let records = inspection::records(&host, contact, exchange, &ledger).await?;
         let facts = &cluster.history.facts();

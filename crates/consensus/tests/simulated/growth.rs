@@ -1,0 +1,155 @@
+//! Logs that are long, in bytes and in blocks that become final together. Every entry is taken for
+//! a joint one here, so no allowance helps.
+
+use crate::{
+    ALL, all_but,
+    cluster::{Cluster, SIZE, Start},
+    millis, simulate,
+};
+use bulkhead_consensus::{BLOCK_BYTES_MAX, Channel, ENTRY_BYTES_MAX, Message};
+use bulkhead_simulator::LinkConditions;
+use bytes::Bytes;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::SeqCst},
+};
+
+const LAGGARD: usize = 6;
+/// The first byte of a vote to finalize.
+const FINALIZE: u8 = 2;
+
+fn megabyte(number: usize) -> Bytes {
+    vec![100 + number as u8; ENTRY_BYTES_MAX - 4096].into()
+}
+
+fn finalize_nothing(cluster: &Cluster) {
+    cluster.lose(
+        |_, _, sent| matches!(sent, Message::Engine(_, Channel::Votes, vote) if vote[0] == FINALIZE),
+    );
+}
+
+/// Starts the laggard 120 ms away, and says how many round trips it takes to reach the others' tip.
+async fn round_trips_to_catch_up(cluster: &Cluster) -> u128 {
+    let far = LinkConditions {
+        delay: millis(60)..millis(61),
+        ..LinkConditions::CALM
+    };
+    cluster.machine(LAGGARD).set_weather(Some(far));
+    let start = cluster.world.elapsed();
+    let tip = cluster.status(0).tip;
+    cluster.boot(LAGGARD, Start::Following);
+    cluster.until(|| cluster.status(LAGGARD).tip >= tip).await;
+    (cluster.world.elapsed() - start).as_millis() / 120
+}
+
+#[test]
+fn what_waits_to_become_final_is_bounded_and_the_rest_follows() {
+    simulate(1, async |cluster| {
+        cluster.machine(LAGGARD).crash();
+        finalize_nothing(&cluster);
+        for number in 0..30 {
+            cluster.submit(number % LAGGARD, megabyte(number));
+        }
+        cluster.world.sleep(millis(5000)).await;
+        let disk = cluster.machine(0).image();
+        let pending = disk
+            .folders
+            .iter()
+            .filter(|(name, _)| name.contains("log-shelf"));
+        let bytes: usize = pending
+            .flat_map(|(_, files)| files.values())
+            .map(|file| file.len())
+            .sum();
+        assert!(
+            (2 * BLOCK_BYTES_MAX..6 * BLOCK_BYTES_MAX).contains(&bytes),
+            "{bytes} bytes wait"
+        );
+
+        cluster.lose(|_, _, _| false);
+        for number in 0..30 {
+            let entry = megabyte(number);
+            cluster.until(|| cluster.has(0, &entry)).await;
+        }
+        // Each of them starts again on a lot that is in pieces, and hands it to the laggard.
+        for index in all_but(&[LAGGARD]) {
+            cluster.boot(index, Start::Voting);
+        }
+        cluster.order(&all_but(&[LAGGARD])).await;
+        assert!(round_trips_to_catch_up(&cluster).await < 60);
+    });
+}
+
+/// An entry that looks like a motion weighs 64 KiB, however short it is.
+#[test]
+fn a_laggard_needs_no_round_trip_for_each_block_that_is_short_and_heavy() {
+    simulate(1, async |cluster| {
+        cluster.machine(LAGGARD).crash();
+        for block in 0..60 {
+            let leader = cluster.status(0).view as usize % SIZE % LAGGARD;
+            for number in 0..30 {
+                cluster.submit(leader, vec![0, block, number]);
+            }
+            cluster.until(|| cluster.has(0, &[0, block, 29])).await;
+        }
+        let round_trips = round_trips_to_catch_up(&cluster).await;
+        assert!(round_trips < 10, "it took {round_trips} round trips");
+    });
+}
+
+/// It has the lot's certificate from its engine, or from a head, and walks down from there.
+#[test]
+fn nor_for_each_block_of_a_long_lot() {
+    simulate(1, async |cluster| {
+        cluster.machine(LAGGARD).crash();
+        finalize_nothing(&cluster);
+        for number in 0..3 {
+            cluster.submit(number, megabyte(number));
+        }
+        cluster.until(|| cluster.status(0).view > 200).await;
+        cluster.lose(|_, _, _| false);
+        cluster.order(&all_but(&[LAGGARD])).await;
+        let round_trips = round_trips_to_catch_up(&cluster).await;
+        assert!(round_trips < 15, "it took {round_trips} round trips");
+    });
+}
+
+/// It counts work: the first volume has 3 MB, and so takes 3 ms to decode.
+#[test]
+fn a_peer_that_asks_for_old_blocks_again_and_again_gets_an_eighth_of_the_time() {
+    const CHEATER: usize = 0;
+    const VICTIM: usize = 3;
+    simulate(1, async |cluster| {
+        cluster.submit(1, megabyte(0));
+        cluster.until(|| cluster.has(1, &megabyte(0))).await;
+        cluster.world.sleep(millis(100)).await;
+        let leader = cluster.status(0).view as usize % SIZE;
+        cluster.submit(leader, megabyte(1));
+        cluster.submit(leader, megabyte(2));
+        cluster.until(|| cluster.has(1, &megabyte(2))).await;
+        cluster.order(&ALL).await;
+        cluster.machine(VICTIM).charge_for_work();
+        cluster.boot(VICTIM, Start::Voting);
+        cluster.order(&ALL).await;
+
+        let reads = Arc::new(AtomicUsize::new(0));
+        let counter = reads.clone();
+        cluster.rewrite(move |from, to, sent| match (from, to, &sent) {
+            (CHEATER, VICTIM, Message::Entry { .. }) => vec![Message::Since(0)],
+            (CHEATER, _, Message::Entry { .. }) | (_, CHEATER, _) if from != VICTIM => Vec::new(),
+            (VICTIM, CHEATER, Message::Finals(_)) => {
+                counter.fetch_add(1, SeqCst);
+                Vec::new()
+            }
+            _ => vec![sent],
+        });
+        for number in 0..200 {
+            cluster.submit(CHEATER, format!("question {number}"));
+            cluster.world.sleep(millis(5)).await;
+        }
+        let spent_ms = 3 * reads.load(SeqCst);
+        assert!(
+            (30..=1000 / 7).contains(&spent_ms),
+            "{spent_ms} ms of a second"
+        );
+    });
+}

@@ -1,0 +1,121 @@
+//! An honest control node proposes no entry that is void. The node of a cheater that wants such
+//! entries in the log has a judge that takes them for joint ones.
+
+use super::Cheat;
+use crate::intercept::Meddler;
+use bulkhead_consensus::{Block, Credulous, Effect, Final, Judge, Trial};
+use bulkhead_control::WrapJudge;
+use bulkhead_primitives::Digest;
+use bulkhead_protocol::ledger::price_bytes;
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, sync::Arc};
+
+/// What a thrifty leader spends on void entries in one block. A motion costs more.
+const THRIFTY_BYTES: usize = 62 << 10;
+
+/// Proposes whatever it is handed. It is for a test's own meddler.
+#[derive(Default)]
+pub struct AnyEntries;
+
+impl Meddler for AnyEntries {}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Degree {
+    #[default]
+    Honest,
+    /// It proposes entries that were void when they came, but so few that its blocks get votes.
+    Thrifty,
+    /// It proposes anything, whatever its allowance.
+    Reckless,
+}
+
+/// How credulous one control node is. Clones share that.
+#[derive(Clone, Default)]
+pub struct Credulity(Arc<Mutex<Degree>>);
+
+impl Credulity {
+    /// These are the node's cheats from now on.
+    pub fn follow(&self, cheats: &[Cheat]) {
+        use Cheat::*;
+        let degree = |cheat: &Cheat| match cheat {
+            AnyEntries | Outrun | Overload | Stuff => Degree::Reckless,
+            BadLeader | EarlySeal | Flood | Forge | LateSeal | Replay | Slander => Degree::Thrifty,
+            _ => Degree::Honest,
+        };
+        *self.0.lock() = cheats.iter().map(degree).max().unwrap_or_default();
+    }
+
+    pub fn wrap_judge(&self) -> WrapJudge {
+        let credulity = self.clone();
+        Box::new(|honest| {
+            Box::new(Wrapped {
+                credulity,
+                honest,
+                came_void: Mutex::default(),
+            })
+        })
+    }
+}
+
+struct Wrapped {
+    credulity: Credulity,
+    honest: Box<dyn Judge>,
+    came_void: Mutex<BTreeSet<Digest>>,
+}
+
+impl Wrapped {
+    fn degree(&self) -> Degree {
+        *self.credulity.0.lock()
+    }
+}
+
+fn cost_bytes(entry: &[u8]) -> usize {
+    entry.len() + price_bytes(entry)
+}
+
+fn digest(entry: &[u8]) -> Digest {
+    Digest::of("void entry", &entry.to_vec())
+}
+
+impl Judge for Wrapped {
+    fn follow(&mut self, next: &Final) {
+        self.honest.follow(next);
+    }
+
+    fn effect(&self, entry: &[u8]) -> Effect {
+        if self.degree() == Degree::Reckless {
+            return Credulous.effect(entry);
+        }
+        let effect = self.honest.effect(entry);
+        let is_wanted = self.degree() == Degree::Thrifty && cost_bytes(entry) <= THRIFTY_BYTES;
+        if effect == Effect::Void && is_wanted {
+            self.came_void.lock().insert(digest(entry));
+            return Effect::Joint;
+        }
+        effect
+    }
+
+    fn still_counts(&self, entry: &[u8]) -> bool {
+        match self.degree() {
+            Degree::Reckless => Credulous.still_counts(entry),
+            Degree::Thrifty if self.came_void.lock().contains(&digest(entry)) => true,
+            _ => self.honest.still_counts(entry),
+        }
+    }
+
+    fn try_after(&self, ancestors: &[&Block]) -> Trial {
+        let mut left_bytes = match self.degree() {
+            Degree::Honest => return self.honest.try_after(ancestors),
+            Degree::Thrifty => THRIFTY_BYTES,
+            Degree::Reckless => return Credulous.try_after(ancestors),
+        };
+        let mut honest = self.honest.try_after(ancestors);
+        Box::new(move |entry| match honest(entry) {
+            Effect::Void if cost_bytes(entry) <= left_bytes => {
+                left_bytes -= cost_bytes(entry);
+                Effect::Joint
+            }
+            effect => effect,
+        })
+    }
+}

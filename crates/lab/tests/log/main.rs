@@ -1,0 +1,25 @@
+//! Cheaters who make the log grow, or keep others from reading it.
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+mod long_lot;
+mod outrun;
+mod stuffed;
+
+use bulkhead_lab::simulate::Scenario;
+use bulkhead_primitives::OperatorId;
+use bulkhead_workload::Arbitrary;
+
+const LANE: &str = include_str!("../../../../examples/lane.bh");
+const CHEATERS: [OperatorId; 2] = [OperatorId(0), OperatorId(1)];
+
+fn lane() -> Scenario {
+    let workload = Arbitrary {
+        rounds: 3,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap()
+}
