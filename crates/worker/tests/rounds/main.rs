@@ -11,5 +11,6 @@ mod gateway;
 mod interval;
 mod memory;
 mod panics;
+mod readiness;
 mod recovery;
 mod trial;

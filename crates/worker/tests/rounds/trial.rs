@@ -14,6 +14,7 @@ use bulkhead_protocol::{
     operator::Policy,
 };
 use bulkhead_simulator::{Machine, Simulation, World};
+use bulkhead_worker::Health;
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -67,7 +68,10 @@ pub struct Site {
     pub program: Program,
     trial: Trial,
     first_close: Arc<Mutex<Option<Time>>>,
+    readings: Mutex<BTreeMap<(u8, u8), Readings>>,
 }
+
+type Readings = Arc<Mutex<Vec<Health>>>;
 
 fn admin_key() -> SecretKey {
     SecretKey::from_seed(&[0xad; 32])
@@ -166,6 +170,7 @@ impl Site {
             cluster,
             trial,
             first_close: Arc::default(),
+            readings: Mutex::default(),
         };
         for operator in 0..7 {
             site.start_control(operator);
@@ -257,8 +262,19 @@ impl Site {
             ..self.worker_config(operator, index)
         };
         let host = machine.boot();
-        let node = bulkhead_worker::run(host.clone(), config, operator_key(OperatorId(operator)));
+        let readings = Arc::<Mutex<Vec<Health>>>::default();
+        self.readings
+            .lock()
+            .insert((operator, index), readings.clone());
+        let watcher = move |health| readings.lock().push(health);
+        let key = operator_key(OperatorId(operator));
+        let node = bulkhead_worker::run_watched(host.clone(), config, key, watcher);
         start_on_a_folder(host, async { node.await.unwrap() });
+    }
+
+    /// All that a worker's latest process has said of its health.
+    pub fn readings(&self, operator: u8, index: u8) -> Vec<Health> {
+        self.readings.lock()[&(operator, index)].lock().clone()
     }
 
     pub fn kill(&self, operator: u8) {
