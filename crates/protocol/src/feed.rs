@@ -71,6 +71,9 @@ pub enum Feed {
     /// About twice a second, so that a lost frame is soon missed. A control node that is cut off
     /// sends none.
     Tick,
+    /// The first window of a deployment that is not published. Every worker is told, before it is
+    /// given any shard and after each publication.
+    Unpublished(Window),
 }
 
 /// Whether any process of this operator has served a shard before, as far as the control node

@@ -308,6 +308,9 @@ impl Node {
         let feed = |index| Some(Feed::Published(publication(index)?.into()));
         self.workers
             .feed_shards(&self.vault.contents.layout, window.deployment, feed);
+        if let Some(deployment) = self.ledger.deployment(window.deployment) {
+            self.workers.feed_unpublished(deployment.after(window));
+        }
         tracing::info!(%window, auctions = published.head.statement.auctions, "published");
         series.cleared.retain(|shard, _| shard.window > window);
         series.certified.retain(|shard| shard.window > window);

@@ -130,7 +130,7 @@ impl Told {
                     attestation.head.statement,
                 );
             }
-            Feed::Seat { .. } | Feed::Tick => {}
+            Feed::Seat { .. } | Feed::Tick | Feed::Unpublished(_) => {}
         }
     }
 

@@ -209,6 +209,16 @@ impl Archive {
         self.state.until(|state| state.missing.is_empty()).await;
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.state.read(|state| state.missing.is_empty())
+    }
+
+    pub async fn stored(&self, window: Window) {
+        self.state
+            .until(|state| state.stored.contains(&window))
+            .await;
+    }
+
     pub async fn published(&self, window: Window) {
         self.state.until(|state| state.is_published(window)).await;
     }
