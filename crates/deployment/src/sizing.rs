@@ -219,19 +219,22 @@ mod tests {
     const MEMORY_BYTES: u64 = 1 << 30;
 
     fn capacity_for(output: &str) -> Capacity {
-        let source = format!(
+        capacity_of(&format!(
             "committee 7 tolerating 2; family Carrier; program wordy() {{
                 input bids: [u8] from Carrier {{read: all, trust: sender}};
                 let bids = endorse bids to {{trust: all}};
                 output table to all = {output};
             }}"
-        );
+        ))
+    }
+
+    fn capacity_of(source: &str) -> Capacity {
         let engine = Engine::new(Arc::new(
-            bulkhead_compiler::compile(&source, Default::default()).unwrap(),
+            bulkhead_compiler::compile(source, Default::default()).unwrap(),
         ));
         let program = crate::describe(
             "wordy",
-            &source,
+            source,
             &engine,
             1,
             bulkhead_mpc_core::TripleLayout::SMALL,
@@ -246,6 +249,24 @@ mod tests {
         );
         assert!(capacity.bids * 8192 <= MEMORY_BYTES / 4, "{capacity:?}");
         assert!(capacity.bids * 8192 >= MEMORY_BYTES / 16, "{capacity:?}");
+    }
+
+    #[test]
+    fn the_capacity_pays_for_each_recipient_that_a_bid_can_name() {
+        let capacity = capacity_of(
+            "committee 7 tolerating 2; family Carrier; program referrals() {
+                input named: [{ partner: party }] from Carrier {read: all, trust: sender};
+                let named = endorse named to {read: all, trust: all};
+                let partners = named.map(|it| { sender: it.partner });
+                output count to each = partners.by_sender(|_, own| own.count());
+            }",
+        );
+        // Its entry in a result, an allocation, and two nodes of a Merkle tree.
+        let recipient_bytes = 32 + 32 + 64;
+        assert!(
+            capacity.bids * recipient_bytes <= MEMORY_BYTES / 4,
+            "{capacity:?}"
+        );
     }
 
     #[test]

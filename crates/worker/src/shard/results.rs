@@ -37,7 +37,7 @@ pub struct ResultIndex {
 impl ResultIndex {
     pub fn new(server: &ShardServer, results: Arc<Results>, bidders: Audience) -> Self {
         Self {
-            bidders: bidders.0.keys().copied().collect(),
+            bidders: bidders.bids.keys().copied().collect(),
             audience: bidders.with(&results, &server.program.form),
             results,
             me: server.worker.me,
@@ -85,24 +85,18 @@ impl ResultIndex {
 
     /// The results that concern a party or that it has asked for, rising.
     fn places(&self, party: Party, also: &Interest) -> Vec<u32> {
-        let mut indexes = self.audience.0.get(&party).cloned().unwrap_or_default();
-        match also {
-            Interest::All => {
-                for index in 0..self.results.auctions.len() {
-                    indexes.insert(index);
-                }
-            }
-            Interest::NamingMe => {}
-            Interest::These(these) => {
-                for index in these
-                    .iter()
-                    .filter_map(|auction| self.results.place_of(*auction))
-                {
-                    indexes.insert(index as usize);
-                }
-            }
-        }
-        indexes.rising().collect()
+        let asked: Vec<u32> = match also {
+            Interest::All => return (0..self.results.auctions.len() as u32).collect(),
+            Interest::NamingMe => Vec::new(),
+            Interest::These(these) => these
+                .iter()
+                .filter_map(|auction| self.results.place_of(*auction))
+                .collect(),
+        };
+        let mut indexes: Vec<u32> = self.audience.of(party).chain(asked).collect();
+        indexes.sort();
+        indexes.dedup();
+        indexes
     }
 }
 
@@ -118,56 +112,57 @@ pub struct Results {
 }
 
 /// For each party, the auctions in which it has a bid, is a parameter or gets an output.
+///
+/// Bids choose the recipients, who need not even be admitted. So its size follows the number of
+/// such pairs, which the capacity pays for, and never the number of parties times that of auctions.
 #[derive(Default)]
-pub struct Audience(BTreeMap<Party, Places>);
-
-/// Some of a shard's auctions, one bit for each.
-#[derive(Clone, Default)]
-struct Places(Vec<u64>);
-
-impl Places {
-    fn insert(&mut self, index: usize) {
-        if index / 64 >= self.0.len() {
-            self.0.resize(index / 64 + 1, 0);
-        }
-        self.0[index / 64] |= 1 << (index % 64);
-    }
-
-    fn rising(&self) -> impl Iterator<Item = u32> {
-        let bits = |(number, word): (u32, &u64)| {
-            let rests =
-                std::iter::successors(Some(*word), |rest| Some(rest & rest.wrapping_sub(1)));
-            rests
-                .take_while(|rest| *rest != 0)
-                .map(move |rest| 64 * number + rest.trailing_zeros())
-        };
-        (0..).zip(&self.0).flat_map(bits)
-    }
+pub struct Audience {
+    /// The places of each party's bids, in any order.
+    bids: BTreeMap<Party, Vec<u32>>,
+    /// Each parameter and recipient, with the place of its auction. Sorted.
+    named: Vec<(Party, u32)>,
 }
 
 impl Audience {
     /// For the part that is known before the results.
     pub fn add_bidder(&mut self, sheet: &Sheet, shards: u16) {
-        let indexes = self.0.entry(sheet.header.party).or_default();
+        let indexes = self.bids.entry(sheet.header.party).or_default();
         for bid in &sheet.header.bids {
-            indexes.insert((bid.auction / u32::from(shards)) as usize);
+            let index = bid.auction / u32::from(shards);
+            // A sheet's bids are in order of auction.
+            if indexes.last() != Some(&index) {
+                indexes.push(index);
+            }
         }
     }
 
     fn with(mut self, results: &Results, form: &InputSchema) -> Self {
-        for (index, result) in results.auctions.iter().enumerate() {
-            let recipients = match &result.outcome {
-                Outcome::Result { private, .. } => private.as_slice(),
-                Outcome::Abort { .. } => &[],
-            };
-            for party in form
-                .parties(&result.parameters)
-                .chain(recipients.iter().map(|(party, _)| *party))
-            {
-                self.0.entry(party).or_default().insert(index);
+        for (index, result) in (0..).zip(&results.auctions) {
+            for party in form.parties(&result.parameters) {
+                self.named.push((party, index));
+            }
+            if let Outcome::Result { private, .. } = &result.outcome {
+                let recipients = private.iter().map(|(party, _)| (*party, index));
+                self.named.extend(recipients);
             }
         }
+        self.named.sort_unstable();
+        self.named.shrink_to_fit();
+        for indexes in self.bids.values_mut() {
+            indexes.shrink_to_fit();
+        }
         self
+    }
+
+    /// In any order, and some more than once.
+    fn of(&self, party: Party) -> impl Iterator<Item = u32> {
+        let start = self.named.partition_point(|(other, _)| *other < party);
+        let named = self.named[start..]
+            .iter()
+            .take_while(move |(other, _)| *other == party)
+            .map(|(_, index)| *index);
+        let bids = self.bids.get(&party).into_iter().flatten().copied();
+        bids.chain(named)
     }
 }
 
@@ -251,5 +246,44 @@ impl Results {
             results: indexes.iter().map(view).collect(),
             proof: self.tree.prove(indexes.iter().copied()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recipient_takes_a_few_bytes_of_the_index_however_many_auctions_there_are() {
+        const AUCTIONS: u32 = 30_000;
+        const RECIPIENTS: u32 = 10_000;
+        let result = |auction, recipients| {
+            let output = |number| (Party { number, role: 0 }, Vec::new());
+            AuctionResult {
+                auction,
+                parameters: Vec::new(),
+                outcome: Outcome::Result {
+                    public: Vec::new(),
+                    private: (0..recipients).map(output).collect(),
+                },
+                openings_bytes: 0,
+                blamed: Vec::new(),
+                wrapped_keys: Vec::new(),
+            }
+        };
+        let mut auctions: Vec<_> = (0..AUCTIONS).map(|auction| result(auction, 0)).collect();
+        auctions.push(result(AUCTIONS, RECIPIENTS));
+        let results = Results::new(auctions, Carry(Vec::new()));
+        let schema = InputSchema {
+            stages: 1,
+            parameters: 0,
+            party_words: Vec::new(),
+            state_key: None,
+            inputs: Vec::new(),
+        };
+
+        let index = || drop(Audience::default().with(&results, &schema));
+        let bytes_each = allocation_counter::measure(index).bytes_max / u64::from(RECIPIENTS);
+        assert!(bytes_each <= 32, "a recipient takes {bytes_each} bytes");
     }
 }
