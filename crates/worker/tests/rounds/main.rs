@@ -6,6 +6,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod carry_links;
 mod disks;
 mod gateway;
 mod interval;
