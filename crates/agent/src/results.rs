@@ -17,8 +17,7 @@ use serde_json::Value;
 use std::convert::Infallible;
 use utoipa::ToSchema;
 
-const UNREADABLE: &str =
-    "the private outputs cannot be read: their keys are erased, and this folder has no copy";
+const UNREADABLE: &str = "the private outputs cannot be read: they were made before this party was admitted, and their keys are erased";
 
 /// One stage of one round, verified and decrypted by the agent.
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -6,8 +6,8 @@ use crate::{
     quorum_rpc::{Answers, Inquiry, repeated},
 };
 use bulkhead_host::Host;
-use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
-use bulkhead_primitives::{Committee, SeedEpoch, codec};
+use bulkhead_mpc_core::{HeldPadKeys, PadKeys, output_keys};
+use bulkhead_primitives::{Committee, SeedEpoch, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request, Welcome},
     timing,
@@ -85,17 +85,59 @@ impl Client {
         Some(keys)
     }
 
-    pub(crate) fn kept_pad_keys(&self, epoch: SeedEpoch) -> Option<Arc<PadKeys>> {
+    fn kept_pad_keys(&self, epoch: SeedEpoch) -> Option<Arc<PadKeys>> {
         self.0.pad_keys.lock().get(&epoch).cloned()
     }
 
-    /// The keys are on their way to the disk before anyone can use them. So they get there ahead of
-    /// any sheet under them, and whoever has a saved bid can still decrypt its results when the
-    /// seeds are long gone.
-    pub(crate) fn keep_pad_keys(&self, epoch: SeedEpoch, keys: &Arc<PadKeys>) {
+    fn keep_pad_keys(&self, epoch: SeedEpoch, keys: &Arc<PadKeys>) {
         if let Entry::Vacant(entry) = self.0.pad_keys.lock().entry(epoch) {
             self.0.journal.keep_pad_keys(epoch, keys.clone());
             entry.insert(keys.clone());
         }
+    }
+
+    /// The keys to this party's private outputs in a window of this epoch.
+    pub(crate) async fn keys_to_outputs(
+        &self,
+        window: Window,
+        epoch: SeedEpoch,
+    ) -> Option<Arc<PadKeys>> {
+        // The operators did not know the party's identity key then, so they used the seeds alone.
+        if self.0.welcome.since > window {
+            return self.pad_keys(epoch).await;
+        }
+        Some(self.output_keys(epoch).await)
+    }
+
+    /// They take nothing but our identity key and the log's commitments, so they are not saved.
+    async fn output_keys(&self, epoch: SeedEpoch) -> Arc<PadKeys> {
+        if let Some(keys) = self.0.output_keys.lock().get(&epoch) {
+            return keys.clone();
+        }
+        let judge = |answers: &Answers<Reply>| {
+            let shown = answers.values().filter_map(|reply| match &**reply {
+                Reply::SeedCommitments { commitments, .. } => Some(commitments),
+                _ => None,
+            });
+            // With false commitments, our outputs would be decrypted to other values.
+            let commitments = repeated(shown, self.committee().one_honest())?;
+            output_keys::own(
+                self.roster(),
+                epoch,
+                commitments,
+                self.0.welcome.deployment,
+                self.party(),
+                &self.0.key,
+            )
+        };
+        let is_answer = move |reply: &Reply| match reply {
+            Reply::SeedCommitments { epoch: of, .. } => *of == epoch,
+            _ => false,
+        };
+        let request = Request::SeedCommitments { epoch };
+        let inquiry = self.0.rpc.ask_all(&request, is_answer);
+        let keys = Arc::new(inquiry.until(judge).await);
+        self.0.output_keys.lock().insert(epoch, keys.clone());
+        keys
     }
 }

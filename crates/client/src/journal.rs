@@ -1,8 +1,8 @@
 //! What a bidder keeps on its own disk: one journal for each round, and one for its pad keys.
 //!
 //! A sheet is synced before it is sent. Otherwise a bidder that crashed would encrypt the same bid
-//! again, and look like an equivocator. Pad keys are synced before any sheet that uses them, and
-//! kept for good, since the operators erase theirs. Everything else can be had from the operators
+//! again, and look like an equivocator. Pad keys are synced before any sheet that uses them, so
+//! that it can sign more while the operators are out of reach. Everything else can be had from the operators
 //! once more, and is synced with the next sheet or a little later.
 
 use crate::submitter::Fate;

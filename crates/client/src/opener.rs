@@ -5,7 +5,7 @@ use crate::{
 };
 use bulkhead_engine::Participant;
 use bulkhead_host::Task;
-use bulkhead_mpc_core::{PadKeys, wrapped_keys};
+use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{Certificate, OperatorId, Outcome, SeedEpoch, Window};
 use bulkhead_protocol::{
     result_view::ResultView,
@@ -26,7 +26,6 @@ const CHUNK: usize = 128;
 pub(crate) struct Opener {
     pub client: Client,
     window: Window,
-    epoch: SeedEpoch,
     /// They are fetched at once, but only a private output waits for them.
     pad_keys: Shared<Task<Option<Arc<PadKeys>>>>,
     /// From the answers about all of the window's shards.
@@ -40,12 +39,11 @@ impl Opener {
         let pad_keys = client
             .0
             .host
-            .spawn(async move { asker.pad_keys(epoch).await })
+            .spawn(async move { asker.keys_to_outputs(window, epoch).await })
             .shared();
         Self {
             client,
             window,
-            epoch,
             pad_keys,
             votes: Mutex::new(HeadVotes::new(window)),
             certified: Notify::new(),
@@ -117,7 +115,7 @@ impl Opener {
             .iter()
             .any(|result| self.own_ciphertext(result).is_some());
         let pad_keys = if needs_keys {
-            self.pad_keys(&results).await
+            self.pad_keys.clone().await
         } else {
             None
         };
@@ -140,25 +138,6 @@ impl Opener {
             tasks.push(self.client.0.host.compute(job(chunk)));
         }
         Ok(try_join_all(tasks).await?.into_iter().flatten().collect())
-    }
-
-    /// From our disk, from a set of wrapped keys in these certified results, or else from the
-    /// operators.
-    async fn pad_keys(&self, results: &[ResultView]) -> Option<Arc<PadKeys>> {
-        let client = &self.client;
-        if let Some(keys) = client.kept_pad_keys(self.epoch) {
-            return Some(keys);
-        }
-        let mut wrapped_keys = results.iter().flat_map(|result| &result.wrapped_keys);
-        if let Some((_, bytes)) = wrapped_keys.find(|(owner, _)| *owner == client.party())
-            && let Some(keys) = wrapped_keys::open(client.committee(), &client.0.key, bytes)
-        {
-            tracing::info!(path = "keys-from-envelope", window = %self.window, "took pad keys from the results");
-            let keys = Arc::new(keys);
-            client.keep_pad_keys(self.epoch, &keys);
-            return Some(keys);
-        }
-        self.pad_keys.clone().await
     }
 
     fn own_ciphertext<'a>(&self, result: &'a ResultView) -> Option<&'a Vec<u8>> {

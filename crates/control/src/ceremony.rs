@@ -54,6 +54,8 @@ pub(crate) struct Ceremony {
     draw: Draw,
     parts: BTreeMap<OperatorId, Part>,
     seeds: Option<HeldSeeds>,
+    /// To those seeds. Each takes a multiplication on a curve, so they are not made for each message.
+    commitments: BTreeMap<Holders, Digest>,
     signed: Option<Signing>,
 }
 
@@ -72,6 +74,7 @@ impl Ceremony {
             draw,
             parts: BTreeMap::new(),
             seeds: None,
+            commitments: BTreeMap::new(),
             signed: None,
         }
     }
@@ -81,7 +84,6 @@ impl Ceremony {
     }
 
     pub fn part_for(&self, peer: OperatorId) -> Part {
-        let commit = |(holders, seed): (&Holders, &Seed)| seed.commitment(self.epoch, *holders);
         Part {
             nonce: self.draw.nonce,
             // Secrecy rests on this: a peer gets contributions only to the seeds that it holds.
@@ -92,7 +94,7 @@ impl Ceremony {
             commitments: self
                 .seeds
                 .as_ref()
-                .map(|seeds| seeds.iter().map(commit).collect()),
+                .map(|_| self.commitments.values().copied().collect()),
             signature: self
                 .signed
                 .as_ref()
@@ -118,6 +120,13 @@ impl Ceremony {
         }
         let seeds = self.combine();
         let has_changed = seeds != self.seeds;
+        if has_changed {
+            self.commitments.clear();
+            for (&holders, seed) in seeds.iter().flatten() {
+                let commitment = seed.commitment(self.epoch, holders);
+                self.commitments.insert(holders, commitment);
+            }
+        }
         self.seeds = seeds;
         has_changed
     }
@@ -148,8 +157,7 @@ impl Ceremony {
 
     fn commitment(&self, holders: Holders, member: OperatorId) -> Option<Digest> {
         if member == self.me {
-            let seed = self.seeds.as_ref()?.get(&holders)?;
-            return Some(seed.commitment(self.epoch, holders));
+            return self.commitments.get(&holders).copied();
         }
         let index =
             Holders::including(self.committee, member).position(|other| other == holders)?;

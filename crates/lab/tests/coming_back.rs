@@ -1,19 +1,17 @@
 //! Sequences of faults that chance seldom finds. Every promise is checked, as in any simulation.
 #![allow(clippy::unwrap_used)]
 
-use bulkhead_client::{Client, Config, Ending, Error, Focus, Published};
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Cluster, Member, Scenario, stage},
 };
-use bulkhead_primitives::{OperatorId, Window};
+use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{feed::Feed, operator::Policy};
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
 
 const LANE: &str = include_str!("../../../examples/lane.bh");
-const CAPACITY: &str = include_str!("../../../examples/capacity.bh");
 
 fn worker(operator: u8, index: u16) -> Member {
     Member::Node(Node {
@@ -449,61 +447,6 @@ fn after_a_power_cut_five_operators_go_on_after_two_grace_periods_and_seven_afte
             "{operators} operators took {wait:?}"
         );
     }
-}
-
-#[test]
-fn a_bidder_that_comes_after_the_erasure_is_told_that_its_private_results_are_gone() {
-    let workload = Arbitrary {
-        rounds: 16,
-        auctions: 2,
-        members: 2,
-        ..Arbitrary::default()
-    };
-    let mut scenario = Scenario::calm()
-        .deploying(CAPACITY, |interface| workload.generate(interface))
-        .unwrap();
-    (scenario.policy.epoch_s, scenario.policy.old_seeds_s) = (8, 1);
-    let mut outcome = None;
-    let script = async |cluster: &Cluster| {
-        let exchange = &cluster.scenario.exchanges[0];
-        let first = Window::first(exchange.id);
-        until(cluster, || {
-            cluster.world.paths().get("seeds-erased") >= Some(&7)
-        })
-        .await;
-        let has_private = |published: &Published| {
-            published.results.iter().any(|it| {
-                matches!(
-                    it.ending,
-                    Ending::Result {
-                        private: Some(_),
-                        ..
-                    }
-                )
-            })
-        };
-        let results = cluster.history.facts().results.clone();
-        let ((_, party), _) = results
-            .iter()
-            .find(|((of, _), it)| *of == first && has_private(it))
-            .unwrap();
-        let config = Config::new(
-            cluster.contacts.clone(),
-            exchange.program.name.clone(),
-            exchange.keys[party].clone(),
-        );
-        let config = Config {
-            engine: Some(exchange.engine.clone()),
-            ..config
-        };
-        let client = Client::start(cluster.world.host(), config).await.unwrap();
-        outcome = Some(client.results(first, &Focus::OWN).await.map(drop));
-    };
-    stage(0, scenario, script).unwrap();
-    assert!(
-        matches!(outcome, Some(Err(Error::Expired(_)))),
-        "{outcome:?}"
-    );
 }
 
 #[test]

@@ -7,10 +7,11 @@
 use crate::{
     BlockName, Seeds,
     gf8::Gf8,
-    prf::Streams,
+    output_keys,
+    prf::{Key, Streams},
     prf_domain::{PadDomain, Part, PrfDomain},
 };
-use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, Window};
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, PublicKey, Window};
 use std::collections::BTreeMap;
 
 /// Its members' seeds, all of one epoch.
@@ -28,12 +29,20 @@ impl Coalition {
             .add_to(PadDomain::Sheet { header }.start(), [bytes]);
     }
 
-    pub fn strip_output(&self, window: Window, auction: AuctionId, party: Party, bytes: &mut [u8]) {
-        let streams = self.streams(&PrfDomain::PadKey {
-            deployment: window.deployment,
-            party,
-        });
-        streams.add_to(PadDomain::Output { window, auction }.start(), [bytes]);
+    pub fn strip_output(
+        &self,
+        window: Window,
+        auction: AuctionId,
+        party: Party,
+        identity: &PublicKey,
+        bytes: &mut [u8],
+    ) {
+        let keys_of = |seeds: &Seeds| {
+            let held = output_keys::held(seeds, window.deployment, party, identity);
+            held.map(|held| held.0).unwrap_or_default()
+        };
+        self.pool(keys_of)
+            .add_to(PadDomain::Output { window, auction }.start(), [bytes]);
     }
 
     /// Takes the masks off the opened inputs of a block's gates, which lie as they did in the
@@ -50,12 +59,14 @@ impl Coalition {
     }
 
     fn streams(&self, label: &PrfDomain) -> Streams {
-        let keys = self.0.iter().flat_map(|seeds| {
-            seeds
-                .iter()
-                .map(|(holders, _)| holders)
-                .zip(seeds.derive(label))
-        });
+        self.pool(|seeds| seeds.derive(label))
+    }
+
+    fn pool(&self, keys_of: impl Fn(&Seeds) -> Vec<Key>) -> Streams {
+        let keys = self
+            .0
+            .iter()
+            .flat_map(|seeds| seeds.iter().map(|(holders, _)| holders).zip(keys_of(seeds)));
         let keys: Vec<_> = keys.collect::<BTreeMap<_, _>>().into_values().collect();
         Streams::new(&keys, keys.iter().map(|_| Gf8::ONE))
     }

@@ -1,12 +1,12 @@
 //! The golden vectors of this crate. A change to one needs a new `FORMAT`: see CONTRIBUTING.md.
 
 use crate::{
-    BlockName, Evidence, HeldPadKeys, Holders, PadKeys, Seed, Seeds, Shares, StockCursor, Template,
+    BlockName, Evidence, HeldPadKeys, Holders, PadKeys, Seed, Seeds, StockCursor, Template,
     fixture::{Everyone, triples},
     opening::Vector,
+    output_keys,
     prf_domain::{PadDomain, PrfDomain},
     proof::{TripleProof, VerifierShares},
-    wrapped_keys,
 };
 use bulkhead_primitives::{
     Committee, Digest, Party, SecretKey, Window,
@@ -55,7 +55,6 @@ fn pin_seeds(vectors: &mut Vectors, seeds: &Seeds) {
         PrfDomain::Random { window },
         PrfDomain::Triples { block },
         PrfDomain::ProofMasks { block, prover },
-        PrfDomain::WrappedKeysCoins { deployment, party },
     ] {
         // A new domain fails to compile here. Add it to the list above too.
         let name = match domain {
@@ -64,7 +63,6 @@ fn pin_seeds(vectors: &mut Vectors, seeds: &Seeds) {
             PrfDomain::Random { .. } => "random bits",
             PrfDomain::Triples { .. } => "triples",
             PrfDomain::ProofMasks { .. } => "proof masks",
-            PrfDomain::WrappedKeysCoins { .. } => "wrapping coins",
         };
         vectors.value(&format!("PRSS keys for {name}"), &seeds.derive(&domain));
     }
@@ -113,15 +111,9 @@ fn pin_pads(vectors: &mut Vectors, everyones: &[Seeds]) {
         &seeds.random_bits(window).draw(&name, PAD_BYTES / 8).planes,
     );
 
-    let mut shares = Shares::zero(0);
-    wrapped_keys::share(
-        seeds,
-        deployment,
-        party,
-        SecretKey::from_seed(&[1; 32]).public(),
-        &mut shares,
-    );
-    vectors.value("shares of wrapped pad keys", &shares.planes);
+    let identity = SecretKey::from_seed(&[1; 32]);
+    let held = output_keys::held(seeds, deployment, party, identity.public());
+    vectors.value("one operator's output keys", &held.unwrap());
 }
 
 /// These cover the masks of a block, and the transcript and masks of its proof.

@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | `prss` | pseudorandom secret sharing (PRSS): shares of random bits, with no message |
 //! | `pads` | ciphertexts that turn into shares, and back |
-//! | [`wrapped_keys`] | a party's pad keys, encrypted so that only it can read them |
+//! | [`output_keys`] | the keys to a party's private outputs, which its identity key gives it for good |
 //! | [`Template`] | the kinds of gate: an AND, and wider ones that also take one exchange |
 //! | [`triples`] | the Beaver triples that a gate consumes, and the gate itself |
 //! | `stock` | how those products pass from one window to the next |
@@ -46,6 +46,7 @@ mod golden;
 mod kernel;
 pub mod mask_ledger;
 pub mod opening;
+pub mod output_keys;
 mod pads;
 mod plaintext;
 mod prf;
@@ -61,7 +62,6 @@ mod tests;
 mod triple_layout;
 pub mod triples;
 mod usage;
-pub mod wrapped_keys;
 
 pub use backend::{Gates, Layer, MpcBackend, Outcome, WhichCarry};
 #[cfg(feature = "testing")]

@@ -4,6 +4,8 @@
 //! has the keys of its own seeds, which give it a *share* of that pad. So a ciphertext plus that
 //! share is a share of the plaintext, and a bidder has no way to deal inconsistent shares, or
 //! anything but bits.
+//!
+//! Private outputs are masked in the same way, but under [keys of their own](crate::output_keys).
 
 use crate::{
     Holders, Rows, Seeds,
@@ -21,9 +23,9 @@ use std::{
 /// The pad keys of one party that one operator holds, in rising order of holders. For that party
 /// alone.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeldPadKeys(Vec<Key>);
+pub struct HeldPadKeys(pub(crate) Vec<Key>);
 
-/// All of a party's pad keys, for one deployment and epoch.
+/// All of a party's pad keys or output keys, for one deployment and epoch.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<Key>")]
 pub struct PadKeys(Vec<Key>);
@@ -152,18 +154,36 @@ impl CarryPads {
 pub struct PadCache {
     seeds: Arc<Seeds>,
     deployment: DeploymentId,
+    output_keys: Option<OutputKeysOf>,
     known: Mutex<BTreeMap<Party, Arc<PadShares>>>,
 }
 
-impl PadCache {
-    /// A few kilobytes each.
-    const PARTIES_MAX: usize = 1 << 13;
+type OutputKeysOf = Box<dyn Fn(Party) -> Option<HeldPadKeys> + Send + Sync>;
 
+impl PadCache {
+    /// A few kilobytes each. A window has two caches.
+    const PARTIES_MAX: usize = 1 << 12;
+
+    /// The pads that come from the seeds alone.
     pub fn new(seeds: Arc<Seeds>, deployment: DeploymentId) -> Self {
         Self {
             seeds,
             deployment,
+            output_keys: None,
             known: Mutex::default(),
+        }
+    }
+
+    /// The pads under each party's [output keys](crate::output_keys). A party that has none gets
+    /// those that come from the seeds alone. All operators must find the same parties to have them.
+    pub fn for_outputs(
+        seeds: Arc<Seeds>,
+        deployment: DeploymentId,
+        output_keys: impl Fn(Party) -> Option<HeldPadKeys> + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            output_keys: Some(Box::new(output_keys)),
+            ..Self::new(seeds, deployment)
         }
     }
 
@@ -172,12 +192,20 @@ impl PadCache {
         if let Some(shares) = known().get(&party) {
             return shares.clone();
         }
-        let shares = Arc::new(self.seeds.pad_shares(self.deployment, party));
+        let shares = Arc::new(self.make(party));
         let mut known = known();
         if known.len() == Self::PARTIES_MAX {
             known.pop_last();
         }
         known.insert(party, shares.clone());
         shares
+    }
+
+    fn make(&self, party: Party) -> PadShares {
+        let seeds = &self.seeds;
+        match self.output_keys.as_ref().and_then(|keys_of| keys_of(party)) {
+            Some(keys) => PadShares(Streams::new(&keys.0, seeds.weights(seeds.operator()))),
+            None => seeds.pad_shares(self.deployment, party),
+        }
     }
 }

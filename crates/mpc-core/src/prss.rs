@@ -11,7 +11,7 @@ use crate::{
     prf::{Key, Streams},
     prf_domain::{PrfDomain, start_of},
 };
-use bulkhead_primitives::{Committee, Digest, OperatorId, SeedEpoch, Window, codec};
+use bulkhead_primitives::{Committee, Digest, OperatorId, SeedEpoch, Window, codec, key_agreement};
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -82,13 +82,19 @@ impl Seed {
         Self(hasher.finalize().into())
     }
 
-    /// Binds a seed to its place without revealing it. A plain hash, because a key would not be
-    /// bound.
+    /// Binds a seed to its place without revealing it. It is an X25519 public key, whose secret key
+    /// is a hash of the seed and its place. From it each party derives one of its
+    /// [output keys](crate::output_keys).
     pub fn commitment(&self, epoch: SeedEpoch, holders: Holders) -> Digest {
-        let mut hasher = blake3::Hasher::new_derive_key("bulkhead: a commitment to a seed");
+        Digest(key_agreement::encapsulated_key(&self.coins(epoch, holders)))
+    }
+
+    /// Whoever knows them has one of every party's output keys, so they are as secret as the seed.
+    pub(crate) fn coins(&self, epoch: SeedEpoch, holders: Holders) -> Zeroizing<[u8; 32]> {
+        let mut hasher = blake3::Hasher::new_derive_key("bulkhead: the coins of a seed");
         hasher.update(&self.0);
         hasher.update(&codec::encode(&(epoch, holders)));
-        Digest(hasher.finalize().into())
+        Zeroizing::new(hasher.finalize().into())
     }
 
     /// The key for one domain. Keys of different domains are unrelated, so a bidder who is given
@@ -188,6 +194,10 @@ impl Seeds {
                 seeds: held(operator),
             })
             .collect()
+    }
+
+    pub(crate) fn genesis(&self) -> &Digest {
+        &self.genesis
     }
 
     pub fn committee(&self) -> Committee {

@@ -5,9 +5,9 @@
 
 pub mod codec;
 mod digest;
-pub mod encryption;
 #[cfg(any(test, feature = "golden"))]
 pub mod golden;
+pub mod key_agreement;
 mod keys;
 pub mod link;
 pub mod merkle;

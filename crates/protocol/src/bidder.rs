@@ -77,6 +77,10 @@ pub enum Request {
         scope: Scope,
         wanted: Option<Reservation>,
     },
+    /// The log's commitments to an epoch's seeds, from which the party derives its output keys.
+    SeedCommitments {
+        epoch: SeedEpoch,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -179,6 +183,11 @@ pub enum Reply {
         digest: Digest,
     },
     Reserved(Box<Reserved>),
+    /// They are kept for good, also when the seeds are erased.
+    SeedCommitments {
+        epoch: SeedEpoch,
+        commitments: Vec<Digest>,
+    },
 }
 
 /// What never changes about a party's membership of a deployment.
@@ -188,6 +197,9 @@ pub struct Welcome {
     pub deployment: DeploymentId,
     pub program: Program,
     pub party: Party,
+    /// The earliest window that was not yet agreed when the party was admitted. From it on, the
+    /// party's outputs are under its output keys.
+    pub since: Window,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

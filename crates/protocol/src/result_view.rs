@@ -10,7 +10,6 @@
 
 use crate::{page::PAGE_BYTES, results::AuctionResult};
 use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, merkle};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::OnceLock};
 
@@ -31,7 +30,6 @@ pub struct ResultView {
     /// Without the openings, and with only some of the private outputs if there is a `stretch`.
     pub outcome: Outcome,
     pub blamed: Vec<Party>,
-    pub wrapped_keys: Vec<(Party, Bytes)>,
     pub openings: Option<Digest>,
     pub stretch: Option<Box<Stretch>>,
 }
@@ -53,7 +51,6 @@ struct Preimage<'a> {
     public: &'a [u8],
     private: Private<'a>,
     blamed: &'a [Party],
-    wrapped_keys: &'a [(Party, Bytes)],
     openings: Option<Digest>,
 }
 
@@ -84,22 +81,16 @@ fn private_tree(private: &[PrivateOutput]) -> merkle::Tree {
 fn size_bytes(
     parameters: &[u64],
     blamed: &[Party],
-    wrapped_keys: &[(Party, Bytes)],
     public: &[u8],
     shown: &[PrivateOutput],
     recipients: Option<usize>,
 ) -> u64 {
-    let numbers = 7 + parameters.len() + blamed.len() + 2 * wrapped_keys.len() + 2 * shown.len();
-    let wrapped_keys_bytes: usize = wrapped_keys.iter().map(|(_, wrapped)| wrapped.len()).sum();
+    let numbers = 7 + parameters.len() + blamed.len() + 2 * shown.len();
     let private_bytes: usize = shown.iter().map(|(_, bytes)| bytes.len()).sum();
     // A stretch has two ends, and so needs at most two digests from each level of the tree.
     let levels = recipients.map_or(0, |recipients| 1 + recipients.max(1).ilog2() as usize);
     let digests = 1 + 2 * levels;
-    (NUMBER_BYTES * numbers
-        + DIGEST_BYTES * digests
-        + public.len()
-        + private_bytes
-        + wrapped_keys_bytes) as u64
+    (NUMBER_BYTES * numbers + DIGEST_BYTES * digests + public.len() + private_bytes) as u64
 }
 
 impl ResultView {
@@ -115,7 +106,6 @@ impl ResultView {
             auction,
             parameters,
             blamed,
-            wrapped_keys,
             openings,
             ..
         } = self;
@@ -126,7 +116,6 @@ impl ResultView {
             public,
             private,
             blamed,
-            wrapped_keys,
             openings: *openings,
         };
         Some(Digest::of("auction result", &preimage))
@@ -139,14 +128,7 @@ impl ResultView {
             .stretch
             .as_ref()
             .map(|stretch| stretch.proof.leaves as usize);
-        size_bytes(
-            &self.parameters,
-            &self.blamed,
-            &self.wrapped_keys,
-            public,
-            shown,
-            recipients,
-        )
+        size_bytes(&self.parameters, &self.blamed, public, shown, recipients)
     }
 }
 
@@ -186,7 +168,6 @@ impl AuctionResult {
             public: self.openings_and_outputs().1,
             private,
             blamed: &self.blamed,
-            wrapped_keys: &self.wrapped_keys,
             openings: self.openings_digest(),
         };
         Digest::of("auction result", &preimage)
@@ -218,7 +199,6 @@ impl AuctionResult {
             parameters: self.parameters.clone(),
             outcome,
             blamed: self.blamed.clone(),
-            wrapped_keys: self.wrapped_keys.clone(),
             openings: *cache.openings.get_or_init(|| self.openings_digest()),
             stretch,
         }
@@ -240,7 +220,6 @@ impl AuctionResult {
         size_bytes(
             &self.parameters,
             &self.blamed,
-            &self.wrapped_keys,
             public,
             &private[shown],
             recipients,
@@ -305,7 +284,6 @@ mod tests {
             },
             openings_bytes: 5_000,
             blamed: vec![party(4)],
-            wrapped_keys: Vec::new(),
         }
     }
 

@@ -6,7 +6,7 @@ use std::{fs, os::unix::fs::PermissionsExt, thread::sleep, time::Duration};
 use tempfile::TempDir;
 
 #[test]
-fn a_folder_keeps_its_award_for_good_and_results_fails_without_one() {
+fn a_party_reads_its_results_after_the_erasure_with_or_without_its_pad_keys() {
     let _turn = Turn::take();
     let dir = TempDir::new().unwrap();
     let dir = dir.path();
@@ -73,6 +73,8 @@ fn a_folder_keeps_its_award_for_good_and_results_fails_without_one() {
         json!({"carrier-0": {"price": 900, "transit": 5}})
     );
 
+    let own = as_party("shipper-0", "results").succeeds();
+    assert!(lines::<Json>(&own)[0]["private"]["shipper-0"].is_object());
     // The shipper loses just its copy of the keys, which nobody else could have read.
     let mut keys = files_in(&home("shipper-0"));
     keys.retain(|file| file.to_string_lossy().contains("journal-keys-"));
@@ -82,9 +84,5 @@ fn a_folder_keeps_its_award_for_good_and_results_fails_without_one() {
         0
     );
     fs::remove_file(&keys[0]).unwrap();
-    let output = as_party("shipper-0", "results").output().unwrap();
-    assert_eq!(output.status.code(), Some(1), "{output:?}");
-    let partial = lines::<Json>(&String::from_utf8(output.stdout).unwrap()).remove(0);
-    assert_eq!(partial["public"], json!({"winner": "carrier-0"}));
-    assert!(partial["error"].is_string());
+    assert_eq!(as_party("shipper-0", "--round 0 results").succeeds(), own);
 }

@@ -2,9 +2,14 @@
 
 use crate::{exchange::*, set_reserves, test, test_with, won};
 use bulkhead_client::{Ending, Error, Fate, Focus, Order};
-use bulkhead_primitives::{SeedEpoch, Window};
+use bulkhead_primitives::{Party, SeedEpoch, Window};
 use bulkhead_protocol::{
-    admin::Request, bidder::Reply, ledger::REMEMBERED_ROUNDS, operator::Policy,
+    admin::Request,
+    bidder::Reply,
+    ledger::REMEMBERED_ROUNDS,
+    limits::Quota,
+    motion::{Bidder, Change},
+    operator::Policy,
 };
 use serde_json::json;
 use std::{sync::Arc, time::Duration};
@@ -74,7 +79,7 @@ fn a_winner_that_is_away_until_the_seeds_are_erased_still_reads_its_award() {
 }
 
 #[test]
-fn a_winner_that_has_lost_its_folder_too_gets_an_error_and_the_public_results() {
+fn a_winner_that_has_lost_its_folder_too_still_reads_its_award() {
     test_with(quick_to_erase(), |exchange| async move {
         set_reserves(&exchange, 500).await;
         let before = exchange.client(CARRIER).await;
@@ -83,17 +88,84 @@ fn a_winner_that_has_lost_its_folder_too_gets_an_error_and_the_public_results() 
         drop(before);
 
         erase(&exchange, 1, 0).await;
-        let after = exchange.client(CARRIER).await;
+        assert_eq!(
+            exchange.results(&exchange.client(CARRIER).await).await,
+            [(0, won(500))]
+        );
+    });
+}
+
+const GRANT: &str = "
+    committee 7 tolerating 2;
+    family Carrier;
+    family Shipper;
+
+    program grant(shipper: Shipper, miles: u16) {
+        input offers: [u32] from Carrier {read: sender, trust: sender};
+        let best = (endorse offers to {trust: all}).map(|offer| offer.value).sum();
+        output distance to all = miles;
+        output granted to shipper = declassify best +| 7 to {read: shipper};
+    }
+";
+
+/// Closes a round that has an output for a party, and only then admits that party.
+async fn admit_a_latecomer(exchange: &Exchange) -> Party {
+    let party = Party {
+        number: 1,
+        ..SHIPPER
+    };
+    let auctions = vec![vec![party.to_word(), 100]];
+    exchange
+        .admin
+        .list(0, 0, AUCTIONS as u32, auctions)
+        .await
+        .unwrap();
+    close(exchange, 0).await;
+    let bidders = vec![Bidder {
+        party,
+        key: party_key(party).public().clone(),
+        quota: Quota::UNLIMITED,
+    }];
+    let admission = Change::Admit {
+        deployment: 0,
+        bidders,
+    };
+    exchange.admin.change(admission).await.unwrap();
+    party
+}
+
+fn grant() -> Setup {
+    Setup {
+        source: GRANT,
+        ..quick_to_erase()
+    }
+}
+
+#[test]
+fn an_output_from_before_a_partys_admission_is_read_with_its_pad_keys() {
+    test_with(grant(), |exchange| async move {
+        let client = exchange.client(admit_a_latecomer(&exchange).await).await;
+        let published = client.results(WINDOW, &Focus::OWN).await.unwrap();
+        let Ending::Result { private, .. } = &published.results[0].ending else {
+            panic!("it was aborted")
+        };
+        assert_eq!(json!(private), json!({"granted": 7}));
+    });
+}
+
+/// No key of the party's was known when the output was made.
+#[test]
+fn after_the_erasure_such_an_output_gives_an_error_and_the_public_results() {
+    test_with(grant(), |exchange| async move {
+        let party = admit_a_latecomer(&exchange).await;
+        erase(&exchange, 1, 1).await;
+        let client = exchange.client(party).await;
         assert!(matches!(
-            after.results(WINDOW, &Focus::OWN).await,
+            client.results(WINDOW, &Focus::OWN).await,
             Err(Error::Expired(WINDOW))
         ));
-        let result = after
-            .readable_results(WINDOW, &Focus::OWN)
-            .await
-            .unwrap()
-            .results
-            .remove(0);
+        let published = client.readable_results(WINDOW, &Focus::OWN).await.unwrap();
+        let result = &published.results[0];
         let Ending::Result {
             public,
             private: None,
@@ -103,7 +175,7 @@ fn a_winner_that_has_lost_its_folder_too_gets_an_error_and_the_public_results() 
         };
         assert_eq!(
             json!(exchange.engine.public(public).unwrap()),
-            json!({"winner": "carrier-0"})
+            json!({"distance": 100})
         );
         assert!(result.is_unreadable);
     });
@@ -135,8 +207,10 @@ fn a_winner_that_is_away_until_the_ledger_has_forgotten_its_round_still_reads_it
 #[test]
 fn public_results_wait_for_no_keys() {
     test(|exchange| async move {
-        let no_keys: Lie =
-            Arc::new(|_, reply| (!matches!(reply, Reply::PadKeys { .. })).then_some(reply));
+        let no_keys: Lie = Arc::new(|_, reply| match reply {
+            Reply::PadKeys { .. } | Reply::SeedCommitments { .. } => None,
+            reply => Some(reply),
+        });
         let shipper = exchange.client_hearing(SHIPPER, no_keys).await;
         let results = exchange.results(&shipper).await;
         assert_eq!(results[0], (0, json!([{"winner": null}, null])));

@@ -83,7 +83,7 @@ fn admin_key() -> SecretKey {
 }
 
 pub fn party_key(party: Party) -> SecretKey {
-    SecretKey::from_seed(&[100 + party.to_word() as u8; 32])
+    SecretKey::from_seed(&[100 + party.role + 10 * party.number as u8; 32])
 }
 
 pub fn offer(auction: u32, linehaul: u32) -> Order {

@@ -30,6 +30,12 @@ impl Meddler for Lie {
                 insider.confess("gave a wrong pad key");
                 flip_a_bit(keys);
             }
+            Message::Reply(Reply::SeedCommitments { commitments, .. }) => {
+                insider.confess("gave a wrong commitment to a seed");
+                for commitment in commitments.iter_mut().take(1) {
+                    commitment.0[0] ^= 1;
+                }
+            }
             _ => {}
         }
         vec![message]

@@ -185,7 +185,8 @@ fn stripped(recording: &Recording, coalition: &Coalition) -> [(&'static str, Vec
         };
         for (party, mut bytes) in private.iter().cloned() {
             assert_ne!(party, CORRUPT);
-            coalition.strip_output(WINDOW, auction, party, &mut bytes);
+            let identity = recording.exchanges[0].keys[&party].public();
+            coalition.strip_output(WINDOW, auction, party, identity, &mut bytes);
             outputs.extend(bytes);
         }
     }

@@ -1,6 +1,7 @@
 use super::*;
 use crate::{
-    Certificate, Committee, Outcome, SecretKey, Shard, Signed, encryption, link::LinkStatus, merkle,
+    Certificate, Committee, Outcome, SecretKey, Shard, Signed, key_agreement, link::LinkStatus,
+    merkle,
 };
 use serde::Deserialize;
 
@@ -18,10 +19,12 @@ fn golden_vectors_are_unchanged() {
     let key = SecretKey::from_seed(&[1; 32]);
     vectors.value("public key", key.public());
     vectors.value("signature", &key.sign(&digest));
-    vectors.value(
-        "HPKE ciphertext",
-        &encryption::encrypt(key.public(), &digest, b"plaintext", &[2; 32]),
+    vectors.bytes(
+        "HPKE encapsulated key",
+        &key_agreement::encapsulated_key(&[2; 32]),
     );
+    let secret = key_agreement::as_sender(&[2; 32], key.public(), &digest);
+    vectors.bytes("HPKE exported secret", &*secret.unwrap());
 
     let tree = merkle::Tree::new((0..5).map(|leaf| Digest([leaf; 32])).collect());
     vectors.digest("Merkle root", tree.root());

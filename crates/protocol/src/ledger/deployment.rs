@@ -199,6 +199,11 @@ impl Deployment {
         self.admissions.get(&party)
     }
 
+    /// Every party that has ever been admitted, with the key that it has for good.
+    pub fn admissions(&self) -> &BTreeMap<Party, Admission> {
+        &self.admissions
+    }
+
     pub fn party_with_key(&self, key: &PublicKey) -> Option<Party> {
         self.parties.get(&key.to_bytes()).copied()
     }

@@ -24,8 +24,6 @@ use std::{
 /// All that it takes to answer a watcher, except for signatures.
 pub struct ResultIndex {
     pub results: Arc<Results>,
-    /// The parties that have a sheet in the agreed set.
-    pub bidders: Vec<Party>,
     audience: Audience,
     me: OperatorId,
     committee: Committee,
@@ -37,7 +35,6 @@ pub struct ResultIndex {
 impl ResultIndex {
     pub fn new(server: &ShardServer, results: Arc<Results>, bidders: Audience) -> Self {
         Self {
-            bidders: bidders.bids.keys().copied().collect(),
             audience: bidders.with(&results, &server.program.form),
             results,
             me: server.worker.me,
@@ -268,7 +265,6 @@ mod tests {
                 },
                 openings_bytes: 0,
                 blamed: Vec::new(),
-                wrapped_keys: Vec::new(),
             }
         };
         let mut auctions: Vec<_> = (0..AUCTIONS).map(|auction| result(auction, 0)).collect();

@@ -1,0 +1,59 @@
+//! The keys to a party's private outputs, which outlive the seeds.
+//!
+//! There is one for each seed, as with the pad keys under which the party bids. But these are
+//! agreed between the seed and the party's identity key, by [`key_agreement`]. A seed's holders are
+//! the sender, with coins from the seed, and the seed's [commitment](crate::Seed::commitment) is the
+//! encapsulated key. The log keeps every commitment for good.
+//!
+//! So a party needs only its identity key to read its outputs, at any time. Nothing is sent or
+//! stored for that, and so there is nothing that a cheater could withhold or spoil. Any t operators
+//! still lack one of the keys. The pad keys of its bids come from the seeds alone, and go with them.
+
+use crate::{HeldPadKeys, Holders, PadKeys, Seeds, prf::Key};
+use bulkhead_primitives::{
+    DeploymentId, Digest, Party, PublicKey, Roster, SecretKey, SeedEpoch, key_agreement,
+};
+
+/// Two parties whose keys are the same point must not have the same pads, so it names the party.
+fn context(genesis: &Digest, epoch: SeedEpoch, deployment: DeploymentId, party: Party) -> Digest {
+    Digest::of("output keys", &(genesis, epoch, deployment, party))
+}
+
+/// The keys that one operator holds. Each takes two multiplications on a curve, so keep them for
+/// the epoch. `None` for an identity of small order, under which nothing could be kept secret.
+pub fn held(
+    seeds: &Seeds,
+    deployment: DeploymentId,
+    party: Party,
+    identity: &PublicKey,
+) -> Option<HeldPadKeys> {
+    let context = context(seeds.genesis(), seeds.epoch(), deployment, party);
+    let mut keys = Vec::new();
+    for (holders, seed) in seeds.iter() {
+        let coins = seed.coins(seeds.epoch(), holders);
+        keys.push(Key(*key_agreement::as_sender(&coins, identity, &context)?));
+    }
+    Some(HeldPadKeys(keys))
+}
+
+/// All of the keys, from the log's commitments to the epoch's seeds. `None` if these cannot be
+/// such commitments.
+pub fn own(
+    roster: &Roster,
+    epoch: SeedEpoch,
+    commitments: &[Digest],
+    deployment: DeploymentId,
+    party: Party,
+    identity: &SecretKey,
+) -> Option<PadKeys> {
+    if commitments.len() != Holders::all(roster.committee()).count() {
+        return None;
+    }
+    let context = context(roster.genesis(), epoch, deployment, party);
+    let mut keys = Vec::new();
+    for commitment in commitments {
+        let secret = key_agreement::as_recipient(identity, &commitment.0, &context)?;
+        keys.push(Key(*secret));
+    }
+    PadKeys::try_from(keys).ok()
+}

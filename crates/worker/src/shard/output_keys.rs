@@ -1,0 +1,118 @@
+//! This operator's part of each party's [`output_keys`], for one deployment and epoch.
+//!
+//! A party's take about a millisecond to derive. So a worker derives everybody's in the background
+//! when an epoch's first window opens, and no close waits for that. The windows share them, and
+//! they go with the epoch's last window, before its seeds do.
+
+use crate::{view::FeedState, worker::Worker};
+use bulkhead_host::Task;
+use bulkhead_mpc_core::{HeldPadKeys, PadCache, Seeds, output_keys};
+use bulkhead_primitives::{DeploymentId, Party, PublicKey, Window};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// So many parties' keys are derived before other heavy tasks get their turn.
+const PARTIES_AT_ONCE: usize = 4;
+
+pub struct OutputKeys {
+    derived: Arc<Derived>,
+    _deriving: Option<Task>,
+}
+
+struct Derived {
+    seeds: Arc<Seeds>,
+    deployment: DeploymentId,
+    /// Only of admitted parties, so bids cannot make it grow.
+    by_party: Mutex<BTreeMap<Party, Option<HeldPadKeys>>>,
+}
+
+impl OutputKeys {
+    /// Those that another window of the epoch has, or else new ones.
+    pub fn shared(
+        worker: &Arc<Worker>,
+        deployment: DeploymentId,
+        seeds: &Arc<Seeds>,
+        has_private_outputs: bool,
+    ) -> Arc<Self> {
+        let mut all = worker.output_keys.lock();
+        all.retain(|_, keys| keys.strong_count() > 0);
+        let shared = all.entry((deployment, seeds.epoch())).or_default();
+        if let Some(keys) = shared.upgrade() {
+            return keys;
+        }
+        let derived = Arc::new(Derived {
+            seeds: seeds.clone(),
+            deployment,
+            by_party: Mutex::default(),
+        });
+        let derive = || {
+            worker
+                .host
+                .spawn(derive_ahead(worker.clone(), derived.clone()))
+        };
+        let deriving = has_private_outputs.then(derive);
+        let keys = Arc::new(Self {
+            derived,
+            _deriving: deriving,
+        });
+        *shared = Arc::downgrade(&keys);
+        keys
+    }
+
+    /// The pads on a window's private outputs. The `view` must show the window agreed.
+    pub fn pads(self: &Arc<Self>, window: Window, view: &FeedState) -> PadCache {
+        let keys = self.clone();
+        let deployment = view.deployment(window.deployment).clone();
+        let keys_of = move |party| {
+            let admission = deployment.admission(party)?;
+            // Operators are at different points in the log, and must all put on the same pad. They
+            // all know of exactly those admissions that came before the window was agreed.
+            if admission.since > window {
+                return None;
+            }
+            keys.derived.of(party, &admission.key)
+        };
+        PadCache::for_outputs(self.derived.seeds.clone(), window.deployment, keys_of)
+    }
+}
+
+impl Derived {
+    /// A party has one identity key for good.
+    fn of(&self, party: Party, identity: &PublicKey) -> Option<HeldPadKeys> {
+        if let Some(keys) = self.by_party.lock().get(&party) {
+            return keys.clone();
+        }
+        let keys = output_keys::held(&self.seeds, self.deployment, party, identity);
+        self.by_party.lock().insert(party, keys.clone());
+        keys
+    }
+}
+
+/// Derives the keys of all who are admitted, and then of each newcomer.
+async fn derive_ahead(worker: Arc<Worker>, derived: Arc<Derived>) {
+    let count = |view: &FeedState| view.deployment(derived.deployment).admissions().len();
+    loop {
+        let mut newcomers = Vec::new();
+        let view = worker.view();
+        let admitted = count(&view);
+        for (party, admission) in view.deployment(derived.deployment).admissions() {
+            if !derived.by_party.lock().contains_key(party) {
+                newcomers.push((*party, admission.key.clone()));
+            }
+        }
+        // A view holds the seeds of every epoch, which must go when they are erased.
+        drop(view);
+        for parties in newcomers.chunks(PARTIES_AT_ONCE) {
+            let parties = parties.to_vec();
+            let derived = derived.clone();
+            let derive = move || {
+                for (party, identity) in &parties {
+                    derived.of(*party, identity);
+                }
+            };
+            worker.host.compute(derive).await;
+        }
+        drop(newcomers);
+        worker.view.until(|view| count(view) > admitted).await;
+    }
+}
