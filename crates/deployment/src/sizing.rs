@@ -261,8 +261,8 @@ mod tests {
                 output count to each = partners.by_sender(|_, own| own.count());
             }",
         );
-        // Its entry in a result, an allocation, and two nodes of a Merkle tree.
-        let recipient_bytes = 32 + 32 + 64;
+        // Its entry in a result, a node of a Merkle tree, and its entry in the index.
+        let recipient_bytes = 32 + 32 + 12;
         assert!(
             capacity.bids * recipient_bytes <= MEMORY_BYTES / 4,
             "{capacity:?}"

@@ -44,24 +44,68 @@ impl Tree {
 
     /// `positions` must rise.
     pub fn prove(&self, positions: impl IntoIterator<Item = u32>) -> Proof {
-        let mut known: Vec<u32> = positions.into_iter().collect();
-        let mut siblings = Vec::new();
-        for level in &self.levels {
-            for family in known.chunk_by(|left, right| left / 2 == right / 2) {
-                if let [only] = family {
-                    siblings.extend(level.get(*only as usize ^ 1));
-                }
-            }
-            for position in known.iter_mut() {
-                *position /= 2;
-            }
-            known.dedup();
-        }
+        let node = |level: usize, position: usize| self.levels[level].get(position).copied();
         Proof {
             leaves: self.leaves().len() as u32,
-            siblings,
+            siblings: siblings(positions, self.levels.len(), node),
         }
     }
+
+    pub fn without_leaves(mut self) -> LeaflessTree {
+        let leaves = self.levels.remove(0).len();
+        LeaflessTree {
+            leaves,
+            levels: self.levels,
+        }
+    }
+}
+
+/// Half the size of a [`Tree`], for leaves that are cheap to hash again.
+#[derive(Debug, Clone)]
+pub struct LeaflessTree {
+    leaves: usize,
+    /// The leaves' parents first.
+    levels: Vec<Vec<Digest>>,
+}
+
+impl LeaflessTree {
+    /// As [`Tree::prove`]. `leaf` gives the leaf at a position.
+    pub fn prove(
+        &self,
+        positions: impl IntoIterator<Item = u32>,
+        leaf: impl Fn(usize) -> Digest,
+    ) -> Proof {
+        let node = |level: usize, position: usize| match level {
+            0 => (position < self.leaves).then(|| leaf(position)),
+            _ => self.levels[level - 1].get(position).copied(),
+        };
+        Proof {
+            leaves: self.leaves as u32,
+            siblings: siblings(positions, 1 + self.levels.len(), node),
+        }
+    }
+}
+
+/// `node` gives the node at a position of a level, if the level is that wide.
+fn siblings(
+    positions: impl IntoIterator<Item = u32>,
+    levels: usize,
+    node: impl Fn(usize, usize) -> Option<Digest>,
+) -> Vec<Digest> {
+    let mut known: Vec<u32> = positions.into_iter().collect();
+    let mut siblings = Vec::new();
+    for level in 0..levels {
+        for family in known.chunk_by(|left, right| left / 2 == right / 2) {
+            if let [only] = family {
+                siblings.extend(node(level, *only as usize ^ 1));
+            }
+        }
+        for position in known.iter_mut() {
+            *position /= 2;
+        }
+        known.dedup();
+    }
+    siblings
 }
 
 impl Proof {
@@ -126,6 +170,8 @@ mod tests {
                 let positions = || (0..size).filter(move |position| subset >> position & 1 == 1);
                 let proof = tree.prove(positions());
                 assert_eq!(proof.root(positions().map(leaf)), Some(tree.root()));
+                let leafless = tree.clone().without_leaves();
+                assert_eq!(leafless.prove(positions(), |at| tree.leaves()[at]), proof);
                 assert_ne!(
                     proof.root(positions().map(|position| (position, leaf(position + 1).1))),
                     Some(tree.root())

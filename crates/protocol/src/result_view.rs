@@ -150,7 +150,8 @@ impl Stretch {
 #[derive(Default)]
 pub struct ViewCache {
     openings: OnceLock<Option<Digest>>,
-    private: OnceLock<merkle::Tree>,
+    /// Every bid may name another recipient, so its size counts in the capacity.
+    private: OnceLock<merkle::LeaflessTree>,
 }
 
 impl AuctionResult {
@@ -180,8 +181,12 @@ impl AuctionResult {
         let shown = self.shown_to(party);
         let mut stretch = None;
         if private.len() > FEW_RECIPIENTS {
-            let tree = cache.private.get_or_init(|| private_tree(private));
-            let proof = tree.prove(shown.start as u32..shown.end as u32);
+            let tree = cache
+                .private
+                .get_or_init(|| private_tree(private).without_leaves());
+            let proof = tree.prove(shown.start as u32..shown.end as u32, |index| {
+                leaf(&private[index])
+            });
             stretch = Some(Box::new(Stretch {
                 first: shown.start as u32,
                 proof,
