@@ -27,7 +27,9 @@ pub(crate) struct Opener {
     pub client: Client,
     window: Window,
     /// They are fetched at once, but only a private output waits for them.
-    pad_keys: Shared<Task<Option<Arc<PadKeys>>>>,
+    output_keys: Shared<Task<Option<Arc<PadKeys>>>>,
+    /// A party that watches a window may be about to bid in it, and should not have to wait then.
+    _fetching_pad_keys: Task<()>,
     /// From the answers about all of the window's shards.
     votes: Mutex<HeadVotes>,
     certified: Notify,
@@ -36,15 +38,18 @@ pub(crate) struct Opener {
 impl Opener {
     pub fn new(client: Client, window: Window, epoch: SeedEpoch) -> Self {
         let asker = client.clone();
-        let pad_keys = client
+        let output_keys = client
             .0
             .host
             .spawn(async move { asker.keys_to_outputs(window, epoch).await })
             .shared();
+        let bidder = client.clone();
+        let fetching = async move { drop(bidder.pad_keys(epoch).await) };
         Self {
+            _fetching_pad_keys: client.0.host.spawn(fetching),
             client,
             window,
-            pad_keys,
+            output_keys,
             votes: Mutex::new(HeadVotes::new(window)),
             certified: Notify::new(),
         }
@@ -115,7 +120,7 @@ impl Opener {
             .iter()
             .any(|result| self.own_ciphertext(result).is_some());
         let pad_keys = if needs_keys {
-            self.pad_keys.clone().await
+            self.output_keys.clone().await
         } else {
             None
         };
