@@ -53,6 +53,11 @@ pub enum Greeting {
     /// From any operator's worker for another shard, which wants the persistent state that this one
     /// left.
     Carry(Shard),
+    /// From a sibling that served this shard before, and offers its records.
+    Records {
+        deployment: DeploymentId,
+        index: u16,
+    },
 }
 
 impl Greeting {
@@ -61,7 +66,7 @@ impl Greeting {
         match self {
             Self::Counterpart { .. } => LinkKind::Counterpart,
             Self::Mpc { .. } => LinkKind::Mpc,
-            Self::Sibling | Self::Bequest { .. } => LinkKind::Sibling,
+            Self::Sibling | Self::Bequest { .. } | Self::Records { .. } => LinkKind::Sibling,
             Self::Carry(_) => LinkKind::Carry,
         }
     }

@@ -135,6 +135,11 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
                     .await;
             }
         }
+        (Greeting::Records { deployment, index }, true) => {
+            if let Some(server) = worker.server(deployment, index) {
+                server.take_offer_of_records(link).await;
+            }
+        }
         (Greeting::Carry(shard), _) => {
             if let Some(server) = worker.server(shard.window.deployment, shard.index) {
                 server.send_carry(operator, shard.window, link).await;

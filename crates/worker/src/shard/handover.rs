@@ -14,14 +14,14 @@
 //! copy. If that holds along the whole chain, the new owner goes on as after a grace period, even
 //! where that is turned off.
 //!
-//! Only the journals of intake are handed over. The new owner fetches the records of published
-//! windows from its counterparts, and does not say that it serves the shard until it has them all.
+//! These are the journals of intake. The records of published windows go by `record_handover`.
 
 use super::{
     ShardServer,
     archive::{intake_journal, shard_named},
     incarnation::{DiskHistory, DiskHistoryJournal, Gap, IncarnationId},
     intake_driver::IntakeEvent,
+    record_handover,
 };
 use crate::{
     Error,
@@ -109,6 +109,18 @@ pub async fn bequeath(
     let Some(mark) = DiskHistoryJournal::left_behind(&worker, deployment, index).await? else {
         return Ok(());
     };
+    let journals = offer_journals(worker.clone(), deployment, index, mark);
+    let records = record_handover::offer(&worker, deployment, index);
+    futures::future::try_join(journals, records).await?;
+    Ok(())
+}
+
+async fn offer_journals(
+    worker: Arc<Worker>,
+    deployment: DeploymentId,
+    index: u16,
+    mark: DiskHistoryJournal,
+) -> Result<(), Error> {
     loop {
         match worker
             .host

@@ -1,0 +1,241 @@
+//! Handing a shard's records to the sibling that it has moved to.
+//!
+//! As a rule the new owner can fetch them from its counterparts. But only a timer keeps all
+//! operators from moving one shard at once, and then the old disks alone have its records. So a
+//! worker offers those of a shard that is no longer its own, until the new owner serves it.
+//!
+//! The old worker calls, and the new owner keeps the link for when it needs a record. It asks for
+//! one piece at a time, and checks the whole as it would any peer's.
+
+use super::{
+    ShardServer,
+    archive::{record_journal, shard_named},
+    record::EncodedRecord,
+    state_sync,
+};
+use crate::{
+    Error,
+    wire::{Greeting, SIBLING_LIMITS},
+    worker::Worker,
+};
+use bulkhead_host::{DiskError, Link};
+use bulkhead_primitives::{DeploymentId, Shard, Window, codec};
+use bulkhead_protocol::timing;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    convert::Infallible,
+    ops::ControlFlow,
+    sync::Arc,
+};
+
+/// From the new owner.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Want {
+    /// It serves the shard.
+    Nothing,
+    Record(Window),
+    /// Of the record that it asked for last.
+    Piece(u32),
+}
+
+/// From the old worker.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Answer {
+    /// Repeated for as long as the record is being read from the disk.
+    Reading,
+    /// How many pieces the record has, which is none if the disk lacks it.
+    Pieces(u32),
+    Piece(Bytes),
+}
+
+/// The links of the siblings that have served this shard before.
+#[derive(Default)]
+pub struct Offers {
+    idle: Mutex<VecDeque<Link>>,
+    /// One record comes at a time, so that no window finds every link taken by others.
+    turn: tokio::sync::Mutex<()>,
+}
+
+/// Offers this disk's records of a shard, until its new home needs none.
+pub async fn offer(worker: &Worker, deployment: DeploymentId, index: u16) -> Result<(), Error> {
+    let host = &worker.host;
+    let windows = windows_on_disk(worker, deployment, index).await?;
+    loop {
+        let calling = host.timeout(timing::STEP_TIMEOUT, call(worker, deployment, index));
+        if let Some(link) = calling.await.flatten()
+            && answer(worker, index, &windows, link).await?.is_break()
+        {
+            return Ok(());
+        }
+        host.sleep(timing::RETRY).await;
+    }
+}
+
+async fn windows_on_disk(
+    worker: &Worker,
+    deployment: DeploymentId,
+    index: u16,
+) -> Result<BTreeSet<Window>, DiskError> {
+    let _turn = worker.rummaging.lock().await;
+    let mut windows = BTreeSet::new();
+    for journal in worker.host.journals().await? {
+        if let Some(shard) = shard_named(&journal, "record")
+            && shard.window.deployment == deployment
+            && shard.index == index
+        {
+            windows.insert(shard.window);
+        }
+    }
+    Ok(windows)
+}
+
+async fn call(worker: &Worker, deployment: DeploymentId, index: u16) -> Option<Link> {
+    let new_owner = worker
+        .view()
+        .route(worker.me, deployment, index)?
+        .to_owned();
+    let link = worker
+        .host
+        .connect(&new_owner, &worker.key, worker.key.public(), SIBLING_LIMITS)
+        .await
+        .ok()?;
+    link.sender
+        .send(codec::encode(&Greeting::Records { deployment, index }));
+    Some(link)
+}
+
+/// Breaks once nothing is wanted, and continues if the link ends or falls silent.
+async fn answer(
+    worker: &Worker,
+    index: u16,
+    windows: &BTreeSet<Window>,
+    mut link: Link,
+) -> Result<ControlFlow<()>, DiskError> {
+    let mut record = None;
+    loop {
+        let answer = match receive(worker, &mut link).await {
+            None => return Ok(ControlFlow::Continue(())),
+            Some(Want::Nothing) => return Ok(ControlFlow::Break(())),
+            Some(Want::Record(window)) => {
+                drop(record.take());
+                let read = tokio::select! {
+                    biased;
+                    read = read(worker, window.shard(index), windows) => read?,
+                    never = keep_alive(worker, &link) => match never {},
+                };
+                Answer::Pieces(record.insert(read).pieces.len() as u32)
+            }
+            Some(Want::Piece(number)) => {
+                let pieces = record.as_ref().map(|record| &record.pieces);
+                let Some(piece) = pieces.and_then(|pieces| pieces.get(number as usize)) else {
+                    return Ok(ControlFlow::Continue(()));
+                };
+                Answer::Piece(piece.read()?)
+            }
+        };
+        link.sender.send(codec::encode(&answer));
+    }
+}
+
+/// A record that is not there, or is damaged, has no pieces.
+async fn read(
+    worker: &Worker,
+    shard: Shard,
+    windows: &BTreeSet<Window>,
+) -> Result<EncodedRecord, DiskError> {
+    let mut record = EncodedRecord::new(shard, worker.spool());
+    if windows.contains(&shard.window) {
+        let name = record_journal(shard);
+        let push = |piece| record.push(piece);
+        match worker.host.replay_finished_journal(&name, push).await {
+            Err(error) if error.is_damage => record.pieces.clear(),
+            outcome => outcome?,
+        }
+    }
+    Ok(record)
+}
+
+async fn keep_alive(worker: &Worker, link: &Link) -> Infallible {
+    loop {
+        worker.host.sleep(timing::HEARTBEAT).await;
+        link.sender.send(codec::encode(&Answer::Reading));
+    }
+}
+
+async fn receive<T: DeserializeOwned>(worker: &Worker, link: &mut Link) -> Option<T> {
+    let receiving = worker
+        .host
+        .timeout(timing::STEP_TIMEOUT, link.receiver.recv());
+    codec::decode(&receiving.await??).ok()
+}
+
+impl ShardServer {
+    /// Answers [`offer`].
+    pub async fn take_offer_of_records(&self, mut link: Link) {
+        if self.is_serving() {
+            link.sender.send(codec::encode(&Want::Nothing));
+            // Closing the link first could cut that short.
+            receive::<Answer>(&self.worker, &mut link).await;
+            return;
+        }
+        link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
+        let mut idle = self.record_offers.idle.lock();
+        idle.retain(|link| !link.sender.is_closed());
+        idle.push_back(link);
+    }
+}
+
+/// Fetches and announces a window's record, if a sibling offers it now.
+pub async fn fetch(server: &Arc<ShardServer>, window: Window) -> Option<EncodedRecord> {
+    let offers = &server.record_offers;
+    let _turn = offers.turn.lock().await;
+    let siblings = offers.idle.lock().len();
+    for _ in 0..siblings {
+        let mut link = offers.idle.lock().pop_front()?;
+        // A link that fails is dropped, and its sibling calls again.
+        let Some(record) = download(&server.worker, server.shard(window), &mut link).await else {
+            continue;
+        };
+        offers.idle.lock().push_back(link);
+        if !record.pieces.is_empty()
+            && let Some(record) = state_sync::check(server, record).await
+        {
+            tracing::info!(path = "record-inherited", %window, "took a record from a sibling");
+            return Some(record);
+        }
+    }
+    None
+}
+
+/// The same, however long it takes until one does.
+pub async fn fetch_when_offered(server: &Arc<ShardServer>, window: Window) -> EncodedRecord {
+    loop {
+        if let Some(record) = fetch(server, window).await {
+            return record;
+        }
+        server.worker.host.sleep(timing::RETRY).await;
+    }
+}
+
+async fn download(worker: &Worker, shard: Shard, link: &mut Link) -> Option<EncodedRecord> {
+    link.sender.send(codec::encode(&Want::Record(shard.window)));
+    let pieces = loop {
+        match receive(worker, link).await? {
+            Answer::Reading => {}
+            Answer::Pieces(pieces) => break pieces,
+            Answer::Piece(_) => return None,
+        }
+    };
+    let mut record = EncodedRecord::new(shard, worker.spool());
+    for number in 0..pieces {
+        link.sender.send(codec::encode(&Want::Piece(number)));
+        let Answer::Piece(piece) = receive(worker, link).await? else {
+            return None;
+        };
+        record.push(piece);
+    }
+    Some(record)
+}
