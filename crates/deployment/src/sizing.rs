@@ -217,6 +217,8 @@ mod tests {
     use std::sync::Arc;
 
     const MEMORY_BYTES: u64 = 1 << 30;
+    /// Its entry in a result, a node of a Merkle tree, and its entry in the index.
+    const RECIPIENT_BYTES: u64 = 32 + 32 + 12;
 
     fn capacity_for(output: &str) -> Capacity {
         capacity_of(&format!(
@@ -261,11 +263,23 @@ mod tests {
                 output count to each = partners.by_sender(|_, own| own.count());
             }",
         );
-        // Its entry in a result, a node of a Merkle tree, and its entry in the index.
-        let recipient_bytes = 32 + 32 + 12;
         assert!(
-            capacity.bids * recipient_bytes <= MEMORY_BYTES / 4,
+            capacity.bids * RECIPIENT_BYTES <= MEMORY_BYTES / 4,
             "{capacity:?}"
+        );
+    }
+
+    /// The number of such recipients is that of the parties times that of the auctions, and the
+    /// capacity bounds neither that product nor the parties.
+    #[test]
+    #[should_panic(expected = "the capacity does not pay for every sender's entry")]
+    fn the_capacity_pays_for_an_output_to_every_sender_in_every_auction() {
+        const PARTIES: u64 = 640;
+        let capacity = capacity_of(include_str!("../../../examples/market.bh"));
+        let entries = capacity.bids.min(PARTIES * capacity.auctions);
+        assert!(
+            entries * RECIPIENT_BYTES <= MEMORY_BYTES / 4,
+            "the capacity does not pay for every sender's entry: {capacity:?}"
         );
     }
 
