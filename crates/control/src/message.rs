@@ -4,12 +4,13 @@ use bulkhead_host::{Limits, LinkKind};
 use bulkhead_mpc_core::{Holders, Seed};
 use bulkhead_primitives::{Certificate, Digest, SeedEpoch, Signature, Signed, Window};
 use bulkhead_protocol::{
+    erasure::ErasedEpochs,
     genesis::{Genesis, Unanimous},
     motion::Approval,
     results::{Head, ShardResult},
 };
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 pub const LIMITS: Limits = Limits {
     kind: LinkKind::Control,
@@ -45,10 +46,8 @@ pub enum Message {
         epoch: SeedEpoch,
         seeds: Vec<(Holders, Seed)>,
     },
-    /// The answer if those seeds are gone.
-    Erased {
-        before: SeedEpoch,
-    },
+    /// The answer if those seeds are gone. It is also sent unasked, when there is news.
+    Erased(Erasure),
     /// Mine, of the motions that are waiting.
     Approvals(Vec<Signed<Approval>>),
     Cleared(Certificate<ShardResult>),
@@ -73,7 +72,7 @@ impl Message {
             Self::Founding(_) | Self::Locked(_) | Self::Founded(_) | Self::Renewing { .. } => {
                 ("ceremony", 32)
             }
-            Self::WantSeeds(_) | Self::Seeds { .. } | Self::Erased { .. } => ("seeds", 32),
+            Self::WantSeeds(_) | Self::Seeds { .. } | Self::Erased(_) => ("seeds", 32),
             Self::Approvals(_) => ("approvals", 256),
             Self::Cleared(_) => ("shards", 1024),
             Self::Head(_) | Self::Published(_) => ("windows", 128),
@@ -93,6 +92,14 @@ pub struct Part {
     pub commitments: Option<Vec<Digest>>,
     /// On the outcome, once all commitments agree and my seeds are on my disk.
     pub signature: Option<Signature>,
+}
+
+/// How far the sender has come with erasing old seeds.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Erasure {
+    pub erased: ErasedEpochs,
+    /// The age of each epoch that it keeps and no window needs.
+    pub unused_for: BTreeMap<SeedEpoch, Duration>,
 }
 
 /// A certified window, with every shard's place in it.

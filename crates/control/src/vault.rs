@@ -12,6 +12,7 @@ use crate::{
 use bulkhead_host::Host;
 use bulkhead_primitives::{SeedEpoch, codec};
 use bulkhead_protocol::{
+    erasure::ErasedEpochs,
     genesis::{FORMAT, Genesis, Unanimous},
     incarnation::Announced,
 };
@@ -30,8 +31,8 @@ pub(crate) struct Contents {
     pub genesis: Option<Unanimous<Genesis>>,
     /// For the epoch after the log's, those of the ceremony that we last signed.
     pub seeds: BTreeMap<SeedEpoch, HeldSeeds>,
-    /// The seeds of all earlier epochs are erased, and are never fetched again.
-    pub kept_from: SeedEpoch,
+    /// The seeds of these epochs are gone, and are never fetched again.
+    pub erased: ErasedEpochs,
     /// How long bidders have had to fetch their keys since a window last needed each of the epochs
     /// that are kept.
     pub unused_for: BTreeMap<SeedEpoch, Duration>,
@@ -117,7 +118,7 @@ mod tests {
                 let machine = world.machine("a");
                 let host = machine.boot();
                 let mut vault = Vault::open(&host).await.unwrap();
-                vault.contents.kept_from = 7;
+                vault.contents.erased = ErasedEpochs::all_before(7);
                 vault.save().await.unwrap();
                 let (mut journal, _) = host.open_journal(&name(2)).await.unwrap();
                 journal.append(codec::encode(&(FORMAT.to_le_bytes(), &vault.contents)));
@@ -127,7 +128,11 @@ mod tests {
                 machine.kill();
                 Vault::open(&machine.boot()).await.unwrap();
                 let after_power_cut = Vault::open(&machine.boot()).await.unwrap();
-                assert_eq!(after_power_cut.contents.kept_from, 7, "the vault is lost");
+                assert_eq!(
+                    after_power_cut.contents.erased,
+                    ErasedEpochs::all_before(7),
+                    "the vault is lost"
+                );
             });
         }
     }

@@ -9,6 +9,7 @@
 
 use crate::{
     circuits::Computing,
+    erasure::ErasedEpochs,
     folder::{Folder, FolderId},
     ledger::{Entry, Snapshot},
     results::{Attestation, Publication, ShardResult},
@@ -41,10 +42,8 @@ pub enum Feed {
         epoch: SeedEpoch,
         seeds: Bytes,
     },
-    /// The seeds of all earlier epochs are gone for good.
-    Erase {
-        before: SeedEpoch,
-    },
+    /// The seeds of these epochs are gone for good.
+    Erase(ErasedEpochs),
     /// Where an operator, this one included, serves the shards of a deployment: an address for
     /// each.
     Routes {

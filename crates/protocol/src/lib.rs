@@ -18,6 +18,7 @@ pub mod admin;
 pub mod bidder;
 pub mod circuits;
 pub mod close;
+pub mod erasure;
 pub mod feed;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;

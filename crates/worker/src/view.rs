@@ -2,7 +2,10 @@
 
 use bulkhead_mpc_core::Seeds;
 use bulkhead_primitives::{DeploymentId, OperatorId, SeedEpoch, Window};
-use bulkhead_protocol::ledger::{Deployment, Ledger, REMEMBERED_ROUNDS};
+use bulkhead_protocol::{
+    erasure::ErasedEpochs,
+    ledger::{Deployment, Ledger, REMEMBERED_ROUNDS},
+};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Never changed once it is shared, so a task may hold one for as long as it likes. Clones are
@@ -11,8 +14,7 @@ use std::{collections::BTreeMap, sync::Arc};
 pub struct FeedState {
     pub ledger: Ledger,
     pub seeds: BTreeMap<SeedEpoch, Arc<Seeds>>,
-    /// The seeds of all earlier epochs are gone for good.
-    pub kept_from: SeedEpoch,
+    pub erased: ErasedEpochs,
     pub routes: BTreeMap<(DeploymentId, OperatorId), Arc<[String]>>,
     /// The administrator has closed each deployment's windows up to this one.
     pub closed: BTreeMap<DeploymentId, Window>,
@@ -23,7 +25,7 @@ impl FeedState {
         Self {
             ledger,
             seeds: BTreeMap::new(),
-            kept_from: 0,
+            erased: ErasedEpochs::default(),
             routes: BTreeMap::new(),
             closed: BTreeMap::new(),
         }

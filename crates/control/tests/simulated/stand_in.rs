@@ -6,6 +6,7 @@ use bulkhead_host::{Host, Limits, LinkKind, Sender};
 use bulkhead_mpc_core::Seeds;
 use bulkhead_primitives::{Certificate, Digest, OperatorId, SeedEpoch, Shard, Window, codec};
 use bulkhead_protocol::{
+    erasure::ErasedEpochs,
     feed::{Counters, Feed, Report, Served},
     fixtures::{held_seal, operator_key, sign},
     folder::Role,
@@ -27,7 +28,7 @@ pub const LIMITS: Limits = Limits {
 pub struct Told {
     pub ledger: Option<Ledger>,
     pub seeds: BTreeMap<SeedEpoch, Seeds>,
-    pub kept_from: SeedEpoch,
+    pub erased: ErasedEpochs,
     /// Its shards of deployment 0, and whether each was fresh.
     pub shards: BTreeMap<u16, bool>,
     pub routes: BTreeMap<OperatorId, Vec<String>>,
@@ -103,8 +104,9 @@ impl Told {
             Feed::Seeds { epoch, seeds } => {
                 drop(self.seeds.insert(epoch, codec::decode(&seeds).unwrap()))
             }
-            Feed::Erase { before } => {
-                (self.seeds, self.kept_from) = (self.seeds.split_off(&before), before)
+            Feed::Erase(erased) => {
+                self.seeds.retain(|epoch, _| !erased.contains(*epoch));
+                self.erased = erased;
             }
             Feed::Routes {
                 operator, workers, ..

@@ -190,6 +190,12 @@ impl Deployment {
             .map_or(0, |(_, epoch)| *epoch)
     }
 
+    /// The epochs of this round and of all later ones that have opened.
+    pub fn epochs_from(&self, round: u64) -> impl Iterator<Item = SeedEpoch> {
+        let later = self.epochs.range(round..).map(|(_, epoch)| *epoch);
+        later.chain([self.epoch_of(round)])
+    }
+
     /// Those under which every window is computed from now on, whenever it was agreed.
     pub fn circuits(&self) -> Circuits {
         self.circuits
