@@ -1,5 +1,5 @@
 use crate::{
-    cluster::{ALL, Cluster, worker_address},
+    cluster::{ALL, Cluster, deploy, program, worker_address},
     simulate,
 };
 use bulkhead_control::message::{DeploymentProgress, Greeting, LIMITS, Message};
@@ -147,5 +147,50 @@ fn a_cheater_that_announces_ever_new_addresses_has_few_passed_on_and_its_last_is
         cluster
             .until(|| cluster.told(0, 0, |told| told.routes[&cheater][0] == "last:1"))
             .await;
+    });
+}
+
+/// A block is delivered before it is synced. So a power cut can leave a new shard's home in the
+/// vault, and lose the block that deployed it.
+#[test]
+fn a_shard_is_assigned_although_it_had_a_home_before_its_deployment_was_in_the_log() {
+    simulate(2, async |cluster| {
+        cluster.policy.grace = true;
+        for operator in ALL {
+            cluster.boot(operator);
+            cluster.boot_worker(operator, 0);
+        }
+        cluster.ready(&ALL).await;
+        cluster.pass(2).await;
+        let five = &ALL[..5];
+        let before: Vec<_> = five.iter().map(|it| cluster.control(*it).image()).collect();
+        cluster.enact(&ALL, deploy(program())).await;
+        cluster.pass(2).await;
+        for operator in ALL {
+            cluster.control(operator).crash();
+        }
+        // Only the vault has kept anything of the deployment.
+        let is_vault = |name: &str| name.contains("vault-");
+        for (&operator, mut disk) in five.iter().zip(before) {
+            let after = cluster.control(operator).image().folders.into_iter();
+            disk.folders.retain(|name, _| !is_vault(name));
+            disk.folders
+                .extend(after.filter(|(name, _)| is_vault(name)));
+            cluster.control(operator).restore(&disk);
+            cluster.boot(operator);
+            cluster.boot_worker(operator, 0);
+        }
+        let is_fed = |operator: &u8| cluster.told(*operator, 0, |told| told.ledger.is_some());
+        cluster.until(|| five.iter().all(is_fed)).await;
+        cluster.pass(1).await;
+        let status = cluster.status(0);
+        assert!(status.deployments.is_empty() && status.workers[0].shards.len() == 2);
+
+        cluster.enact(five, deploy(program())).await;
+        cluster.pass(5).await;
+        cluster.told(0, 0, |told| {
+            assert_eq!(told.shards.len(), 2, "the worker was not given its shards");
+            assert!(told.routes.contains_key(&OperatorId(0)));
+        });
     });
 }
