@@ -67,6 +67,9 @@ pub enum Feed {
     Attested(Box<Attestation>),
     /// For a shard that this worker serves. Windows are published in order.
     Published(Box<Publication>),
+    /// The first unpublished window is agreed, and the control node lacks this shard's result. A
+    /// worker that has stored the record answers with [`Report::Computed`].
+    WantResult(Shard),
     /// About twice a second, so that a lost frame is soon missed. A control node that is cut off
     /// sends none.
     Tick,

@@ -332,6 +332,22 @@ impl Node {
         }
     }
 
+    /// A worker says no more of a window once it has stored the record. If we have lost our disk
+    /// since we published it, and no peer has published it, that record is our only source.
+    pub(super) fn ask_for_results(&mut self) {
+        for (&id, series) in &self.series {
+            let Some((_, window)) = self.due(id) else {
+                continue;
+            };
+            let feed = |index| {
+                let shard = window.shard(index);
+                (!series.cleared.contains_key(&shard)).then_some(Feed::WantResult(shard))
+            };
+            self.workers
+                .feed_shards(&self.vault.contents.layout, id, feed);
+        }
+    }
+
     pub(super) fn awaits_head_votes(&self) -> bool {
         self.series.values().any(|series| !series.votes.is_empty())
     }

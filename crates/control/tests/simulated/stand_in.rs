@@ -132,7 +132,7 @@ impl Told {
                     attestation.head.statement,
                 );
             }
-            Feed::Seat { .. } | Feed::Tick | Feed::Unpublished(_) => {}
+            Feed::Seat { .. } | Feed::Tick | Feed::Unpublished(_) | Feed::WantResult(_) => {}
         }
     }
 
