@@ -96,6 +96,27 @@ impl Deployment {
         }
     }
 
+    /// Whether a log of so many entries could have left its sizes and counts as they are.
+    pub(super) fn is_possible_at(&self, height: u64) -> bool {
+        let stages = self.program.form.stages;
+        let is_ours = |window: Window| window.deployment == self.id && window.stage < stages;
+        let counts = [
+            self.first_open.round,
+            self.serials.schedule,
+            self.serials.limits,
+        ];
+        if counts.into_iter().any(|count| count > height) {
+            return false;
+        }
+        let horizon = self.first_open.round.max(1)..=self.first_open.round + OPEN_ROUNDS;
+        self.program.shards > 0
+            && is_ours(self.first_remembered)
+            && is_ours(self.first_open)
+            && self.first_remembered <= self.first_open
+            && horizon.contains(&self.first_future_round)
+            && self.admissions.values().all(Admission::has_a_quota)
+    }
+
     pub fn stand(&self, window: Window) -> WindowState {
         if window < self.first_remembered {
             WindowState::Forgotten

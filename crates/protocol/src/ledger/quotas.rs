@@ -43,6 +43,10 @@ impl Admission {
             .map(|(_, quota)| *quota)
     }
 
+    pub(super) fn has_a_quota(&self) -> bool {
+        !self.quotas.is_empty()
+    }
+
     /// The first round that had room for the party, and the quota that it was admitted with.
     pub fn first_quota(&self) -> (u64, Quota) {
         self.quotas[0]
