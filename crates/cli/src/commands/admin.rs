@@ -370,6 +370,7 @@ impl AdminSession {
         let round = round.unwrap_or(deployment.first_open().round);
         let auctions = tables::read_auctions(file, &interface, round)?;
         check_numbering(&auctions, &deployment)?;
+        check_horizon(&auctions, &deployment)?;
         check_keys(&auctions, &deployment, &interface)?;
 
         let is_next = |one: &Listing, next: &Listing| {
@@ -581,6 +582,22 @@ fn check_numbering(auctions: &[Listing], deployment: &Deployment) -> Result<()> 
             deployment.auctions_max()
         );
     }
+    Ok(())
+}
+
+/// Operators would refuse too, but only once the first part of the file is listed for good.
+fn check_horizon(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
+    let is_new_and_ahead = |listing: &&Listing| {
+        listing.round >= deployment.first_future_round()
+            && listing.auction as usize >= deployment.auctions(listing.round).len()
+    };
+    let ahead = deployment.listed_ahead() + auctions.iter().filter(is_new_and_ahead).count() as u64;
+    let most = deployment.listed_ahead_max(deployment.capacity());
+    ensure!(
+        ahead <= most,
+        "nothing was listed: the rounds that are not open yet would have {ahead} auctions, and the memory \
+         pays for {most}; list them later, or raise it with `admin limit --memory`"
+    );
     Ok(())
 }
 

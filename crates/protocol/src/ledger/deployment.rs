@@ -1,6 +1,6 @@
 //! One deployed program: its bidders, its auctions, and how far its windows have come.
 
-use super::{Admission, Rejection, UNUSABLE_NETWORK, require, require_now};
+use super::{Admission, LISTED_TOO_FAR_AHEAD, Rejection, UNUSABLE_NETWORK, require, require_now};
 use crate::{
     circuits::{Circuits, CircuitsSerial},
     close::{MoveClose, Moves},
@@ -29,6 +29,9 @@ pub const BACKLOG_ROUNDS: u64 = 3;
 /// How many agreed rounds a copy of the ledger keeps, for whoever is still computing or reading
 /// them.
 pub const REMEMBERED_ROUNDS: u64 = 4;
+/// The rounds that are not open yet may list so many times the auctions that one shard has room for.
+/// A listing alone takes under a hundredth of the memory that the capacity charges for an auction.
+const LISTED_AHEAD_FACTOR: u64 = 32;
 const _: () = assert!(REMEMBERED_ROUNDS > BACKLOG_ROUNDS);
 
 /// Clones share what is large and seldom changes, so that a worker can copy its ledger for each
@@ -249,6 +252,19 @@ impl Deployment {
             .saturating_mul(self.program.shards.into())
     }
 
+    /// How many auctions the rounds that are not open yet have together.
+    pub fn listed_ahead(&self) -> u64 {
+        let ahead = self.listings.range(self.first_future_round..);
+        ahead.map(|(_, listing)| listing.len() as u64).sum()
+    }
+
+    /// How many they may have under a capacity. That is two full rounds at least, however many
+    /// shards there are.
+    pub fn listed_ahead_max(&self, capacity: Capacity) -> u64 {
+        let factor = LISTED_AHEAD_FACTOR.max(2 * u64::from(self.program.shards));
+        capacity.auctions.saturating_mul(factor)
+    }
+
     pub fn seals(&self, shard: Shard) -> &[Signed<Seal>] {
         self.seals.get(&shard).map_or(&[], Vec::as_slice)
     }
@@ -306,7 +322,16 @@ impl Deployment {
         )?;
         match self.auctions(round).len().cmp(&(first as usize)) {
             std::cmp::Ordering::Less => Err(Rejection::OutOfTurn),
-            std::cmp::Ordering::Equal => self.allows_state_keys(round, parameters),
+            std::cmp::Ordering::Equal => {
+                // Nothing unlists an auction, so a round that is open must not need this room.
+                require_now(
+                    round < self.first_future_round
+                        || self.listed_ahead() + parameters.len() as u64
+                            <= self.listed_ahead_max(self.capacity),
+                    LISTED_TOO_FAR_AHEAD,
+                )?;
+                self.allows_state_keys(round, parameters)
+            }
             std::cmp::Ordering::Greater => {
                 Err(Rejection::Invalid("those auctions are listed already"))
             }

@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod tests;
 
-use super::{Deployment, Rejection, require, require_now};
+use super::{Deployment, LISTED_TOO_FAR_AHEAD, Rejection, require, require_now};
 use crate::{
     limits::{Capacity, Quota},
     motion::Bidder,
@@ -189,11 +189,12 @@ impl Deployment {
                 "a party's admission has been revoked",
             )?;
         }
-        self.fits(
-            capacity.unwrap_or(self.capacity),
-            self.first_future_round(),
-            quotas,
-        )
+        let capacity = capacity.unwrap_or(self.capacity);
+        require_now(
+            self.listed_ahead() <= self.listed_ahead_max(capacity),
+            LISTED_TOO_FAR_AHEAD,
+        )?;
+        self.fits(capacity, self.first_future_round(), quotas)
     }
 
     pub(super) fn set_limits(&mut self, capacity: Option<Capacity>, quotas: &[(Party, Quota)]) {

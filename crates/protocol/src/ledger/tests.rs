@@ -583,3 +583,33 @@ fn a_snapshot_that_no_log_leads_to_is_refused() {
         assert!(Ledger::restore(state).is_none());
     }
 }
+
+#[test]
+fn the_capacity_bounds_what_is_listed_ahead_and_an_open_round_can_always_be_listed() {
+    let mut ledger = ledger(1);
+    let full = |round| Change::List {
+        deployment: 0,
+        round,
+        first: 0,
+        parameters: vec![vec![0]; CAPACITY.auctions as usize],
+    };
+    let is_refused = |ledger: &Ledger, change| {
+        matches!(ledger.allows_change(&change), Err(Rejection::NotNow(_)))
+    };
+    for round in OPEN_ROUNDS..OPEN_ROUNDS + 32 {
+        ledger.replay(&motion(&ledger, full(round))).unwrap();
+    }
+    assert!(is_refused(&ledger, full(1_000)), "there is no horizon");
+    let smaller = Change::Limit {
+        deployment: 0,
+        capacity: Some(crate::limits::Capacity {
+            auctions: CAPACITY.auctions - 1,
+            ..CAPACITY
+        }),
+        quotas: Vec::new(),
+    };
+    assert!(is_refused(&ledger, smaller));
+    assert_eq!(ledger.allows_change(&full(1)), Ok(()));
+    seal(&mut ledger, FIRST.shard(0), 0..5);
+    assert_eq!(ledger.allows_change(&full(1_000)), Ok(()));
+}
