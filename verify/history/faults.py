@@ -266,6 +266,7 @@ def try_schedule(schedule, folder, arguments):
         return "BROKEN", other_end[0]
     audit_code, audit_said = call([arguments.bin / "bulkhead", "audit", out], log)
     history = [sys.executable, CHECKS / "history.py", out, "--workload", workload, *window]
+    history += ["--crowded"] * arguments.crowded
     code, said = call(history + revived + conditions(schedule, struck_us, out), log)
     if FAR in schedule.options:
         said += f", {count_midway(struck_us, out)} faults between a close and its results"
@@ -282,6 +283,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time; each wants some 16 cores in its rush")
     parser.add_argument("--out", type=Path, help="where runs are made [default: a new temporary folder]")
     parser.add_argument("--small", action="store_true", help="1,200 bids a round instead of 400,000")
+    parser.add_argument("--crowded", action="store_true", help="the machine is shared: judge less of what depends on speed")
     arguments = parser.parse_args()
     base = arguments.out or Path(tempfile.mkdtemp(prefix="bulkhead-faults-"))
 

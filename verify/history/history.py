@@ -3,7 +3,7 @@
 
 It was written from the documents and not from the code. It believes nothing that the run says of itself: what was
 saved is worked out again from the receipts, and the right results come from verify/oracle/oracle.py or budget.py.
-Signatures are left to `bulkhead audit`.
+It verifies the signatures of every head and of a sample of the receipts. The rest are left to `bulkhead audit`.
 
 Exits with 1 if a promise is broken, and with 3 if only some of `SPEED_RULES` are, which a slow machine can break
 by itself.
@@ -23,6 +23,7 @@ from functools import cached_property
 from pathlib import Path
 
 import budget
+import signatures
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "oracle"))
 import oracle  # noqa: E402
@@ -40,7 +41,9 @@ LATE_ALWAYS_EXCUSED = 5
 MOVE_SLACK_US = 10 * SECOND_US
 QUOTA_REASONS = {"OverBidQuota", "OverSheetQuota", "BeyondSlots", "AdmittedFrom"}
 PROMPT_US = 3 * SECOND_US
-SPEED_RULES = {"timely", "prompt_after_a_power_cut", "the_stock_outlives_restarts"}
+# Plain Python takes about 6 ms for a receipt, and a full round has over 100,000.
+SHEETS_VERIFIED = 500
+SPEED_RULES = {"timely", "sent_in_time_counts", "prompt_after_a_power_cut", "the_stock_outlives_restarts"}
 
 
 @dataclass
@@ -52,6 +55,8 @@ class Conditions:
     cheaters: frozenset = frozenset()
     must_name: frozenset = frozenset()
     many_faulty: bool = False
+    # The machine is shared, so bids in good time are not judged where too many were faulty and no close moved.
+    crowded: bool = False
     outage_us: tuple | None = None
     # The outage is between operators only, so bidders still reach all of them.
     partitioned: bool = False
@@ -111,6 +116,8 @@ def place(event):
 
 class Run:
     """A run's folder, read and indexed. The rules that it knows have one stage, so a round is a window."""
+
+    stages = 1
 
     def __init__(self, folder, conditions):
         self.folder, self.conditions = folder, conditions
@@ -178,6 +185,10 @@ class Run:
             for shard in self.shards
             for line in read_lines(shard / "sheets.jsonl")
         }
+
+    @cached_property
+    def roster(self):
+        return signatures.Roster(json.loads((self.folder / "record/record.json").read_text())["genesis"]["statement"])
 
     @cached_property
     def expected(self):
@@ -309,13 +320,53 @@ def saved_means_five_receipts(run):
 
 @rule
 def saved_is_never_lost(run):
-    """A sheet that was called saved, or that ever had five receipts, is in its round's agreed set."""
-    for name, sheet in run.sheets.items():
-        if not sheet.sent or run.agreed.get(name) == sheet.sent["round"]:
-            continue
-        counts = (len(standing(sheet.receipts[: end + 1])) for end in range(len(sheet.receipts)))
-        if sheet.saved or max(counts, default=0) >= QUORUM:
+    """A sheet that was called saved, or that has five operators' receipts, is in its round's agreed set. They need
+    not stand together, and the client need not have checked them."""
+    out = {name for name, sheet in run.sheets.items() if sheet.sent and run.agreed.get(name) != sheet.sent["round"]}
+    signers = defaultdict(set)
+    for event in run.events["receipt"]:
+        for name in out.intersection(event["sheets"]):
+            if event["valid"] or run.roster.receipt(event["signed"]).holds:
+                signers[name].add(event["operator"])
+    for name in sorted(out):
+        sheet = run.sheets[name]
+        if sheet.saved or len(signers[name]) >= QUORUM:
             yield f"sheet {name} of {sheet.sent['party']} was saved, and is not in the agreed set"
+
+
+@rule
+def receipts_are_signed(run):
+    """A receipt that a client took is its operator's signature on those very sheets, in their shard, and says what the
+    history has it say. Sheets are named by their hashes, so those with the lowest names are a fair sample."""
+    sample = set(sorted(run.bids)[:SHEETS_VERIFIED])
+    for event in run.events["receipt"]:
+        if not event["valid"] or sample.isdisjoint(event["sheets"]):
+            continue
+        receipt = run.roster.receipt(event["signed"])
+        whose = f"the receipt of operator {event['operator']} for sheet {event['sheets'][0]}"
+        names = [sheet[:NAME_DIGITS] for sheet in receipt.sheets]
+        if not receipt.holds:
+            yield f"{whose} does not verify"
+        if (receipt.operator, names, receipt.life, receipt.seen) != tuple(map(event.get, ("operator", "sheets", "life", "seen"))):
+            yield f"{whose} says something else under its signature"
+        round_, stage, shard = receipt.place
+        for name in sample.intersection(names):
+            sent = run.sheets[name].sent
+            if (sent["round"], sent["shard"]) != (round_ * run.stages + stage, shard):
+                yield f"{whose} is for another shard"
+
+
+@rule
+def heads_are_signed(run):
+    """Each head that a party took has five operators' signatures, on just what the history has it say."""
+    for event in run.events["published"]:
+        head = run.roster.head(event["signed"])
+        whose = f"{event['party']}'s head of round {event['round']}"
+        if len(head.signers) < QUORUM:
+            yield f"{whose} has good signatures of {sorted(head.signers)} only"
+        signed = head.round * run.stages + head.stage, head.link[:NAME_DIGITS], head.previous[:NAME_DIGITS], head.auctions
+        if signed != tuple(map(event.get, ("round", "head", "previous", "auctions"))):
+            yield f"{whose} says something else under its signatures"
 
 
 @rule
@@ -632,11 +683,11 @@ def report_is_true(run):
 
 @rule
 def timely(run):
-    """A bid due 1 s before the scheduled close is agreed, if at most two are faulty or an outage moved the close.
-    So are nine in ten of such a round's sheets. Without a clock, every bid is. With at most two faulty, no close moves."""
+    """In every round, a bid due 1 s before the scheduled close is agreed, and so are nine in ten of its sheets.
+    Without a clock, every bid is. With at most two faulty, no close moves."""
     if not run.conditions.many_faulty:
         yield from (f"the close of round {round_} moved, though five operators were sound" for round_ in run.moved_us)
-    is_promised_always = not (run.conditions.many_faulty and run.conditions.window_s)
+    is_promised_always = not (run.conditions.crowded and run.conditions.many_faulty and run.conditions.window_s)
     late = Counter()
     for name, sheet in run.sheets.items():
         if name in run.agreed or not sheet.sent:
@@ -659,6 +710,19 @@ def timely(run):
     for round_, count in late.items():
         if count > max(LATE_ALWAYS_EXCUSED, LATE_SHARE_MAX * sent[round_]):
             yield f"in round {round_}, {count / sent[round_]:.0%} of its sheets are late, {count} of {sent[round_]}"
+
+
+@rule
+def sent_in_time_counts(run):
+    """A sheet that left its client 1 s before the close that bidders were told for its shard is agreed. Unlike
+    `timely`, this does not blame the cluster for a client that fell behind."""
+    if not run.conditions.window_s or run.conditions.crowded:
+        return
+    for sent in run.events["sent"]:
+        round_ = sent["round"]
+        early_us = run.told_close_us.get((round_, sent["shard"]), run.close_us[round_]) - sent["at_us"]
+        if sent["sheet"] not in run.agreed and early_us >= SECOND_US:
+            yield f"sheet {sent['sheet']} left {early_us / SECOND_US:.2f} s before the close of round {round_}, and is not agreed"
 
 
 def breaches(run):
@@ -693,6 +757,7 @@ def main():
     parser.add_argument("--cheaters", type=numbers, default=frozenset(), help="operators that cheated, as in 2,5")
     parser.add_argument("--must-name", type=numbers, default=frozenset(), help="those that did so provably")
     parser.add_argument("--many-faulty", action="store_true", help="more than two were faulty at some time")
+    parser.add_argument("--crowded", action="store_true", help="the machine is shared: judge less of what depends on speed")
     parser.add_argument("--outage", type=interval, dest="outage_us", metavar="A..B", help="no quorum, in Unix us")
     parser.add_argument("--partitioned", action="store_true", help="in the outage, bidders still reached everyone")
     parser.add_argument("--silent", action="store_true", help="the outage was a power cut that closed no connection")

@@ -22,6 +22,7 @@ from faults import FAR, PATIENCE_S, ROOT, call
 
 STAGES = 2
 ROUNDS, AUCTIONS, CARRIERS, MOMENTS = 3, 2_000, 100, 100
+SMALL_AUCTIONS, SMALL_CARRIERS = 100, 20
 WINDOW_S = 10
 WINDOW_MS = 600_000
 # At this distance the first stage's results come after the second stage's rush should have begun.
@@ -36,6 +37,8 @@ SCHEDULES = {
 SHARED_RULES = [
     history.saved_means_five_receipts,
     history.saved_is_never_lost,
+    history.receipts_are_signed,
+    history.heads_are_signed,
     history.every_sheet_is_settled,
     history.one_result,
     history.nothing_before_the_close,
@@ -46,22 +49,22 @@ SHARED_RULES = [
 ]
 
 
-def write_workload(folder, seed):
+def write_workload(folder, seed, auction_count, carriers):
     """Every carrier bids in both stages of every auction. In about one auction in twenty, one raises its price."""
     rng = random.Random(seed)
     folder.mkdir(parents=True)
-    workload = {"program": "best_and_final", "roles": {"carrier": CARRIERS}, "rounds": ROUNDS, "window_ms": WINDOW_MS}
+    workload = {"program": "best_and_final", "roles": {"carrier": carriers}, "rounds": ROUNDS, "window_ms": WINDOW_MS}
     (folder / "workload.json").write_text(json.dumps(workload))
     auctions = [["round", "auction"]]
     openings = [["round", "auction", "party", "slot", "version", "at_ms", "price"]]
     finals = [openings[0]]
     for round_ in range(ROUNDS):
-        auctions += [[round_, auction] for auction in range(AUCTIONS)]
-        for carrier in range(CARRIERS):
+        auctions += [[round_, auction] for auction in range(auction_count)]
+        for carrier in range(carriers):
             moments = [int((WINDOW_MS - 1) * (1 - rng.random() ** 2)) for _ in range(MOMENTS)]
-            for auction in range(AUCTIONS):
+            for auction in range(auction_count):
                 opening = rng.randrange(100_000, 200_000)
-                final = opening + 1 if rng.random() < 0.05 / CARRIERS else opening - rng.randrange(50_000)
+                final = opening + 1 if rng.random() < 0.05 / carriers else opening - rng.randrange(50_000)
                 openings.append([round_, auction, f"carrier-{carrier}", 0, 1, rng.choice(moments), opening])
                 finals.append([round_, auction, f"carrier-{carrier}", 0, 1, rng.choice(moments), final])
     for name, rows in ("auctions", auctions), ("openings", openings), ("finals", finals):
@@ -70,6 +73,8 @@ def write_workload(folder, seed):
 
 class Run(history.Run):
     """A run in whose events `round` is the number of the window."""
+
+    stages = STAGES
 
     def __init__(self, folder, conditions):
         self.folder = folder
@@ -117,7 +122,8 @@ def results_are_central(run):
     """Whoever has a saved bid gets a result, and each is the rule's on the bids that the clients saw saved."""
     prices = saved_prices(run)
     owed = {(*key, party) for key, parties in prices.items() for party in parties}
-    expected = {(window, auction): central(prices, window, auction) for window in run.close_us for auction in range(AUCTIONS)}
+    auctions = {event["auction"] for event in run.events["listed"]}
+    expected = {(window, auction): central(prices, window, auction) for window in run.close_us for auction in auctions}
     for event in run.events["result"]:
         key = history.place(event)
         owed.discard((*key, event["party"]))
@@ -182,11 +188,12 @@ def breaches(name, folder):
             yield f"{rule.__name__}, {len(found)} times: {found[0]}"
 
 
-def try_schedule(name, folder, binaries):
+def try_schedule(name, folder, binaries, is_small):
     """Returns what was broken."""
     faults, options, _ = SCHEDULES[name]
     workload, out, log = folder / "workload", folder / "out", folder / "log"
-    write_workload(workload, seed=sum(name.encode()))
+    size = (SMALL_AUCTIONS, SMALL_CARRIERS) if is_small else (AUCTIONS, CARRIERS)
+    write_workload(workload, sum(name.encode()), *size)
     command = [binaries / "bulkhead-lab", "run", ROOT / "examples/best_and_final.bh", workload, "--out", out]
     # The player counts from the scheduled close, and only at that distance do the rounds pile up.
     patience_s = PATIENCE_S * ROUNDS if options == VERY_FAR else PATIENCE_S
@@ -207,12 +214,13 @@ def main():
     parser.add_argument("--bin", type=Path, default=ROOT / "target/release", help="where the two binaries are")
     parser.add_argument("--only", nargs="+", choices=SCHEDULES, default=SCHEDULES, metavar="NAME", help=", ".join(SCHEDULES))
     parser.add_argument("--out", type=Path, help="where runs are made and kept [default: a temporary folder]")
+    parser.add_argument("--small", action="store_true", help="2,000 bids a stage instead of 200,000")
     arguments = parser.parse_args()
     base = arguments.out or Path(tempfile.mkdtemp(prefix="bulkhead-stages-"))
     gc.disable()  # Millions of small objects and no cycles: collecting only takes time.
     is_broken = False
     for name in arguments.only:
-        found = try_schedule(name, base / name, arguments.bin)
+        found = try_schedule(name, base / name, arguments.bin, arguments.small)
         print("BROKEN" if found else "ok    ", base / name, *found, sep="\n    " if found else " ", flush=True)
         if found:
             is_broken = True

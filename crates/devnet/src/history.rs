@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use bulkhead_client::{Ending, Event, Fate, Published, SheetWithValues};
 use bulkhead_engine::Engine;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{Digest, Party, Time};
+use bulkhead_primitives::{Digest, Party, Time, codec};
 use bulkhead_protocol::{receipt::Basis, sheet::Refusal};
 use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
@@ -166,7 +166,8 @@ impl<W: Write> Page<'_, W> {
                 let sheets = shorts(receipt.sheets.iter().map(|(_, id)| id));
                 (
                     "receipt",
-                    json!({"operator": operator, "sheets": sheets, "valid": valid, "life": incarnation, "seen": seen}),
+                    json!({"operator": operator, "sheets": sheets, "valid": valid, "life": incarnation, "seen": seen,
+                        "signed": hex::encode(codec::encode(&*receipt))}),
                 )
             }
             Event::Refusal {
@@ -249,7 +250,8 @@ impl<W: Write> Page<'_, W> {
         let round = head.window.round;
         let stage = head.window.stage;
         let fields = json!({"round": round, "stage": stage, "head": short(&head.link()),
-            "previous": short(&head.previous), "auctions": head.auctions, "signers": signers});
+            "previous": short(&head.previous), "auctions": head.auctions, "signers": signers,
+            "signed": hex::encode(codec::encode(&published.head))});
         self.line("published", Some(party), fields)?;
         for result in &published.results {
             let mut fields = json!({"round": round, "stage": stage, "auction": result.auction});
