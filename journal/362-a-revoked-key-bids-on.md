@@ -1,5 +1,18 @@
-# A revoked key bids on (finding 62)
+# A revoked key bid on (finding 62)
 
-This is open. A sheet that is signed after its key's revocation, and that all honest operators refuse, counts in the two open rounds through one cheater's book. Nothing shows when a sheet was made.
+## How it showed
+A thief signed an amendment after the key had been revoked, and all six honest operators refused it. It counted through one cheater's book, and replaced the owner's saved bid.
 
-The test `one_cheater_cannot_put_in_a_sheet_that_a_revoked_key_signs_afterwards` shows it, and is expected to fail.
+## The cause
+In the rounds that are open at a revocation, the party's sheets must stay good, since some may be saved. Nothing showed whether a sheet was made before the revocation or after it.
+
+## The mend
+That of [361](361-a-late-bid.md). An honest operator signs no sighting of a new sheet once its ledger has the revocation, and no book is acked with a sheet that lacks three.
+
+A sheet that an honest operator took before it saw the revocation can still count, as a saved one must.
+
+## The test
+`cheaters_cannot_put_in_a_sheet_that_a_revoked_key_signs_afterwards`, with one cheater and with two. It fails with the planted bug `unsighted-sheet-fetched`.
+
+## What it cost
+See 361.

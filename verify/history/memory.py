@@ -35,7 +35,7 @@ class Case:
     auctions: int
     # Admitted too, and send nothing.
     others: tuple = ()
-    # Whether each operator is sent other sheets, so that a worker holds seven quotas of every party.
+    # Whether each sheet goes to only three operators, so that a worker holds 7/3 quotas of every party.
     split: bool = False
     # With operators dead, prepared products need proofs, which are kept for laggards too.
     dead: tuple = ()

@@ -42,11 +42,11 @@ pub struct Findings {
     pub thinly_held: Vec<ThinlyHeld>,
 }
 
-/// A sheet of which the record cannot show that an honest operator had it before the close.
+/// A sheet that may count only because cheaters chose so after the close.
 ///
 /// That is no proof of anything: an honest sheet that races the close or an outage looks the same.
-/// But a sheet that cheating operators took after the close is among these, unless an honest one
-/// restarted and adopted their books.
+/// But a sheet that was made in time and never saved, and that cheating operators booked after the
+/// close, is among these, unless an honest one restarted and adopted their books.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct ThinlyHeld {
     pub round: u64,

@@ -19,9 +19,9 @@ use std::{
 /// between operators.
 pub const FIXED_BYTES: u64 = 192 << 20;
 
-/// A sheet's entries in the index and the books stay in memory, for each of the seven operators
-/// that its party may have sent other sheets, and in both open rounds. At about 250 bytes each,
-/// they then take three tenths of this.
+/// A sheet's entries in the index and the books stay in memory, in both open rounds. A party and
+/// two operators can make a worker hold six quotas. At about 300 bytes for each sheet, they then
+/// take three tenths of this.
 const MEMORY_A_SHEET_BYTES: u64 = 12 << 10;
 /// A bid itself goes to disk when memory is short. What stays is its part of the results: an
 /// opening or a receipt, which is like its fields, or what the rule can make of it if that is more.

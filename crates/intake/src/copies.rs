@@ -1,7 +1,7 @@
 //! Following the other operators' books.
 //!
 //! A book travels as a list of ids. Bidders send every sheet to everyone, so a sheet itself is
-//! fetched only if it is still missing a tick later, or at the close.
+//! fetched only if it or its sightings are still missing a tick later, or at the close.
 //!
 //! A copy comes from its author, who may tell each of us a different story. So when a seal enters
 //! the log and our copy does not match it, we *search*: every peer is asked for the list, and the
@@ -14,11 +14,13 @@ use crate::{
     quota::{Allowance, Usage},
     store::{Indexes, Store},
 };
+use bulkhead_host::DiskError;
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
     ledger::Ledger,
     seal::BookPrefix,
     sheet::{CheckedSheet, InspectedSheet, Sheet, SheetId},
+    sighting::{self, SHEET_SIGHTING_BYTES_MAX, SightedSheet},
 };
 use rand_core::CryptoRng;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -166,7 +168,8 @@ impl Copy {
     /// allowance.
     fn catch_up(&mut self, store: &Store, allowance: Allowance, ledger: &Ledger) {
         while let Some(id) = self.ids.get(self.indexes.len()) {
-            let Some(index) = store.index(id) else {
+            // Cheaters can list a sheet that was made at any time.
+            let Some(index) = store.sighted_index(id) else {
                 return;
             };
             let summary = store.at(index).summary();
@@ -193,7 +196,9 @@ impl Copy {
             self.overdue
         };
         let ids = self.ids.get(self.indexes.len()..end)?;
-        let is_stuck = ids.first().is_some_and(|id| store.index(id).is_none());
+        let is_stuck = ids
+            .first()
+            .is_some_and(|id| store.sighted_index(id).is_none());
         let count = if self.fetch_retry.is_unanswered() {
             REFETCH_SHEETS
         } else {
@@ -203,7 +208,7 @@ impl Copy {
             return None;
         }
         self.asked_until = end;
-        let lacking = ids.iter().filter(|id| store.index(id).is_none());
+        let lacking = ids.iter().filter(|id| store.sighted_index(id).is_none());
         Some(lacking.take(count).copied().collect())
     }
 }
@@ -459,21 +464,24 @@ impl Intake {
         }
     }
 
-    pub(crate) fn serve_sheets(&mut self, to: OperatorId, ids: &[SheetId]) {
+    pub(crate) fn serve_sheets(&mut self, to: OperatorId, ids: &[SheetId], ledger: &Ledger) {
+        let sightings_bytes =
+            ledger.roster().committee().one_honest() as u64 * SHEET_SIGHTING_BYTES_MAX;
         let mut sheets = Vec::new();
         let mut bytes = 0;
         for index in ids
             .iter()
             .take(FETCH_SHEETS)
-            .filter_map(|id| self.store.index(id))
+            .filter_map(|id| self.store.sighted_index(id))
         {
-            let weight_bytes = u64::from(self.store.at(index).summary().weight_bytes);
+            let weight_bytes =
+                u64::from(self.store.at(index).summary().weight_bytes) + sightings_bytes;
             if bytes >= FETCH_BYTES || !self.copies.may_serve(to, weight_bytes) {
                 break;
             }
             bytes += weight_bytes;
-            match self.store.at(index).read() {
-                Ok(sheet) => sheets.push(Sheet::clone(&sheet)),
+            match self.read_sighted(index) {
+                Ok(sheet) => sheets.extend(sheet),
                 Err(error) => {
                     tracing::error!(%error, "cannot read a sheet that a peer has asked for")
                 }
@@ -484,11 +492,17 @@ impl Intake {
         }
     }
 
+    fn read_sighted(&self, index: u32) -> Result<Option<SightedSheet>, DiskError> {
+        let sheet = Sheet::clone(&*self.store.at(index).read()?);
+        let sightings = self.store.sightings(index)?;
+        Ok(sightings.map(|sightings| SightedSheet { sheet, sightings }))
+    }
+
     /// Takes the sheets that we asked this peer for, and checks each as for a receipt.
     pub(crate) fn take_sheets(
         &mut self,
         from: OperatorId,
-        sheets: Vec<Sheet>,
+        sheets: Vec<SightedSheet>,
         ledger: &Ledger,
         random: &mut impl CryptoRng,
     ) {
@@ -497,8 +511,8 @@ impl Intake {
             return;
         }
         let mut wanted = Vec::new();
-        let mut are_sealed = Vec::new();
-        for sheet in sheets.into_iter().take(FETCH_SHEETS) {
+        let mut evidence = Vec::new();
+        for SightedSheet { sheet, sightings } in sheets.into_iter().take(FETCH_SHEETS) {
             if sheet.header.shard != self.seat.shard {
                 continue;
             }
@@ -509,15 +523,21 @@ impl Intake {
             let Some(is_sealed) = peer.asked_for.remove(&sheet.id()) else {
                 continue;
             };
-            if self.store.index(&sheet.id()).is_none() {
+            if self.store.sighted_index(&sheet.id()).is_none() {
+                evidence.push((sheet.id(), sightings, is_sealed));
                 wanted.push(sheet);
-                are_sealed.push(is_sealed);
             }
         }
+        let claims = evidence.iter().map(|(id, it, _)| (*id, it.as_slice()));
+        // Otherwise cheaters could put in a sheet that was made after the close.
+        if !sighting::are_all_sighted(claims, self.seat.shard, ledger.roster(), random) {
+            peer.has_forged = true;
+            return;
+        }
         let allowance = Allowance::for_fetches(self.stalled_ticks);
-        let sheets_before = self.store.sheets().len();
         let verdicts = InspectedSheet::verify_all(wanted, random);
-        for (verdict, is_sealed) in verdicts.into_iter().zip(are_sealed) {
+        let mut taken = BTreeSet::new();
+        for (verdict, (id, sightings, is_sealed)) in verdicts.into_iter().zip(evidence) {
             let peer = self.copies.peers.entry(from).or_default();
             let Ok(sheet) = verdict else {
                 peer.has_forged = true;
@@ -531,16 +551,14 @@ impl Intake {
                 }
                 peer.fetched.add(summary);
             }
-            self.keep(sheet);
+            let index = self.keep(sheet);
+            self.keep_sightings(index, sightings);
+            taken.insert(id);
         }
         // A copy whose request has been answered, by whomever, may ask for more at once.
-        let is_new = |id: &SheetId| {
-            self.store
-                .index(id)
-                .is_some_and(|index| index as usize >= sheets_before)
-        };
         for copy in self.copies.books.values_mut() {
-            if copy.ids.get(copy.indexes.len()).is_some_and(is_new) {
+            let next = copy.ids.get(copy.indexes.len());
+            if next.is_some_and(|id| taken.contains(id)) {
                 copy.fetch_retry = Retry::Idle;
             }
         }
@@ -573,7 +591,8 @@ impl Intake {
             let Some(mut ids) = copy.missing(is_urgent, &self.store, self.ticks) else {
                 continue;
             };
-            late_sheets.extend(ids.iter().filter_map(|id| self.late.take(id)));
+            let take_late = |id| self.late.take(id, &self.sightings, ledger);
+            late_sheets.extend(ids.iter().filter_map(take_late));
             let taken: BTreeSet<SheetId> = late_sheets.iter().map(CheckedSheet::id).collect();
             ids.retain(|id| !taken.contains(id));
             if !is_urgent {
@@ -607,7 +626,8 @@ impl Intake {
             }
         }
         for sheet in late_sheets {
-            self.keep(sheet);
+            let index = self.keep(sheet);
+            self.gather_sightings(index, ledger);
         }
         for (to, request) in requests {
             self.send(to, request);

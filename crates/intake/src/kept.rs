@@ -1,7 +1,7 @@
 //! A sheet that an operator holds, in memory or in a scratch file.
 //!
 //! No limit may refuse a sheet that is in a peer's book, since it may be saved. And a party that
-//! sends each operator other sheets fills seven books. So what an operator holds is bounded only by
+//! sends the operators different sheets fills several quotas. So what an operator holds is bounded only by
 //! its disk, and once its spool's budget is used up, memory has no more of a sheet than its entry
 //! in the index.
 
@@ -56,9 +56,9 @@ pub(crate) fn memory_bytes(sheet: &Sheet) -> u64 {
 }
 
 impl KeptSheet {
-    /// About what a sheet takes even when it is on disk: this, and its index in a book and in the
-    /// lists of sheets.
-    pub const INDEX_BYTES: u64 = 250;
+    /// About what a sheet takes even when it is on disk: this, where its sightings are, and its
+    /// index in a book and in the lists of sheets.
+    pub const INDEX_BYTES: u64 = 300;
 
     pub fn new(sheet: CheckedSheet, spool: &Spool) -> Self {
         let id = sheet.id();

@@ -1,15 +1,15 @@
 //! Sheets that come just after our close.
 //!
-//! A sheet that is sent in the last moment reaches some operators before the close and others after
-//! it. The latter need it all the same, to hold the books of the former, and fetching it would cost
+//! A sheet that is sent in the last moment is sighted at some operators before the close, and reaches
+//! others after it. The latter need it all the same, to hold the books of the former, and fetching it would cost
 //! two hops. So they keep it.
 //!
 //! A late sheet is kept, not booked. It is checked as for a receipt, but stays in memory and apart
-//! from the store until some peer's book lists it, and then it is as if we had fetched it. It never
+//! from the store until some peer's book lists it and its sightings are here, and then it is as if we had fetched it. It never
 //! enters our own book by this way, and gets a receipt only if the log counts it. Whatever is not
 //! kept can still be fetched.
 
-use crate::{Intake, Summary, kept, quota::Usage};
+use crate::{Intake, Summary, kept, quota::Usage, sightings::Sightings};
 use bulkhead_primitives::work::{self, Work};
 use bulkhead_protocol::{
     ledger::Ledger,
@@ -26,8 +26,17 @@ pub(crate) struct LateSheets {
 }
 
 impl LateSheets {
-    pub fn take(&mut self, id: &SheetId) -> Option<CheckedSheet> {
+    /// Without its sightings the sheet is of no use, and has to be fetched like any other.
+    pub fn take(
+        &mut self,
+        id: &SheetId,
+        sightings: &Sightings,
+        ledger: &Ledger,
+    ) -> Option<CheckedSheet> {
         work::charge(Work::Lookup, 1);
+        if !self.sheets.contains_key(id) || !sightings.suffice_for(id, ledger) {
+            return None;
+        }
         self.sheets.remove(id)
     }
 }
@@ -62,9 +71,11 @@ impl Intake {
             let found = self
                 .copies
                 .all()
-                .find_map(|copy| self.late.take(copy.ids.get(copy.indexes.len())?));
+                .filter_map(|copy| copy.ids.get(copy.indexes.len()))
+                .find_map(|id| self.late.take(id, &self.sightings, ledger));
             let Some(sheet) = found else { break };
-            self.keep(sheet);
+            let index = self.keep(sheet);
+            self.gather_sightings(index, ledger);
             taken += 1;
         }
         if taken > 0 {

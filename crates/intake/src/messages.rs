@@ -6,6 +6,7 @@ use bulkhead_protocol::{
     incarnation::Incarnation,
     seal::{AvailabilityAck, Seal},
     sheet::{Sheet, SheetId},
+    sighting::{GroupSighting, SheetSighting, SightedSheet},
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +17,7 @@ pub struct BookName {
     pub incarnation: Incarnation,
 }
 
-/// Only seals, acks and reports of an outage are signed. The rest is believed as far as its sender
+/// Only sightings, seals, acks and reports of an outage are signed. The rest is believed as far as its sender
 /// is, or is checked against a seal.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -31,7 +32,7 @@ pub enum Message {
         book: BookName,
         start: u32,
     },
-    Sheets(Vec<Sheet>),
+    Sheets(Vec<SightedSheet>),
     WantSheets(Vec<SheetId>),
     /// "I have closed. Tell everyone once you hold my book."
     Sealed(Signed<Seal>),
@@ -44,6 +45,9 @@ pub enum Message {
     },
     Report(Report),
     Heartbeat(Heartbeat),
+    /// "These sheets came in time."
+    Sighting(GroupSighting),
+    WantSightings(Vec<SheetId>),
 }
 
 /// "Any receipt that I have given without showing your new incarnation is for a sheet in this much
@@ -86,5 +90,10 @@ pub(crate) enum Record {
     /// This operator has stopped taking bids, until the ledger counts more moves than this.
     Closed {
         moves: u64,
+    },
+    /// The evidence that a sheet was made in time.
+    Sightings {
+        index: u32,
+        sightings: Vec<SheetSighting>,
     },
 }

@@ -144,6 +144,10 @@ impl Intake {
             self.sealing.closed |= earlier.sealing.closed;
             for (index, sheet) in (0..).zip(earlier.store.sheets()) {
                 let ours = self.keep(sheet.read().expect("`open` keeps every sheet in memory"));
+                if let Some(sightings) = earlier.store.sightings(index).expect("and its sightings")
+                {
+                    self.keep_sightings(ours, sightings);
+                }
                 if earlier.book.members.contains(index) && !self.book.members.contains(ours) {
                     self.book.push(ours, self.store.at(ours));
                 }

@@ -1,15 +1,24 @@
 //! The sheets that an operator holds, and the list of those that it answers for.
 
 use crate::{KeptSheet, quota::Usage};
-use bulkhead_host::Spool;
-use bulkhead_primitives::work::{self, Work};
-use bulkhead_protocol::sheet::{CheckedSheet, SheetId};
+use bulkhead_host::{DiskError, Spool, Spooled};
+use bulkhead_primitives::{
+    codec,
+    work::{self, Work},
+};
+use bulkhead_protocol::{
+    sheet::{CheckedSheet, SheetId},
+    sighting::SheetSighting,
+};
+use bytes::Bytes;
 use hashbrown::HashTable;
 use std::hash::{BuildHasher, RandomState};
 
 pub(crate) struct Store {
     pub spool: Spool,
     sheets: Vec<KeptSheet>,
+    /// For each sheet that is sighted, the encoded evidence.
+    sightings: Vec<Option<Spooled>>,
     /// By the hash of the sheet's id, which is not kept a second time.
     indexes: HashTable<u32>,
     hasher: RandomState,
@@ -20,6 +29,7 @@ impl Store {
         Self {
             spool,
             sheets: Vec::new(),
+            sightings: Vec::new(),
             indexes: HashTable::new(),
             hasher: RandomState::new(),
         }
@@ -42,8 +52,33 @@ impl Store {
             .copied()
     }
 
+    pub fn is_sighted(&self, index: u32) -> bool {
+        self.sightings[index as usize].is_some()
+    }
+
+    /// The sheet's index, if it is here with its sightings. No other may be in a book or a copy.
+    pub fn sighted_index(&self, id: &SheetId) -> Option<u32> {
+        self.index(id).filter(|index| self.is_sighted(*index))
+    }
+
+    /// `None` if the sheet is not sighted. It may block for as long as the disk takes.
+    pub fn sightings(&self, index: u32) -> Result<Option<Vec<SheetSighting>>, DiskError> {
+        let Some(spooled) = &self.sightings[index as usize] else {
+            return Ok(None);
+        };
+        let sightings = codec::decode(&spooled.read()?).map_err(DiskError::of_scratch)?;
+        Ok(Some(sightings))
+    }
+
+    pub fn set_sightings(&mut self, index: u32, sightings: &[SheetSighting]) {
+        // The encoder's buffer is up to twice as long, which the spool's budget would not count.
+        let bytes = Bytes::copy_from_slice(&codec::encode(sightings));
+        self.sightings[index as usize] = Some(self.spool.keep(bytes));
+    }
+
     pub fn insert(&mut self, sheet: CheckedSheet) -> u32 {
         let index = self.sheets.len() as u32;
+        self.sightings.push(None);
         self.sheets.push(KeptSheet::new(sheet, &self.spool));
         let hash = |index: &u32| self.hasher.hash_one(self.sheets[*index as usize].id());
         self.indexes.insert_unique(hash(&index), index, hash);
@@ -73,6 +108,7 @@ pub(crate) struct Book {
     pub ids: Vec<SheetId>,
     pub indexes: Vec<u32>,
     pub members: Indexes,
+    /// Of the book, and of the sheets that are pending.
     pub usage: Usage,
     pub journaled: usize,
     /// Peers are shown no more than this, so a crash never leaves them knowing more than we do.
@@ -86,9 +122,14 @@ impl Book {
     }
 
     pub fn push(&mut self, index: u32, sheet: &KeptSheet) {
+        self.usage.add(sheet.summary());
+        self.push_charged(index, sheet);
+    }
+
+    /// For a sheet that `usage` counts already.
+    pub fn push_charged(&mut self, index: u32, sheet: &KeptSheet) {
         self.ids.push(sheet.id());
         self.indexes.push(index);
         self.members.insert(index);
-        self.usage.add(sheet.summary());
     }
 }

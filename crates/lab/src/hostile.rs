@@ -4,7 +4,7 @@
 use anyhow::{Context, Result, bail};
 use bulkhead_client::Config;
 use bulkhead_host::{Host, Limits, Link, LinkKind, Runtime, Threads};
-use bulkhead_primitives::{Window, codec};
+use bulkhead_primitives::{Committee, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request, Welcome},
     genesis::Contact,
@@ -54,7 +54,7 @@ struct Fill {
     bids: u64,
     #[arg(long)]
     sheets: u64,
-    /// Send each operator a whole quota of other sheets
+    /// Send each sheet to only three operators, so that a worker holds as many quotas as it can be made to
     #[arg(long)]
     split: bool,
 }
@@ -121,40 +121,57 @@ async fn never_read(host: &Host, config: &Config, operator: usize) -> Result<()>
 
 impl Fill {
     async fn run(self, host: &Host, config: &Config) -> Result<()> {
-        let to_operator = async |(index, operator): (u64, &Contact)| {
-            let first = if self.split { index * self.bids } else { 0 };
-            self.send(host, config, operator, first..first + self.bids)
-                .await
+        let operators = &config.cluster.operators;
+        let committee =
+            Committee::of_size(operators.len()).context("a cluster of no known size")?;
+        let to_operator = async |(index, operator): (usize, &Contact)| {
+            let sheets = self.sheets_for(index, committee);
+            self.send(host, config, operator, &sheets).await
         };
-        try_join_all((0..).zip(&config.cluster.operators).map(to_operator))
+        try_join_all(operators.iter().enumerate().map(to_operator))
             .await
             .map(drop)
     }
 
-    /// Sends the bids with these numbers. An operator that is down is left out.
+    /// The numbers of the bids in each sheet that this operator gets.
+    fn sheets_for(self, operator: usize, committee: Committee) -> Vec<Range<u64>> {
+        let bids_a_sheet = self.bids.div_ceil(self.sheets);
+        let cut = |numbers: Range<u64>| {
+            let starts = numbers.clone().step_by(bids_a_sheet as usize);
+            starts.map(move |start| start..numbers.end.min(start + bids_a_sheet))
+        };
+        if !self.split {
+            return cut(0..self.bids).collect();
+        }
+        // Each part goes to just enough operators to be booked. All get their parts in one order,
+        // since each waits for receipts that need the others.
+        let (size, takers) = (committee.size(), committee.one_honest());
+        let part_bids = self.bids / bids_a_sheet / takers as u64 * bids_a_sheet;
+        let parts = (0..size).filter(|part| (operator + size - part) % size < takers);
+        parts
+            .flat_map(|part| cut(part as u64 * part_bids..(part as u64 + 1) * part_bids))
+            .collect()
+    }
+
+    /// Sends a sheet for each range of bids. An operator that is down is left out.
     async fn send(
         self,
         host: &Host,
         config: &Config,
         operator: &Contact,
-        numbers: Range<u64>,
+        numbers: &[Range<u64>],
     ) -> Result<()> {
         let Ok((mut link, welcome)) = dial(host, config, operator).await else {
             return Ok(());
         };
         let bids_a_sheet = self.bids.div_ceil(self.sheets);
-        let starts: Vec<_> = numbers.clone().step_by(bids_a_sheet as usize).collect();
-        for starts in starts.chunks(BIDS_AT_ONCE.div_ceil(bids_a_sheet) as usize) {
+        for numbers in numbers.chunks(BIDS_AT_ONCE.div_ceil(bids_a_sheet) as usize) {
             let mut sheets = Vec::new();
-            for &start in starts {
-                sheets.push(self.sheet(
-                    config,
-                    &welcome,
-                    start..numbers.end.min(start + bids_a_sheet),
-                )?);
+            for numbers in numbers {
+                sheets.push(self.sheet(config, &welcome, numbers.clone())?);
             }
             link.sender.send(codec::encode(&Request::Submit(sheets)));
-            let mut unanswered = starts.len();
+            let mut unanswered = numbers.len();
             while unanswered > 0 {
                 let frame = link.receiver.recv().await.context("the gateway hung up")?;
                 match codec::decode(&frame)? {

@@ -133,6 +133,16 @@ struct Count {
 
 /// Where each machine is. An operator's processes share a site.
 fn set_distances(cluster: &Cluster, hop: Duration, slow: Vec<OperatorId>) {
+    set_distances_with_bidders(cluster, hop, hop, slow);
+}
+
+/// A bidder's frames take `to_far` to the four operators that it is not near to.
+fn set_distances_with_bidders(
+    cluster: &Cluster,
+    hop: Duration,
+    to_far: Duration,
+    slow: Vec<OperatorId>,
+) {
     let sites: BTreeMap<String, OperatorId> = cluster
         .nodes()
         .map(|node| (node.to_string(), node.operator))
@@ -147,6 +157,7 @@ fn set_distances(cluster: &Cluster, hop: Duration, slow: Vec<OperatorId>) {
             // Bidders are nearer to some operators, so that the close falls between the arrivals of
             // one sheet.
             (None, Some(to)) if to.0 % 3 == 0 => hop / 6,
+            (None, Some(_)) => to_far,
             _ => hop,
         });
 }
@@ -198,8 +209,8 @@ async fn make_trouble(
     }
 }
 
-/// Punctual bidders send half a period before the close. Their clocks are set back, so that they
-/// send in its last hop.
+/// Punctual bidders send half a period before the close. Their clocks are set back, so that the
+/// near operators' sightings come in its last hop.
 async fn delay_sheets(cluster: &Cluster, close: Time, period: Duration) {
     cluster
         .world
@@ -208,7 +219,7 @@ async fn delay_sheets(cluster: &Cluster, close: Time, period: Duration) {
         .await;
     // A bidder first asks the near operators for the listing.
     let listing_time = HOP / 6 + HOP;
-    let lead = listing_time + HOP * 2 / 3;
+    let lead = listing_time + HOP + HOP * 2 / 3;
     let delay_millis = i64::try_from((period / 2 - lead).as_millis()).unwrap();
     for bidder in cluster.bidders.lock().iter() {
         cluster
@@ -258,6 +269,7 @@ fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
             unix_micros: first_close.await,
         } + period;
         if has_straddling_sheets {
+            set_distances_with_bidders(cluster, hop, 2 * hop, Vec::new());
             delay_sheets(cluster, close, period).await;
         }
         make_trouble(cluster, trouble, close, &seen).await;

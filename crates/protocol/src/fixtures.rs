@@ -9,7 +9,8 @@ use crate::{
     limits::{Capacity, Quota},
     motion::{ApprovedMotion, Bidder, Change, Program, Schedule},
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
-    sheet::{Bid, Header, Sheet},
+    sheet::{Bid, Header, Sheet, SheetId},
+    sighting::{CheckedSighting, SightedSheet},
 };
 use bulkhead_primitives::{
     Committee, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement,
@@ -232,4 +233,25 @@ pub fn sheet(ledger: &Ledger, header: Header) -> Sheet {
         ledger.roster().genesis(),
         &key,
     )
+}
+
+pub fn sighting(
+    ledger: &Ledger,
+    shard: Shard,
+    signer: OperatorId,
+    ids: &[SheetId],
+) -> CheckedSighting {
+    CheckedSighting::sign(ids, shard, (ledger.roster(), signer, &operator_key(signer)))
+}
+
+/// The sheet with these operators' sightings, whether or not they have seen it.
+pub fn sighted_by(
+    ledger: &Ledger,
+    sheet: Sheet,
+    signers: impl IntoIterator<Item = u8>,
+) -> SightedSheet {
+    let id = sheet.id(ledger.roster().genesis());
+    let sign = |signer| sighting(ledger, sheet.header.shard, OperatorId(signer), &[id]).of_sheet(0);
+    let sightings = signers.into_iter().map(sign).collect();
+    SightedSheet { sheet, sightings }
 }

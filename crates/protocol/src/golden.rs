@@ -15,6 +15,7 @@ use crate::{
     results::{AuctionResult, Head, ShardResult},
     seal::{AvailabilityAck, BookPrefix, Seal, agreed_set_digest},
     sheet::{Header, Sheet},
+    sighting::Sighting,
     stock::Continuation,
     versions::reservation_digest,
 };
@@ -47,6 +48,7 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<NewGeneration>();
     vectors.statement::<OutageReport>();
     vectors.statement::<Promise>();
+    vectors.statement::<Sighting>();
     vectors.statement::<Seal>();
     vectors.statement::<AvailabilityAck>();
     vectors.statement::<Continuation>();

@@ -4,7 +4,8 @@
 //!
 //! - [`genesis`] founds a cluster, and a [`motion`] deploys a program, admits bidders and lists
 //!   auctions.
-//! - A bidder sends a [`sheet`] to every operator, and gathers a [`receipt`] from five.
+//! - A bidder sends a [`sheet`] to every operator, and gathers a [`receipt`] from five. An operator
+//!   gives one only on a [`sighting`] from three, which shows that the sheet came in time.
 //! - At the [`close`] each operator's [`seal`] goes into the log. The first five fix the agreed
 //!   set.
 //! - The operators compute the [`results`] from the [`standing`] bids, and five sign them.
@@ -39,6 +40,7 @@ pub mod result_view;
 pub mod results;
 pub mod seal;
 pub mod sheet;
+pub mod sighting;
 pub mod standing;
 pub mod stock;
 pub mod timing;

@@ -115,8 +115,8 @@ pub enum Change {
         capacity: Option<Capacity>,
         quotas: Vec<(Party, Quota)>,
     },
-    /// Its sheets get no more receipts, and count for nothing from the first round that is not yet
-    /// open.
+    /// Its new sheets get no sightings, and so do not count. Those that were taken before still do,
+    /// in the rounds that are open.
     Revoke {
         deployment: DeploymentId,
         party: Party,

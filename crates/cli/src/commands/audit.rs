@@ -72,7 +72,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if !found.thinly_held.is_empty() {
         writeln!(
             out,
-            "\nThese sheets count on so few books that cheaters could have taken them after the close."
+            "\nThese sheets count on so few books that cheaters could have chosen them after the close."
         )?;
         writeln!(
             out,

@@ -42,7 +42,7 @@ fn report_full_book(bench: &mut Bench, cheater: u8, to: usize) {
         ids,
         sheets: my_sheets,
     };
-    for message in [page, Message::Sheets(sheets), Message::Report(report)] {
+    for message in [page, hand_over(sheets), Message::Report(report)] {
         bench.nodes[to]
             .intake
             .receive(book.author, message, &bench.ledger, &mut bench.random);

@@ -132,7 +132,7 @@ fn a_peer_that_is_slow_to_hand_over_sheets_is_not_asked_for_them_all_again() {
             .filter(|sheet| wanted.contains(&bench.id(sheet)))
             .cloned()
             .collect();
-        tell(&mut bench, AUTHOR, Message::Sheets(answer));
+        tell(&mut bench, AUTHOR, hand_over(answer));
         if !has_held(&bench) {
             wanted = take_requests(&mut bench);
         }

@@ -4,7 +4,7 @@
 
 use crate::intercept::{Insider, Message, Peer, TappedLink};
 use bulkhead_intake::{BookName, Message as Intake};
-use bulkhead_primitives::{OperatorId, Shard, Signed};
+use bulkhead_primitives::{OperatorId, Shard, Signed, Window};
 use bulkhead_protocol::{
     bidder::Request,
     feed::Report,
@@ -12,27 +12,29 @@ use bulkhead_protocol::{
     ledger::Entry,
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
     sheet::{Sheet, SheetId},
+    sighting::{CheckedSighting, GroupSighting, SheetSighting, SightedSheet},
 };
 use bulkhead_worker::wire::Note;
 use std::collections::BTreeMap;
 
 const SHEETS_KEPT: usize = 64;
+const SIGHTINGS_KEPT: usize = 4096;
 const SHARDS_KEPT: usize = 32;
 
 /// A book that the operator's own node knows nothing of.
 pub struct Book {
     seal: Signed<Seal>,
     ids: Vec<SheetId>,
-    sheets: Vec<Sheet>,
+    sheets: Vec<SightedSheet>,
     acks: BTreeMap<OperatorId, Signed<AvailabilityAck>>,
 }
 
 impl Book {
-    pub fn new(insider: &Insider, shard: Shard, sheets: Vec<Sheet>) -> Option<Self> {
+    pub fn new(insider: &Insider, shard: Shard, sheets: Vec<SightedSheet>) -> Option<Self> {
         let ledger = insider.ledger.as_ref()?;
         let ids: Vec<_> = sheets
             .iter()
-            .map(|sheet| sheet.id(ledger.roster().genesis()))
+            .map(|it| it.sheet.id(ledger.roster().genesis()))
             .collect();
         let incarnation = ledger.incarnation(Scope::of(shard), insider.me);
         let moves = ledger
@@ -111,9 +113,65 @@ pub struct Books {
     /// Some of the sheets that bidders have sent us.
     pub seen: BTreeMap<Shard, Vec<Sheet>>,
     pub sealed: BTreeMap<Shard, Vec<Book>>,
+    /// Our peers' sightings, by sheet and signer.
+    sightings: BTreeMap<Shard, BTreeMap<SheetId, BTreeMap<OperatorId, SheetSighting>>>,
 }
 
 impl Books {
+    /// The sheet with our own sighting, and as many of our peers' as it needs and we have.
+    pub fn with_sightings(
+        &self,
+        insider: &Insider,
+        shard: Shard,
+        sheet: Sheet,
+    ) -> Option<SightedSheet> {
+        let roster = insider.ledger.as_ref()?.roster();
+        let id = sheet.id(roster.genesis());
+        let of_peers = self.sightings.get(&shard).and_then(|it| it.get(&id));
+        let mut sightings = of_peers.cloned().unwrap_or_default();
+        let own = CheckedSighting::sign(&[id], shard, (roster, insider.me, &insider.identity.key));
+        sightings.insert(insider.me, own.of_sheet(0));
+        let needed = roster.committee().one_honest();
+        let sightings = sightings.into_values().take(needed).collect();
+        Some(SightedSheet { sheet, sightings })
+    }
+
+    /// Those of the sheets that we have seen which our peers would take from us.
+    pub fn sighted(&self, insider: &Insider, shard: Shard) -> Vec<SightedSheet> {
+        let needed = insider
+            .ledger
+            .as_ref()
+            .map(|it| it.roster().committee().one_honest());
+        let seen = self.seen.get(&shard).into_iter().flatten().cloned();
+        seen.filter_map(|sheet| self.with_sightings(insider, shard, sheet))
+            .filter(|it| Some(it.sightings.len()) == needed)
+            .collect()
+    }
+
+    fn keep_sighting(
+        &mut self,
+        insider: &Insider,
+        window: Window,
+        signer: OperatorId,
+        group: &GroupSighting,
+    ) -> Option<()> {
+        let ledger = insider.ledger.as_ref()?;
+        let shards = ledger.deployment(window.deployment)?.program.shards;
+        let (shard, group) = (0..shards).find_map(|index| {
+            let shard = window.shard(index);
+            Some((shard, group.clone().check(shard, signer, ledger.roster())?))
+        })?;
+        let kept = self.sightings.entry(shard).or_default();
+        for (index, id) in (0..).zip(group.ids()) {
+            if kept.len() < SIGHTINGS_KEPT {
+                kept.entry(*id)
+                    .or_default()
+                    .insert(signer, group.of_sheet(index));
+            }
+        }
+        Some(())
+    }
+
     /// Keeps sheets, holds whatever it is asked to, and submits each of our seals once it is held.
     pub fn hear(&mut self, insider: &mut Insider, line: &TappedLink, message: &Message) {
         match (message, &line.peer) {
@@ -126,7 +184,16 @@ impl Books {
                 hold_unseen(insider, *author, seal.statement);
             }
             (Message::Note(Note::Intake(_, Intake::Ack(ack))), _) => self.take_ack(insider, ack),
+            (
+                Message::Note(Note::Intake(window, Intake::Sighting(group))),
+                Peer::Operator(peer),
+            ) => {
+                self.keep_sighting(insider, *window, *peer, group);
+            }
             _ => {}
+        }
+        while self.sightings.len() > SHARDS_KEPT {
+            self.sightings.pop_first();
         }
         while self.seen.len() > SHARDS_KEPT {
             self.seen.pop_first();

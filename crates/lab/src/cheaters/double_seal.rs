@@ -22,10 +22,11 @@ impl Meddler for DoubleSeal {
         // A seal that is waiting at the close has the best chance of being among the first five.
         if let Message::Feed(_, Feed::Tick) = message {
             for shard in insider.open_shards() {
-                if let Some(seen) = self.0.seen.get(&shard)
-                    && seen.len() > 1
-                    && !self.0.sealed.contains_key(&shard)
-                {
+                if self.0.sealed.contains_key(&shard) {
+                    continue;
+                }
+                let seen = self.0.sighted(insider, shard);
+                if seen.len() > 1 {
                     insider.confess("sealed two books");
                     let books = [&seen[..1], &seen[1..]]
                         .map(|sheets| Book::new(insider, shard, sheets.to_vec()));

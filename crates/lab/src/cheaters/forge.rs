@@ -34,6 +34,7 @@ impl Meddler for Forge {
             if !self.0.sealed.contains_key(&shard) {
                 let book = self
                     .forgery(insider, shard)
+                    .and_then(|sheet| self.0.with_sightings(insider, shard, sheet))
                     .and_then(|sheet| Book::new(insider, shard, vec![sheet]));
                 if let Some(book) = &book {
                     book.submit(insider);

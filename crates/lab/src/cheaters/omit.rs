@@ -1,6 +1,6 @@
 //! Gives receipts for bids, and then denies having them.
 //!
-//! It signs each receipt itself and hides the sheet from its node. So the node's book stays empty,
+//! It signs each sighting and receipt itself, and hides the sheet from its node. So the node's book stays empty,
 //! and the node seals it promptly and in good faith, which gives that seal a fine chance of being
 //! among the first five.
 
@@ -11,6 +11,7 @@ use bulkhead_protocol::{
     incarnation::Scope,
     receipt::{Basis, Receipt},
     sheet::Sheet,
+    sighting::CheckedSighting,
 };
 use bulkhead_worker::wire::Note;
 use std::collections::BTreeMap;
@@ -32,13 +33,16 @@ impl Meddler for Omit {
             insider.confess("gave a receipt and kept no sheet");
             line.send(&Message::Reply(Reply::Receipt(Box::new(receipt))));
         }
+        for sheet in &sheets {
+            sight(insider, sheet);
+        }
         vec![]
     }
 
     fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, mut message: Message) -> Vec<Message> {
         match &mut message {
-            Message::Note(Note::Intake(_, Intake::Sheets(sheets)))
-            | Message::Reply(Reply::MySheets { sheets, .. }) => sheets.clear(),
+            Message::Note(Note::Intake(_, Intake::Sheets(sheets))) => sheets.clear(),
+            Message::Reply(Reply::MySheets { sheets, .. }) => sheets.clear(),
             Message::Reply(Reply::Results(excerpt)) => excerpt.results.clear(),
             Message::Reply(Reply::Contents { auctions, .. }) => auctions.clear(),
             Message::Reply(Reply::Page { bytes, .. }) => bytes.clear(),
@@ -77,4 +81,17 @@ fn receipts(insider: &Insider, sheets: &[Sheet]) -> Option<Vec<Receipt>> {
             .map(|((), receipt)| receipt)
             .collect(),
     )
+}
+
+/// This helps honest operators to give their receipts, so that the sheet is saved on few of them.
+fn sight(insider: &Insider, sheet: &Sheet) -> Option<()> {
+    let roster = insider.ledger.as_ref()?.roster();
+    let shard = sheet.header.shard;
+    let signer = (roster, insider.me, &insider.identity.key);
+    let group = CheckedSighting::sign(&[sheet.id(roster.genesis())], shard, signer).to_group();
+    for peer in insider.peers() {
+        let note = Note::Intake(shard.window, Intake::Sighting(group.clone()));
+        insider.tell(peer, shard, note);
+    }
+    Some(())
 }

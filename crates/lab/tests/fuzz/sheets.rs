@@ -1,12 +1,19 @@
-//! A bidder signs garbled copies of its sheets, and each honest operator is given a different one.
+//! A bidder signs garbled copies of its sheets. The honest operators are all given the same ones,
+//! since no sheet counts that fewer than three have had.
 
 use crate::{garble::garbled, scenario, seeds, within_memory};
+use bulkhead_host::Rng;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Exchange, stage},
 };
+use bulkhead_primitives::Digest;
 use bulkhead_protocol::{bidder::Request, sheet::Sheet};
+use rand::SeedableRng;
 use std::sync::Arc;
+
+/// Three for each of seven operators.
+const COPIES: usize = 21;
 
 struct Scribbler(Vec<Arc<Exchange>>);
 
@@ -20,11 +27,11 @@ impl Meddler for Scribbler {
         let Message::Request(Request::Submit(sheets)) = &message else {
             return vec![message];
         };
-        let copies: Vec<_> = sheets
-            .iter()
-            .flat_map(|sheet| [sheet; 3])
-            .filter_map(|it| self.copy(insider, it))
-            .collect();
+        let mut copies = Vec::new();
+        for sheet in sheets {
+            let mut random = Rng::from_seed(Digest::of("copies", sheet).0);
+            copies.extend((0..COPIES).filter_map(|_| self.copy(insider, sheet, &mut random)));
+        }
         let submit = |copy| Message::Request(Request::Submit(vec![copy]));
         [message]
             .into_iter()
@@ -34,9 +41,9 @@ impl Meddler for Scribbler {
 }
 
 impl Scribbler {
-    fn copy(&self, insider: &mut Insider, sheet: &Sheet) -> Option<Sheet> {
+    fn copy(&self, insider: &Insider, sheet: &Sheet, random: &mut Rng) -> Option<Sheet> {
         let key = &self.0[sheet.header.shard.window.deployment as usize].keys[&sheet.header.party];
-        let Sheet { header, sealed, .. } = garbled(sheet, &mut insider.random)?;
+        let Sheet { header, sealed, .. } = garbled(sheet, random)?;
         Some(Sheet::sign(
             header,
             sealed,

@@ -24,6 +24,8 @@ pub struct Caller<'a> {
     site: &'a Site,
     genesis: Digest,
     link: Link,
+    /// To further operators, which get every sheet too. Their replies are not read.
+    copies: Vec<Link>,
 }
 
 impl<'a> Caller<'a> {
@@ -47,6 +49,7 @@ impl<'a> Caller<'a> {
             site,
             genesis: site.admin.genesis().await.statement.id(),
             link,
+            copies: Vec::new(),
         };
         let reply = caller
             .ask(Request::Hello {
@@ -89,7 +92,20 @@ impl<'a> Caller<'a> {
         Self { party, ..caller }
     }
 
+    /// An operator gives a receipt only for a sheet that two others have too.
+    pub async fn send_copies_to(&mut self, operators: [usize; 2]) {
+        for operator in operators {
+            let other = Self::of(self.site, operator, self.party).await;
+            self.copies.push(other.link);
+        }
+    }
+
     pub async fn ask(&mut self, request: Request) -> Option<Reply> {
+        if matches!(request, Request::Submit(_)) {
+            for link in &self.copies {
+                link.sender.send(codec::encode(&request));
+            }
+        }
         self.link.sender.send(codec::encode(&request));
         self.reply().await
     }
@@ -168,6 +184,7 @@ fn each_bad_sheet_gets_its_reason_from_whichever_sibling_serves_it() {
     }
     .run(21, async |site| {
         let mut caller = Caller::admitted(site).await.remove(3);
+        caller.send_copies_to([4, 5]).await;
         for auction in [0, 1] {
             let mut forged = caller.sheet(auction, 9);
             forged.signature.0[0] ^= 1;
@@ -199,11 +216,9 @@ fn a_sheet_gets_the_same_verdict_long_after_and_from_an_operator_that_never_saw_
     }
     .run(22, async |site| {
         let mut callers = Caller::admitted(site).await;
-        for caller in &mut callers[..5] {
-            assert!(matches!(
-                caller.submit(caller.sheet(0, 1)).await,
-                Ok(Basis::Book { .. })
-            ));
+        let submit = async |caller: &mut Caller| caller.submit(caller.sheet(0, 1)).await;
+        for verdict in futures::future::join_all(callers[..5].iter_mut().map(submit)).await {
+            assert!(matches!(verdict, Ok(Basis::Book { .. })));
         }
         let caller = &mut callers[6];
         for (window, millis) in [(0, 5), (0, 2000), (6, 0)] {

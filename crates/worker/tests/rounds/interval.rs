@@ -40,6 +40,13 @@ async fn crowd(site: &Site, carriers: u32, operators: usize) -> Vec<Vec<Caller<'
     crowd
 }
 
+/// Only operator 0's replies are read.
+async fn crowd_at_one_operator(site: &Site, carriers: u32) -> Vec<Vec<Caller<'_>>> {
+    let mut crowd = crowd(site, carriers, 1).await;
+    join_all(crowd.iter_mut().map(|it| it[0].send_copies_to([1, 2]))).await;
+    crowd
+}
+
 /// Each carrier sends one sheet to each of its operators, 10 ms after the carrier before. Returns
 /// how many signatures the receipts took, and the longest wait.
 async fn trickle(site: &Site, crowd: &mut [Vec<Caller<'_>>], version: u64) -> (usize, Duration) {
@@ -76,7 +83,7 @@ async fn trickle(site: &Site, crowd: &mut [Vec<Caller<'_>>], version: u64) -> (u
 #[test]
 fn the_interval_shrinks_towards_the_close() {
     long_round().run(30, async |site| {
-        let mut crowd = crowd(site, CROWD, 1).await;
+        let mut crowd = crowd_at_one_operator(site, CROWD).await;
         let phases = [(CALM_MS, 3, 350), (-20_000, 7, 100), (-700, 20, 30)];
         for (version, (millis, signatures_max, wait_max_ms)) in (1..).zip(phases) {
             site.at(0, millis).await;
@@ -90,7 +97,7 @@ fn the_interval_shrinks_towards_the_close() {
 #[test]
 fn a_lone_bidder_and_a_heavy_load_do_not_wait() {
     long_round().run(31, async |site| {
-        let mut crowd = crowd(site, 2, 1).await;
+        let mut crowd = crowd_at_one_operator(site, 2).await;
         site.at(0, CALM_MS).await;
         let start = site.world.now();
         let lone = &mut crowd[0][0];
@@ -117,10 +124,11 @@ fn a_sheet_that_waits_for_the_interval_is_not_fetched_from_a_peer() {
         let mut crowd = crowd(site, CROWD, 7).await;
         site.at(0, CALM_MS).await;
         let fetches = || site.world.paths().get("fetch-early").copied().unwrap_or(0);
-        // Only operator 0 gets these sheets.
+        // Only three operators get these sheets.
         for (version, callers) in (1..).zip(&mut crowd[..2]) {
-            let caller = &mut callers[0];
-            assert!(caller.submit(caller.sheet(0, version)).await.is_ok());
+            let submit = async |caller: &mut Caller| caller.submit(caller.sheet(0, version)).await;
+            let verdicts = join_all(callers[..3].iter_mut().map(submit)).await;
+            assert!(verdicts.iter().all(Result::is_ok));
         }
         site.world.sleep(Duration::from_secs(2)).await;
         let before = fetches();

@@ -1,5 +1,5 @@
 //! Receipts, seals, recovery and moves: is a saved sheet always in the agreed set, and always on an
-//! honest disk?
+//! honest disk? And is a sheet that no honest operator took before its close always kept out?
 //!
 //! There is one sheet, three honest operators and a cheater. The search tries every order of the
 //! [`Action`]s, with up to [`RESTARTS_MAX`] restarts, lost disks, moves of the shard and moves of
@@ -8,11 +8,15 @@
 //! shard has moved may go on giving receipts. What a process does is decided by the real `Intake`,
 //! what the log takes by the real `Ledger`, and what counts as saved by the real `Tally`.
 //!
+//! A second search lets the sheet be pending while other things happen: see [`Sightings`].
+//!
 //! The cheater does the worst that it can: it gives a receipt that nothing voids, reports an empty
-//! book, and seals one.
+//! book, and seals one. It gives its sighting to whom and when it likes. In each state, the search
+//! also tries what a process would do with a book of the cheater's that has the sheet.
 //!
 //! Left out:
 //! - Holds. Every seal gets those that it needs, which only gives the search more to try.
+//! - Honest peers' sightings. To its recipient, each is as good as the cheater's.
 //! - Seals that have the sheet. Once one is in the log, the sheet counts.
 //! - Time. A window closes, and its close moves, whenever the search likes.
 //! - Crashes between a write and its sync, quotas, and the worker's judgement of its disk, which is
@@ -46,6 +50,8 @@ const RESTARTS_MAX: u32 = 2;
 
 const COUNTS: &str = "a saved sheet is in the agreed set";
 const IS_KEPT: &str = "a saved sheet is on an honest disk";
+const IS_PROVABLE: &str = "an honest operator can hand over its book with its sightings";
+const IS_KEPT_OUT: &str = "nobody honest vouches for a sheet that nobody honest took in time";
 
 /// A safeguard that the model takes out, in its own wiring around the real code.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -59,6 +65,8 @@ enum Bug {
     MoveKeepsItsDisk,
     /// The log takes a seal from before the close moved.
     VoidSealCounts,
+    /// The cheater can sign a sighting in an honest operator's name.
+    CheaterAloneSights,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -68,6 +76,8 @@ struct State {
     /// All that have been signed, until the sheet is saved.
     receipts: Vec<Receipt>,
     is_saved: bool,
+    /// The sheet has reached an honest process that had neither closed nor yet to recover.
+    was_in_time: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -85,6 +95,8 @@ struct Operator {
 enum Action {
     SendSheet(usize),
     SendSheetToOldProcess(usize),
+    SendSighting(usize),
+    SendSightingToOldProcess(usize),
     CatchUpWithLog(usize),
     /// It closes, and its seal goes into the log. Closing any earlier would only keep it from
     /// giving receipts.
@@ -117,6 +129,15 @@ enum Action {
 
 struct Intakes {
     bug: Option<Bug>,
+    sightings: Sightings,
+}
+
+/// When the cheater's sighting reaches a process that has the sheet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sightings {
+    AtOnce,
+    /// At any later time, or never. That multiplies the states, so there is one fault fewer.
+    Delayed,
 }
 
 fn id(index: usize) -> OperatorId {
@@ -124,6 +145,11 @@ fn id(index: usize) -> OperatorId {
 }
 
 impl State {
+    fn processes(&self) -> impl Iterator<Item = &Process> {
+        let operators = self.operators.iter();
+        operators.flat_map(|it| it.left_behind.iter().chain([&it.process]))
+    }
+
     fn give(&mut self, to: usize, input: Input) -> Step {
         let operator = &mut self.operators[to];
         let step = operator.process.step(input);
@@ -161,18 +187,39 @@ impl State {
             operator.loss = None;
         }
     }
-
-    fn has_faults_left(&self) -> bool {
-        self.log.incarnations.iter().sum::<u32>() + u32::from(self.log.has_close_moved)
-            < RESTARTS_MAX
-    }
-
-    fn may_close_move(&self) -> bool {
-        self.has_faults_left() && !self.log.has_close_moved && self.log.with_moved_close().is_some()
-    }
 }
 
 impl Intakes {
+    fn with(bug: Option<Bug>) -> Self {
+        let sightings = Sightings::AtOnce;
+        Self { bug, sightings }
+    }
+
+    fn faults_max(&self) -> u32 {
+        match self.sightings {
+            Sightings::AtOnce => RESTARTS_MAX,
+            Sightings::Delayed => RESTARTS_MAX - 1,
+        }
+    }
+
+    fn has_faults_left(&self, state: &State) -> bool {
+        let log = &state.log;
+        log.incarnations.iter().sum::<u32>() + u32::from(log.has_close_moved) < self.faults_max()
+    }
+
+    fn may_close_move(&self, state: &State) -> bool {
+        let log = &state.log;
+        self.has_faults_left(state) && !log.has_close_moved && log.with_moved_close().is_some()
+    }
+
+    fn send_sheet(&self, process: &Process) -> Step {
+        let step = process.step(Input::Sheet);
+        if self.sightings == Sightings::AtOnce && step.process.summary.is_sheet_pending {
+            return step.process.step(Input::Sighting);
+        }
+        step
+    }
+
     /// Offers the log each empty seal that the process has made.
     fn log_seal(&self, state: &mut State, process: &Process) -> Option<()> {
         let summary = &process.summary;
@@ -221,10 +268,20 @@ impl Intakes {
             ..
         } = &state.operators[index];
         actions.push(Action::SendSheet(index));
+        // One that comes before the sheet only waits for it.
+        if process.summary.is_sheet_pending {
+            actions.push(Action::SendSighting(index));
+        }
+        if left_behind
+            .as_ref()
+            .is_some_and(|old| old.summary.is_sheet_pending)
+        {
+            actions.push(Action::SendSightingToOldProcess(index));
+        }
         if state.log.empty_seals[index].is_none() {
             actions.push(Action::Seal(index));
         }
-        if state.may_close_move() {
+        if self.may_close_move(state) {
             actions.push(Action::SealIsDelayed(index));
         }
         if process.summary.view != state.log {
@@ -254,7 +311,7 @@ impl Intakes {
         // The honest operators are alike, so the first to restart may as well be the first of them,
         // and so on.
         let is_next_in_order = index == 0 || state.log.incarnations[index - 1] > 0;
-        if state.has_faults_left() && is_next_in_order {
+        if self.has_faults_left(state) && is_next_in_order {
             actions.push(Action::RestartOnSameDisk(index));
             if peers
                 .clone()
@@ -282,6 +339,7 @@ impl Model for Intakes {
             operators: std::array::from_fn(operator),
             receipts: Vec::new(),
             is_saved: false,
+            was_in_time: false,
         }]
     }
 
@@ -290,7 +348,7 @@ impl Model for Intakes {
         if state.log.empty_seals.iter().any(Option::is_some) {
             actions.push(Action::CheaterSeals);
         }
-        if state.may_close_move() {
+        if self.may_close_move(state) {
             actions.push(Action::CloseMoves);
         }
         for index in 0..HONEST {
@@ -301,18 +359,35 @@ impl Model for Intakes {
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
         let mut state = before.clone();
         match action {
+            Action::SendSighting(index) => {
+                let step = state.give(index, Input::Sighting);
+                self.take_receipt(&mut state, &step);
+            }
+            Action::SendSightingToOldProcess(index) => {
+                let old = state.operators[index].left_behind.as_mut()?;
+                let step = old.step(Input::Sighting);
+                *old = step.process.clone();
+                self.take_receipt(&mut state, &step);
+            }
             Action::SendSheet(index) => {
-                let step = state.give(index, Input::Sheet);
+                state.was_in_time |= before.operators[index].process.summary.is_open();
+                let step = self.send_sheet(&before.operators[index].process);
+                state.operators[index].process = step.process.clone();
                 self.take_receipt(&mut state, &step);
             }
             Action::SendSheetToOldProcess(index) => {
                 let old = state.operators[index].left_behind.as_mut()?;
-                let step = old.step(Input::Sheet);
+                state.was_in_time |= old.summary.is_open();
+                let step = self.send_sheet(old);
                 *old = step.process.clone();
                 self.take_receipt(&mut state, &step);
             }
             Action::CatchUpWithLog(index) => {
-                state.give(index, Input::Sees(before.log));
+                // A move of the close lets it book a sheet that was sighted after it had sealed.
+                let step = state.give(index, Input::Sees(before.log));
+                if step.receipt.is_some() {
+                    self.take_receipt(&mut state, &step);
+                }
             }
             Action::Seal(index) => {
                 let step = state.give(index, Input::Close);
@@ -409,17 +484,24 @@ impl Model for Intakes {
                 !(state.is_saved && state.log.is_agreed())
             }),
             Property::always(IS_KEPT, |_, state: &State| {
-                let mut processes = state
-                    .operators
-                    .iter()
-                    .flat_map(|it| it.left_behind.iter().chain([&it.process]));
-                !state.is_saved || processes.any(|process| process.summary.has_sheet_on_disk)
+                !state.is_saved || state.processes().any(|it| it.summary.has_sheet_on_disk)
+            }),
+            Property::always(IS_PROVABLE, |_, state: &State| {
+                let mut summaries = state.processes().map(|process| &process.summary);
+                summaries.all(|it| !it.has_sheet_in_book || it.has_sheet_on_disk)
+            }),
+            Property::always(IS_KEPT_OUT, |model: &Self, state: &State| {
+                let can_forge = model.bug == Some(Bug::CheaterAloneSights);
+                state.was_in_time
+                    || !state
+                        .processes()
+                        .any(|it| it.takes_cheaters_sheet(can_forge))
             }),
             // These show that the search gets to where it could fail.
             Property::sometimes(
                 "a window is agreed after all the restarts",
-                |_, state: &State| {
-                    let has_sealed_last = state.log.empty_seals[0] == Some(RESTARTS_MAX);
+                |model: &Self, state: &State| {
+                    let has_sealed_last = state.log.empty_seals[0] == Some(model.faults_max());
                     has_sealed_last && state.log.is_agreed()
                 },
             ),
@@ -441,10 +523,22 @@ impl Model for Intakes {
 
 #[test]
 fn a_saved_sheet_is_never_lost() {
-    let search = Intakes { bug: None }
-        .checker()
-        .threads(4)
-        .finish_when(HasDiscoveries::AnyFailures);
+    search_everything(Sightings::AtOnce);
+}
+
+#[test]
+fn nor_is_it_however_late_the_sightings_come() {
+    search_everything(Sightings::Delayed);
+}
+
+fn search_everything(sightings: Sightings) {
+    let search = Intakes {
+        bug: None,
+        sightings,
+    }
+    .checker()
+    .threads(4)
+    .finish_when(HasDiscoveries::AnyFailures);
     let checker = search.spawn_dfs().join();
     println!(
         "{} states, to a depth of {}",
@@ -453,12 +547,14 @@ fn a_saved_sheet_is_never_lost() {
     );
     checker.assert_no_discovery(COUNTS);
     checker.assert_no_discovery(IS_KEPT);
+    checker.assert_no_discovery(IS_PROVABLE);
+    checker.assert_no_discovery(IS_KEPT_OUT);
     checker.assert_properties();
 }
 
 /// A shortest way to lose a saved sheet with this bug.
 fn way_to_lose_a_sheet(bug: Bug) -> Vec<Action> {
-    let search = Intakes { bug: Some(bug) }
+    let search = Intakes::with(Some(bug))
         .checker()
         .finish_when(HasDiscoveries::AnyOf([COUNTS].into()));
     let actions = search
@@ -514,4 +610,13 @@ fn a_move_that_is_taken_to_keep_its_disk_loses_a_sheet() {
 fn a_seal_from_before_the_close_moved_lacks_a_sheet_that_was_saved_since() {
     let actions = way_to_lose_a_sheet(Bug::VoidSealCounts);
     assert!(actions.contains(&Action::CloseMoves));
+}
+
+#[test]
+fn if_the_cheater_alone_can_sight_a_sheet_a_late_one_is_taken() {
+    let bug = Some(Bug::CheaterAloneSights);
+    let search = Intakes::with(bug)
+        .checker()
+        .finish_when(HasDiscoveries::AnyOf([IS_KEPT_OUT].into()));
+    search.spawn_bfs().join().assert_any_discovery(IS_KEPT_OUT);
 }

@@ -7,7 +7,7 @@
 //! history is run on that too, to check it.
 
 use crate::{CHEATER, COMMITTEE, OPERATORS, SHARD, bidder::Receipt, log::Log, memo::Memo};
-use bulkhead_intake::{Effect, Intake, IntakeContext, Message, Report, Start};
+use bulkhead_intake::{BookName, Effect, Intake, IntakeContext, Message, Report, Start};
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
     bidder::Reply,
@@ -15,7 +15,8 @@ use bulkhead_protocol::{
     incarnation::Incarnation,
     ledger::Ledger,
     seal::{BookPrefix, Seal},
-    sheet::{InspectedSheet, Sheet},
+    sheet::{InspectedSheet, Sheet, SheetId},
+    sighting::{self, SightedSheet},
 };
 use bytes::Bytes;
 use std::{
@@ -34,6 +35,9 @@ static SHEET: LazyLock<Sheet> = LazyLock::new(|| {
         fixtures::header(SHARD, fixtures::party(0), 1),
     )
 });
+
+static SHEET_ID: LazyLock<SheetId> =
+    LazyLock::new(|| SHEET.id(Log::default().ledger().roster().genesis()));
 
 /// What a worker makes of its disk when it starts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -57,6 +61,8 @@ pub struct OutageStatus {
 pub enum Input {
     /// The bidder sends its sheet.
     Sheet,
+    /// The cheater's sighting of it. With the process's own, that is enough.
+    Sighting,
     /// Enough peers say that they have sealed. Unlike the administrator's word, a move of the close
     /// overrides that.
     Close,
@@ -74,11 +80,20 @@ pub struct Summary {
     pub view: Log,
     pub incarnation: Incarnation,
     pub recovery: Option<Recovery>,
+    /// It has signed a sighting, and has not booked the sheet.
+    pub is_sheet_pending: bool,
     pub has_sheet_in_book: bool,
+    /// With its sightings, so that a peer who is handed the sheet can take it.
     pub has_sheet_on_disk: bool,
     pub is_closed: bool,
     /// The counts of moves under which it has first and last sealed a book without the sheet.
     pub empty_seals: Option<[u64; 2]>,
+}
+
+impl Summary {
+    pub fn is_open(&self) -> bool {
+        !self.is_closed && self.recovery.is_none()
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -111,6 +126,18 @@ pub struct Step {
 }
 
 impl Process {
+    /// Whether it would vouch for the sheet if the cheater did its worst now: as a sighting, in its
+    /// own book, or by an ack of the cheater's. The cheater has only its own sighting, unless it
+    /// `can_forge` another.
+    pub fn takes_cheaters_sheet(&self, can_forge: bool) -> bool {
+        static VERDICTS: LazyLock<Memo<(Summary, bool), bool>> = LazyLock::new(Memo::default);
+        VERDICTS.get((self.summary, can_forge), || {
+            let mut driver = self.replay();
+            driver.hear_cheaters_book(can_forge);
+            driver.has_vouched
+        })
+    }
+
     /// Starts on the disk of `before`, or on an empty one, once the log has ordered its
     /// incarnation.
     pub fn start(me: OperatorId, view: Log, belief: Belief, before: Option<&Self>) -> Self {
@@ -154,11 +181,16 @@ impl Process {
         step.clone()
     }
 
-    fn run(&self, input: &Input) -> Step {
+    fn replay(&self) -> Driver {
         let mut driver = Driver::open(self.summary.me, &self.history);
         for earlier in &self.history.inputs {
             driver.give(earlier);
         }
+        driver
+    }
+
+    fn run(&self, input: &Input) -> Step {
+        let mut driver = self.replay();
         driver.receipt = None;
         driver.outage_status = None;
         driver.give(input);
@@ -180,6 +212,11 @@ struct Driver {
     empty_seals: Option<[u64; 2]>,
     receipt: Option<Receipt>,
     outage_status: Option<OutageStatus>,
+    has_signed_sighting: bool,
+    has_vouched: bool,
+    has_handed_sheet_over: bool,
+    /// Whose sightings come with the sheet when the cheater hands it over.
+    cheaters_signers: [u8; 2],
 }
 
 impl Driver {
@@ -216,6 +253,10 @@ impl Driver {
             empty_seals: None,
             receipt: None,
             outage_status: None,
+            has_signed_sighting: false,
+            has_vouched: false,
+            has_handed_sheet_over: false,
+            cheaters_signers: [CHEATER.0; 2],
         };
         driver.settle();
         driver
@@ -231,6 +272,10 @@ impl Driver {
                 let checked = InspectedSheet::verify_all(unchecked, &mut rand::rng());
                 self.intake
                     .accept(checked.into_iter().flatten(), &self.ledger);
+            }
+            Input::Sighting => {
+                let group = fixtures::sighting(&self.ledger, SHARD, CHEATER, &[*SHEET_ID]);
+                self.receive(CHEATER, Message::Sighting(group.to_group()));
             }
             Input::Close => {
                 for peer in COMMITTEE.peers(self.me) {
@@ -287,6 +332,43 @@ impl Driver {
         self.settle();
     }
 
+    /// The cheater reports and seals a book with the sheet, and asks for a sighting of it. Then the
+    /// process recovers and closes, if it has not.
+    fn hear_cheaters_book(&mut self, can_forge: bool) {
+        if can_forge {
+            self.cheaters_signers[0] = 0;
+        }
+        self.give(&Input::Sighting);
+        let seal = Seal {
+            shard: SHARD,
+            incarnation: 0,
+            moves: self.view.moves(),
+            book: BookPrefix::of(&[*SHEET_ID]),
+        };
+        let seal = fixtures::sign(&self.ledger, CHEATER, seal);
+        self.receive(CHEATER, Message::Sealed(seal));
+        let book = BookName {
+            author: CHEATER,
+            incarnation: 0,
+        };
+        self.receive(CHEATER, page_with_sheet(book));
+        for peer in COMMITTEE.peers(self.me) {
+            let report = OutageStatus {
+                incarnation: self.view.incarnations[peer.index()],
+                has_sheet: peer == CHEATER,
+                is_rebuilding: false,
+            };
+            self.give(&Input::Hears(peer, report));
+        }
+        self.give(&Input::Close);
+        if self.intake.is_closed() {
+            self.give(&Input::Sheet);
+        }
+        self.receive(CHEATER, Message::WantSightings(vec![*SHEET_ID]));
+        self.give(&Input::AskedForReport(CHEATER, 0));
+        self.has_vouched |= self.outage_status.unwrap().has_sheet;
+    }
+
     fn receive(&mut self, from: OperatorId, message: Message) {
         self.intake
             .receive(from, message, &self.ledger, &mut rand::rng());
@@ -329,19 +411,33 @@ impl Driver {
             }
             // It asks only a peer that has reported the sheet.
             Effect::ToPeer(peer, Message::WantPage { book, .. }) => {
-                let ids = vec![SHEET.id(self.ledger.roster().genesis())];
-                self.receive(
-                    peer,
-                    Message::Page {
-                        book,
-                        start: 0,
-                        ids,
-                        sheets: 1,
-                    },
-                );
+                self.receive(peer, page_with_sheet(book));
             }
+            // That an honest peer can do this is a property that the search checks.
             Effect::ToPeer(peer, Message::WantSheets(_)) => {
-                self.receive(peer, Message::Sheets(vec![SHEET.clone()]))
+                let signers = if peer == CHEATER {
+                    self.cheaters_signers
+                } else {
+                    [0, CHEATER.0]
+                };
+                let sheet = fixtures::sighted_by(&self.ledger, SHEET.clone(), signers);
+                self.receive(peer, Message::Sheets(vec![sheet]));
+            }
+            Effect::ToPeer(_, Message::Sheets(sheets)) => {
+                let [SightedSheet { sightings, .. }] = &sheets[..] else {
+                    panic!("there is only one sheet")
+                };
+                let claims = [(*SHEET_ID, &sightings[..])];
+                let roster = self.ledger.roster();
+                self.has_handed_sheet_over =
+                    sighting::are_all_sighted(claims, SHARD, roster, &mut rand::rng());
+            }
+            Effect::ToPeer(_, Message::Sighting(_)) => {
+                self.has_signed_sighting = true;
+                self.has_vouched = true;
+            }
+            Effect::ToPeer(_, Message::Ack(ack)) => {
+                self.has_vouched |= ack.statement.seal.book.sheets > 0;
             }
             _ => {}
         }
@@ -353,13 +449,17 @@ impl Driver {
         // A report is the one way to see the book from outside. This `Intake` is thrown away
         // afterwards.
         self.give(&Input::AskedForReport(CHEATER, 0));
+        self.receive(CHEATER, Message::WantSheets(vec![*SHEET_ID]));
+        self.settle();
+        let has_sheet_in_book = self.outage_status.unwrap().has_sheet;
         let summary = Summary {
             me: self.me,
             view: self.view,
             incarnation: self.incarnation,
             recovery: self.intake.is_recovering().then_some(self.recovery),
-            has_sheet_in_book: self.outage_status.unwrap().has_sheet,
-            has_sheet_on_disk: !self.intake.sheets().is_empty(),
+            is_sheet_pending: self.has_signed_sighting && !has_sheet_in_book,
+            has_sheet_in_book,
+            has_sheet_on_disk: self.has_handed_sheet_over,
             is_closed: self.intake.is_closed(),
             empty_seals: self.empty_seals,
         };
@@ -371,6 +471,15 @@ impl Driver {
             receipt: self.receipt,
             outage_status,
         }
+    }
+}
+
+fn page_with_sheet(book: BookName) -> Message {
+    Message::Page {
+        book,
+        start: 0,
+        ids: vec![*SHEET_ID],
+        sheets: 1,
     }
 }
 

@@ -14,6 +14,7 @@ use bulkhead_protocol::{
     results::{Head, ShardResult},
     seal::{AvailabilityAck, BookPrefix, Seal},
     sheet::Sheet,
+    sighting::SightedSheet,
 };
 use bulkhead_worker::wire::Note;
 use bytes::Bytes;
@@ -247,7 +248,10 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
                 .rev()
                 .cycle()
                 .take(SHEETS_KEPT)
-                .cloned()
+                .map(|sheet| SightedSheet {
+                    sheet: sheet.clone(),
+                    sightings: Vec::new(),
+                })
                 .collect(),
         )),
         4 => seen.sealed.iter().chain(&seen.heartbeat).next()?.clone(),

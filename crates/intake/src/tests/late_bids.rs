@@ -1,0 +1,166 @@
+//! Operators 0 and 1 cheat, and book a sheet that no honest operator took in time.
+
+use super::{
+    slow_clock::{CLOSE, scheduled_bench},
+    *,
+};
+use bulkhead_protocol::sighting::SheetSighting;
+
+const CHEATERS: [usize; 2] = [0, 1];
+const FIVE_MINUTES: usize = 3_000;
+
+/// What the cheaters put beside their own two sightings.
+#[derive(Debug, Clone, Copy)]
+enum ThirdSighting {
+    None,
+    TheirOwnAgain,
+    /// Their own, under an honest operator's name.
+    Renamed,
+    /// An honest operator's, of another sheet.
+    OfAnotherSheet,
+}
+
+const TRICKS: [ThirdSighting; 4] = [
+    ThirdSighting::None,
+    ThirdSighting::TheirOwnAgain,
+    ThirdSighting::Renamed,
+    ThirdSighting::OfAnotherSheet,
+];
+
+fn false_sightings(bench: &Bench, sheet: &Sheet, third: ThirdSighting) -> Vec<SheetSighting> {
+    let mut sightings = fixtures::sighted_by(&bench.ledger, sheet.clone(), [0, 1]).sightings;
+    match third {
+        ThirdSighting::None => {}
+        ThirdSighting::TheirOwnAgain => sightings.push(sightings[1].clone()),
+        ThirdSighting::Renamed => sightings.push(SheetSighting {
+            signer: OperatorId(2),
+            ..sightings[1].clone()
+        }),
+        ThirdSighting::OfAnotherSheet => {
+            let other = fixtures::sighted_by(&bench.ledger, bench.sheet(1, 1), [2]);
+            sightings.extend(other.sightings);
+        }
+    }
+    sightings
+}
+
+/// These cheaters book the sheet, tell everyone that they have sighted it, and ask everyone to.
+fn smuggle(bench: &mut Bench, sheet: &Sheet, cheaters: &[usize], third: ThirdSighting) {
+    let id = bench.id(sheet);
+    let sightings = false_sightings(bench, sheet, third);
+    for &cheater in cheaters {
+        let me = OperatorId(cheater as u8);
+        let intake = &mut bench.nodes[cheater].intake;
+        let genesis = bench.ledger.roster().genesis();
+        let index = intake.keep(CheckedSheet::from_own_disk(sheet.clone(), genesis));
+        intake.keep_sightings(index, sightings.clone());
+        intake.book.push(index, intake.store.at(index));
+        let group = fixtures::sighting(&bench.ledger, SHARD, me, &[id]).to_group();
+        for peer in intake.peers(&bench.ledger) {
+            intake.send(peer, Message::Sighting(group.clone()));
+            intake.send(peer, Message::WantSightings(vec![id]));
+        }
+    }
+}
+
+fn set_up(bench: &mut Bench, operators: impl IntoIterator<Item = usize>, is_up: bool) {
+    for operator in operators {
+        bench.nodes[operator].is_up = is_up;
+    }
+}
+
+/// Operator 6 is down, and the other honest ones close on time. After five minutes a friend of the
+/// cheaters sends everyone a sheet, and the cheaters seal. Then operator 6 comes back, and the
+/// cheaters are among those that it recovers from.
+#[test]
+fn two_cheaters_cannot_take_a_bid_five_minutes_late_while_a_third_operator_is_down() {
+    for third in TRICKS {
+        let mut bench = Bench::new(0);
+        let saved = bench.sheet(1, 1);
+        bench.send(&saved, 0..7);
+        bench.deliver();
+        assert!(bench.is_saved(&saved));
+        set_up(&mut bench, [0, 1, 6], false);
+        bench.close(2..6);
+        bench.wait(FIVE_MINUTES);
+
+        let late = bench.sheet(0, 1);
+        bench.send(&late, 2..6);
+        set_up(&mut bench, CHEATERS, true);
+        smuggle(&mut bench, &late, &CHEATERS, third);
+        bench.close(CHEATERS);
+        bench.wait(50);
+
+        let grace = Some(Duration::from_secs(1));
+        bench.restart(6, usize::MAX, Start::Restarted { grace });
+        bench.wait(50);
+        set_up(&mut bench, CHEATERS, false);
+        let agreed = bench.agreed();
+        let counts = agreed.contains(&bench.id(&late));
+        assert!(!counts, "the late sheet counts, with {third:?}");
+        assert!(agreed.contains(&bench.id(&saved)));
+        assert_eq!(bench.refusals[&bench.id(&late)], Refusal::Late);
+    }
+}
+
+/// Operator 6 stood still over the close, and the sheet is the first thing that it reads.
+#[test]
+fn an_operator_that_has_stood_still_does_not_become_the_third_to_sight_a_late_sheet() {
+    let mut bench = scheduled_bench();
+    let late = bench.sheet(0, 1);
+    let inspected = late.clone().inspect(&bench.ledger).unwrap();
+    let checked = InspectedSheet::verify_all(vec![inspected], &mut bench.random);
+    let intake = &mut bench.nodes[6].intake;
+    let lag = Duration::from_secs(300);
+    intake.set_time(Instant::default() + lag, CLOSE + lag, &bench.ledger);
+    intake.accept(checked.into_iter().flatten(), &bench.ledger);
+    bench.drive(6);
+    let is_sighting = |(_, _, message): &(_, _, Message)| matches!(message, Message::Sighting(_));
+    assert!(!bench.in_flight.iter().any(is_sighting));
+}
+
+/// A party's key is stolen, and the administrators revoke it while a round is open.
+#[test]
+fn cheaters_cannot_put_in_a_sheet_that_a_revoked_key_signs_afterwards() {
+    for cheaters in [&CHEATERS[..1], &CHEATERS] {
+        let mut bench = Bench::new(0);
+        let genuine = bench.sheet(0, 1);
+        bench.send(&genuine, 0..7);
+        bench.deliver();
+        let change = Change::Revoke {
+            deployment: 0,
+            party: party(0),
+        };
+        bench.log(&fixtures::motion(&bench.ledger, change));
+        bench.wait(100);
+
+        let thiefs = bench.sheet(0, 2);
+        bench.send(&thiefs, cheaters.len()..7);
+        assert_eq!(bench.refusals[&bench.id(&thiefs)], Refusal::NoMoreReceipts);
+        smuggle(&mut bench, &thiefs, cheaters, ThirdSighting::None);
+
+        // The log takes the cheaters' seals first, if anybody acks them.
+        bench.log_takes_from = (0..5).collect();
+        bench.close(0..7);
+        bench.wait(5);
+        bench.log_takes_from = (0..7).collect();
+        let agreed = bench.agreed();
+        assert!(agreed.contains(&bench.id(&genuine)));
+        let counts = agreed.contains(&bench.id(&thiefs));
+        assert!(!counts, "the thief's amendment counts");
+    }
+}
+
+/// Operators 3 to 6 never saw the sheet, and cannot tell whether the books that have it are honest.
+#[test]
+fn a_sheet_that_one_honest_operator_took_in_time_can_count_through_any_book() {
+    let mut bench = Bench::new(0);
+    let option = bench.sheet(0, 1);
+    set_up(&mut bench, 3..7, false);
+    bench.send(&option, 0..3);
+    bench.deliver();
+    set_up(&mut bench, 2..3, false);
+    set_up(&mut bench, 3..7, true);
+    bench.close([0, 1, 3, 4, 5, 6]);
+    assert!(bench.agreed().contains(&bench.id(&option)));
+}
