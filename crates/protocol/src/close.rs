@@ -7,7 +7,7 @@
 //!
 //! Each shard has its own close, since it has its own workers and so its own outages. Each later
 //! shard with the same index then closes at least its least time after the one before, until the
-//! schedule has caught up.
+//! schedule has caught up. In a round that was not yet open, that is half a period.
 //!
 //! The rush of a later stage also has to follow the results of the stage before. If only those were
 //! late, the next round has been taking bids all along, and its first stage is owed no more time.
@@ -22,7 +22,7 @@
 //! - a new schedule counts as a move of every shard that has no seal, and cannot put off the close
 //!   of one that has.
 
-use crate::{motion::Schedule, timing};
+use crate::{ledger::OPEN_ROUNDS, motion::Schedule, timing};
 use bulkhead_primitives::{Committee, Shard, Signed, Statement, Time, Window};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
@@ -143,8 +143,17 @@ impl Moved {
             let first_stages = later.round.saturating_sub(own.round);
             rushes = rushes.saturating_sub(first_stages.into());
         }
-        let rushes = rushes.try_into().unwrap_or(u32::MAX);
-        self.close + schedule.least_time().saturating_mul(rushes)
+        let times =
+            |span: Duration, count: u128| span.saturating_mul(count.try_into().unwrap_or(u32::MAX));
+        let mut close = self.close + times(schedule.least_time(), rushes);
+        if self.had_outage {
+            // A round that opens only after the move has had no time for bids before its rush. With
+            // half a period for each of its windows, the closes still catch up with the schedule.
+            let still_open = u128::from(own.round) + u128::from(OPEN_ROUNDS);
+            let unopened = (position(later) + 1).saturating_sub(still_open * u128::from(stages));
+            close = close + times(schedule.period / 2 - schedule.least_time(), unopened);
+        }
+        close
     }
 }
 
@@ -288,6 +297,18 @@ mod tests {
         assert_eq!(closes(&moves), [100, 110, 120, 130].map(at));
         moves.add(shard(0, 1), at(101), Cause::LateResults);
         assert_eq!(closes(&moves), [101, 111, 121, 131].map(at));
+    }
+
+    #[test]
+    fn after_an_outage_the_rounds_that_were_not_open_close_half_a_period_apart() {
+        let schedule = Schedule {
+            period: Duration::from_secs(100),
+            ..SCHEDULE
+        };
+        let mut moves = Moves::default();
+        moves.add(shard(0, 0), at(200), Cause::Outage);
+        let closes = [0, 1, 2, 3, 4].map(|round| moves.close_of(&schedule, shard(round, 0), 1));
+        assert_eq!(closes, [200, 215, 265, 315, 400].map(at));
     }
 
     #[test]
