@@ -84,7 +84,8 @@ async fn trickle(site: &Site, crowd: &mut [Vec<Caller<'_>>], version: u64) -> (u
 fn the_interval_shrinks_towards_the_close() {
     long_round().run(30, async |site| {
         let mut crowd = crowd_at_one_operator(site, CROWD).await;
-        let phases = [(CALM_MS, 3, 350), (-20_000, 7, 100), (-700, 20, 30)];
+        // A group gets its receipts in two parts if the peers' intervals end a sheet earlier.
+        let phases = [(CALM_MS, 2 * 3, 350), (-20_000, 2 * 7, 100), (-700, 20, 30)];
         for (version, (millis, signatures_max, wait_max_ms)) in (1..).zip(phases) {
             site.at(0, millis).await;
             let (signatures, longest) = trickle(site, &mut crowd, version).await;
