@@ -26,6 +26,8 @@ empty blocks after one with entries are free, since cheaters can make those nece
 - `lab/tests/log/stuffed.rs`: the first demonstration, and two cheaters who sign true entries as fast as the ledger takes them.
 - `control::judge` and `consensus::allowance` have the cases: repeats, padding, long continuations, blocks after an epoch's end, and a day's refill.
 
+On real processes, an honest control node had 1 MiB after 45 s of the `stuff` cheater. With the judge and the allowances taken out it had 135 MiB.
+
 `holds_that_are_voided_cost_only_time` looked in the log for a seal that was refused as superseded. No honest leader proposes one now, so it looks for the same
 refusal at the worker that submitted the seal. The lab's cheaters that want void entries in the log get a judge that takes anything (`cheaters::credulity`).
 

@@ -19,5 +19,7 @@ So a round trip brings a megabyte or more, whatever the blocks are like. We did 
 - `lab/tests/log/outrun.rs` has the demonstration at each distance, the local network included.
 - `consensus/tests/simulated/growth.rs` counts round trips with no allowance to help: for short and heavy blocks, for a long lot, and for blocks of real bytes.
 
+On real processes, 60 ms away and with the `outrun` cheaters, the restarted operator was ready and level when it was first asked, after 15 s.
+
 ## What it cost
 Two more kinds of message between logs.

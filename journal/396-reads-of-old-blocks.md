@@ -12,6 +12,7 @@ Reads have a task of their own (`archive::serve`), and it says how long each too
 
 ## Test
 `a_peer_that_asks_for_old_blocks_again_and_again_gets_an_eighth_of_the_time` in `consensus` counts the work that one peer gets in a second.
+Without the rest it is 315 ms.
 
 The flood on twelve full cores was not run again, so this does not show that its rounds now stay within 2 s.
 

@@ -8,64 +8,19 @@ use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::Cheat,
     intercept::{Insider, Meddler, Message, TappedLink},
-    simulate::{Cluster, Member, stage},
+    simulate::{Cluster, Member, Staged, stage},
 };
 use bulkhead_primitives::{Digest, OperatorId, Window};
 use bulkhead_protocol::{
-    feed::Feed,
     folder::{Folder, Generation, NewGeneration},
     incarnation::Scope,
     ledger::Entry,
-    motion::{ApprovedMotion, Change, Motion, Program, Schedule},
 };
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-const CHEATER: OperatorId = OperatorId(0);
 const ATTACK: Duration = Duration::from_secs(5);
 /// Room for two full blocks, before the others notice. Honest rounds take under a sixteenth of it.
 const GROWTH_BYTES_MAX: usize = 4 << 20;
-
-/// Its worker hands its control node two large motions at each tick of the feed. The control node
-/// proposes them.
-struct Stuff {
-    is_on: Arc<AtomicBool>,
-    serial: u64,
-}
-
-impl Meddler for Stuff {
-    fn incoming(&mut self, insider: &mut Insider, _: &TappedLink, it: Message) -> Vec<Message> {
-        let is_due = insider.me == CHEATER && matches!(it, Message::Feed(_, Feed::Tick));
-        if is_due && self.is_on.load(Relaxed) {
-            let deployed = insider.ledger.as_ref().unwrap().deployment(0).unwrap();
-            for _ in 0..2 {
-                self.serial += 1;
-                let program = Program {
-                    name: "rubbish".into(),
-                    source: "x".repeat(900_000),
-                    ..deployed.program.clone()
-                };
-                let change = Change::Deploy {
-                    program: program.into(),
-                    schedule: Schedule::BY_HAND,
-                };
-                insider.submit(Entry::Motion(ApprovedMotion {
-                    motion: Motion {
-                        serial: self.serial,
-                        change,
-                    },
-                    approvals: Vec::new(),
-                }));
-            }
-        }
-        vec![it]
-    }
-}
 
 /// What an honest control node keeps for good.
 fn log_bytes(cluster: &Cluster) -> usize {
@@ -81,45 +36,36 @@ fn log_bytes(cluster: &Cluster) -> usize {
 }
 
 /// How much an honest control node's disk grows during the attack.
-fn growth(attacks: bool) -> usize {
+fn growth(cheats: &[Cheat]) -> (usize, Staged) {
     let mut scenario = lane();
-    scenario.cheats = [(CHEATER, vec![Cheat::AnyEntries])].into();
-    let is_on = Arc::new(AtomicBool::new(false));
-    let switch = is_on.clone();
-    scenario.meddlers.push(Box::new(move || {
-        Box::new(Stuff {
-            is_on: is_on.clone(),
-            serial: 0,
-        })
-    }));
+    scenario.cheats = [(CHEATERS[0], cheats.to_vec())].into();
     let mut growth = None;
     let script = async |cluster: &Cluster| {
         while cluster.bidders.lock().is_empty() {
             cluster.world.sleep(Duration::from_millis(100)).await;
         }
         let before = log_bytes(cluster);
-        switch.store(attacks, Relaxed);
         cluster.world.sleep(ATTACK).await;
-        switch.store(false, Relaxed);
         growth = Some(log_bytes(cluster) - before);
     };
-    stage(0, scenario, script).unwrap();
-    growth.unwrap()
+    let staged = stage(0, scenario, script).unwrap();
+    (growth.unwrap(), staged)
 }
 
 #[test]
 fn one_cheater_cannot_fill_the_honest_operators_disks() {
-    let bytes = growth(true);
+    let (bytes, staged) = growth(&[Cheat::Stuff]);
     assert!(
         bytes < GROWTH_BYTES_MAX,
         "an honest disk grew by {} MiB in {ATTACK:?}",
         bytes >> 20
     );
+    assert!(staged.took("cheated: stuffed a block") > 0 && staged.took("block-refused") > 0);
 }
 
 #[test]
 fn without_it_they_hardly_grow() {
-    assert!(growth(false) < GROWTH_BYTES_MAX / 16);
+    assert!(growth(&[]).0 < GROWTH_BYTES_MAX / 16);
 }
 
 /// Signs entries that the ledger takes, as fast as it takes them: claims of a worker's seat.
