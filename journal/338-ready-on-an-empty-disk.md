@@ -11,4 +11,6 @@ A worker that is given no shard is ready. [Finding 39](339-records-of-quiet-roun
 
 **Test.** `a_worker_on_an_empty_disk_is_not_ready_until_it_has_every_record_back` in `worker`'s `rounds` looks at every reading of a wiped worker. `a_worker_that_is_given_no_shard_is_ready` is its control.
 
-**Cost.** A worker turns ready at its first reading after it serves, so a second after its start at the earliest. It can be unready for one reading when a rule is deployed, or when its link to the control node is made anew.
+A worker takes a new reading when it is given a shard and when it begins to serve one, so `/ready` does not lag a second behind `status`.
+
+**Cost.** A worker that is given no shard turns ready only a second after its start. Any worker is unready for a moment when a rule is deployed, or when its link to the control node is made anew.
