@@ -26,11 +26,17 @@ finish() {
     kill -CONT "${pids[@]}" 2>/dev/null
     kill -9 "${pids[@]}" 2>/dev/null
     wait 2>/dev/null
+    [ -z "$SITE" ] || forget_witnesses "$SITE"
     cd /
     for mounted in $MOUNTED; do umount "$mounted"; done
     if [ -n "$KEEP" ]; then echo "kept $SITE"; else rm -rf "$SITE"; fi
 }
 trap finish EXIT
+
+# forget_witnesses FOLDER: after this, the next start of each stopped node under that folder counts as a reboot.
+forget_witnesses() {
+    grep -lsF "$(realpath "$1")/" /dev/shm/bulkhead-witness-* | xargs -r rm -f
+}
 
 # bug MESSAGE: reports a broken promise. The scenario ends with `exit $STATUS`.
 bug() {

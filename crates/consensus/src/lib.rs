@@ -38,8 +38,11 @@
 //! job:
 //!
 //! 1. The ledger names this very process in that epoch.
-//! 2. The disk is current, and no other process of this operator runs. Nobody can know that, though
-//!    [`Status::forgot_votes`] can refute it.
+//! 2. The disk is current, and no other process of this operator runs. The disk itself cannot show
+//!    that, though [`Status::forgot_votes`] can refute it.
+//!
+//! A caller that knows neither can still [vote warily](Log::vote_warily), which takes the help of
+//! five peers.
 //!
 //! [`EpochBoundary`]: bulkhead_protocol::ledger::EpochBoundary
 
@@ -56,6 +59,7 @@ mod node;
 mod pacemaker;
 mod peers;
 mod pending_blocks;
+mod wary;
 
 pub use allowance::{CHEATERS_BURST_BYTES_MAX, CHEATERS_BYTES_PER_DAY_MAX};
 pub use block::{
@@ -67,6 +71,7 @@ pub use epoch::ConsensusEpoch;
 pub use judge::Credulous;
 pub use judge::{Effect, Judge, Trial};
 pub use message::{Channel, Heartbeat, LIMITS, Message};
+pub use wary::{LastVote, Vote, Wariness};
 
 use archive::{Query, Wanted};
 use bulkhead_host::{DiskError, Host, Inbox, Mesh, Task};
@@ -200,6 +205,17 @@ impl Log {
     /// when that is safe.
     pub fn vote(&self, epoch: ConsensusEpoch) {
         self.commands.send(Command::Vote(epoch)).ok();
+    }
+
+    /// Votes in this epoch only as far as a disk that has forgotten votes safely can: see
+    /// [`Wariness`]. [`Self::vote`] lifts the restraint.
+    pub fn vote_warily(&self, epoch: ConsensusEpoch) {
+        self.commands.send(Command::VoteWarily(epoch)).ok();
+    }
+
+    /// Tells wary voters not to wait for us in this epoch, since our disk is empty or old.
+    pub fn abstain(&self, epoch: ConsensusEpoch) {
+        self.commands.send(Command::Abstain(epoch)).ok();
     }
 
     /// The next final blocks, which may not be on our own disk yet. Cancelling this loses nothing.

@@ -1,6 +1,6 @@
 //! What the operators' logs say to each other. Any message may be lost, repeated or reordered.
 
-use crate::{BLOCK_BYTES_MAX, Block, BlockRef, ConsensusEpoch, Final, View};
+use crate::{BLOCK_BYTES_MAX, Block, BlockRef, ConsensusEpoch, Final, LastVote, View};
 use bulkhead_host::{Limits, LinkKind};
 use bulkhead_primitives::Instant;
 use bytes::Bytes;
@@ -43,6 +43,15 @@ pub enum Message {
     },
     /// A block that was wanted, then its parent, and so on for as long as the frame has room.
     Ancestors(Vec<Block>),
+    /// From a [wary voter](crate::Wariness), whose nonce is new for each process and epoch.
+    WantLastVote {
+        epoch: ConsensusEpoch,
+        nonce: [u8; 16],
+    },
+    LastVote {
+        nonce: [u8; 16],
+        vote: LastVote,
+    },
 }
 
 pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
@@ -59,6 +68,7 @@ impl Message {
             Self::Block(_) | Self::Finals(_) | Self::Ancestors(_) => ("blocks", 512),
             Self::Want { .. } | Self::WantAncestors { .. } | Self::Since(_) => ("questions", 16),
             Self::Heartbeat(_) | Self::Echo(_) => ("pulses", 256),
+            Self::WantLastVote { .. } | Self::LastVote { .. } => ("last votes", 256),
         }
     }
 }

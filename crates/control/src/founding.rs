@@ -20,8 +20,10 @@ use crate::{
     ceremony::{Ceremony, Draw, Outcome},
     endpoint::{Endpoint, Inbound, WorkerLink},
     message::{Message, Part},
+    node::attest_votes,
     vault::Vault,
 };
+use bulkhead_consensus::ConsensusEpoch;
 use bulkhead_folder::OwnFolder;
 use bulkhead_primitives::{OperatorId, Statement, codec};
 use bulkhead_protocol::{
@@ -71,6 +73,11 @@ pub(crate) async fn found(
         });
     }
     let drew = vault.contents.founding.is_none();
+    // Either the genesis will have this draw, so that nobody has voted under it yet, or the vault
+    // will say that it is rebuilding.
+    if drew {
+        attest_votes(&context.host, ConsensusEpoch::FIRST);
+    }
     let progress = vault.contents.founding.clone().unwrap_or_else(|| Progress {
         draw: Draw::new(context.committee, context.me, &mut context.host.rng()),
         signed: Vec::new(),

@@ -125,6 +125,10 @@ pub async fn run_judged(
     );
     let owner = Owner::control(context.key.public());
     let mut folder = OwnFolder::open(&context.host, owner).await?;
+    // Results are kept for good, and prove themselves. The folder's record is open already.
+    let watches = |journal: &str| journal.starts_with("vault-") || journal.starts_with("log-");
+    let key = &context.key;
+    context.host.call_witness(key, "control", watches).await?;
     let mut vault = vault::Vault::open(&context.host).await?;
     let (mut endpoint, log_links) = endpoint::Endpoint::open(&context).await?;
     let founded = founding::found(&context, &mut folder, &mut vault, &mut endpoint).await?;

@@ -22,17 +22,22 @@
 //! That is known once all six peers have reported: two of the four are honest, so a saved sheet is
 //! in two books at least.
 //!
+//! No timer shows that a disk is current. But if something else does, we have every sheet that we
+//! gave a receipt for, and four peers will do.
+//!
 //! We also take the books of the seals in the log, since we may have been among their holders.
 
 use crate::{BookName, Effect, Intake, Message, Report, quota::Allowance};
 use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::{incarnation::Incarnation, ledger::Ledger, timing};
+use bulkhead_protocol::{admin::Word, incarnation::Incarnation, ledger::Ledger, timing};
 use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
 
 /// We wait this long for the last peer: if a party is over its quota, since that report lets us
 /// drop sheets, and if some of the other reports may come from old disks.
 const LAST_PEER_TICKS: u64 = 10;
+/// Most recoveries end by themselves long before we would ask for the administrator's word.
+const PLEA_TICKS: u64 = 50;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Start {
@@ -41,19 +46,32 @@ pub enum Start {
     /// The disk seems whole. After `grace`, four peers will do instead of five, unless t + 1 of
     /// them say that the disk is old. If it is old all the same, this operator is one of the two
     /// that may be faulty.
+    ///
+    /// A disk that is known to be current has a grace period of zero: see [`Self::CURRENT`].
     Restarted { grace: Option<Duration> },
     /// The disk is known to lack something.
     Rebuilding,
 }
 
+impl Start {
+    /// The disk is known to have all that this operator has promised.
+    pub const CURRENT: Self = Self::Restarted {
+        grace: Some(Duration::ZERO),
+    };
+}
+
+#[derive(Clone)]
 pub(crate) struct Recovery {
     start: Start,
+    /// The administrator says that the disks which rebuilding peers have lost will not come back.
+    are_disks_lost: bool,
     heard: BTreeMap<OperatorId, Heard>,
     /// The tick at which the latest of those peers first reported.
     last_newcomer_tick: u64,
 }
 
 /// A peer's latest report.
+#[derive(Clone)]
 struct Heard {
     report: Report,
     /// The tick at which we first had a report from the same incarnation of that peer.
@@ -83,6 +101,7 @@ enum Grounds {
     Quorum,
     /// Everybody has told us all that they have, so waiting could bring nothing more.
     Everyone,
+    CurrentDisk,
     GracePeriod,
 }
 
@@ -92,6 +111,7 @@ impl Grounds {
             Self::Seals => "intake-from-seals",
             Self::Quorum => "intake-from-quorum",
             Self::Everyone => "intake-from-everyone",
+            Self::CurrentDisk => "intake-from-current-disk",
             Self::GracePeriod => "intake-after-grace",
         }
     }
@@ -104,9 +124,19 @@ impl Recovery {
         }
         Some(Self {
             start,
+            are_disks_lost: false,
             heard: BTreeMap::new(),
             last_newcomer_tick: 0,
         })
+    }
+
+    fn take_word(&mut self, word: Word) {
+        match word {
+            // No word makes up for what a disk is known to lack.
+            Word::Current if self.start == Start::Rebuilding => {}
+            Word::Current => self.start = Start::CURRENT,
+            Word::Lost => self.are_disks_lost = true,
+        }
     }
 
     pub fn peers_heard(&self) -> usize {
@@ -122,6 +152,34 @@ impl Intake {
     /// Whether we went on from a disk that nobody could vouch for.
     pub fn took_grace(&self) -> bool {
         self.took_grace
+    }
+
+    /// The administrator's word at which recovery would end, once it has stood still for a while.
+    pub fn awaited_word(&self, ledger: &Ledger) -> Option<Word> {
+        let recovery = self.recovery.as_ref()?;
+        if self.ticks < PLEA_TICKS {
+            return None;
+        }
+        let reported = self.reported_books(recovery);
+        let would_end = |it: &Recovery| self.find_snapshot(it, &reported, ledger).is_some();
+        if would_end(recovery) {
+            return None;
+        }
+        [Word::Current, Word::Lost].into_iter().find(|&word| {
+            let mut vouched = recovery.clone();
+            vouched.take_word(word);
+            would_end(&vouched)
+        })
+    }
+
+    /// Takes the administrator's word, if that is what we wait for.
+    pub fn vouch(&mut self, word: Word, ledger: &Ledger) {
+        if self.awaited_word(ledger) == Some(word)
+            && let Some(recovery) = &mut self.recovery
+        {
+            recovery.take_word(word);
+            self.advance(ledger);
+        }
     }
 
     /// Takes over the journals of this operator's earlier incarnations, which ran on other
@@ -270,12 +328,7 @@ impl Intake {
                 self.book.push(index, sheet);
             }
         }
-        // A disk that is known to be current needs no waiting, and is no risk.
-        let is_current = recovery.start
-            == Start::Restarted {
-                grace: Some(Duration::ZERO),
-            };
-        self.took_grace = grounds == Grounds::GracePeriod && !is_current;
+        self.took_grace = grounds == Grounds::GracePeriod;
         self.stalled_ticks = 0;
         self.copies.journal(&mut self.next_commit);
         self.next_commit.effects.push(Effect::Recovered);
@@ -360,22 +413,31 @@ impl Intake {
         let waited = timing::INTAKE_TICK.saturating_mul(self.ticks.try_into().unwrap_or(u32::MAX));
         let is_grace_over =
             matches!(recovery.start, Start::Restarted { grace: Some(grace) } if waited >= grace);
-        // Pages are not signed, so this is hearsay. If one peer's word did, two cheaters could keep
-        // us out for good.
-        let knows_more = |heard: &&Heard| heard.report.your_sheets as usize > self.book.len();
-        let is_disk_old =
-            recovery.heard.values().filter(knows_more).count() >= committee.one_honest();
+        let could_go_on = !self.is_disk_old(recovery, ledger) && whole + 1 >= committee.quorum();
+        // Empty disks must not outvote missing ones, which may only have failed to mount.
+        let rebuilding = reports.len() - whole;
+        let are_enough_whole = rebuilding <= committee.faults() || recovery.are_disks_lost;
 
         if self.is_fixed(ledger) {
             Some(Grounds::Seals)
         } else if whole >= committee.quorum() && !awaits_last_peer {
             Some(Grounds::Quorum)
-        } else if has_heard_everyone {
+        } else if has_heard_everyone && are_enough_whole {
             Some(Grounds::Everyone)
-        } else if is_grace_over && !is_disk_old && whole + 1 >= committee.quorum() {
+        } else if could_go_on && recovery.start == Start::CURRENT {
+            Some(Grounds::CurrentDisk)
+        } else if could_go_on && is_grace_over {
             Some(Grounds::GracePeriod)
         } else {
             None
         }
+    }
+
+    /// Pages are not signed, so this is hearsay. If one peer's word did, two cheaters could keep us
+    /// out for good.
+    fn is_disk_old(&self, recovery: &Recovery, ledger: &Ledger) -> bool {
+        let knows_more = |heard: &&Heard| heard.report.your_sheets as usize > self.book.len();
+        let accusers = recovery.heard.values().filter(knows_more).count();
+        accusers >= ledger.roster().committee().one_honest()
     }
 }

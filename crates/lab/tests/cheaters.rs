@@ -311,7 +311,8 @@ fn false_evidence_gets_into_the_log_and_names_nobody() {
 /// The cheaters help with nothing, so the cluster stands still until the operator is back.
 #[test]
 fn an_operator_that_restarts_comes_back_although_two_call_its_disk_old() {
-    let scenario = scenario(LANE, &[Cheat::Slander, Cheat::LateSeal, Cheat::MuteLeader]);
+    let mut scenario = scenario(LANE, &[Cheat::Slander, Cheat::LateSeal, Cheat::MuteLeader]);
+    scenario.policy.grace = true;
     let staged = stage(0, scenario, async |cluster| {
         restart(cluster, &[None, Some(0)], false).await
     })

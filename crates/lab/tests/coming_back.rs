@@ -7,7 +7,8 @@ use bulkhead_lab::{
     simulate::{Cluster, Member, Scenario, stage},
 };
 use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::{feed::Feed, operator::Policy};
+use bulkhead_protocol::feed::Feed;
+use bulkhead_simulator::Machine;
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
 
@@ -282,23 +283,39 @@ fn so_does_one_that_comes_back_to_its_first_worker_and_after_mere_pauses_it_need
     lose_two_workers_in_turn(2, pause, resume, false);
 }
 
-/// Two operators have no worker, so a shard that had to rebuild would never find five peers.
+fn with_grace() -> Scenario {
+    let mut scenario = Scenario::calm();
+    scenario.policy.grace = true;
+    scenario
+}
+
 #[test]
 fn a_restart_between_a_deployment_and_a_workers_first_write_is_no_lost_disk() {
+    restart_before_a_workers_first_write(with_grace(), Machine::crash);
+}
+
+#[test]
+fn nor_does_a_kill_just_then_need_the_grace_period() {
+    restart_before_a_workers_first_write(Scenario::calm(), |machine| _ = machine.kill());
+}
+
+/// Two operators have no worker, so a shard that had to rebuild would never find five peers.
+fn restart_before_a_workers_first_write(scenario: Scenario, stop: fn(&Machine)) {
     let workload = Arbitrary {
         rounds: 3,
         auctions: 2,
         members: 2,
         ..Arbitrary::default()
     };
-    let scenario = Scenario::calm()
+    let scenario = scenario
         .deploying(LANE, |interface| workload.generate(interface))
         .unwrap();
     let script = async |cluster: &Cluster| {
         for operator in [0, 5, 6] {
-            cluster.machine(&worker(operator, 0)).crash();
+            stop(&cluster.machine(&worker(operator, 0)));
         }
         until(cluster, || !cluster.bidders.lock().is_empty()).await;
+        stop(&cluster.machine(&control(0)));
         cluster.boot(&control(0));
         cluster.boot(&worker(0, 0));
         until(cluster, || cluster.unfinished_bidders().is_empty()).await;
@@ -399,7 +416,7 @@ fn wait_after_a_power_cut(operators: u8) -> anyhow::Result<Duration> {
         members: 2,
         ..Arbitrary::default()
     };
-    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface))?;
+    let scenario = with_grace().deploying(LANE, |interface| workload.generate(interface))?;
     let mut wait = Duration::MAX;
     let script = async |cluster: &Cluster| {
         let (first, rest): (Vec<_>, Vec<_>) = cluster
@@ -434,7 +451,7 @@ fn wait_after_a_power_cut(operators: u8) -> anyhow::Result<Duration> {
 #[test]
 fn after_a_power_cut_five_operators_go_on_after_two_grace_periods_and_seven_after_one() {
     let (grace, moment) = (
-        Policy::default().grace().unwrap(),
+        with_grace().policy.grace().unwrap(),
         Duration::from_millis(500),
     );
     // The close of round 0 moves by a second and its least time of 1.5 s, and round 1 then gets its
@@ -457,7 +474,7 @@ fn after_a_power_cut_the_status_names_workers_that_went_on_by_the_grace_period()
         members: 2,
         ..Arbitrary::default()
     };
-    let scenario = Scenario::calm()
+    let scenario = with_grace()
         .deploying(LANE, |interface| workload.generate(interface))
         .unwrap();
     let mut used = Vec::new();

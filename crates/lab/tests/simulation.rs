@@ -5,7 +5,7 @@
 //! tests are named for their seeds and claim nothing more. Where a test stages the fault on
 //! purpose, the comment names it, and that test is the guard.
 
-use bulkhead_lab::simulate::{Size, simulate};
+use bulkhead_lab::simulate::{Size, simulate, simulate_default_policy};
 
 fn passes(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
@@ -43,6 +43,15 @@ fn seeds_whose_clocks_may_jump_by_hours_keep_every_promise() {
 #[test]
 fn seeds_whose_disks_fail_as_they_do_on_linux_keep_every_promise() {
     passes(6_000_000..6_000_008);
+}
+
+#[test]
+fn seeds_keep_every_promise_without_the_grace_period_however_many_restart() {
+    for seed in (0..8).chain(3_500_000..3_500_004) {
+        if let Err(error) = simulate_default_policy(seed, Size::Small) {
+            panic!("seed {seed} failed: {error}");
+        }
+    }
 }
 
 #[test]

@@ -181,7 +181,8 @@ fn three_cheaters_could_have_masks_used_again() {
 
 #[test]
 fn a_restart_one_second_before_the_close_with_two_others_dead_keeps_the_stock() {
-    let (scenario, seen) = watched();
+    let (mut scenario, seen) = watched();
+    scenario.policy.grace = true;
     let staged = stage(2, scenario, async |cluster| {
         until(cluster, || seen.lock().founders.contains_key(&1)).await;
         for operator in [5, 6] {

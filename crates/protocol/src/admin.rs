@@ -53,6 +53,59 @@ pub enum Request {
         view: u64,
         top: Digest,
     },
+    /// Gives the administrator's word to the one process that waits under this code, if any does.
+    /// Answered with `Status`.
+    Vouch {
+        start: StartCode,
+        word: Word,
+    },
+}
+
+/// What only an administrator can know about disks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Word {
+    /// This node's disk is the one on which it last ran, and has not been restored.
+    Current,
+    /// Whichever disks the rebuilding workers still lack are gone for good.
+    Lost,
+}
+
+/// Names one start of one process, so that no word can outlast it. It is no secret.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StartCode(pub u32);
+
+impl StartCode {
+    /// `nonce` is drawn anew at each start.
+    pub fn of(nonce: &[u8]) -> Self {
+        let [a, b, c, d, ..] = Digest::of("start code", nonce).0;
+        Self(u32::from_le_bytes([a, b, c, d]))
+    }
+
+    /// What a process that waits for this word asks of its administrator.
+    pub fn plea(self, word: Word) -> String {
+        let Self(code) = self;
+        match word {
+            Word::Current => format!(
+                "waits for more operators, since nothing shows that its disk is current. If that \
+                 disk is the one on which it last ran, and has not been restored from a backup, \
+                 type: bulkhead vouch {code}"
+            ),
+            Word::Lost => format!(
+                "waits, since too many operators' workers are on empty or old disks. First bring back \
+                 every disk that can be had. To go on then, without any bids that only the missing \
+                 disks have, type: bulkhead vouch --lost {code}"
+            ),
+        }
+    }
+}
+
+/// A process that would go on at its administrator's word.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting {
+    pub address: String,
+    pub start: StartCode,
+    pub word: Word,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +180,7 @@ pub struct Status {
     /// The address of each process that has ever gone on by the grace period, and when it last did,
     /// in microseconds of Unix time.
     pub grace_used: Vec<(String, u64)>,
+    pub waiting: Vec<Waiting>,
     pub sent_bytes: u64,
     /// What each of its workers has.
     pub worker_memory_bytes: u64,

@@ -8,6 +8,7 @@
 //! else.
 
 use crate::{
+    admin::Word,
     circuits::Computing,
     erasure::ErasedEpochs,
     folder::{Folder, FolderId},
@@ -76,6 +77,8 @@ pub enum Feed {
     /// The first window of a deployment that is not published. Every worker is told, before it is
     /// given any shard and after each publication.
     Unpublished(Window),
+    /// The administrator's word, for the windows that wait for it now.
+    Vouched(Word),
 }
 
 /// Whether any process of this operator has served a shard before, as far as the control node
@@ -88,6 +91,9 @@ pub enum Served {
     /// lost nothing, unless that disk is old.
     NotThatWeKnow,
     Perhaps,
+    /// None has said so, and no worker at another address has been told to, by a disk that is known
+    /// to be current.
+    NotElsewhere,
 }
 
 /// From the worker.
@@ -145,4 +151,6 @@ pub struct Counters {
     pub bidders: u64,
     /// When a shard last went on by the grace period, in microseconds of Unix time.
     pub grace_used: Option<u64>,
+    /// The administrator's word at which some window's recovery would end now.
+    pub awaits: Option<Word>,
 }

@@ -40,9 +40,11 @@ pub struct Process {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
-    /// Whether a restarted node may go on with its own disk when the others cannot move without it.
+    /// Whether a restarted node may go on with a disk that nothing vouches for, when the others
+    /// cannot move without it.
     pub grace: bool,
-    /// How long it waits before it does.
+    /// How long it waits before it does. A restarted control node waits as long to be named, whatever
+    /// it does next.
     pub grace_ms: u64,
     /// Makes no triples before the close.
     pub cold: bool,
@@ -64,7 +66,7 @@ pub struct Policy {
 impl Default for Policy {
     fn default() -> Self {
         Self {
-            grace: true,
+            grace: false,
             grace_ms: 5_000,
             cold: false,
             leader_slack_ms: 12,

@@ -3,7 +3,7 @@
 use crate::executor::{Executor, Process};
 use bulkhead_host::{
     Rng,
-    backend::{Attempt, Disk, File, ScratchFile},
+    backend::{Attempt, Disk, File, ScratchFile, WitnessFile},
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -108,6 +108,8 @@ pub struct Drive {
     fails_syncs: Mutex<bool>,
     fails_removals: Mutex<Option<String>>,
     flush_time_max: Mutex<Duration>,
+    /// In the machine's memory, and not on the drive.
+    witnesses: Mutex<BTreeMap<[u8; 32], Vec<u8>>>,
 }
 
 impl Drive {
@@ -121,7 +123,12 @@ impl Drive {
             fails_syncs: Mutex::new(false),
             fails_removals: Mutex::new(None),
             flush_time_max,
+            witnesses: Mutex::default(),
         }
+    }
+
+    pub fn forget_witnesses(&self) {
+        self.witnesses.lock().clear();
     }
 
     pub fn set_full(&self, full: bool) {
@@ -323,6 +330,38 @@ impl Disk for Mounted {
             drive: self.drive.clone(),
             content: Mutex::default(),
         }))
+    }
+
+    fn witness_file(&self, name: [u8; 32]) -> Attempt<'_, (Box<dyn WitnessFile>, Vec<u8>)> {
+        let content = self.drive.witnesses.lock().entry(name).or_default().clone();
+        let disk = self.clone();
+        Box::pin(async move {
+            Ok((
+                Box::new(Witness { disk, name }) as Box<dyn WitnessFile>,
+                content,
+            ))
+        })
+    }
+}
+
+struct Witness {
+    disk: Mounted,
+    name: [u8; 32],
+}
+
+impl WitnessFile for Witness {
+    fn write(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        if self.disk.process.is_alive()
+            && let Some(content) = self.disk.drive.witnesses.lock().get_mut(&self.name)
+        {
+            Change::Write(offset, Bytes::copy_from_slice(bytes)).apply(content);
+        }
+        Ok(())
+    }
+
+    fn remove(&self) -> io::Result<()> {
+        self.disk.drive.witnesses.lock().remove(&self.name);
+        Ok(())
     }
 }
 

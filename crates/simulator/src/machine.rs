@@ -61,9 +61,12 @@ impl Machine {
         &self.0.name
     }
 
-    /// Starts a new process, after crashing the one that runs, if any.
+    /// Starts a new process, after crashing the one that runs, if any. After a [kill](Self::kill),
+    /// it is in the same boot as the last.
     pub fn boot(&self) -> Host {
-        self.crash();
+        if self.0.process.lock().is_some() {
+            self.crash();
+        }
         self.0.wires.set_dark(&self.0.name, false);
         let Parts {
             name,
@@ -117,6 +120,7 @@ impl Machine {
         if self.kill() {
             self.0.drive.lose_power();
         }
+        self.0.drive.forget_witnesses();
     }
 
     /// Ends the process, writes out what it had not synced, and switches the machine off.
@@ -124,6 +128,7 @@ impl Machine {
         self.kill();
         self.0.drive.write_back();
         self.0.drive.lose_power();
+        self.0.drive.forget_witnesses();
     }
 
     /// Cuts the power, and closes no connection. A peer finds out only by writing, and attempts to
@@ -172,6 +177,12 @@ impl Machine {
     /// Crashes the machine and puts a backup in its disk's place.
     pub fn restore(&self, image: &DiskImage) {
         self.crash();
+        self.0.drive.restore(image);
+    }
+
+    /// Kills the process and puts a backup in its disk's place, without a reboot.
+    pub fn restore_without_reboot(&self, image: &DiskImage) {
+        self.kill();
         self.0.drive.restore(image);
     }
 

@@ -36,15 +36,15 @@ pub struct Arguments {
     /// The memory that each worker has, as in 512MiB or 8GiB
     #[arg(long, value_name = "SIZE", default_value = "8GiB", value_parser = crate::values::size)]
     memory: u64,
-    /// Whether a restarted node may trust its own disk when the others cannot move without it
+    /// Whether a rebooted node may trust its own disk, unasked, when the others cannot move without it
     ///
-    /// `on` lets the cluster come back by itself after a power cut. The risk: a disk that was
-    /// restored from a backup may pass for current. That operator is then faulty without knowing
-    /// it, and beside two cheaters it can lose a saved bid, or fork the log and so reveal bids.
-    /// `off` never takes that risk, but once three operators have restarted together, the cluster
-    /// waits until they turn it on. Each operator can change this in its own file, and
-    /// `bulkhead status` shows when it was used.
-    #[arg(long, value_enum, default_value_t = Grace::On)]
+    /// With `off`, a node that reboots while two operators are away waits for one of them, or for
+    /// `bulkhead vouch`. Restarts without a reboot, and power cuts after which six operators come
+    /// back, need nobody. `on` never waits. The risk: a disk that was restored from a backup may
+    /// pass for current. That operator is then faulty without knowing it, and beside two cheaters
+    /// it can lose a saved bid, or fork the log and so reveal bids. Each operator can change this
+    /// in its own file, and `bulkhead status` shows when it was used.
+    #[arg(long, value_enum, default_value_t = Grace::Off)]
     grace: Grace,
 }
 
@@ -62,8 +62,8 @@ impl Grace {
                  backup could then lose a saved bid or fork the log, so never restore one. See --grace in --help."
             }
             Self::Off => {
-                "the grace period is off: if three operators restart together, as in a power cut, the cluster \
-                 waits until they set `grace = true`. See --grace in --help."
+                "the grace period is off: a node that reboots while two operators are away waits for one of \
+                 them, or for `bulkhead vouch`. See --grace in --help."
             }
         }
     }

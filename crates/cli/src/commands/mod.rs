@@ -28,6 +28,7 @@ pub mod run;
 mod status;
 mod test;
 mod up;
+mod vouch;
 pub mod worker;
 
 macro_rules! subcommands {
@@ -79,6 +80,7 @@ subcommands! {
     Worker => worker,
     Control => control,
     Status => status,
+    Vouch => vouch,
     Drain => drain,
     Renew => renew,
     Evidence => evidence,

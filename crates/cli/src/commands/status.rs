@@ -63,6 +63,10 @@ fn list(items: impl IntoIterator<Item = impl Display>) -> String {
 fn describe(status: &Status, now: Time) -> Vec<String> {
     let mut lines = vec![phase(status)];
     let mut line = |heading: &str, text: String| lines.push(format!("{heading:<10}{text}"));
+    for waiting in &status.waiting {
+        let plea = waiting.start.plea(waiting.word);
+        line("WAITING", format!("{} {plea}", waiting.address));
+    }
     if let Some(awaited) = &status.ceremony_awaits {
         if awaited.is_empty() {
             line("ceremony", "waiting for others to agree".into());

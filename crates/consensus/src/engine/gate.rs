@@ -37,6 +37,8 @@ pub(super) enum Output {
 
 #[derive(Clone)]
 pub(super) struct Gate {
+    /// Votes go only to the node, which decides whether to send them.
+    pub holds_votes: bool,
     has_voted: Arc<AtomicBool>,
     /// Called in the engine's own task, at the moment that it lets something out.
     outlet: Arc<dyn Fn(Output) + Send + Sync>,
@@ -84,6 +86,7 @@ impl Gate {
 
     pub fn with_outlet(outlet: impl Fn(Output) + Send + Sync + 'static) -> Self {
         Self {
+            holds_votes: false,
             has_voted: Arc::default(),
             outlet: Arc::new(outlet),
         }

@@ -12,11 +12,11 @@ mod store;
 mod wire;
 
 pub(crate) use calls::{Call, Turn};
-pub(crate) use rules::{Proof, Rules, Vote};
+pub(crate) use rules::{Proof, Rules};
 pub(crate) use store::Store;
 pub(crate) use wire::FRAME_BYTES_MAX;
 
-use crate::{BlockRef, Channel, Error, View};
+use crate::{BlockRef, Channel, Error, View, Vote};
 use bulkhead_host::{DiskError, Host, Mesh, Task, commonware::Context};
 use bulkhead_primitives::{OperatorId, SecretKey};
 use bytes::Bytes;
@@ -79,6 +79,8 @@ struct Actors {
 
 impl Engine {
     /// Starts to vote above `tip`, which has this certificate unless it is the epoch's genesis.
+    /// If it `holds_votes`, it sends none itself, and only tells of them by [`Call::Voted`].
+    #[expect(clippy::too_many_arguments)]
     pub fn start(
         host: &Host,
         store: Store,
@@ -87,10 +89,12 @@ impl Engine {
         mesh: &Mesh,
         tip: BlockRef,
         certificate: Option<&Bytes>,
+        holds_votes: bool,
     ) -> Self {
         let (caller, calls) = mpsc::unbounded_channel();
         let disk = store.host();
-        let (gate, keeping) = Gate::new(host.clone(), store, mesh.clone(), caller.clone());
+        let (mut gate, keeping) = Gate::new(host.clone(), store, mesh.clone(), caller.clone());
+        gate.holds_votes = holds_votes;
         let view = Arc::<AtomicU64>::default();
         let caller = Caller {
             rules: rules.clone(),
@@ -261,6 +265,12 @@ impl Memory {
         }
         replay.finish().map_err(damaged)?;
         Ok(memory)
+    }
+
+    /// The highest view in which we may have voted.
+    pub fn highest(&self) -> View {
+        let views = self.votes.iter().map(|vote| vote.view());
+        views.fold(self.settled, View::max)
     }
 
     pub fn has_forgotten(&self, vote: Vote) -> bool {

@@ -1,6 +1,6 @@
 //! The committee as Simplex sees it: who signs, who leads, and what its signatures prove.
 
-use crate::{BlockRef, ConsensusEpoch, View, leader};
+use crate::{BlockRef, ConsensusEpoch, View, Vote, leader};
 use bulkhead_primitives::{
     Committee, Digest, OperatorId, Roster, SecretKey,
     work::{self, Work},
@@ -56,21 +56,6 @@ impl Proof {
             certificate: finalization.encode(),
             signers: finalization.certificate.signers.iter().collect(),
         }
-    }
-}
-
-/// What an operator signed, without the particulars.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Vote {
-    Notarize(View),
-    Nullify(View),
-    Finalize(View),
-}
-
-impl Vote {
-    pub fn view(self) -> View {
-        let (Self::Notarize(view) | Self::Nullify(view) | Self::Finalize(view)) = self;
-        view
     }
 }
 
@@ -216,6 +201,20 @@ impl Rules {
             return None;
         }
         Some(Vote::Finalize(proof.block_ref.view))
+    }
+
+    /// The vote of this epoch that these bytes claim to be. Its signature is not checked.
+    pub fn read_vote(&self, bytes: &Bytes) -> Option<Vote> {
+        let vote = types::Vote::<Scheme, Payload>::decode(bytes.clone()).ok()?;
+        if vote.epoch() != self.engine_epoch() {
+            return None;
+        }
+        let view = self.view(vote.view());
+        Some(match vote {
+            types::Vote::Notarize(_) => Vote::Notarize(view),
+            types::Vote::Nullify(_) => Vote::Nullify(view),
+            types::Vote::Finalize(_) => Vote::Finalize(view),
+        })
     }
 
     /// The vote that `voter` cast, if these bytes are one of this epoch.

@@ -138,6 +138,9 @@ impl CheckedSender for Addressed<'_> {
         if *channel == Channel::Votes {
             gate.note_vote();
             gate.pass(Output::Call(Call::Voted(frame.clone())));
+            if gate.holds_votes {
+                return Unreliable::new(Feedback::Ok);
+            }
         }
         gate.pass(Output::Frame(
             self.recipients

@@ -9,7 +9,11 @@ use crate::{
 impl Node {
     pub(super) fn allow_voting(&mut self, epoch: ConsensusEpoch) {
         // We may be epochs ahead of the caller, and this one may belong to our successor.
-        if epoch == self.epoch.rules.epoch() && self.engine.is_none() {
+        if epoch != self.epoch.rules.epoch() {
+            return;
+        }
+        self.stop_being_wary();
+        if self.engine.is_none() {
             self.vote_from.get_or_insert(self.chain.tip().view);
         }
     }
@@ -35,6 +39,7 @@ impl Node {
         self.deferred.clear();
         self.wanted_ancestors.clear();
         self.votes = [None, None];
+        self.own_votes = Default::default();
         self.trail.clear();
         self.questions.clear();
     }
@@ -61,6 +66,7 @@ impl Node {
             &self.mesh,
             tip,
             certificate,
+            self.own_votes.are_held(),
         );
         // Operators start an epoch a few flushes apart. Without these, its first view would often
         // fail.
@@ -68,8 +74,8 @@ impl Node {
             let Some(peer) = self.peers.get(operator) else {
                 continue;
             };
-            for (epoch, channel, frame) in peer.early_frames.drain(..) {
-                if epoch == rules.epoch() {
+            for (epoch, channel, frame) in std::mem::take(&mut peer.early_frames) {
+                if epoch == rules.epoch() && self.may_pass(channel, &frame) {
                     engine.hear(operator, channel, frame);
                 }
             }

@@ -19,6 +19,11 @@ impl Node {
         let reply = match request {
             Request::Status => Some(Reply::Status(self.status().into())),
             Request::Genesis => Some(Reply::Genesis(self.genesis.clone())),
+            Request::Vouch { start, word } => {
+                self.vouch(start, word);
+                self.workers.vouch(start, word);
+                Some(Reply::Status(self.status().into()))
+            }
             _ if !self.rejoin.is_caught_up() => None,
             Request::Approve { motion, attempt } => self.approve(motion, attempt, &admin),
             Request::Log { after } => {
@@ -144,6 +149,11 @@ impl Node {
                 .grace()
                 .map(|grace| grace.as_millis() as u64),
             grace_used: self.vault.contents.grace_used.clone().into_iter().collect(),
+            waiting: Vec::from_iter(
+                self.awaited_word()
+                    .into_iter()
+                    .chain(self.workers.awaited_words()),
+            ),
             sent_bytes: self.context.host.sent_bytes(),
         }
     }

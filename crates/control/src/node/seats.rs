@@ -6,7 +6,7 @@
 //! then retire its own successor.
 
 use super::Node;
-use crate::endpoint::WorkerLink;
+use crate::{Error, endpoint::WorkerLink};
 use bulkhead_host::Sender;
 use bulkhead_primitives::{Digest, codec};
 use bulkhead_protocol::{
@@ -92,25 +92,34 @@ impl Node {
     }
 
     /// Takes a report from a link that is not fed. `None` says that it has closed.
-    pub(super) fn hear_waiting(&mut self, number: u64, report: Option<Report>) {
+    pub(super) async fn hear_waiting(
+        &mut self,
+        number: u64,
+        report: Option<Report>,
+    ) -> Result<(), Error> {
         let Some(index) = self
             .workers
             .waiting
             .iter()
             .position(|link| link.number == number)
         else {
-            return;
+            return Ok(());
         };
         match report {
             None => drop(self.workers.waiting.remove(index)),
             Some(Report::Claim(folder)) => {
-                let seat = worker_seat(&self.workers.waiting[index].address);
+                let address = self.workers.waiting[index].address.clone();
+                let seat = worker_seat(&address);
                 let entry = Entry::Seat(self.sign(NewGeneration { seat, folder }));
                 if self.ledger.allows(&entry).is_ok() {
+                    if self.worker_folder(&address).is_some() {
+                        self.suppose_served(&address).await?;
+                    }
                     self.submit(&entry);
                 }
             }
             Some(_) => {}
         }
+        Ok(())
     }
 }

@@ -95,6 +95,7 @@ fn with_two_dead_a_restarted_operator_goes_on_after_its_grace_period_unless_it_h
 fn an_old_or_empty_disk_gets_no_grace_however_often_it_restarts() {
     for is_empty in [false, true] {
         simulate(2, async |cluster| {
+            cluster.policy.grace = true;
             cluster.start().await;
             let backup = if is_empty {
                 Default::default()
@@ -120,6 +121,7 @@ fn an_old_or_empty_disk_gets_no_grace_however_often_it_restarts() {
 #[test]
 fn the_status_shows_that_the_grace_period_was_used_even_after_another_restart() {
     simulate(1, async |cluster| {
+        cluster.policy.grace = true;
         cluster.start().await;
         cluster.boot(2);
         cluster.ready(&ALL).await;

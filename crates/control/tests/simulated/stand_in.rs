@@ -132,7 +132,11 @@ impl Told {
                     attestation.head.statement,
                 );
             }
-            Feed::Seat { .. } | Feed::Tick | Feed::Unpublished(_) | Feed::WantResult(_) => {}
+            Feed::Seat { .. }
+            | Feed::Tick
+            | Feed::Unpublished(_)
+            | Feed::WantResult(_)
+            | Feed::Vouched(_) => {}
         }
     }
 

@@ -6,7 +6,12 @@
 
 mod file;
 
-use crate::{Host, backend::Backends, commonware::Context};
+use crate::{
+    Host,
+    backend::Backends,
+    commonware::Context,
+    witness::{Comparison, Tally},
+};
 use bytes::Bytes;
 use commonware_codec::RangeCfg;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
@@ -58,6 +63,8 @@ pub struct Journal {
     /// Away during a sync, and for ever after one that failed or was cancelled.
     open: Option<(JournalFile, Records)>,
     pending: Vec<Bytes>,
+    /// Of the records that have been written. `None` unless the witness watches this journal.
+    tally: Option<Box<Tally>>,
 }
 
 impl Host {
@@ -79,17 +86,21 @@ impl Host {
         take: impl FnMut(Bytes),
     ) -> Result<Journal, DiskError> {
         let failed = |error: io::Error| failure(name, error);
+        let mut comparison = self.shared.witness.opening(name)?;
         let mut file = self.undamaged_file(name, Tail::MayBeTorn).await?;
         self.wait_for_disk(file.write_back())
             .await
             .map_err(failed)?;
-        let records = self.replay(name, &mut file, take).await?;
+        let records = self
+            .replay(name, &mut file, compared(&mut comparison, take))
+            .await?;
         note_synced(name, &mut file, &records).await?;
         Ok(Journal {
             host: self.clone(),
             name: name.into(),
             open: Some((file, records)),
             pending: vec![],
+            tally: self.shared.witness.opened(name, comparison)?,
         })
     }
 
@@ -108,9 +119,13 @@ impl Host {
         name: &str,
         take: impl FnMut(Bytes),
     ) -> Result<(), DiskError> {
+        let mut comparison = self.shared.witness.opening(name)?;
         let mut file = self.undamaged_file(name, Tail::Synced).await?;
-        let records = self.replay(name, &mut file, take).await?;
-        note_synced(name, &mut file, &records).await
+        let records = self
+            .replay(name, &mut file, compared(&mut comparison, take))
+            .await?;
+        note_synced(name, &mut file, &records).await?;
+        self.shared.witness.opened(name, comparison).map(drop)
     }
 
     /// Looks at a journal that is not open, and changes nothing.
@@ -212,19 +227,34 @@ impl Host {
 
     /// Durably removes a journal that is not open, if there is one.
     pub async fn destroy_journal(&self, name: &str) -> Result<(), DiskError> {
+        self.shared.witness.destroying(name)?;
         let folder = folder(name);
         match self
             .wait_for_disk(self.backends().disk.remove(&folder, None))
             .await
         {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            outcome => outcome.map_err(|error| failure(name, error)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            outcome => outcome.map_err(|error| failure(name, error))?,
         }
+        self.shared.witness.destroyed(name)
     }
 }
 
 fn folder(name: &str) -> String {
     format!("{FOLDER_PREFIX}{name}")
+}
+
+/// Shows each record to the witness before it is taken.
+fn compared(
+    comparison: &mut Option<Box<Comparison>>,
+    mut take: impl FnMut(Bytes),
+) -> impl FnMut(Bytes) {
+    move |record| {
+        if let Some(comparison) = comparison {
+            comparison.add(&record);
+        }
+        take(record);
+    }
 }
 
 async fn replay(
@@ -285,10 +315,17 @@ impl Journal {
             .take()
             .ok_or_else(|| failure(&self.name, "an earlier sync did not finish"))?;
         for record in std::mem::take(&mut self.pending) {
+            if let Some(tally) = &mut self.tally {
+                tally.add(&record);
+            }
             (records, _, _) = records.append(SECTION, &record).await.map_err(failed)?;
         }
         let records = records.sync_all().await.map_err(failed)?;
         note_synced(&self.name, &mut file, &records).await?;
+        // Only now, so that the witness never counts what a failed sync has left.
+        if let Some(tally) = &self.tally {
+            self.host.shared.witness.synced(&self.name, tally)?;
+        }
         self.open = Some((file, records));
         Ok(())
     }

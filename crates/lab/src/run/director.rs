@@ -212,6 +212,9 @@ impl FaultInjector {
             return self.revive(scene, &victims);
         }
         for &node in &victims {
+            if kind == Kind::Blackout {
+                bulkhead_host::remove_witnesses(&cluster.layout().folder(node));
+            }
             if kind == Kind::Wipe && self.faults.iter().any(|fault| fault.kind == Kind::Revive) {
                 fs::remove_dir_all(replaced_folder(cluster, node)).ok();
                 fs::rename(

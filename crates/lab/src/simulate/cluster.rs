@@ -12,7 +12,7 @@ use bulkhead_devnet::local::Node;
 use bulkhead_host::Host;
 use bulkhead_primitives::{Digest, OperatorId, SecretKey};
 use bulkhead_protocol::{
-    admin::{Phase, Request, Status},
+    admin::{Phase, Request, Status, Waiting},
     genesis::{Cluster as Contacts, Contact},
 };
 use bulkhead_simulator::{Machine, World};
@@ -318,6 +318,21 @@ impl Cluster {
                 drain,
             };
             admin.survey(&request, 1, Duration::from_secs(5)).await;
+        }
+    }
+
+    /// Which of an operator's processes wait for its administrator's word.
+    pub async fn waiting(&self, operator: OperatorId) -> Vec<Waiting> {
+        self.status(operator).await.unwrap_or_default().waiting
+    }
+
+    /// Gives the word once. It may be lost.
+    pub async fn vouch(&self, operator: OperatorId, waiting: &Waiting) {
+        let keys = [(operator, self.admin_key.clone())].into();
+        if let Ok(admin) = Admin::new(&self.world.host(), &self.contacts, keys) {
+            let Waiting { start, word, .. } = *waiting;
+            let request = Request::Vouch { start, word };
+            admin.survey(&request, 1, Duration::from_secs(1)).await;
         }
     }
 

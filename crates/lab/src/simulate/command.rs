@@ -1,6 +1,6 @@
 //! `bulkhead-lab simulate`.
 
-use super::{Passed, Size, simulate};
+use super::{Passed, Size, simulate, simulate_default_policy};
 use anyhow::{Result, anyhow, ensure};
 use std::{
     cell::RefCell,
@@ -27,6 +27,10 @@ pub struct Arguments {
     /// Has all of Tidewater's 640 bidders take part, each with a machine of its own.
     #[arg(long)]
     all_bidders: bool,
+    /// Turns the grace period off in every seed, and has administrators vouch for whole disks
+    /// after reboots.
+    #[arg(long)]
+    default_policy: bool,
     /// Runs each seed twice, and fails unless both runs are the same in every step and byte.
     #[arg(long)]
     twice: bool,
@@ -113,6 +117,11 @@ impl Arguments {
             Size::AllBidders
         } else {
             Size::Small
+        };
+        let simulate = if self.default_policy {
+            simulate_default_policy
+        } else {
+            simulate
         };
         let once = || {
             panic::catch_unwind(|| simulate(seed, size)).map_err(|_| anyhow!(LAST_PANIC.take()))?

@@ -3,7 +3,8 @@
 //! Any number of machines may be down, paused or cut off. But only t operators at a time may be
 //! *faulty*: those that cheat, and those that have lost a disk and not yet rejoined. Two more kinds
 //! of trouble use up the same allowance, since beyond it nobody promises progress: an operator that
-//! is gone for good, and one that restarts in a cluster that has turned the grace period off.
+//! is gone for good, and one that restarts in a cluster that has neither the grace period nor
+//! administrators who vouch for disks.
 
 use super::{
     cluster::{Cluster, Member},
@@ -12,6 +13,7 @@ use super::{
 use bulkhead_devnet::local::Node;
 use bulkhead_host::Rng;
 use bulkhead_primitives::{OperatorId, Time};
+use bulkhead_protocol::admin::Word;
 use bulkhead_simulator::{DiskImage, LinkConditions, Machine};
 use futures::{StreamExt, future::join, stream::FuturesUnordered};
 use rand::{
@@ -21,6 +23,7 @@ use rand::{
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     time::Duration,
 };
 
@@ -124,6 +127,11 @@ struct State {
     faulty: BTreeMap<OperatorId, u32>,
     /// Those that are dead, or that may have gone on from an old disk.
     faulty_for_good: BTreeSet<OperatorId>,
+    /// Those of which a machine has rebooted since they last rejoined, each with a count that tells
+    /// one reboot from the next.
+    rebooted: BTreeMap<OperatorId, u64>,
+    /// For each operator, how many times it has been given an old disk and not rejoined since.
+    old_disks: BTreeMap<OperatorId, u32>,
     backups: BTreeMap<String, Vec<DiskImage>>,
     is_a_clock_far_off: bool,
     /// Faults like to strike about these moments.
@@ -211,6 +219,38 @@ impl<'a> FaultInjector<'a> {
             }
         }
         while strikes.next().await.is_some() {}
+    }
+
+    /// Plays the administrators, if the scenario has any.
+    pub async fn administer(&self) -> Infallible {
+        let cluster = self.cluster;
+        if !cluster.scenario.has_administrators {
+            return std::future::pending().await;
+        }
+        loop {
+            cluster.world.sleep(Duration::from_secs(1)).await;
+            let rebooted = self.state.borrow().rebooted.clone();
+            for (operator, reboots) in rebooted {
+                let waiting = cluster.waiting(operator).await;
+                let has_old_disk = self.state.borrow().old_disks.get(&operator) > Some(&0);
+                for waiting in &waiting {
+                    if waiting.word == Word::Current && !has_old_disk {
+                        cluster.vouch(operator, waiting).await;
+                    }
+                }
+                if waiting.is_empty() && self.is_all_back(operator).await {
+                    let rebooted = &mut self.state.borrow_mut().rebooted;
+                    rebooted.retain(|it, count| (*it, *count) != (operator, reboots));
+                }
+            }
+        }
+    }
+
+    /// A worker that is down may have rebooted with a disk that it has yet to hand over.
+    async fn is_all_back(&self, operator: OperatorId) -> bool {
+        let mut members = self.cluster.nodes_of(operator).map(Member::Node);
+        members.all(|member| self.cluster.machine(&member).is_up())
+            && self.cluster.has_rejoined(operator).await
     }
 
     fn back_up(&self) {
@@ -422,7 +462,8 @@ impl<'a> FaultInjector<'a> {
         victims.retain(|member| self.may_suffer(member, fault));
         let operators = operators_of(&victims);
         let grace = cluster.scenario.policy.grace;
-        let is_faulty = !grace
+        let has_administrators = cluster.scenario.has_administrators;
+        let is_faulty = !(grace || has_administrators)
             || matches!(
                 fault,
                 Fault::Death
@@ -445,7 +486,24 @@ impl<'a> FaultInjector<'a> {
             Vec::new()
         };
         let age = random.random_range(0..4);
+        let may_be_kill = matches!(
+            fault,
+            Fault::Crash | Fault::PowerCut | Fault::LongOutage | Fault::OldDisk
+        );
+        let is_kill = has_administrators && may_be_kill && random.random();
+        if fault == Fault::OldDisk {
+            for &operator in &operators {
+                *self
+                    .state
+                    .borrow_mut()
+                    .old_disks
+                    .entry(operator)
+                    .or_default() += 1;
+            }
+        }
         let harm = |machine: &Machine| match fault {
+            Fault::Crash | Fault::PowerCut | Fault::LongOutage if is_kill => _ = machine.kill(),
+            Fault::OldDisk if is_kill => machine.restore_without_reboot(&self.backup(machine, age)),
             Fault::FullDisk => machine.set_disk_full(true),
             Fault::FailedSync => machine.set_syncs_failing(true),
             Fault::HalfRemoval => machine.set_removals_failing(Some("")),
@@ -478,10 +536,28 @@ impl<'a> FaultInjector<'a> {
             }
         }
         self.release(&victims);
+        if !is_kill {
+            for &operator in &operators {
+                *self
+                    .state
+                    .borrow_mut()
+                    .rebooted
+                    .entry(operator)
+                    .or_default() += 1;
+            }
+        }
         if fault == Fault::OldDisk && grace {
             self.state.borrow_mut().faulty_for_good.extend(operators);
         } else if is_faulty {
-            self.await_rejoining(operators).await;
+            self.await_rejoining(operators.clone()).await;
+            for operator in operators.iter().filter(|_| fault == Fault::OldDisk) {
+                *self
+                    .state
+                    .borrow_mut()
+                    .old_disks
+                    .entry(*operator)
+                    .or_default() -= 1;
+            }
         }
         Some(())
     }

@@ -70,6 +70,15 @@ pub fn simulate(seed: u64, size: Size) -> Result<Passed> {
     supervise(seed, Scenario::draw(seed, size)?, play)
 }
 
+/// The same [under the default policy](Scenario::under_default_policy).
+pub fn simulate_default_policy(seed: u64, size: Size) -> Result<Passed> {
+    supervise(
+        seed,
+        Scenario::draw(seed, size)?.under_default_policy(),
+        play,
+    )
+}
+
 fn supervise(
     seed: u64,
     scenario: Scenario,
@@ -184,6 +193,7 @@ async fn play(cluster: &Cluster) -> Result<()> {
     tokio::select! {
         biased;
         outcome = trade => outcome?,
+        never = injector.administer() => match never {},
         () = overdue => return Err(stuck(cluster).await),
     }
     let witness = *injector
@@ -275,6 +285,9 @@ async fn stuck(cluster: &Cluster) -> anyhow::Error {
             "\n{operator}: {:?}, log at {} of {}",
             status.phase, status.log_tip, status.log_view
         );
+        for waiting in &status.waiting {
+            report += &format!(", {} awaits the word {:?}", waiting.address, waiting.word);
+        }
         for deployment in &status.deployments {
             report += &format!(
                 ", {} open, {} published",

@@ -60,6 +60,8 @@ pub struct Scenario {
     pub fault_gap: Duration,
     /// Whether faults start before the ceremony, or only once the programs are deployed.
     pub troubled_founding: bool,
+    /// See [`Self::under_default_policy`].
+    pub has_administrators: bool,
 }
 
 impl Scenario {
@@ -109,12 +111,22 @@ impl Scenario {
             charges_for_work: false,
             meddlers: Vec::new(),
             may_stop: None,
+            has_administrators: false,
         };
         if seed >= Trick::FIRST_SEED && random.random() {
             scenario.rogues = draw_rogues(&scenario.exchanges, random);
         }
         scenario.charges_for_work = seed >= CHARGING_FIRST_SEED && seed % 2 == 1;
         Ok(scenario)
+    }
+
+    /// The same without the grace period, and yet with any number of restarts. About half of those
+    /// are kills, which must need nobody. An administrator gives its word when asked, but only
+    /// after a reboot with a whole disk.
+    pub fn under_default_policy(mut self) -> Self {
+        self.policy.grace = Policy::default().grace;
+        self.has_administrators = true;
+        self
     }
 }
 

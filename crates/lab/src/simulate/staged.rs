@@ -31,6 +31,7 @@ impl Scenario {
             punctual: true,
             meddlers: Vec::new(),
             may_stop: None,
+            has_administrators: false,
             weather: LinkConditions::CALM,
             flush_time_max: Duration::from_millis(1),
             charges_for_work: false,

@@ -10,16 +10,22 @@
 //!   several it waits first, longer each time. Meanwhile it serves its other shards, and adopts the
 //!   window's record if its peers can compute it.
 //!
+//! A power cut is no fault of the window's. It stops the operator's control node as well, which no
+//! window can kill, unless it takes the whole machine down. So an attempt is excused if the control
+//! node has restarted since, though not without end.
+//!
 //! A worker that does not restart writes nothing here, so a normal close waits for no disk.
 
 use bulkhead_host::{DiskError, Host, Journal};
 use bulkhead_primitives::{Shard, Window, codec};
-use bulkhead_protocol::circuits::CircuitsSerial;
+use bulkhead_protocol::{circuits::CircuitsSerial, incarnation::Incarnation};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// So many restarts in one window may be bad luck.
 const ATTEMPTS_WITHOUT_PAUSE: u32 = 3;
+/// After so many power cuts in one window, we suspect that the window reboots the machine.
+const EXCUSES_MAX: usize = 12;
 const FIRST_PAUSE: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
@@ -104,24 +110,58 @@ impl Effort {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+pub(super) struct Note {
+    attempt: Attempt,
+    /// The incarnation of the operator's control node when the worker came back to the window.
+    control: Incarnation,
+}
+
+/// The attempts that count as failures, now that the control node is in this incarnation.
+fn failures(notes: &[Note], control: Incarnation) -> Vec<Attempt> {
+    let mut failed = Vec::new();
+    let mut excuses = 0;
+    for (index, note) in notes.iter().enumerate() {
+        let control_afterwards = notes.get(index + 1).map_or(control, |next| next.control);
+        // The first of its kind always counts, since to be frugal costs little.
+        let is_excused = control_afterwards != note.control && failed.contains(&note.attempt);
+        if is_excused && excuses < EXCUSES_MAX {
+            excuses += 1;
+        } else {
+            failed.push(note.attempt);
+        }
+    }
+    failed
+}
+
 /// Where attempts are noted. The default, for a worker that has not come back, writes nothing.
 #[derive(Default)]
-pub struct AttemptJournal(Option<Journal>);
+pub struct AttemptJournal {
+    journal: Option<Journal>,
+    control: Incarnation,
+}
 
 impl AttemptJournal {
-    /// Also gives the attempts of earlier processes.
-    pub async fn open(host: &Host, shard: Shard) -> Result<(Self, Vec<Attempt>), DiskError> {
+    /// Also gives the attempts at which earlier processes have failed. `control` is the present
+    /// incarnation of the operator's control node.
+    pub async fn open(
+        host: &Host,
+        shard: Shard,
+        control: Incarnation,
+    ) -> Result<(Self, Vec<Attempt>), DiskError> {
         let (journal, records) = host.open_journal(&format!("attempts-{shard}")).await?;
-        let failed = records
+        let notes: Vec<Note> = records
             .iter()
             .filter_map(|record| codec::decode(record).ok())
             .collect();
-        Ok((Self(Some(journal)), failed))
+        let journal = Some(journal);
+        Ok((Self { journal, control }, failures(&notes, control)))
     }
 
     pub async fn note(mut self, attempt: Attempt) -> Result<Self, DiskError> {
-        if let Some(journal) = &mut self.0 {
-            journal.append(codec::encode(&attempt));
+        if let Some(journal) = &mut self.journal {
+            let control = self.control;
+            journal.append(codec::encode(&Note { attempt, control }));
             journal.sync().await?;
         }
         Ok(self)
@@ -129,9 +169,32 @@ impl AttemptJournal {
 
     /// The window's record is stored.
     pub async fn destroy(self) -> Result<(), DiskError> {
-        match self.0 {
+        match self.journal {
             Some(journal) => journal.destroy().await,
             None => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_window_that_reboots_the_whole_machine_is_paused_in_the_end() {
+        let attempt = Attempt {
+            is_agreed: true,
+            serial: CircuitsSerial(0),
+            memory_bytes: 1,
+        };
+        let pause_after = |reboots| {
+            let notes: Vec<_> = (0..reboots)
+                .map(|control| Note { attempt, control })
+                .collect();
+            attempt.pause(&failures(&notes, reboots))
+        };
+        assert_eq!(pause_after(14), None);
+        assert_eq!(pause_after(15), Some(FIRST_PAUSE));
+        assert_eq!(pause_after(30), Some(LONGEST_PAUSE));
     }
 }

@@ -1,6 +1,6 @@
 //! The golden vectors of this crate. A change to one needs a new `FORMAT`: see CONTRIBUTING.md.
 
-use super::{attempts::Attempt, handover::HandoverReply, incarnation, record_handover};
+use super::{attempts, handover::HandoverReply, incarnation, record_handover};
 use crate::wire::{Greeting, MpcHeader, Note, Relayed};
 use bulkhead_primitives::golden::Vectors;
 
@@ -13,7 +13,7 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<Relayed>("relayed frame");
     vectors.encodings::<HandoverReply>("handover");
     vectors.encodings::<incarnation::Note>("record of a disk's history");
-    vectors.encodings::<Attempt>("record of an attempt");
+    vectors.encodings::<attempts::Note>("record of an attempt");
     vectors.encodings::<record_handover::Want>("request for a sibling's record");
     vectors.encodings::<record_handover::Answer>("answer with a sibling's record");
     vectors.check(env!("CARGO_MANIFEST_DIR"));

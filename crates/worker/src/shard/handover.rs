@@ -10,16 +10,15 @@
 //! disk, and so on back to a whole one. With them all, the new owner stands where any restarted
 //! worker does.
 //!
-//! A process that itself ran an incarnation has not restarted since, so its disk cannot be an old
-//! copy. If that holds along the whole chain, the new owner goes on as after a grace period, even
-//! where that is turned off.
+//! If the host's witness shows of each disk along the chain that it is no old copy, the new owner
+//! needs only four peers.
 //!
 //! These are the journals of intake. The records of published windows go by `record_handover`.
 
 use super::{
     ShardServer,
     archive::{intake_journal, shard_named},
-    incarnation::{DiskHistory, DiskHistoryJournal, Gap, IncarnationId},
+    incarnation::{DiskEvidence, DiskHistory, DiskHistoryJournal, Gap, IncarnationId},
     intake_driver::IntakeEvent,
     record_handover,
 };
@@ -73,7 +72,10 @@ pub enum Handover {
 pub struct Chain {
     wanted: IncarnationId,
     own: DiskHistory,
+    /// The earliest incarnation for which the chain draws on our own disk.
+    own_oldest: IncarnationId,
     estates: Vec<IntakeJournals>,
+    /// Whether none of the siblings' disks can be an old copy.
     are_current: bool,
 }
 
@@ -85,18 +87,6 @@ impl Handover {
             Self::Gathering(chain) => Need::DiskThatSaw(chain.wanted),
         }
     }
-}
-
-fn has_witnessed(
-    worker: &Worker,
-    deployment: DeploymentId,
-    index: u16,
-    incarnation: IncarnationId,
-) -> bool {
-    worker
-        .incarnations_witnessed
-        .lock()
-        .contains(&(deployment, index, incarnation))
 }
 
 /// Offers what this disk has of a shard, until its new home needs nothing.
@@ -132,7 +122,11 @@ async fn offer_journals(
                 // Otherwise it may need this disk later in the chain.
                 if let Some(gap) = mark.history.gap_after(incarnation) {
                     let intake_journals = intake_journals(&worker, deployment, index).await?;
-                    let is_current = has_witnessed(&worker, deployment, index, incarnation);
+                    let evidence = DiskEvidence::of(&worker, deployment, index);
+                    let is_current = mark
+                        .history
+                        .run_of(incarnation)
+                        .is_some_and(|run| evidence.covers(run));
                     link.sender.send(codec::encode(&HandoverReply {
                         intake_journals,
                         gap,
@@ -194,16 +188,13 @@ impl ShardServer {
     pub(super) fn await_disks(&self, own: &DiskHistory, incarnation: IncarnationId) {
         *self.handover.lock() = match own.gap() {
             Gap::Nothing => Handover::Needless,
-            Gap::UpTo(wanted) => {
-                let are_current =
-                    has_witnessed(&self.worker, self.deployment, self.index, incarnation);
-                Handover::Gathering(Chain {
-                    wanted,
-                    own: own.clone(),
-                    estates: Vec::new(),
-                    are_current,
-                })
-            }
+            Gap::UpTo(wanted) => Handover::Gathering(Chain {
+                wanted,
+                own: own.clone(),
+                estates: Vec::new(),
+                own_oldest: incarnation,
+                are_current: true,
+            }),
         };
     }
 
@@ -213,12 +204,11 @@ impl ShardServer {
         link.sender.send(codec::encode(&need));
         link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
         let bequest = codec::decode(&link.receiver.recv().await?).ok()?;
-        let (mut estates, are_current) = self.extend_chain(need, bequest)?;
-        let grace = if are_current {
-            Some(Duration::ZERO)
-        } else {
-            self.worker.config.grace
-        };
+        let mut chain = self.extend_chain(need, bequest)?;
+        let estates = &mut chain.estates;
+        // Our own journals may not have been opened yet, so each window asks the witness itself.
+        let own_run = chain.own.run_of(chain.own_oldest);
+        let current_if_own_run = own_run.filter(|_| chain.are_current);
         tracing::info!(
             path = "shard-inherited",
             deployment = self.deployment,
@@ -234,18 +224,14 @@ impl ShardServer {
                 .collect();
             mailbox
                 .intake_driver
-                .send(IntakeEvent::Inherit(journals, grace))
+                .send(IntakeEvent::Inherit(journals, current_if_own_run))
                 .ok();
         }
         Some(())
     }
 
-    /// If this disk ends the chain, gives them all, and whether none can be an old copy.
-    fn extend_chain(
-        &self,
-        asked: Need,
-        bequest: HandoverReply,
-    ) -> Option<(Vec<IntakeJournals>, bool)> {
+    /// If this disk ends the chain, gives that.
+    fn extend_chain(&self, asked: Need, bequest: HandoverReply) -> Option<Chain> {
         let mut handover = self.handover.lock();
         let Handover::Gathering(chain) = &mut *handover else {
             return None;
@@ -256,14 +242,14 @@ impl ShardServer {
         let HandoverReply {
             intake_journals,
             mut gap,
-            mut is_current,
+            is_current,
         } = bequest;
         // The shard may have been here before, and our own journals are open already.
         if let Gap::UpTo(incarnation) = gap
             && let Some(own_gap) = chain.own.gap_after(incarnation)
         {
             gap = own_gap;
-            is_current &= has_witnessed(&self.worker, self.deployment, self.index, incarnation);
+            chain.own_oldest = incarnation;
         }
         chain.estates.push(intake_journals);
         chain.are_current &= is_current;
@@ -271,8 +257,9 @@ impl ShardServer {
             chain.wanted = incarnation;
             return None;
         }
-        let complete = (std::mem::take(&mut chain.estates), chain.are_current);
-        *handover = Handover::Idle;
-        Some(complete)
+        match std::mem::take(&mut *handover) {
+            Handover::Gathering(chain) => Some(chain),
+            Handover::Idle | Handover::Needless => None,
+        }
     }
 }

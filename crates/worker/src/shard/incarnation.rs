@@ -10,6 +10,8 @@
 //! A disk that is not whole still knows which incarnations it saw, and which it missed just before
 //! them. So the disks of a shard that has moved several times form a chain, back to one that was
 //! whole (`handover`).
+//!
+//! That a disk is no old copy, only the host's witness can show ([`DiskEvidence`]).
 
 use crate::{Error, worker::Worker};
 use bulkhead_host::{Host, Journal};
@@ -72,15 +74,19 @@ impl DiskHistory {
     /// What it lacks up to the end of that incarnation. `None` if the incarnation did not run
     /// on this disk.
     pub fn gap_after(&self, incarnation: IncarnationId) -> Option<Gap> {
-        let first = match incarnation {
-            Some(nonce) => self.0.iter().position(|run| run.nonces.contains(&nonce))?,
-            None => 0,
-        };
+        let first = self.run_of(incarnation)?;
         // To become whole is to get back what every earlier incarnation promised.
         if self.0[first..].iter().any(|run| run.gap == Gap::Nothing) {
             return Some(Gap::Nothing);
         }
         incarnation.map(|_| self.0[first].gap)
+    }
+
+    pub fn run_of(&self, incarnation: IncarnationId) -> Option<usize> {
+        match incarnation {
+            Some(nonce) => self.0.iter().position(|run| run.nonces.contains(&nonce)),
+            None => Some(0),
+        }
     }
 
     fn has_announced(&self, nonce: [u8; 16]) -> bool {
@@ -97,6 +103,55 @@ impl DiskHistory {
             }),
             Note::Announced(nonce) => self.0[latest].nonces.push(nonce),
         }
+    }
+}
+
+const DEPLOYMENTS: &str = "deployments";
+
+/// No worker at this address can have served a deployment from this number on, so far.
+pub fn attest_deployments(host: &Host, from: usize) {
+    host.attest(DEPLOYMENTS, from as u64);
+}
+
+/// What the host's witness says of one shard on this disk. It speaks only for journals that this
+/// process has opened.
+///
+/// The attestation is [`Self::COMPLETE`], or else the first run of which nothing is missing,
+/// counted from 1.
+pub struct DiskEvidence<'a> {
+    host: &'a Host,
+    subject: String,
+}
+
+impl<'a> DiskEvidence<'a> {
+    const COMPLETE: u64 = 0;
+
+    pub fn of(worker: &'a Worker, deployment: DeploymentId, index: u16) -> Self {
+        Self {
+            host: &worker.host,
+            subject: journal_name(deployment, index),
+        }
+    }
+
+    /// The disk has all that this operator has promised in the shard.
+    pub fn attest_complete(&self) {
+        self.host.attest(&self.subject, Self::COMPLETE);
+    }
+
+    /// Whether a disk whose history is whole is also current.
+    pub fn is_complete(&self) -> bool {
+        self.host.attested(&self.subject) == Some(Self::COMPLETE)
+    }
+
+    /// Nothing has been promised yet in the latest run of this history.
+    fn attest_new_run(&self, history: &DiskHistory) {
+        self.host.attest(&self.subject, history.0.len() as u64);
+    }
+
+    /// Whether the disk has all that was written to it from this run of its history on.
+    pub fn covers(&self, run: usize) -> bool {
+        let from = self.host.attested(&self.subject);
+        from.is_some_and(|from| from <= run as u64 + 1)
     }
 }
 
@@ -199,7 +254,14 @@ pub async fn begin(
             .announcement(scope, worker.me)
             .map(|signed| signed.statement.clone())
     };
+    let evidence = DiskEvidence::of(worker, deployment, index);
     if served != Served::Perhaps && is_new && latest().is_none() {
+        // A disk with nothing of the shard may be a copy from before its first incarnation.
+        let watched_from = worker.host.attested(DEPLOYMENTS);
+        let was_watched = watched_from.is_some_and(|from| from <= u64::from(deployment));
+        if served == Served::Never || (served == Served::NotElsewhere && was_watched) {
+            evidence.attest_complete();
+        }
         mark.write(Note::Whole);
         if served == Served::Never {
             mark.journal.sync().await?;
@@ -214,7 +276,9 @@ pub async fn begin(
         {
             mark.write(Note::Missed(missed.nonce));
         }
-        let begins_a_run = !mark.is_whole() && mark.history.latest().nonces.is_empty();
+        if !mark.is_whole() && mark.history.latest().nonces.is_empty() {
+            evidence.attest_new_run(&mark.history);
+        }
         let incarnation = before.map_or(1, |before| before.incarnation + 1);
         let mine = NewIncarnation {
             scope,
@@ -241,12 +305,6 @@ pub async fn begin(
             worker.report(&announcement);
         }
         if latest().as_ref() == Some(&mine) {
-            if begins_a_run {
-                worker
-                    .incarnations_witnessed
-                    .lock()
-                    .insert((deployment, index, Some(mine.nonce)));
-            }
             let path = if mark.is_whole() {
                 "shard-restarted"
             } else {

@@ -24,9 +24,10 @@ use bulkhead_intake::{AgreedSet, IntakeContext, KeptSheet, Start};
 use bulkhead_mpc_net::{Computation, Leftovers};
 use bulkhead_primitives::{Window, codec};
 use bulkhead_protocol::{
+    admin::Word,
     circuits::Circuits,
     feed::Report,
-    incarnation::Incarnation,
+    incarnation::{Incarnation, Scope},
     ledger::{BACKLOG_ROUNDS, WindowState},
     results::Publication,
     stock::Continuation,
@@ -67,6 +68,8 @@ pub struct Mailbox {
     /// The unused products of the window before, if that ended before we knew whether to go on from
     /// it.
     pub leftovers: Mutex<Option<Leftovers>>,
+    /// The administrator's word for which the intake's recovery waits.
+    pub awaited_word: Mutex<Option<Word>>,
     lifecycle: Latest<Lifecycle>,
 }
 
@@ -109,6 +112,7 @@ pub fn open(
         sheets: Latest::default(),
         computation: Mutex::default(),
         leftovers: Mutex::default(),
+        awaited_word: Mutex::default(),
         lifecycle: Latest::new(Lifecycle::new(context, standing(&worker.view(), window))),
     });
     // No earlier process has answered for anything in a fresh window.
@@ -152,6 +156,11 @@ impl WindowTask {
         let worker = &self.server.worker;
         let shard = self.server.shard(self.window);
         let journal = intake_driver::open_journal(worker, shard).await?;
+        // Only now has the witness compared this window's journal.
+        let start = match start {
+            Start::Restarted { .. } if server.evidence().is_complete() => Start::CURRENT,
+            start => start,
+        };
         let seat = IntakeContext {
             shard,
             me: worker.me,
@@ -252,7 +261,8 @@ impl WindowTask {
         let (journal, failed) = if start == Start::Fresh && !is_late {
             Default::default()
         } else {
-            AttemptJournal::open(&worker.host, self.server.shard(self.window)).await?
+            let control = worker.view().ledger.incarnation(Scope::Control, worker.me);
+            AttemptJournal::open(&worker.host, self.server.shard(self.window), control).await?
         };
         let standing = standing(&worker.view(), self.window);
         self.mailbox.handle(Event::Ledger(standing));

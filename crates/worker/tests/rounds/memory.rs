@@ -121,6 +121,34 @@ fn a_worker_that_dies_at_every_attempt_pauses_until_it_has_more_memory() {
     assert!(findings.count("clearing-frugally") > 0 && findings.saved > 0.9);
 }
 
+/// The workers have too little memory only so that each cut falls within the clearing.
+#[test]
+fn power_cuts_during_one_clearing_pause_nothing() {
+    let findings = Trial {
+        rounds: 1,
+        ..Trial::default()
+    }
+    .run(43, async |site| {
+        site.at(0, -100).await;
+        for operator in 0..7 {
+            site.start_worker_with(operator, 0, 64);
+        }
+        for _ in 0..5 {
+            site.world.sleep(Duration::from_secs(15)).await;
+            for operator in 0..7 {
+                site.start_control(operator);
+                site.start_worker_with(operator, 0, 64);
+            }
+        }
+        site.world.sleep(Duration::from_secs(15)).await;
+        for operator in 0..7 {
+            site.start_worker(operator, 0);
+        }
+    });
+    assert_eq!(findings.count("clearing-paused"), 0);
+    assert!(findings.count("lacks-memory") >= 5 * 7);
+}
+
 /// Every sheet, record, product and vector goes through a scratch file: when it is taken, when a
 /// journal is replayed, when a peer recovers or lags, and when a record is adopted.
 #[test]

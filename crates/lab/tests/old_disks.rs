@@ -1,0 +1,298 @@
+//! Under the default policy, no worker seals before it has every sheet that it gave a receipt for,
+//! and none waits for a person where it need not.
+#![allow(clippy::unwrap_used)]
+
+use bulkhead_client::Fate;
+use bulkhead_devnet::local::Node;
+use bulkhead_intake::Message as Intake;
+use bulkhead_lab::{
+    cheaters::Cheat,
+    intercept::{Insider, Meddler, Message, TappedLink},
+    simulate::{Cluster, Member, Scenario, Staged, stage},
+};
+use bulkhead_primitives::OperatorId;
+use bulkhead_protocol::{admin::Word, feed::Report};
+use bulkhead_simulator::{DiskImage, Machine};
+use bulkhead_worker::wire::Note;
+use bulkhead_workload::Arbitrary;
+use std::{sync::Arc, time::Duration};
+
+const LANE: &str = include_str!("../../../examples/lane.bh");
+const PERIOD: Duration = Duration::from_secs(60);
+const CHEATERS: [OperatorId; 2] = [OperatorId(0), OperatorId(1)];
+
+type Restore = fn(&Machine, &DiskImage);
+
+fn control(operator: u8) -> Member {
+    Member::Node(Node {
+        operator: OperatorId(operator),
+        worker: None,
+    })
+}
+
+fn worker(operator: u8) -> Member {
+    Member::Node(Node {
+        operator: OperatorId(operator),
+        worker: Some(0),
+    })
+}
+
+fn scenario() -> Scenario {
+    let workload = Arbitrary {
+        rounds: 1,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = PERIOD;
+    scenario
+}
+
+/// Operators 0, 1, 2, 5 and 6 give the receipts. Then the workers of 5 and 6 are down for a minute,
+/// with their disks whole, and those in `restored` start on copies from before the bids.
+async fn save_and_restore(cluster: &Cluster, restored: &[u8], restore: Restore) {
+    let world = &cluster.world;
+    while cluster.bidders.lock().is_empty() || !cluster.has_rejoined(OperatorId(6)).await {
+        world.sleep(Duration::from_millis(100)).await;
+    }
+    for bidder in cluster.bidders.lock().iter() {
+        let bidder = cluster.machine(&Member::Bidder(bidder.clone()));
+        for operator in [3, 4] {
+            world.cut(&bidder, &cluster.machine(&worker(operator)));
+        }
+    }
+    world.sleep(Duration::from_secs(5)).await;
+    let backups: Vec<_> = restored
+        .iter()
+        .map(|&operator| (operator, cluster.machine(&worker(operator)).image()))
+        .collect();
+    // The bidders are punctual, and bid half a period before the close.
+    world.sleep(PERIOD / 2).await;
+    let fates = cluster.history.facts().fates.clone();
+    assert!(!fates.is_empty() && fates.values().all(|fate| *fate == Fate::Saved));
+
+    for operator in [5, 6] {
+        cluster.machine(&worker(operator)).crash();
+    }
+    for (operator, backup) in &backups {
+        restore(&cluster.machine(&worker(*operator)), backup);
+        cluster.boot(&worker(*operator));
+    }
+    world.sleep(Duration::from_secs(60)).await;
+    for operator in [5, 6] {
+        cluster.boot(&worker(operator));
+    }
+    for bidder in cluster.bidders.lock().iter() {
+        let bidder = cluster.machine(&Member::Bidder(bidder.clone()));
+        for operator in [3, 4] {
+            world.mend(&bidder, &cluster.machine(&worker(operator)));
+        }
+    }
+}
+
+/// The cheaters tell a worker that restarts that they never saw its book.
+struct Forgetful;
+
+impl Meddler for Forgetful {
+    fn outgoing(&mut self, insider: &mut Insider, _: &TappedLink, mut it: Message) -> Vec<Message> {
+        if let Message::Note(Note::Intake(_, Intake::Report(report))) = &mut it
+            && CHEATERS.contains(&insider.me)
+        {
+            report.your_sheets = 0;
+        }
+        vec![it]
+    }
+}
+
+fn play(scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) -> Staged {
+    stage(0, scenario, script).unwrap_or_else(|error| panic!("{error:#}"))
+}
+
+fn beside_two_cheaters(restore: Restore) {
+    let mut scenario = scenario();
+    scenario.cheats = CHEATERS.map(|it| (it, vec![Cheat::Omit])).into();
+    scenario.meddlers.push(Box::new(|| Box::new(Forgetful)));
+    play(scenario, async |cluster| {
+        save_and_restore(cluster, &[2], restore).await;
+    });
+}
+
+fn three_at_once(restore: Restore) {
+    play(scenario(), async |cluster| {
+        save_and_restore(cluster, &[0, 1, 2], restore).await;
+    });
+}
+
+#[test]
+fn one_old_disk_beside_two_cheaters_loses_no_saved_bid() {
+    beside_two_cheaters(Machine::restore);
+}
+
+#[test]
+fn three_old_disks_and_no_cheater_lose_no_saved_bid() {
+    three_at_once(Machine::restore);
+}
+
+#[test]
+fn nor_do_backups_that_are_restored_without_a_reboot() {
+    beside_two_cheaters(Machine::restore_without_reboot);
+    three_at_once(Machine::restore_without_reboot);
+}
+
+/// The workers of operators 5 and 6 are down while the bids come, so the others give the receipts.
+async fn save_at_the_first_five(cluster: &Cluster) {
+    let world = &cluster.world;
+    while cluster.bidders.lock().is_empty() || !cluster.has_rejoined(OperatorId(6)).await {
+        world.sleep(Duration::from_millis(100)).await;
+    }
+    world.sleep(Duration::from_secs(5)).await;
+    for operator in [5, 6] {
+        cluster.machine(&worker(operator)).crash();
+    }
+    world.sleep(PERIOD / 2).await;
+    let fates = cluster.history.facts().fates.clone();
+    assert!(!fates.is_empty() && fates.values().all(|fate| *fate == Fate::Saved));
+}
+
+/// Gives this word whenever the operator asks, until it serves.
+async fn vouch(cluster: &Cluster, operator: u8, word: Word) {
+    while !is_serving(cluster, operator).await {
+        for waiting in cluster.waiting(OperatorId(operator)).await {
+            assert_eq!(waiting.word, word);
+            cluster.vouch(OperatorId(operator), &waiting).await;
+        }
+        cluster.world.sleep(Duration::from_secs(1)).await;
+    }
+}
+
+async fn is_serving(cluster: &Cluster, operator: u8) -> bool {
+    cluster.has_rejoined(OperatorId(operator)).await
+}
+
+/// Boots the workers of operators 5 and 6 once the others have published the round without them.
+async fn return_after_the_results(cluster: &Cluster) {
+    while !cluster.unfinished_bidders().is_empty() {
+        cluster.world.sleep(Duration::from_secs(1)).await;
+    }
+    for operator in [5, 6] {
+        cluster.boot(&worker(operator));
+    }
+}
+
+#[test]
+fn kills_of_every_process_need_nobody_while_two_operators_are_away() {
+    let staged = play(scenario(), async |cluster| {
+        save_at_the_first_five(cluster).await;
+        for operator in [5, 6] {
+            cluster.machine(&control(operator)).crash();
+        }
+        for _ in 0..2 {
+            for member in (0..5).flat_map(|operator| [control(operator), worker(operator)]) {
+                cluster.machine(&member).kill();
+                cluster.boot(&member);
+            }
+            cluster.world.sleep(Duration::from_secs(8)).await;
+        }
+        return_after_the_results(cluster).await;
+        for operator in [5, 6] {
+            cluster.boot(&control(operator));
+        }
+    });
+    assert!(staged.took("intake-from-current-disk") > 0);
+    assert_eq!(staged.took("intake-after-grace"), 0);
+}
+
+#[test]
+fn a_worker_that_reboots_while_two_are_away_waits_for_its_administrator() {
+    let staged = play(scenario(), async |cluster| {
+        save_at_the_first_five(cluster).await;
+        cluster.boot(&worker(2));
+        cluster.world.sleep(PERIOD).await;
+        assert!(!is_serving(cluster, 2).await);
+        vouch(cluster, 2, Word::Current).await;
+        return_after_the_results(cluster).await;
+    });
+    assert!(staged.took("worker-vouched") > 0);
+}
+
+#[test]
+fn a_power_cut_after_which_all_come_back_needs_nobody() {
+    let staged = play(scenario(), async |cluster| {
+        save_at_the_first_five(cluster).await;
+        for node in cluster.nodes() {
+            cluster.boot(&Member::Node(node));
+        }
+    });
+    assert!(staged.took("log-view-abandoned") > 0);
+    assert_eq!(staged.took("control-grace"), 0);
+    assert_eq!(staged.took("intake-after-grace"), 0);
+}
+
+/// Gives the disks that these workers had.
+fn start_on_empty_disks(cluster: &Cluster, operators: std::ops::Range<u8>) -> Vec<DiskImage> {
+    let mut disks = Vec::new();
+    for member in operators.map(worker) {
+        disks.push(cluster.machine(&member).image());
+        cluster.machine(&member).wipe();
+        cluster.boot(&member);
+    }
+    disks
+}
+
+/// The five disks that have the bids are only not mounted.
+#[test]
+fn empty_disks_do_not_outvote_missing_ones() {
+    play(scenario(), async |cluster| {
+        save_at_the_first_five(cluster).await;
+        let disks = start_on_empty_disks(cluster, 0..5);
+        for operator in [5, 6] {
+            cluster.boot(&worker(operator));
+        }
+        cluster.world.sleep(PERIOD).await;
+        for operator in 0..7 {
+            assert!(!is_serving(cluster, operator).await);
+        }
+        for (operator, disk) in (0..).zip(&disks) {
+            let Member::Node(node) = worker(operator) else {
+                unreachable!()
+            };
+            cluster.machine(&worker(operator)).restore(disk);
+            cluster.admit(node, None).await;
+            cluster.boot(&worker(operator));
+        }
+        // The log has had incarnations on other disks since, so these do not count as whole either.
+        for operator in 0..2 {
+            vouch(cluster, operator, Word::Lost).await;
+        }
+    });
+}
+
+/// The worker has given receipts, and its control node has never heard that it serves.
+#[test]
+fn a_worker_that_is_wiped_before_it_has_said_that_it_serves_is_not_taken_for_whole() {
+    struct Unheard;
+
+    impl Meddler for Unheard {
+        fn outgoing(&mut self, insider: &mut Insider, _: &TappedLink, it: Message) -> Vec<Message> {
+            match it {
+                Message::Report(Report::Serving(_)) if insider.me == OperatorId(2) => Vec::new(),
+                it => vec![it],
+            }
+        }
+    }
+
+    let mut scenario = scenario();
+    scenario.meddlers.push(Box::new(|| Box::new(Unheard)));
+    let staged = play(scenario, async |cluster| {
+        save_at_the_first_five(cluster).await;
+        start_on_empty_disks(cluster, 2..3);
+        cluster.world.sleep(Duration::from_secs(10)).await;
+        for operator in [5, 6] {
+            cluster.boot(&worker(operator));
+        }
+    });
+    assert_eq!(staged.took("shard-rebuilding"), 1);
+}
