@@ -76,7 +76,8 @@ pub struct Grants {
 }
 
 impl Grants {
-    /// The ledger must have the incarnation's announcement.
+    /// The ledger must have the incarnation's announcement, and no earlier incarnation may still be
+    /// able to grant without a bidder's learning that it has ended.
     pub fn new(
         scope: Scope,
         operator: OperatorId,

@@ -3,7 +3,8 @@
 use bulkhead_host::{Limits, LinkKind};
 use bulkhead_primitives::{DeploymentId, Party, Shard, Signed, Window, codec};
 use bulkhead_protocol::{
-    bidder::REQUEST_BYTES_MAX, circuits::CircuitsSerial, record::Piece, results::ShardResult,
+    bidder::REQUEST_BYTES_MAX, circuits::CircuitsSerial, incarnation::Incarnation, record::Piece,
+    results::ShardResult,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -78,6 +79,9 @@ pub enum Note {
     Vote(Signed<ShardResult>),
     WantPiece(Window, u32),
     Piece(Piece),
+    /// Asks which of the sender's incarnations the receiver has seen in the log.
+    WantMyIncarnation,
+    YourIncarnation(Incarnation),
 }
 
 /// A bidder's request on its way to the worker that serves its shard, or a reply on its way back.

@@ -216,6 +216,7 @@ impl ShardServer {
             disks = estates.len(),
             "took over the journals of earlier incarnations"
         );
+        self.succession.set_handed_over();
         // Where a sibling has no journal it promised nothing, or the window is published.
         for (window, mailbox) in self.live.read(Clone::clone) {
             let journals = estates
