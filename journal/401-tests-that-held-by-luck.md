@@ -25,6 +25,7 @@ No assertion was dropped. Where a test raced with something that it is not about
 ## The simulator's deadline
 This is the one limit that was changed. A run may now pass its 180 s of overtime, but only while some bidder gets a new result at least every 10 s, and by no more
 than the sum of its windows' least times. That sum follows from the scenario and not from the ledger, so a close that runs away still fails. A run that hangs fails when it did before.
+An independent check narrowed this to runs whose windows are owed over 30 s in all. The others, among them every drawn run of one stage, keep the old deadline.
 
 ## A wrong guess
 We took the first test to fail because the leader proposed before all seven entries had come. It failed as often when every message took the same time.

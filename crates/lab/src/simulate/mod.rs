@@ -47,6 +47,8 @@ const FOUNDING_TROUBLE_MAX: Duration = Duration::from_secs(30);
 /// How long all may take after the last window was to close. Most faults have ended within a
 /// quarter of this.
 const OVERTIME_MAX: Duration = Duration::from_secs(180);
+/// The overtime has room for a backlog that is owed no more than this, so it gets no further time.
+const SHORT_BACKLOG: Duration = Duration::from_secs(30);
 /// Past the overtime, a backlog of windows must give some bidder a result this often.
 const BACKLOG_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// How long an operator has to rejoin if its disk is wiped so late that this runs past the
@@ -213,7 +215,9 @@ fn least_times(scenario: &Scenario) -> Duration {
         LEAST_TIME_MAX.min(exchange.period / 2) * exchange.windows().count() as u32
     };
     let longest = scenario.exchanges.iter().map(owed).max();
-    longest.unwrap_or_default()
+    longest
+        .filter(|owed| *owed > SHORT_BACKLOG)
+        .unwrap_or_default()
 }
 
 /// Deploys every program and starts its bidders. Gives the times at which their windows close.
