@@ -20,3 +20,7 @@ share one honest operator, and cheaters that name the highest numbers. The plant
 the listing and its pad keys. A worker keeps about 100 bytes for each party in each shard. One process can amend one slot 65,535 times in a window.
 
 **What stays.** A caller of the library that gives a version of its own, above the reserved ranges, answers for that slot as before.
+
+**An independent attack** broke it twice: with [a replaced worker](409-a-replaced-worker-granted-versions.md), which is mended, and with
+[two processes at once](416-two-processes-of-one-party.md), which is open. A reading found no way for two cheaters to stop a reservation or to use up the versions,
+and none for a worker to come back under an incarnation in which it has granted, short of old disks at both it and its control node.

@@ -21,3 +21,8 @@ A Merkle tree over the pieces would let each prove itself. But every worker woul
 
 ## What it cost
 The format: a `ShardResult` has three more numbers. Each sheet's and each result's encoded length is worked out once.
+
+## An independent attack
+It was a reading only. The size follows from canonical encodings of what the head's hashes cover, so it is the same at all honest workers, and no true record is too long for it.
+No fetch can spin. One doubt was not tried: whoever has a record read owes a second for each 32 MiB, a worker keeps it for 20 s, and a client waits 30 s for a piece.
+So an auditor may be slow to fetch a record of over 0.75 GiB, and may never get one of over 1.1 GiB.

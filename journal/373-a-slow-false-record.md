@@ -8,7 +8,7 @@ The client believed a source's count of pieces, and heard one source at a time.
 
 ## The mend
 As for workers, the first piece [proves the record's size](369-a-false-record-took-gigabytes.md), and a slow source is [joined by others](370-one-false-piece-stopped-results.md).
-The fixed limit of 4 GiB is gone, so a longer true record can be fetched too.
+The fixed limit of 4 GiB is gone.
 
 ## The test
 `one_cheater_cannot_hold_up_an_audit` in `lab/tests/records`.
