@@ -10,7 +10,9 @@ By a reading of the old code, versions from the clock had the same flaw within a
 for each window, so a process that had been paused for some rounds was safe, and now it is not.
 
 ## Why it is open
-No mend was tried. A sound one has a process confirm its range with five workers before each bid, which adds a round trip to every bid.
+We tried a new reservation before each bid, and the amendment then stood. But no bid can then be signed unless five workers answer at that moment, and each
+takes two more round trips. Both `resending` tests of `client` failed. The agent, which does all its waiting for operators before it signs, would have to change too.
+There was no time to do that and test it. To confirm the present range would take one round trip, and is the mend to try next.
 To reserve anew for each window would only bring back the narrower flaw.
 
 ## The test
