@@ -1,8 +1,9 @@
 """Bidders and administrators who use the commands and the agent, on a deployment of two_best.bh beside a run's load.
 
 Each carrier has an auction to itself, and amends and withdraws one bid there, each time at a new price. So a result
-shows which of its commands stood. Its commands and its agent are killed at any moment, and it loses its folder. Rounds
-are closed by hand, twice, among other motions and while bids are on their way. `by_hand.jsonl` has all that they were told.
+shows which of its commands stood. Its commands and its agent are killed at any moment, and it loses its folder. One
+goes on beyond its quota. Rounds are closed by hand, twice, among other motions and while bids are on their way.
+`by_hand.jsonl` has all that they were told.
 """
 import http.client
 import itertools
@@ -22,8 +23,10 @@ from machines import Broken, await_
 RULE = Path(__file__).resolve().with_name("two_best.bh")
 NAME = "two_best"
 SHIPPER = "shipper-0"
-CARRIERS = [f"carrier-{number}" for number in range(4)]
-WITH_AN_AGENT = CARRIERS[-1]
+CARRIERS = [f"carrier-{number}" for number in range(5)]
+OVER_ITS_QUOTA, WITH_AN_AGENT = CARRIERS[-2:]
+# Enough for two commands in a round.
+SMALL_QUOTA = 24
 CEILING = 1_000_000
 SLOTS_ABOVE_THE_CEILING = range(1, 12)
 KEPT_IN_A_LOSS = {"identity.key", "bidder.toml"}
@@ -43,6 +46,7 @@ class ByHand:
         for party in SHIPPER, *CARRIERS:
             key = machines.say("bidder", party, "init", "--cluster", "cluster.toml", "--deployment", NAME).strip()
             self.admin("admit", NAME, f"{party}={key}")
+        self.admin("limit", NAME, OVER_ITS_QUOTA, "--bids", SMALL_QUOTA)
         (machines.folder / "auctions.csv").write_text("shipper,ceiling\n" + f"{SHIPPER},{CEILING}\n" * len(CARRIERS))
 
     def admin(self, *words):
@@ -89,11 +93,13 @@ class ByHand:
             return "unknown", "killed"
         finally:
             connection.close()
-        return {200: "saved", 409: "refused", 503: "refused"}.get(response.status, "unknown"), f"{response.status} {said}"
+        return {200: "saved", 409: "refused", 503: "unsent"}.get(response.status, "unknown"), f"{response.status} {said}"
 
     def send_by_command(self, round_, party, table, seconds):
         (self.machines.folder / f"{party}.csv").write_text(table)
-        _, said = self.machines.attempt("bidder", party, "--round", round_, "upload", "quotes", f"{party}.csv", seconds=seconds)
+        # A sheet beyond a quota has no verdict until the close.
+        options = ["--round", round_] + ["--patience", 1] * (party == OVER_ITS_QUOTA)
+        _, said = self.machines.attempt("bidder", party, *options, "upload", "quotes", f"{party}.csv", seconds=seconds)
         if '"status":"saved"' in said:
             return "saved", said
         if '"status":"refused' in said or "nothing was sent" in said:
@@ -137,6 +143,7 @@ class ByHand:
             jobs = [pool.submit(self.bid_until, is_closed, round_, party) for party in CARRIERS]
             try:
                 time.sleep(self.random.uniform(2, 5))
+                self.note("close", None, round=round_)
                 # The same two limits take turns, so each motion repeats an earlier one.
                 jobs.append(pool.submit(self.admin, "limit", NAME, SHIPPER, "--bids", 5 + round_ % 2))
                 jobs.append(pool.submit(self.admin, "close", NAME, "--round", round_))
@@ -187,6 +194,7 @@ def breaches(events):
     """The shipper's first reading must be a price that may stand, and every other reading must agree with it."""
     allowed = may_stand(events)
     stood = {}
+    closed = set()
 
     def judge(reader, round_, auction, public, private):
         carrier = CARRIERS[auction]
@@ -204,6 +212,10 @@ def breaches(events):
         party = event["party"]
         if event["event"] == "bid" and event["is_after_the_close"] and event["verdict"] == "saved":
             yield f"a bid of {party} was saved after the results of round {event['round']}"
+        if event["event"] == "close":
+            closed.add(event["round"])
+        if event.get("verdict") == "refused" and event["round"] not in closed and party != OVER_ITS_QUOTA:
+            yield f"a bid of {party} was refused before round {event['round']} was closed: {event['said']}"
         if event["event"] == "results":
             if [line["auction"] for line in event["lines"]] != list(range(len(CARRIERS))):
                 yield f"{party} lacks results of round {event['round']}"
@@ -222,8 +234,9 @@ def breaches(events):
 
 def summary(events):
     counts = Counter(event.get("verdict", event["event"]) for event in events)
+    over_quota = sum("quota" in event.get("said", "") for event in events)
     rounds = len({event["round"] for event in events if event["event"] == "results"})
     return (
         f"by hand, in {rounds} rounds: {counts['saved']} saved, {counts['refused']} refused, "
-        f"{counts['unknown']} unknown, {counts['lost']} folders lost"
+        f"{counts['unknown']} unknown, {over_quota} over a quota, {counts['lost']} folders lost"
     )
