@@ -1,6 +1,6 @@
 //! What a journal promises, held against disks that tear, fill and lose power.
 
-use bulkhead_host::{Condition, SpoolBudget};
+use bulkhead_host::{Condition, Host, SpoolBudget};
 use bulkhead_simulator::Simulation;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -233,4 +233,62 @@ fn a_spool_loses_nothing_while_the_disk_is_full() {
             assert_eq!(spooled.read().unwrap(), record(0, number));
         }
     });
+}
+
+/// Opening writes a journal again and repairs its tail, so a process may end inside that as well.
+#[test]
+fn no_kill_power_cut_or_failed_write_is_taken_for_damage() {
+    for seed in 0..100 {
+        Simulation::new(seed).run(|world| async move {
+            let machine = world.machine("a");
+            let random = &mut world.rng();
+            let durable = Arc::new(Mutex::new(Vec::new()));
+            for incarnation in 0..40 {
+                let host = machine.boot();
+                let writing = append_until_it_fails(host.clone(), incarnation, durable.clone());
+                host.spawn(writing).detach();
+                let mut moment = || Duration::from_micros(random.random_range(0..7000));
+                world.sleep(moment()).await;
+                let failing_for = moment();
+                match random.random_range(0..4) {
+                    0 => machine.set_syncs_failing(true),
+                    1 => machine.set_disk_full(true),
+                    _ => {}
+                }
+                world.sleep(failing_for).await;
+                if random.random() {
+                    machine.kill();
+                } else {
+                    machine.crash();
+                }
+                machine.set_syncs_failing(false);
+                machine.set_disk_full(false);
+            }
+            let (_, found) = machine.boot().open_journal("j").await.unwrap();
+            assert!(found.starts_with(&durable.lock()), "seed {seed}");
+            let finished = machine.boot().read_finished_journal("j").await.unwrap();
+            assert!(finished == found, "seed {seed}");
+        });
+    }
+}
+
+async fn append_until_it_fails(host: Host, incarnation: u8, durable: Arc<Mutex<Vec<Bytes>>>) {
+    let (mut journal, mut records) = match host.open_journal("j").await {
+        Ok(opened) => opened,
+        Err(error) => return assert!(!error.is_damage, "a crash was taken for damage"),
+    };
+    assert!(records.starts_with(&durable.lock()), "records are lost");
+    let mut random = host.rng();
+    loop {
+        durable.lock().clone_from(&records);
+        for _ in 0..random.random_range(1..4) {
+            let length = [40, 3000, 9000][random.random_range(0..3)];
+            let record = Bytes::from(vec![incarnation; random.random_range(1..length)]);
+            records.push(record.clone());
+            journal.append(record);
+        }
+        if journal.sync().await.is_err() {
+            return;
+        }
+    }
 }
