@@ -14,7 +14,7 @@ also miss every journal of one page.
 
 | what is damaged | what happens |
 | --- | --- |
-| a worker's sheets, or its history of incarnations | At its start the worker copies the file to `damaged-…`, and forgets that shard's history. So it rebuilds as an old disk does, with no claim to grace |
+| a worker's sheets, or its history of incarnations | At its start the worker copies the file to `damaged-…`, keeps the sheets that come before the damage, and forgets that shard's history. So it rebuilds as an old disk does, with no claim to grace |
 | a stored record | It is fetched again, and stays as it is until a peer has given a whole one |
 | a folder's record of itself, any journal of a control node, or any of a bidder | The process exits with 1, and names the journal |
 
@@ -28,3 +28,7 @@ that has lost every byte passes for an empty journal, except in a folder's recor
 
 **Cost.** The format of every journal has changed, and each is 4 KiB longer. A commit takes one more small write, and its flush one more page. It takes no more flushes.
 A journal is read twice when it is opened.
+
+**An independent attack** ended processes at every moment of a journal's opening, repair and commits, by kills, power cuts, failed syncs and full disks, and none of that was taken
+for damage (`no_kill_power_cut_or_failed_write_is_taken_for_damage`). Three journals that had lost every byte passed for old disks, and lost no bid
+(`three_journals_that_have_lost_every_byte_lose_no_saved_bid`). It found [111](411-readable-sheets-were-given-up.md).

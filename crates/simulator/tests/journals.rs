@@ -169,6 +169,42 @@ fn a_journal_that_has_lost_its_end_or_its_header_is_damaged_and_can_be_set_aside
 }
 
 #[test]
+fn a_salvaged_journal_keeps_the_records_before_its_first_bad_page() {
+    Simulation::new(0).run(|world| async move {
+        let machine = world.machine("a");
+        let (mut journal, _) = machine.boot().open_journal("j").await.unwrap();
+        // Two of them fit into a page, and the third reaches into the next.
+        let saved: Vec<Bytes> = (0..12).map(|it| vec![it; 1500].into()).collect();
+        for record in &saved {
+            journal.append(record.clone());
+            journal.sync().await.unwrap();
+        }
+        machine.shut_down();
+        let whole = machine.image();
+        // The header comes first.
+        for (block, kept) in [(0, 12), (1, 0), (2, 2), (3, 5), (5, 10)] {
+            let mut image = whole.clone();
+            for file in image.folders.get_mut("journal-j").unwrap().values_mut() {
+                file[block * 4096..][..4096].fill(0xff);
+            }
+            machine.restore(&image);
+            machine.boot().salvage_journal("j").await.unwrap();
+            let (mut journal, found) = machine.boot().open_journal("j").await.unwrap();
+            assert!(found == saved[..kept], "block {block}: {}", found.len());
+
+            // The good pages behind the bad one never come back.
+            for record in &saved[kept..] {
+                journal.append(record.clone());
+            }
+            journal.sync().await.unwrap();
+            assert!(machine.boot().open_journal("j").await.unwrap().1 == saved);
+            let copies = &machine.image().folders["damaged-j"];
+            assert!(copies.values().eq(image.folders["journal-j"].values()));
+        }
+    });
+}
+
+#[test]
 fn a_finished_journal_is_not_cut_even_if_its_header_missed_the_last_sync() {
     Simulation::new(0).run(|world| async move {
         let machine = world.machine("a");

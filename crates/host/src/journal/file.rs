@@ -119,16 +119,21 @@ impl JournalFile {
         self.file.sync().await
     }
 
+    /// Makes the header say that nothing is synced, so that any damage passes for a torn tail.
+    pub async fn reset_header(&self) -> io::Result<()> {
+        let mut header = vec![0; PAGE_BYTES];
+        for offset in HEADER_SLOT_OFFSETS {
+            let slot = encode_slot(0);
+            header[offset..][..slot.len()].copy_from_slice(&slot);
+        }
+        self.file.write(0, header.into(), true).await
+    }
+
     /// A disk for the library, on which the pages are the only file. The library cuts them at the
     /// first that is bad, so the file must not be damaged.
     pub async fn pages(&mut self) -> io::Result<Arc<dyn Disk>> {
         if self.length <= HEADER_BYTES {
-            let mut header = vec![0; PAGE_BYTES];
-            for offset in HEADER_SLOT_OFFSETS {
-                let slot = encode_slot(0);
-                header[offset..][..slot.len()].copy_from_slice(&slot);
-            }
-            self.file.write(0, header.into(), true).await?;
+            self.reset_header().await?;
             self.length = HEADER_BYTES;
             self.slots = [Some(0); 2];
         }

@@ -147,10 +147,23 @@ impl Host {
     /// Empties a journal that is not open, once a copy of its file is durable in a folder
     /// `damaged-NAME`. The journal exists throughout.
     pub async fn set_journal_aside(&self, name: &str) -> Result<(), DiskError> {
+        let file = self.copy_aside(name).await?;
+        file.clear().await.map_err(|error| failure(name, error))
+    }
+
+    /// The same, but the journal keeps the records that come before its first bad page. It then
+    /// looks whole, as an old copy of it would.
+    pub async fn salvage_journal(&self, name: &str) -> Result<(), DiskError> {
+        let file = self.copy_aside(name).await?;
+        let reset = file.reset_header().await;
+        reset.map_err(|error| failure(name, error))
+    }
+
+    async fn copy_aside(&self, name: &str) -> Result<JournalFile, DiskError> {
         let file = self.journal_file(name).await?;
         let disk = &self.backends().disk;
         let aside = format!("{SET_ASIDE_PREFIX}{name}");
-        let moving = async {
+        let copying = async {
             // An earlier copy is never written over.
             let mut number = 0;
             let copy = loop {
@@ -165,9 +178,10 @@ impl Host {
                 copy.resize(0).await.ok();
                 return Err(error);
             }
-            file.clear().await
+            Ok(())
         };
-        moving.await.map_err(|error| failure(name, error))
+        copying.await.map_err(|error| failure(name, error))?;
+        Ok(file)
     }
 
     async fn journal_file(&self, name: &str) -> Result<JournalFile, DiskError> {

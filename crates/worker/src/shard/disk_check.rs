@@ -32,7 +32,8 @@ pub async fn check_disk(host: &Host) -> Result<(), Error> {
                 }
                 match history {
                     Some((deployment, index)) => forget_history(host, deployment, index).await?,
-                    None => host.set_journal_aside(&name).await?,
+                    // What can still be read may be the only copy of a saved sheet.
+                    None => host.salvage_journal(&name).await?,
                 }
             }
         }
