@@ -10,7 +10,8 @@
 //! know that its disk is complete in some respect leaves an *attestation* with the witness. All
 //! attestations are withdrawn as soon as a journal is missing, unknown, shorter or different. An
 //! attestation that is still there speaks for the list of journals, and for each journal that this
-//! process has opened.
+//! process has opened. That they were withdrawn is noted as well, since such a disk is worse than
+//! one of which nothing is known.
 //!
 //! No witness is no evidence: a node without one knows only what its own process has seen.
 
@@ -65,6 +66,7 @@ impl Comparison {
 enum Kind {
     Journal = 1,
     Attestation = 2,
+    Refutation = 3,
 }
 
 /// The kind of an entry, and the hash of its name.
@@ -73,6 +75,8 @@ type Key = (Kind, [u8; 32]);
 fn key(kind: Kind, name: &str) -> Key {
     (kind, blake3::hash(name.as_bytes()).into())
 }
+
+const REFUTATION: Key = (Kind::Refutation, [0; 32]);
 
 /// A journal's number of records and their hash, or an attestation's number.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -159,6 +163,13 @@ impl Host {
         let state = self.shared.witness.0.lock();
         let entry = state.entries.get(&key(Kind::Attestation, subject))?;
         Some(entry.value.number)
+    }
+
+    /// Whether the disk has been found not to be as this node left it, at any time since the boot.
+    /// Only what has been attested after that makes up for it. Open the journals in question first.
+    pub fn is_disk_refuted(&self) -> bool {
+        let state = self.shared.witness.0.lock();
+        state.entries.contains_key(&REFUTATION)
     }
 }
 
@@ -289,6 +300,7 @@ impl State {
                 path = "witness-refutes-disk",
                 "this disk is not as this node left it, so it is not trusted"
             );
+            self.set(REFUTATION, Value::default())?;
         }
         // These go first, since a kill may come at any step.
         for key in attestations {
@@ -365,7 +377,7 @@ fn encode((kind, name): Key, value: Value) -> Vec<u8> {
 /// `None` for a free slot.
 fn decode(bytes: &[u8]) -> Option<(Key, Value)> {
     let (&tag, rest) = bytes.split_first()?;
-    let kinds = [Kind::Journal, Kind::Attestation];
+    let kinds = [Kind::Journal, Kind::Attestation, Kind::Refutation];
     let kind = kinds.into_iter().find(|kind| *kind as u8 == tag)?;
     let (name, rest) = rest.split_first_chunk()?;
     let (number, rest) = rest.split_first_chunk()?;

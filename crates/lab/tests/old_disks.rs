@@ -142,6 +142,75 @@ fn nor_do_backups_that_are_restored_without_a_reboot() {
     three_at_once(Machine::restore_without_reboot);
 }
 
+/// Their witnesses have refuted them, so they must not outvote the one signer that is away.
+#[test]
+fn four_backups_that_are_restored_without_a_reboot_lose_no_saved_bid() {
+    play(scenario(), async |cluster| {
+        let world = &cluster.world;
+        while cluster.bidders.lock().is_empty() || !cluster.has_rejoined(OperatorId(6)).await {
+            world.sleep(Duration::from_millis(100)).await;
+        }
+        let backups = [0, 1, 2, 3].map(|operator| cluster.machine(&worker(operator)).image());
+        save_at_the_first_five(cluster).await;
+        cluster.machine(&worker(4)).kill();
+        for (operator, backup) in (0..).zip(&backups) {
+            let machine = cluster.machine(&worker(operator));
+            machine.restore_without_reboot(backup);
+        }
+        for operator in [0, 1, 2, 3, 5, 6] {
+            cluster.boot(&worker(operator));
+        }
+        world.sleep(PERIOD).await;
+        cluster.boot(&worker(4));
+        vouch(cluster, 0, Word::Lost).await;
+    });
+}
+
+#[test]
+fn a_disk_that_its_witness_has_refuted_gets_no_grace() {
+    let mut scenario = scenario();
+    scenario.policy.grace = true;
+    play(scenario, async |cluster| {
+        save_and_restore(cluster, &[0, 1, 2], Machine::restore_without_reboot).await;
+    });
+}
+
+/// Reboots a worker on a disk on which the file of its sheets has been harmed.
+fn harm_sheets(machine: &Machine, harm: fn(&mut Vec<u8>)) {
+    machine.shut_down();
+    let mut image = machine.image();
+    for (folder, files) in &mut image.folders {
+        if folder.starts_with("journal-intake-") {
+            files.values_mut().for_each(harm);
+        }
+    }
+    machine.restore(&image);
+}
+
+/// Nothing shows such damage, so these are old disks that do not know it.
+#[test]
+fn three_journals_that_have_lost_every_byte_lose_no_saved_bid() {
+    three_at_once(|machine, _| harm_sheets(machine, Vec::clear));
+}
+
+#[test]
+fn a_bad_block_at_every_signer_loses_no_saved_bid_that_can_still_be_read() {
+    let staged = play(scenario(), async |cluster| {
+        save_at_the_first_five(cluster).await;
+        for operator in 0..5 {
+            let machine = cluster.machine(&worker(operator));
+            harm_sheets(&machine, |file| file[..4096].fill(0));
+        }
+        for operator in 0..7 {
+            cluster.boot(&worker(operator));
+        }
+        for operator in 0..2 {
+            vouch(cluster, operator, Word::Lost).await;
+        }
+    });
+    assert_eq!(staged.took("journal-damaged"), 5);
+}
+
 /// The workers of operators 5 and 6 are down while the bids come, so the others give the receipts.
 async fn save_at_the_first_five(cluster: &Cluster) {
     let world = &cluster.world;

@@ -37,7 +37,11 @@ fn set_link(cluster: &Cluster, one: &[u8], other: &[u8], is_up: bool) {
 
 /// Operators 0 and 1 cheat, by going back to copies of their disks. Operator 2 is honest, and is
 /// restored from a backup of the same moment. The other four have current disks, and never restart.
-fn restore_beside_two_cheaters(restore: fn(&Machine, &DiskImage)) {
+/// `then` comes once operator 2 has had time to go on.
+fn restore_beside_two_cheaters(
+    restore: fn(&Machine, &DiskImage),
+    then: impl AsyncFn(&mut Cluster),
+) {
     simulate(3, async |cluster| {
         let usual = cluster.policy;
         cluster.start().await;
@@ -50,12 +54,20 @@ fn restore_beside_two_cheaters(restore: fn(&Machine, &DiskImage)) {
 
         set_link(cluster, &[5, 6], &[0, 1, 2], false);
         for (operator, backup) in ALL.into_iter().zip(&backups) {
+            // A cheater has no witness to hold it back.
+            let restore = if operator < 2 {
+                Machine::restore
+            } else {
+                restore
+            };
             restore(&cluster.control(operator), backup);
             cluster.policy.grace = operator < 2 || usual.grace;
             cluster.boot(operator);
             cluster.boot_worker(operator, 0);
         }
         set_link(cluster, &[3, 4], &[0, 1, 2], true);
+        cluster.pass(60).await;
+        then(cluster).await;
         cluster.pass(60).await;
 
         let (one, other) = (log(cluster, 3).await, log(cluster, 5).await);
@@ -66,12 +78,29 @@ fn restore_beside_two_cheaters(restore: fn(&Machine, &DiskImage)) {
 
 #[test]
 fn one_old_disk_beside_two_cheaters_does_not_fork_the_log() {
-    restore_beside_two_cheaters(Machine::restore);
+    restore_beside_two_cheaters(Machine::restore, async |_| ());
 }
 
 #[test]
 fn nor_does_a_backup_that_is_restored_without_a_reboot() {
-    restore_beside_two_cheaters(Machine::restore_without_reboot);
+    restore_beside_two_cheaters(Machine::restore_without_reboot, async |_| ());
+}
+
+#[test]
+fn a_disk_that_its_witness_has_refuted_gets_no_grace() {
+    restore_beside_two_cheaters(Machine::restore_without_reboot, async |cluster| {
+        // The next process finds the disk as the first has left it.
+        cluster.control(2).kill();
+        cluster.policy.grace = true;
+        cluster.boot(2);
+    });
+}
+
+#[test]
+fn nor_does_it_ask_for_a_word() {
+    restore_beside_two_cheaters(Machine::restore_without_reboot, async |cluster| {
+        assert_eq!(cluster.status(2).waiting, [], "it asks for a word");
+    });
 }
 
 /// Gives the word to whoever waits under that code.

@@ -159,6 +159,7 @@ impl WindowTask {
         // Only now has the witness compared this window's journal.
         let start = match start {
             Start::Restarted { .. } if server.evidence().is_complete() => Start::CURRENT,
+            Start::Restarted { .. } if worker.host.is_disk_refuted() => Start::Rebuilding,
             start => start,
         };
         let seat = IntakeContext {
