@@ -26,3 +26,7 @@ Three tests that expected `Expired` now expect the award. `after_the_erasure_suc
 After a restart, a window that is agreed already waits for the keys of its own recipients. The worker keeps about 300 bytes for each party.
 A client makes one more request and derives 21 keys in each epoch, while it waits for the close. A round with a recipient that has no sheet now takes one exchange less.
 The commitments, the results, `Welcome` and the pads on outputs have a new format. The secrecy of every private output now rests on X25519, and a stolen identity key opens that party's outputs for good.
+
+**An independent attack** found no leak and no way to stop a round. By reading: no key of small order can be decoded, a party is never admitted twice, revoking it changes neither its key nor `since`, and a commitment binds its seed.
+By tests: one identity, or its negative, has other keys as another party and in another deployment, epoch or cluster. A party that is admitted as the window closes, or while it is computed, reads its output.
+No test had noticed a worker that goes by later admissions. Now `an_admission_while_a_window_is_computed_does_not_change_its_pads` does, and that is the planted bug `pads-by-later-admissions`.

@@ -57,3 +57,38 @@ pub fn own(
     }
     PadKeys::try_from(keys).ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::Committee;
+    use std::collections::BTreeSet;
+
+    /// A key and its negative are one key to X25519, and the ledger takes them for two.
+    #[test]
+    fn one_identity_has_other_keys_as_another_party_and_in_another_place() {
+        let identity = SecretKey::from_seed(&[1; 32]).public().clone();
+        let mut negated = identity.to_bytes();
+        negated[31] ^= 0x80;
+        let negated = PublicKey::from_bytes(&negated).unwrap();
+        let party = Party { role: 0, number: 0 };
+        let other_genesis = Digest::of("another", &());
+
+        let mut seen = BTreeSet::new();
+        for (genesis, epoch, deployment, party, identity) in [
+            (Digest::ZERO, 0, 0, party, &identity),
+            (Digest::ZERO, 0, 0, Party { number: 1, ..party }, &negated),
+            (Digest::ZERO, 0, 0, Party { role: 1, ..party }, &negated),
+            (Digest::ZERO, 0, 1, party, &identity),
+            (Digest::ZERO, 1, 0, party, &identity),
+            (other_genesis, 0, 0, party, &identity),
+        ] {
+            let seeds = &Seeds::dealt(genesis, Committee::Seven, epoch, 1)[0];
+            let of_outputs = held(seeds, deployment, party, identity).unwrap();
+            let of_bids = seeds.pad_keys(deployment, party);
+            for key in of_outputs.0.iter().chain(&of_bids.0) {
+                assert!(seen.insert(key.0), "a key serves twice");
+            }
+        }
+    }
+}

@@ -4,7 +4,7 @@ use crate::{exchange::*, set_reserves, test, test_with, won};
 use bulkhead_client::{Ending, Error, Fate, Focus, Order};
 use bulkhead_primitives::{Party, SeedEpoch, Window};
 use bulkhead_protocol::{
-    admin::Request,
+    admin::{Request, Status},
     bidder::Reply,
     ledger::REMEMBERED_ROUNDS,
     limits::Quota,
@@ -108,19 +108,21 @@ const GRANT: &str = "
     }
 ";
 
-/// Closes a round that has an output for a party, and only then admits that party.
-async fn admit_a_latecomer(exchange: &Exchange) -> Party {
-    let party = Party {
-        number: 1,
-        ..SHIPPER
-    };
+const LATECOMER: Party = Party {
+    number: 1,
+    ..SHIPPER
+};
+
+async fn list_an_auction_of(exchange: &Exchange, party: Party) {
     let auctions = vec![vec![party.to_word(), 100]];
     exchange
         .admin
         .list(0, 0, AUCTIONS as u32, auctions)
         .await
         .unwrap();
-    close(exchange, 0).await;
+}
+
+async fn admit(exchange: &Exchange, party: Party) {
     let bidders = vec![Bidder {
         party,
         key: party_key(party).public().clone(),
@@ -131,7 +133,23 @@ async fn admit_a_latecomer(exchange: &Exchange) -> Party {
         bidders,
     };
     exchange.admin.change(admission).await.unwrap();
-    party
+}
+
+/// Closes a round that has an output for a party, and only then admits that party.
+async fn admit_a_latecomer(exchange: &Exchange) -> Party {
+    list_an_auction_of(exchange, LATECOMER).await;
+    close(exchange, 0).await;
+    admit(exchange, LATECOMER).await;
+    LATECOMER
+}
+
+async fn assert_reads_its_grant(exchange: &Exchange, party: Party) {
+    let client = exchange.client(party).await;
+    let published = client.results(WINDOW, &Focus::OWN).await.unwrap();
+    let Ending::Result { private, .. } = &published.results[0].ending else {
+        panic!("it was aborted")
+    };
+    assert_eq!(json!(private), json!({"granted": 7}));
 }
 
 fn grant() -> Setup {
@@ -144,13 +162,48 @@ fn grant() -> Setup {
 #[test]
 fn an_output_from_before_a_partys_admission_is_read_with_its_pad_keys() {
     test_with(grant(), |exchange| async move {
-        let client = exchange.client(admit_a_latecomer(&exchange).await).await;
-        let published = client.results(WINDOW, &Focus::OWN).await.unwrap();
-        let Ending::Result { private, .. } = &published.results[0].ending else {
-            panic!("it was aborted")
-        };
-        assert_eq!(json!(private), json!({"granted": 7}));
+        assert_reads_its_grant(&exchange, admit_a_latecomer(&exchange).await).await;
     });
+}
+
+/// Workers that compute a window again know of admissions that the others did not know of.
+#[test]
+fn an_admission_while_a_window_is_computed_does_not_change_its_pads() {
+    test_with(grant(), |mut exchange| async move {
+        list_an_auction_of(&exchange, LATECOMER).await;
+        let is_worker = |name: &str| name.ends_with(":101") || name.ends_with(":102");
+        let slow_between_workers =
+            move |from: &str, to: &str| match is_worker(from) && is_worker(to) {
+                true => Duration::from_secs(2),
+                false => Duration::ZERO,
+            };
+        exchange.world.set_distances(slow_between_workers);
+        exchange.admin.close(WINDOW).await;
+        let is_agreed = |status: &Status| (status.deployments[0].open > WINDOW).then_some(());
+        exchange.admin.until(7, is_agreed).await;
+        admit(&exchange, LATECOMER).await;
+        let published = |status: &Status| Some(status.deployments[0].published);
+        assert_eq!(exchange.admin.until(7, published).await, None);
+
+        exchange.restart();
+        exchange.world.set_distances(|_, _| Duration::ZERO);
+        assert_reads_its_grant(&exchange, LATECOMER).await;
+    });
+}
+
+#[test]
+fn a_party_that_is_admitted_as_the_window_closes_reads_its_output() {
+    for delay_ms in [0, 10, 20, 40, 80, 160] {
+        test_with(grant(), move |exchange| async move {
+            list_an_auction_of(&exchange, LATECOMER).await;
+            let closing = async {
+                exchange.world.sleep(Duration::from_millis(delay_ms)).await;
+                exchange.admin.close(WINDOW).await;
+            };
+            futures::join!(admit(&exchange, LATECOMER), closing);
+            assert_reads_its_grant(&exchange, LATECOMER).await;
+        });
+    }
 }
 
 /// No key of the party's was known when the output was made.

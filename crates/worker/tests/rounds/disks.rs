@@ -84,6 +84,8 @@ fn a_record_with_a_flipped_bit_is_not_cut_while_no_peer_has_given_another() {
         for (operator, damaged) in (0..).zip(&damaged) {
             let now = &site.worker(operator, 0).image().folders[RECORD];
             assert!(now == damaged, "a damaged record has been cut");
+            let health = site.readings(operator, 0).pop().unwrap();
+            assert!(!health.ready, "it is ready without one of its records");
         }
 
         site.worker(6, 0).shut_down();
