@@ -273,6 +273,23 @@ impl Admin {
         }
     }
 
+    /// Waits until the log that this administrator reads has every change that five operators had
+    /// seen enacted before the call. One that speaks for all operators reads from a quorum anyway.
+    pub async fn catch_up(&self) {
+        if self.operators.len() == self.committee.size() {
+            return;
+        }
+        let nonce = self.host.rng().random();
+        let is_answer = move |reply: &Reply| *reply == Reply::CaughtUp { nonce };
+        let request = Request::CatchUp { nonce };
+        let mut inquiry = self.rpc.ask(self.operators.clone(), &request, is_answer);
+        let mut caught_up = BTreeSet::new();
+        while caught_up.len() < self.quorum() {
+            let (operator, _) = inquiry.next().await;
+            caught_up.insert(operator);
+        }
+    }
+
     /// What each operator that answers in time says of itself.
     pub async fn statuses(&self, timeout: Duration) -> BTreeMap<OperatorId, Status> {
         self.survey(&Request::Status, self.operators.len(), timeout)

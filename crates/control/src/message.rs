@@ -57,6 +57,14 @@ pub enum Message {
     /// In order.
     Published(Vec<Published>),
     Standing(Vec<DeploymentProgress>),
+    WantHeight {
+        nonce: u64,
+    },
+    /// That of my ledger, when the question came.
+    Height {
+        nonce: u64,
+        height: u64,
+    },
 }
 
 pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
@@ -78,6 +86,7 @@ impl Message {
             Self::Head(_) | Self::Published(_) => ("windows", 128),
             Self::WantPublished(_) => ("questions", 8),
             Self::Standing(_) => ("standing", 16),
+            Self::WantHeight { .. } | Self::Height { .. } => ("heights", 32),
         }
     }
 }

@@ -59,6 +59,11 @@ pub enum Request {
         start: StartCode,
         word: Word,
     },
+    /// Answered once this operator's log has all that a quorum's had after the request was made.
+    CatchUp {
+        /// Drawn anew for each command.
+        nonce: u64,
+    },
 }
 
 /// What only an administrator can know about disks.
@@ -137,6 +142,9 @@ pub enum Reply {
     LogPiece {
         top: Digest,
         blocks: Bytes,
+    },
+    CaughtUp {
+        nonce: u64,
     },
 }
 

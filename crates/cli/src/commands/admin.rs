@@ -209,6 +209,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
 impl AdminSession {
     /// Gives what was done, in words.
     async fn act(&self, action: Action) -> Result<String> {
+        // A stale log could show a change as in force that has been undone since. `close` speaks
+        // only of our own operators, and needs no others.
+        if !matches!(action, Action::Close { .. }) {
+            self.admin.catch_up().await;
+        }
         match action {
             Action::Deploy {
                 file,

@@ -44,6 +44,10 @@ impl Node {
                 });
                 None
             }
+            Request::CatchUp { nonce } => {
+                self.survey_heights(nonce, admin.clone());
+                None
+            }
             Request::Close(window) => self.close(window),
             Request::Renew { epoch } => {
                 self.call_for_epoch(epoch);

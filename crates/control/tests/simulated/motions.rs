@@ -200,3 +200,30 @@ fn an_attempt_that_was_refused_for_now_is_not_approved_when_its_repeat_arrives()
         cluster.enact(&ALL, revocation).await;
     });
 }
+
+#[test]
+fn a_node_that_is_cut_off_does_not_tell_its_administrator_that_it_has_caught_up() {
+    simulate(1, async |cluster| {
+        cluster.start().await;
+        let catch_up = |nonce| cluster.ask(6, Request::CatchUp { nonce });
+        assert_eq!(catch_up(1).await, Reply::CaughtUp { nonce: 1 });
+        let ours = cluster.control(6);
+        for peer in 0..6 {
+            cluster.world.cut(&ours, &cluster.control(peer));
+            cluster.world.cut(&cluster.control(peer), &ours);
+        }
+        cluster.enact(&ALL[..6], RETIRE).await;
+        let host = cluster.world.host();
+        assert_eq!(host.timeout(A_WHILE, catch_up(2)).await, None);
+
+        for peer in 0..6 {
+            cluster.world.mend(&ours, &cluster.control(peer));
+            cluster.world.mend(&cluster.control(peer), &ours);
+        }
+        assert_eq!(catch_up(3).await, Reply::CaughtUp { nonce: 3 });
+        let Reply::Status(status) = cluster.ask(6, Request::Status).await else {
+            panic!("a status was asked for");
+        };
+        assert!(status.deployments[0].last_round.is_some());
+    });
+}
