@@ -26,3 +26,7 @@ The engine's `noise` tries 360 random source rules. The lab's `circuits` has `an
 | --- | --- | --- |
 | 1 ms, 10 Gbit/s | 53,456,000, now 56,800,000 | 99, now 100 |
 | 60 ms, 1 Gbit/s | 175,552,000, now 179,136,000 | 29, now 30 |
+
+**An independent attack.** Thirteen rules kept a mostly emptied list's pick in state and across a stage: by `min_by`, `max_by`, `first`, `last`, `get`, nested `smallest`, a sort and a draw.
+Results and carries were the same under five plans (`what_an_emptied_slot_holds_is_carried_alike_under_every_plan`). Some 60 expressions around 47 to 50 and 56 found
+[113](413-a-comment-in-an-expression.md) and [114](414-fields-out-of-order-before-a-base.md).

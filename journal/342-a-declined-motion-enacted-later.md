@@ -20,3 +20,6 @@ Where no round is ever agreed, an approval ends only with a restart or with its 
 
 **Cost.** The formats of the entry, of `Approvals` and of the administrator's messages change. An entry has up to seven signatures in the place of five, each with about 35 bytes
 more. An administrator whose command ended 100 rounds before the fifth approval must give it again. Of two schedules or two limits that are under way together, one is declined.
+
+**An independent attack** found that a separate administrator could be answered from a stale log ([112](412-admin-behind-the-log.md)). By reading alone, it found no way to enact
+a declined motion across restarts or replaced nodes, none for two cheaters to hurry the erasure of seeds, and no motion that the log's judge drops for good.

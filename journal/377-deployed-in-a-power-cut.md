@@ -10,3 +10,5 @@ block was final again, the node announced only the shards that had no home.
 **Test.** `a_shard_is_assigned_although_it_had_a_home_before_its_deployment_was_in_the_log` in `control`. It puts that disk together, so it needs no race.
 
 **Cost.** One more write of the vault at each start of a control node.
+
+**Run again.** The 240 seeds of the first demonstration pass. They need `grace = true` now, since only five operators come back from the power cut.
