@@ -12,4 +12,4 @@ at a time, and checks a record as it would any peer's. So the notice now saves o
 **Cost.** A new greeting and two new messages between the workers of one operator. A record of one of the latest windows may be fetched from a sibling and from a counterpart at once.
 
 **An independent attack** moved a rule with state twice at all seven operators, after seven rounds and at several moments around a close, and killed the old workers or all workers during the first move.
-Every result came. An old disk that hangs did stop the new owner: that is [finding 115](415-an-old-disk-that-hangs.md). Records of many pieces were not tried.
+Every result came. So it did with records of 3 MB, also when two of them were damaged on six of the old disks. An old disk that hangs did stop the new owner: that is [finding 115](415-an-old-disk-that-hangs.md).
