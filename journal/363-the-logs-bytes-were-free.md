@@ -37,3 +37,10 @@ refusal at the worker that submitted the seal. The lab's cheaters that want void
 - A voter or leader that lacks an ancestor of a block with entries fetches it first.
 - An operator that restarts without end is slowed to about three announcements a minute, after about 500.
 - After a long stall with three operators faulty, an empty block that is needed may wait 43 s.
+
+## An independent attack
+It found that voters refused a leader that had restarted ([117](417-a-restarted-leader-was-refused.md)), and that a quick cheater could still hold a laggard to one block
+in each round trip ([118](418-one-block-at-a-time.md)). Both are mended. On real processes, two `stuff` cheaters beside two power cuts of all control nodes, and so beside wary voting,
+did no harm: the log was back within 6 s each time, the rounds were cleared, and an honest control node held 208 KiB. By reading, no honest entry that the judge drops is one that the log
+would have taken at that point, and a cheater gets one `Continuation` only for each shard of the first open window. Two control nodes that were killed and started
+twice a second, 36 times, changed no result either. Cheaters that spin epochs or empty blocks until their purses are empty, and lower true certificates, were not tried.

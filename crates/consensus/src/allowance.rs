@@ -8,7 +8,7 @@
 //! Each voter keeps its own accounts, by its own clock, and charges the blocks that it votes for. A
 //! block needs the votes of three honest operators in five, so a cheating leader gets at most 5/3 of
 //! what one voter allows. A leader allows itself less than its voters do, so that they refuse no
-//! honest block.
+//! honest block, but for a few after its restart: see [`Allowances::settle`].
 
 use crate::{BLOCK_BYTES_MAX, BlockRef, Effect, Final, block::weight, leader};
 use bulkhead_primitives::{Committee, Instant, OperatorId};
@@ -183,9 +183,15 @@ impl Allowances {
 
     /// Pays back what we charged for blocks that the log has passed over. Otherwise cheaters could
     /// empty an honest leader's purses by making its views fail.
+    ///
+    /// Our own block of unilateral entries is the exception. A restart has filled our purses and not
+    /// our voters', so it may have failed because they could not afford it. Paid back, we would put
+    /// a cheater's entries into every block, and lose every view. So we double that debt instead,
+    /// which costs little if it happens once, and soon empties the purse if it goes on.
     pub fn settle(&mut self, delivered: &Final) {
         // Within a consensus epoch, each block is its child's parent.
         let mut logged: BTreeSet<_> = delivered.chain().map(|block| block.parent).collect();
+        let mut in_doubt = BTreeSet::new();
         while let Some(oldest) = self.backed.first_entry()
             && oldest.key().view <= delivered.view()
         {
@@ -198,9 +204,17 @@ impl Allowances {
             }
             let leader = leader(self.committee, block_ref.view);
             for (purse, cost) in bill.0 {
+                if leader == self.me && purse != Purse::Leader {
+                    in_doubt.insert(purse);
+                    continue;
+                }
                 let debt = self.debts.entry((leader, purse)).or_default();
                 debt.bytes = debt.bytes.saturating_sub(cost);
             }
+        }
+        for purse in in_doubt {
+            let debt = self.debts.entry((self.me, purse)).or_default();
+            debt.bytes = (2 * debt.bytes).min(AS_LEADER.purse_bytes);
         }
     }
 
@@ -281,6 +295,20 @@ mod tests {
         assert!(!allowances.affords(LEADER, &bill, START));
         allowances.settle(&final_alone(16));
         assert_eq!(spend(&mut allowances, LEADER, &bill, START), 1);
+    }
+
+    #[test]
+    fn a_leader_soon_stops_carrying_a_signers_entries_if_every_such_block_is_passed_over() {
+        let mut allowances = Allowances::new(Committee::Seven, ME);
+        let announcement = |signer| Bill::default().with(&[2; 130], Effect::Unilateral(signer));
+        let bill = announcement(CHEATER);
+        for turn in 1..=6 {
+            assert!(allowances.affords(ME, &bill, START));
+            allowances.back(block(7 * turn).block_ref(), 0, bill.clone(), START);
+            allowances.settle(&final_alone(7 * turn + 1));
+        }
+        assert!(!allowances.affords(ME, &bill, START));
+        assert!(allowances.affords(ME, &announcement(LEADER), START));
     }
 
     #[test]

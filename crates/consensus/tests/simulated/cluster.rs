@@ -3,7 +3,8 @@
 
 use crate::filter::{self, Filter};
 use bulkhead_consensus::{
-    Config, ConsensusEpoch, Credulous, Final, LIMITS, Log, Message, Status, Timing, Verifier,
+    Block, Config, ConsensusEpoch, Effect, Final, Judge, LIMITS, Log, Message, Status, Timing,
+    Trial, Verifier,
 };
 use bulkhead_host::{Host, Mesh, Tasks};
 use bulkhead_primitives::{OperatorId, Roster, SecretKey, Signed, codec};
@@ -86,6 +87,38 @@ pub fn announcement(index: usize, incarnation: Incarnation, nonce: [u8; 16]) -> 
         &key(index),
     );
     codec::encode(&Entry::Incarnation(signed))
+}
+
+const UNILATERAL: &[u8] = b"unilateral";
+
+/// An entry as long as an announcement, which is paid from the purse for this signer.
+pub fn unilateral(signer: usize, number: usize) -> Bytes {
+    let number = format!("{number:120}");
+    [UNILATERAL, &[signer as u8], number.as_bytes()]
+        .concat()
+        .into()
+}
+
+/// Takes every entry for a joint one, unless it was made by [`unilateral`].
+struct ByMark;
+
+impl Judge for ByMark {
+    fn follow(&mut self, _: &Final) {}
+
+    fn effect(&self, entry: &[u8]) -> Effect {
+        match entry.strip_prefix(UNILATERAL) {
+            Some([signer, ..]) => Effect::Unilateral(OperatorId(*signer)),
+            _ => Effect::Joint,
+        }
+    }
+
+    fn still_counts(&self, _: &[u8]) -> bool {
+        true
+    }
+
+    fn try_after(&self, _: &[&Block]) -> Trial {
+        Box::new(|entry| Self.effect(entry))
+    }
 }
 
 impl Cluster {
@@ -239,7 +272,7 @@ async fn operate(
         me,
         key: key(index),
         timing: Timing::default(),
-        judge: Box::new(Credulous),
+        judge: Box::new(ByMark),
     };
     let mut log = Log::open(&host, config, (mesh, inbox), |stored| follower.take(stored))
         .await

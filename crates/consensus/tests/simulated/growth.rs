@@ -113,6 +113,37 @@ fn nor_for_each_block_of_a_long_lot() {
     });
 }
 
+/// The cheater is nearer than the others, so its answer is always the first, and has one block.
+#[test]
+fn nor_if_a_cheater_is_quick_to_hand_it_one_block_at_a_time() {
+    const CHEATER: usize = 0;
+    simulate(1, async |cluster| {
+        cluster.machine(LAGGARD).crash();
+        finalize_nothing(&cluster);
+        for number in 0..3 {
+            cluster.submit(number, megabyte(number));
+        }
+        cluster.until(|| cluster.status(0).view > 200).await;
+        cluster.lose(|_, _, _| false);
+        cluster.order(&all_but(&[LAGGARD])).await;
+
+        for index in all_but(&[LAGGARD, CHEATER]) {
+            cluster.machine(index).set_weather(Some(LinkConditions {
+                delay: millis(20)..millis(21),
+                ..LinkConditions::CALM
+            }));
+        }
+        cluster.rewrite(|from, _, mut sent| {
+            if let (CHEATER, Message::Ancestors(blocks)) = (from, &mut sent) {
+                blocks.truncate(1);
+            }
+            vec![sent]
+        });
+        let round_trips = round_trips_to_catch_up(&cluster).await;
+        assert!(round_trips < 15, "it took {round_trips} round trips");
+    });
+}
+
 /// It counts work: the first volume has 3 MB, and so takes 3 ms to decode.
 #[test]
 fn a_peer_that_asks_for_old_blocks_again_and_again_gets_an_eighth_of_the_time() {

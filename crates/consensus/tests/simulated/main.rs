@@ -1,6 +1,7 @@
 //! The log under faults. All times are virtual, so they are the same on every machine.
 #![allow(clippy::unwrap_used)]
 
+mod allowances;
 mod censors;
 mod cluster;
 mod epochs;
