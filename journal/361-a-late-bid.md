@@ -37,7 +37,7 @@ Two cheaters can still choose after the close among unsaved sheets that one hone
 - An operator that hears fewer than two others gives no receipts, and a sheet that reaches fewer than three never counts.
 - Each sheet takes up to 810 bytes more in the journal, in the spool and when it is fetched, and about 50 more in the index. Each group of up to 64 costs an operator one signature, six messages and two or more checks.
 - Operators' intervals do not end together, so a group may get its receipts in parts, each with a flush and a signature. For 20 sheets in the rush we saw 6 to 8, where
-  `the_interval_shrinks_towards_the_close` allowed 7. It now allows two for each group.
+  `the_interval_shrinks_towards_the_close` allows 7. That test keeps its limits, and now gives the peers the sheets first. `the_wait_for_sightings_at_most_doubles_the_commits` bounds the cost.
 - The messages between counterparts and the intake's journal have a new format.
 - Tests that sent a sheet to one operator now send it to three, and the sheets that straddle the close in `hops` are sent a hop earlier.
 

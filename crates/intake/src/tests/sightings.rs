@@ -1,6 +1,10 @@
 //! Sightings must cost no saved sheet and no seal. Here they come only from the operators' own code.
 
-use super::*;
+use super::{
+    slow_clock::{CLOSE, LEAD, close_has_moved, scheduled_bench},
+    *,
+};
+use crate::sightings::ASKED_SHEETS_MAX;
 use bulkhead_primitives::Digest;
 
 fn receipts(bench: &Bench, sheet: &Sheet) -> usize {
@@ -202,4 +206,97 @@ fn every_saved_sheet_is_agreed_whichever_sightings_are_lost() {
         saved_in_all += saved.len();
     }
     assert!(saved_in_all > 100, "{saved_in_all} saved");
+}
+
+/// The links between the operators lose what is sent for a second, which is no outage. The bidder
+/// would send the sheet again only after the close.
+#[test]
+fn a_timely_sheet_is_saved_although_its_sightings_and_the_first_requests_for_them_are_lost() {
+    let mut bench = scheduled_bench();
+    let sheet = bench.sheet(0, 1);
+    let sent = LEAD - timing::RESEND_MIN;
+    let blip = sent..sent + Duration::from_secs(1);
+    let mut elapsed = Duration::ZERO;
+    while elapsed < LEAD + Duration::from_secs(1) {
+        elapsed += timing::INTAKE_TICK;
+        for Node { intake, .. } in &mut bench.nodes {
+            let clock = CLOSE - LEAD + elapsed;
+            intake.set_time(Instant::default() + elapsed, clock, &bench.ledger);
+            intake.set_ready(&bench.ledger);
+        }
+        bench.loss = if blip.contains(&elapsed) { 1.0 } else { 0.0 };
+        if elapsed == sent {
+            bench.send(&sheet, 0..7);
+        }
+        bench.wait(1);
+    }
+    assert!(!close_has_moved(&bench));
+    assert_eq!(bench.refusals, [].into(), "a timely sheet is refused");
+    assert!(bench.is_saved(&sheet));
+    assert_eq!(bench.agreed(), [bench.id(&sheet)].into());
+}
+
+/// Operator 0 alone is given a flood, which therefore stays pending.
+#[test]
+fn one_partys_pending_sheets_do_not_put_off_the_request_for_anothers_sightings() {
+    let mut bench = Bench::new(0);
+    let genesis = bench.ledger.roster().genesis();
+    // A real quota can be this large, but the fixture's is not.
+    for version in 0..2 * ASKED_SHEETS_MAX as u64 {
+        let sheet = CheckedSheet::from_own_disk(bench.sheet(1, version), genesis);
+        let intake = &mut bench.nodes[0].intake;
+        let index = intake.keep(sheet);
+        intake.add_pending(index);
+    }
+
+    let sheet = bench.sheet(0, 1);
+    bench.send(&sheet, 0..3);
+    bench.in_flight.clear();
+    bench.wait(RETRY_TICKS as usize);
+    assert_eq!(receipts(&bench, &sheet), 3);
+}
+
+/// Two cheaters sign for every sheet, give receipts, keep nothing, and are dead at the close. The
+/// honest are killed and moved at random, and go on from disks that are known to be current.
+#[test]
+fn every_saved_sheet_is_agreed_by_five_who_go_on_from_current_disks() {
+    let mut saved_in_all = 0;
+    for seed in 0..20 {
+        let mut bench = Bench::new(seed);
+        bench.loss = 0.3;
+        let sheets: Vec<_> = (0..16).map(|it| bench.sheet(it % 4, it.into())).collect();
+        let mut saved = BTreeSet::new();
+        for _ in 0..120 {
+            let operator = bench.random.random_range(2..7);
+            match bench.random.random_range(0..20) {
+                0 => bench.restart(operator, usize::MAX, Start::CURRENT),
+                1 => {
+                    let journal = bench.nodes[operator].disk.clone();
+                    bench.restart(operator, 0, Start::Rebuilding);
+                    let intake = &mut bench.nodes[operator].intake;
+                    intake.inherit(&[journal], Some(Duration::ZERO), &bench.ledger);
+                    bench.drive(operator);
+                }
+                2..8 => bench.wait(2),
+                8..10 => bench.deliver(),
+                _ => {
+                    let sheet = &sheets[bench.random.random_range(0..sheets.len())];
+                    let honest: Vec<_> = (2..7).filter(|_| bench.random.random_bool(0.5)).collect();
+                    bench.send(sheet, honest);
+                    bench.submit(sheet, 0..2);
+                    for cheater in 0..2 {
+                        bench.nodes[cheater].intake =
+                            open(cheater, Start::Fresh, &[], &bench.ledger);
+                    }
+                }
+            }
+            let saved_now = sheets.iter().filter(|it| bench.is_saved(it));
+            saved.extend(saved_now.map(|it| bench.id(it)));
+        }
+        (bench.nodes[0].is_up, bench.nodes[1].is_up) = (false, false);
+        bench.close(2..7);
+        assert!(saved.is_subset(&bench.agreed()), "seed {seed}");
+        saved_in_all += saved.len();
+    }
+    assert!(saved_in_all > 50, "{saved_in_all} saved");
 }

@@ -100,13 +100,17 @@ impl<'a> Caller<'a> {
         }
     }
 
-    pub async fn ask(&mut self, request: Request) -> Option<Reply> {
+    pub fn send(&self, request: &Request) {
         if matches!(request, Request::Submit(_)) {
             for link in &self.copies {
-                link.sender.send(codec::encode(&request));
+                link.sender.send(codec::encode(request));
             }
         }
-        self.link.sender.send(codec::encode(&request));
+        self.link.sender.send(codec::encode(request));
+    }
+
+    pub async fn ask(&mut self, request: Request) -> Option<Reply> {
+        self.send(&request);
         self.reply().await
     }
 

@@ -80,8 +80,28 @@ async fn trickle(site: &Site, crowd: &mut [Vec<Caller<'_>>], version: u64) -> (u
     (signatures.len(), longest)
 }
 
+/// Two peers get the sheets first, so operator 0 waits for nothing but its own interval.
 #[test]
 fn the_interval_shrinks_towards_the_close() {
+    long_round().run(30, async |site| {
+        let mut crowd = crowd(site, CROWD, 3).await;
+        let peers: Vec<_> = crowd.iter_mut().flat_map(|it| it.split_off(1)).collect();
+        let phases = [(CALM_MS, 3, 350), (-20_000, 7, 100), (-700, 20, 30)];
+        for (version, (millis, signatures_max, wait_max_ms)) in (1..).zip(phases) {
+            site.at(0, millis - 1000).await;
+            for caller in &peers {
+                caller.send(&Request::Submit(vec![caller.sheet(0, version)]));
+            }
+            site.at(0, millis).await;
+            let (signatures, longest) = trickle(site, &mut crowd, version).await;
+            assert!(signatures <= signatures_max);
+            assert!(longest < Duration::from_millis(wait_max_ms));
+        }
+    });
+}
+
+#[test]
+fn the_wait_for_sightings_at_most_doubles_the_commits() {
     long_round().run(30, async |site| {
         let mut crowd = crowd_at_one_operator(site, CROWD).await;
         // A group gets its receipts in two parts if the peers' intervals end a sheet earlier.
