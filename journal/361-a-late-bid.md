@@ -42,3 +42,9 @@ Two cheaters can still choose after the close among unsaved sheets that one hone
 - Tests that sent a sheet to one operator now send it to three, and the sheets that straddle the close in `hops` are sent a hop earlier.
 
 It also lowers what a party can make a worker hold, since each honest operator sights one quota at most.
+
+## An independent attack
+It found [419](419-sightings-asked-for-once.md), a timely bid that was refused, and [421](421-a-close-by-hand-that-was-missed.md), a late one that counted.
+No saved sheet was lost and no honest book went without acks in `every_saved_sheet_is_agreed_by_five_who_go_on_from_current_disks`, which joins sightings with kills, handovers and two cheaters who die at the close.
+By reading, nothing was found in the checks of sightings that are passed on, or in the order of the journal's records. A worker that is stuck in recovery still lets the limit on a book grow,
+but a cheater can fill it only with sighted sheets.

@@ -66,6 +66,8 @@ pub struct Report {
     pub recovering: bool,
     /// How long the sender last saw the asker's previous book to be.
     pub your_sheets: u32,
+    /// The sender takes no more bids.
+    pub closed: bool,
 }
 
 impl Report {

@@ -28,7 +28,7 @@
 //! We also take the books of the seals in the log, since we may have been among their holders.
 
 use crate::{BookName, Effect, Intake, Message, Report, quota::Allowance};
-use bulkhead_primitives::OperatorId;
+use bulkhead_primitives::{OperatorId, Time};
 use bulkhead_protocol::{admin::Word, incarnation::Incarnation, ledger::Ledger, timing};
 use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
@@ -220,10 +220,14 @@ impl Intake {
         let Some(recovery) = &self.recovery else {
             return;
         };
+        // A new schedule can open a peer again.
+        let awaits_open_peers = self.may_have_missed_the_close(recovery, ledger);
         let is_wanted = |peer: &OperatorId| {
             let incarnation = self.book_of(*peer, ledger).incarnation;
             recovery.heard.get(peer).is_none_or(|heard| {
-                heard.report.is_behind() || heard.report.my_incarnation != incarnation
+                heard.report.is_behind()
+                    || heard.report.my_incarnation != incarnation
+                    || (heard.report.closed && awaits_open_peers)
             })
         };
         for peer in self.peers(ledger).filter(is_wanted).collect::<Vec<_>>() {
@@ -259,6 +263,7 @@ impl Intake {
             rebuilding: start == Some(Start::Rebuilding),
             recovering: self.is_recovering(),
             your_sheets: self.copies.sheets_before(book),
+            closed: self.sealing.closed,
         };
         // The report counts sheets that may not be synced yet, so it waits for their commit.
         self.next_commit
@@ -294,6 +299,9 @@ impl Intake {
         };
         // We may have acked these books, and the others count on us to have them.
         if self.sealed_books(ledger).is_none() {
+            return;
+        }
+        if self.may_have_missed_the_close(recovery, ledger) {
             return;
         }
         let reported = self.reported_books(recovery);
@@ -333,6 +341,19 @@ impl Intake {
         self.copies.journal(&mut self.next_commit);
         self.next_commit.effects.push(Effect::Recovered);
         self.recovery = None;
+    }
+
+    /// Without a clock, only the peers can tell us that the window was closed while we were away. If
+    /// we took bids then, two cheaters would have the third sighting of a late one.
+    ///
+    /// To wait costs no bid, since none is saved unless a quorum is open. And if t + 1 peers have
+    /// really closed, their seals close us too.
+    fn may_have_missed_the_close(&self, recovery: &Recovery, ledger: &Ledger) -> bool {
+        if self.outages.close != Time::NEVER || self.sealing.closed || self.is_fixed(ledger) {
+            return false;
+        }
+        let open_peers = recovery.heard.values().filter(|it| !it.report.closed);
+        open_peers.count() + 1 < ledger.roster().committee().quorum()
     }
 
     fn reported_books<'a>(&'a self, recovery: &'a Recovery) -> Vec<ReportedBook<'a>> {

@@ -103,6 +103,80 @@ fn two_cheaters_cannot_take_a_bid_five_minutes_late_while_a_third_operator_is_do
     }
 }
 
+/// The window has no clock, and these honest operators are away when the administrators close it.
+/// The cheaters ack no seal, so the log shows none. Five minutes later `come_back` is called, and a
+/// friend's sheet gets to everyone before the seals are repeated.
+fn assert_no_late_sheet_counts(away: &[usize], come_back: impl Fn(&mut Bench, usize)) {
+    let mut bench = Bench::new(0);
+    set_up(&mut bench, CHEATERS, false);
+    set_up(&mut bench, away.iter().copied(), false);
+    bench.close((2..7).filter(|it| !away.contains(it)));
+    bench.wait(FIVE_MINUTES);
+
+    set_up(&mut bench, CHEATERS, true);
+    for &operator in away {
+        come_back(&mut bench, operator);
+    }
+    for &operator in away {
+        bench.nodes[operator].intake.tick(&bench.ledger);
+    }
+    bench.deliver();
+    let late = bench.sheet(0, 1);
+    bench.send(&late, 0..7);
+    bench.deliver();
+    bench.log_takes_from = CHEATERS.into();
+    bench.close(CHEATERS);
+    bench.wait(5);
+    bench.log_takes_from = (0..7).collect();
+    let counts = bench.agreed().contains(&bench.id(&late));
+    assert!(!counts, "the late sheet counts");
+}
+
+#[test]
+fn nor_can_they_through_operators_that_were_down_when_a_window_was_closed_by_hand() {
+    for (away, start) in [
+        (&[6][..], Start::CURRENT),
+        (&[6], Start::Rebuilding),
+        (&[5, 6], Start::CURRENT),
+    ] {
+        assert_no_late_sheet_counts(away, |bench, operator| bench.restart(operator, 0, start));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the late sheet counts")]
+fn nor_through_one_that_was_cut_off_then() {
+    assert_no_late_sheet_counts(&[6], |bench, operator| set_up(bench, [operator], true));
+}
+
+/// Operator 6 restarts. The cheaters tell it that they have closed, and never seal.
+#[test]
+fn two_cheaters_cannot_keep_a_restarted_operator_from_taking_bids() {
+    let mut bench = Bench::new(0);
+    set_up(&mut bench, CHEATERS, false);
+    bench.restart(6, 0, Start::CURRENT);
+    let report = Report {
+        your_incarnation: 1,
+        asked_tick: 0,
+        my_incarnation: 0,
+        my_sheets: 0,
+        rebuilding: false,
+        recovering: false,
+        your_sheets: 0,
+        closed: true,
+    };
+    for cheater in CHEATERS.map(|it| OperatorId(it as u8)) {
+        let intake = &mut bench.nodes[6].intake;
+        let message = Message::Report(report);
+        intake.receive(cheater, message, &bench.ledger, &mut bench.random);
+    }
+    bench.deliver();
+    let sheet = bench.sheet(0, 1);
+    bench.send(&sheet, 2..7);
+    bench.deliver();
+    assert!(bench.is_saved(&sheet));
+}
+
 /// Operator 6 stood still over the close, and the sheet is the first thing that it reads.
 #[test]
 fn an_operator_that_has_stood_still_does_not_become_the_third_to_sight_a_late_sheet() {

@@ -35,6 +35,7 @@ fn report_full_book(bench: &mut Bench, cheater: u8, to: usize) {
         rebuilding: false,
         recovering: false,
         your_sheets: 0,
+        closed: false,
     };
     let page = Message::Page {
         book,

@@ -317,6 +317,8 @@ impl Driver {
                     recovering: false,
                     // Nobody warns it that its disk is old, which is the worst case.
                     your_sheets: 0,
+                    // Nor that its peers have closed.
+                    closed: false,
                 };
                 self.receive(*peer, Message::Report(report));
             }
