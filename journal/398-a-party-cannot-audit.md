@@ -7,7 +7,7 @@ The documents promise that anyone can fetch the public record and check it. Only
 Only an administrator can read the log, and only a party can read the shards' records. Nobody in a real cluster holds both kinds of key.
 
 ## The mend to try
-None has been tried yet. A gateway must pass on a party's questions about the log, at a price. The work that was [set aside](400-what-was-set-aside.md) did so, and found that
+None has been tried yet. A gateway must pass on a party's questions about the log, at a price. The work that was [set aside](300-what-was-set-aside.md) did so, and found that
 a question must leave the control node's queue when its asker hangs up.
 
 ## The test

@@ -206,6 +206,19 @@ fn a_party_that_is_admitted_as_the_window_closes_reads_its_output() {
     }
 }
 
+/// Finding 122, which is open.
+#[test]
+#[should_panic(expected = "an output from before the admission is lost")]
+fn a_party_reads_an_output_from_before_its_admission_after_the_erasure() {
+    test_with(grant(), |exchange| async move {
+        let party = admit_a_latecomer(&exchange).await;
+        erase(&exchange, 1, 1).await;
+        let client = exchange.client(party).await;
+        let read = client.results(WINDOW, &Focus::OWN).await;
+        assert!(read.is_ok(), "an output from before the admission is lost");
+    });
+}
+
 /// No key of the party's was known when the output was made.
 #[test]
 fn after_the_erasure_such_an_output_gives_an_error_and_the_public_results() {
