@@ -16,11 +16,11 @@ mark would take from the party's quota at each start, and would put idle bidders
 **Tests.** `crates/client/tests/bidder/versions.rs`: wrong clocks, 30 earlier processes, a backup of the folder, restarts of all workers, quorums that
 share one honest operator, and cheaters that name the highest numbers. The planted bug `reserved-below-start` has a worker forget its start.
 
-**Cost.** There is a new request and a new reply. A process takes two round trips for each shard before its first bid there, at the same time as it fetches
+**Cost.** There is a new request and a new reply. A process takes two round trips for each shard before its first bid there (now [in each window](416-two-processes-of-one-party.md)), at the same time as it fetches
 the listing and its pad keys. A worker keeps about 100 bytes for each party in each shard. One process can amend one slot 65,535 times in a window.
 
 **What stays.** A caller of the library that gives a version of its own, above the reserved ranges, answers for that slot as before.
 
 **An independent attack** broke it twice: with [a replaced worker](409-a-replaced-worker-granted-versions.md), which is mended, and with
-[two processes at once](416-two-processes-of-one-party.md), which is open. A reading found no way for two cheaters to stop a reservation or to use up the versions,
+[two processes at once](416-two-processes-of-one-party.md), which is partly mended. A reading found no way for two cheaters to stop a reservation or to use up the versions,
 and none for a worker to come back under an incarnation in which it has granted, short of old disks at both it and its control node.

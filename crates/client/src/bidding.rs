@@ -100,8 +100,6 @@ struct Setting {
     epoch: SeedEpoch,
     listing: Listing,
     pad_keys: Arc<PadKeys>,
-    /// Where our range of versions begins, in each shard in which some order needs one.
-    floors: BTreeMap<Shard, u64>,
 }
 
 /// The sheets that carry some orders.
@@ -125,11 +123,16 @@ impl Client {
     }
 
     /// Fetches all that it takes to sign in this window and to choose versions there. After it, a
-    /// [`Self::submit`] for auctions that have been seen listed waits for no operator.
+    /// [`Self::submit`] for auctions that have been seen listed waits for no operator, unless
+    /// another process of the party has reserved versions since.
     pub async fn take_stock(&self, window: Window) {
         let shards = (0..self.program().shards).map(|index| window.shard(index));
         let shards = shards.collect();
-        join(self.get_ready(window.round, &[]), self.floors(&shards)).await;
+        join(
+            self.get_ready(window.round, &[]),
+            self.secure_ranges(&shards),
+        )
+        .await;
         join_all(shards.into_iter().map(|shard| self.recover(shard))).await;
     }
 
@@ -147,7 +150,7 @@ impl Client {
             let (epoch, listing) = self.listing(window.round, &auctions).await;
             (epoch, listing, self.pad_keys(epoch).await)
         };
-        let ((epoch, listing, pad_keys), floors) = join(fetching, self.floors(&shards)).await;
+        let ((epoch, listing, pad_keys), ()) = join(fetching, self.secure_ranges(&shards)).await;
         let pad_keys = pad_keys.ok_or(Error::Expired(window))?;
         let setting = Arc::new(Setting {
             client: self.clone(),
@@ -155,7 +158,6 @@ impl Client {
             epoch,
             listing,
             pad_keys,
-            floors,
         });
         let is_light = orders.len() <= LIGHT_ORDERS;
         // Most of the work needs no register, so calls may overlap in it.
@@ -175,9 +177,8 @@ impl Client {
         }
     }
 
-    async fn floors(&self, shards: &BTreeSet<Shard>) -> BTreeMap<Shard, u64> {
-        let floors = shards.iter().map(|shard| self.version_floor(shard.index));
-        shards.iter().copied().zip(join_all(floors).await).collect()
+    async fn secure_ranges(&self, shards: &BTreeSet<Shard>) {
+        join_all(shards.iter().map(|shard| self.secure_range(*shard))).await;
     }
 
     /// Writes the sheets down, and has them sent once they are durable.
@@ -261,10 +262,6 @@ impl Client {
 }
 
 impl Setting {
-    fn shard_of(&self, auction: AuctionId) -> Shard {
-        self.window.shard(self.client.program().shard_of(auction))
-    }
-
     /// Runs the sender's program on each order, on many threads if there are many.
     async fn draft_all(self: &Arc<Self>, orders: Vec<Order>) -> Result<Vec<Draft>, Error> {
         let count = orders.len();
@@ -343,6 +340,8 @@ impl Setting {
 
     fn sign(&self, mut drafts: Vec<Draft>, register: &mut Register) -> Result<Signing, Error> {
         let mut signing = Signing::default();
+        // Read while we hold the register, so that nothing in it comes from a later range of ours.
+        let floors = self.client.0.ranges.floors();
         let slot_of = |draft: &Draft| {
             let bid = &draft.row.bid;
             (bid.auction, bid.input, bid.slot)
@@ -357,7 +356,7 @@ impl Setting {
         let mut neighbours = Vec::new();
         while let Some(slot_id) = drafts.peek().map(slot_of) {
             while let Some(draft) = drafts.next_if(|draft| slot_of(draft) == slot_id) {
-                self.take(draft, &mut neighbours, register, &mut signing)?;
+                self.take(draft, &floors, &mut neighbours, register, &mut signing)?;
             }
             // Two bids with one slot and version cannot share a sheet, so the second goes on
             // another pile.
@@ -406,6 +405,7 @@ impl Setting {
     fn take(
         &self,
         draft: Draft,
+        floors: &BTreeMap<u16, u64>,
         neighbours: &mut Vec<Row>,
         register: &Register,
         signing: &mut Signing,
@@ -423,7 +423,7 @@ impl Setting {
         let earlier = register.versions((self.window, auction, input, slot));
         if needs_version {
             // The highest version counts, and a second bid under a used one would be equivocation.
-            let floor = self.floors[&self.shard_of(auction)];
+            let floor = floors[&self.client.program().shard_of(auction)];
             let mut highest = floor;
             for (signed, index) in earlier {
                 highest = highest.max(signed.sheet.header.bids[*index].version);

@@ -1,20 +1,107 @@
-//! Reserving the versions that this process may choose. [`bulkhead_protocol::versions`] says why
-//! they are above those of every earlier process.
+//! Reserving the versions that this process may choose: rules V1, V3 and V4 of `docs/protocol.md`.
+//! [`bulkhead_protocol::versions`] says why they are above those of every earlier reservation.
+//!
+//! Another process of the party may reserve a higher range at any time. A worker sends each grant on
+//! all of the party's links, so this one overhears that, and reserves anew before its next bid. In
+//! case it was out of reach just then, it also reserves anew for each window.
 
 use crate::Client;
+use bulkhead_primitives::{OperatorId, Shard, Window};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     incarnation::Scope,
-    versions::Reserving,
+    versions::{Reservation, Reserved, Reserving},
 };
+use parking_lot::Mutex;
 use rand::RngExt;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// This process's ranges of versions, by the index of the shard.
+pub(crate) struct Ranges {
+    /// All our nonces begin with this, which tells our reservations from those of other processes.
+    mark: [u8; 8],
+    ranges: Mutex<BTreeMap<u16, Range>>,
+}
+
+#[derive(Default)]
+struct Range {
+    /// The version after which it begins. This only rises.
+    floor: u64,
+    /// The windows for which we have reserved.
+    windows: BTreeSet<Window>,
+    /// The last grant to another process that each operator has told of. It may be made up.
+    overheard: BTreeMap<OperatorId, Reservation>,
+    /// Held while we reserve, since two attempts at once would outbid each other.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Ranges {
+    /// The mark must be fresh.
+    pub fn new(mark: [u8; 8]) -> Self {
+        Self {
+            mark,
+            ranges: Mutex::default(),
+        }
+    }
+
+    pub fn overhear(&self, operator: OperatorId, answer: &Reserved) {
+        if let Scope::Shard { index, .. } = answer.scope
+            && let Some(granted) = &answer.granted
+            && !granted.nonce().starts_with(&self.mark)
+            && let Some(range) = self.ranges.lock().get_mut(&index)
+        {
+            range.overheard.insert(operator, granted.clone());
+        }
+    }
+
+    /// The version after which our latest range begins, by the index of the shard.
+    pub fn floors(&self) -> BTreeMap<u16, u64> {
+        let ranges = self.ranges.lock();
+        let floors = ranges.iter().map(|(index, range)| (*index, range.floor));
+        floors.collect()
+    }
+
+    pub fn forget_before(&self, window: Window) {
+        for range in self.ranges.lock().values_mut() {
+            range.windows = range.windows.split_off(&window);
+        }
+    }
+
+    fn with<T>(&self, index: u16, action: impl FnOnce(&mut Range) -> T) -> T {
+        action(self.ranges.lock().entry(index).or_default())
+    }
+}
 
 impl Client {
-    /// The version after which this process's range begins, in the shards with this index. Only
-    /// the first call for an index asks the operators.
-    pub(crate) async fn version_floor(&self, index: u16) -> u64 {
-        let floor = &self.0.version_floors[usize::from(index)];
-        *floor.get_or_init(|| self.reserve(index)).await
+    /// Sees to it that we have a range to use in this shard. If we have one, it asks no operator.
+    pub(crate) async fn secure_range(&self, shard: Shard) {
+        if self.has_range(shard) {
+            return;
+        }
+        let ranges = &self.0.ranges;
+        let turn = ranges.with(shard.index, |range| range.turn.clone());
+        let _turn = turn.lock().await;
+        if self.has_range(shard) {
+            return;
+        }
+        let floor = self.reserve(shard.index).await;
+        ranges.with(shard.index, |range| {
+            range.floor = range.floor.max(floor);
+            range.windows.insert(shard.window);
+        });
+    }
+
+    fn has_range(&self, shard: Shard) -> bool {
+        self.0.ranges.with(shard.index, |range| {
+            // A reservation has t + 1 honest grants. If fewer were believed, cheaters could send us
+            // back for a new range just before the close.
+            let overheard = range.overheard.values();
+            let higher = overheard.filter(|granted| granted.floor() > range.floor);
+            range.windows.contains(&shard.window) && higher.count() < self.committee().one_honest()
+        })
     }
 
     async fn reserve(&self, index: u16) -> u64 {
@@ -22,8 +109,15 @@ impl Client {
             deployment: self.0.welcome.deployment,
             index,
         };
-        let nonce = self.0.host.rng().random();
+        let ranges = &self.0.ranges;
+        let mut nonce: [u8; 16] = self.0.host.rng().random();
+        nonce[..ranges.mark.len()].copy_from_slice(&ranges.mark);
         let mut reserving = Reserving::new(self.roster(), &self.0.key, scope, nonce);
+        // The quorum that answers first may not know of these.
+        let overheard = ranges.with(index, |range| range.overheard.clone());
+        for granted in overheard.values() {
+            reserving.outbid(granted);
+        }
         let request = |wanted| Request::Reserve { scope, wanted };
         let is_answer =
             move |reply: &Reply| matches!(reply, Reply::Reserved(answer) if answer.scope == scope);

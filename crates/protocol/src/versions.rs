@@ -39,6 +39,20 @@ impl Reservation {
     fn height(&self) -> u64 {
         self.number >> COUNT_BITS
     }
+
+    /// The version after which the [`RANGE`] begins.
+    pub fn floor(&self) -> u64 {
+        floor_of(self.number)
+    }
+
+    /// What its asker gave to [`Reserving::new`].
+    pub fn nonce(&self) -> [u8; 16] {
+        self.nonce
+    }
+}
+
+fn floor_of(number: u64) -> u64 {
+    number.saturating_mul(1 << RANGE_BITS)
 }
 
 /// What the party signs.
@@ -177,6 +191,11 @@ impl<'a> Reserving<'a> {
             }
             return;
         }
+        self.outbid(granted);
+    }
+
+    /// Will ask for a number above this one, if the party has signed it.
+    pub fn outbid(&mut self, granted: &Reservation) {
         if granted.number > self.taken {
             let digest = self.digest(granted.number, granted.nonce);
             if self.key.public().verify(&digest, &granted.signature) {
@@ -218,7 +237,7 @@ impl<'a> Reserving<'a> {
                 .iter()
                 .filter(|(operator, incarnation)| Some(*incarnation) >= self.latest.get(operator));
             if standing.count() >= self.roster.committee().quorum() {
-                return Some(number.saturating_mul(1 << RANGE_BITS));
+                return Some(floor_of(*number));
             }
         }
         None
