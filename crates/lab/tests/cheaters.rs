@@ -328,6 +328,30 @@ fn an_operator_that_restarts_comes_back_although_two_call_its_disk_old() {
 }
 
 #[test]
+fn so_does_one_that_is_killed_and_has_no_grace_period() {
+    let scenario = scenario(LANE, &[Cheat::Slander, Cheat::LateSeal, Cheat::MuteLeader]);
+    let staged = stage(0, scenario, async |cluster| {
+        while cluster.history.facts().fates.is_empty() {
+            cluster.world.sleep(Duration::from_millis(100)).await;
+        }
+        for worker in [None, Some(0)] {
+            let operator = OperatorId(6);
+            let member = Member::Node(Node { operator, worker });
+            cluster.machine(&member).kill();
+            cluster.boot(&member);
+        }
+    })
+    .unwrap();
+    assert_took(
+        &staged,
+        &[
+            "cheated: called a current disk old",
+            "intake-from-current-disk",
+        ],
+    );
+}
+
+#[test]
 fn floods_stop_nobody_and_false_certificates_are_checked_once_a_window() {
     let paths = [
         "cheated: flooded a worker",

@@ -124,7 +124,15 @@ fn so_does_a_worker_that_was_only_cut_off() {
 
 #[test]
 fn an_heir_that_restarts_before_it_has_recovered_is_offered_the_old_disk_again() {
-    let crash = |cluster: &Cluster, old: &Member| cluster.machine(old).crash();
+    restart_an_heir(true, |cluster, it| cluster.machine(it).crash());
+}
+
+#[test]
+fn so_is_one_that_is_killed_and_has_no_grace_period() {
+    restart_an_heir(false, |cluster, it| _ = cluster.machine(it).kill());
+}
+
+fn restart_an_heir(grace: bool, stop: fn(&Cluster, &Member)) {
     let start = async |cluster: &Cluster, old: &Member| {
         let fourth_peer = cluster.machine(&worker(4, 0));
         fourth_peer.pause();
@@ -134,10 +142,11 @@ fn an_heir_that_restarts_before_it_has_recovered_is_offered_the_old_disk_again()
         })
         .await;
         cluster.world.sleep(Duration::from_secs(5)).await;
+        stop(cluster, &worker(0, 1));
         cluster.boot(&worker(0, 1));
         fourth_peer.resume();
     };
-    assert_eq!(move_as_two_fall(true, crash, start).unwrap(), 2);
+    assert_eq!(move_as_two_fall(grace, stop, start).unwrap(), 2);
 }
 
 /// Two operators go down just as a third's shard moves. Only its old disk can make the fifth.
@@ -273,6 +282,12 @@ fn a_shard_whose_workers_crash_in_turn_rebuilds_from_their_disks_although_two_pe
         Cluster::boot,
         true,
     );
+}
+
+#[test]
+fn so_does_one_whose_workers_are_killed_in_turn_and_have_no_grace_period() {
+    let kill = |cluster: &Cluster, worker: &Member| _ = cluster.machine(worker).kill();
+    lose_two_workers_in_turn(3, kill, Cluster::boot, false);
 }
 
 #[test]

@@ -15,6 +15,7 @@ use bulkhead_mpc_core::StockCursor;
 use bulkhead_mpc_net::wire::Message as Mpc;
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{feed::Report, ledger::Entry, stock::Continuation};
+use bulkhead_simulator::Machine;
 use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use std::{
@@ -181,8 +182,17 @@ fn three_cheaters_could_have_masks_used_again() {
 
 #[test]
 fn a_restart_one_second_before_the_close_with_two_others_dead_keeps_the_stock() {
+    restart_one_second_before_the_close(true, Machine::crash);
+}
+
+#[test]
+fn so_does_a_kill_with_no_grace_period() {
+    restart_one_second_before_the_close(false, |machine| _ = machine.kill());
+}
+
+fn restart_one_second_before_the_close(grace: bool, stop: fn(&Machine)) {
     let (mut scenario, seen) = watched();
-    scenario.policy.grace = true;
+    scenario.policy.grace = grace;
     let staged = stage(2, scenario, async |cluster| {
         until(cluster, || seen.lock().founders.contains_key(&1)).await;
         for operator in [5, 6] {
@@ -192,6 +202,7 @@ fn a_restart_one_second_before_the_close_with_two_others_dead_keeps_the_stock() 
             .world
             .sleep(cluster.scenario.exchanges[0].period - Duration::from_secs(1))
             .await;
+        stop(&cluster.machine(&worker(0)));
         cluster.boot(&worker(0));
         until(cluster, || seen.lock().voted_for.contains(&3)).await;
         for operator in [5, 6] {

@@ -192,6 +192,18 @@ fn with_two_dead_for_good_a_restarted_worker_goes_on_after_its_grace() {
 }
 
 #[test]
+fn one_that_was_only_killed_needs_no_grace() {
+    let findings = Trial::default().run(8, async |site| {
+        site.at(0, -1500).await;
+        site.kill(5);
+        site.kill(6);
+        site.worker(0, 0).kill();
+        site.start_worker(0, 0);
+    });
+    assert!(findings.count("intake-from-current-disk") > 0);
+}
+
+#[test]
 fn a_worker_that_slept_through_rounds_adopts_them() {
     let findings = Trial {
         rounds: 8,
