@@ -23,9 +23,14 @@ No assertion was dropped. Where a test raced with something that it is not about
 | `host`'s `quic` tests | They took a free TCP port's UDP twin to be free | They look for a port that is free for both | |
 
 ## The simulator's deadline
-This is the one limit that was changed. A run may now pass its 180 s of overtime, but only while some bidder gets a new result at least every 10 s, and by no more
-than the sum of its windows' least times. That sum follows from the scenario and not from the ledger, so a close that runs away still fails. A run that hangs fails when it did before.
-An independent check narrowed this to runs whose windows are owed over 30 s in all. The others, among them every drawn run of one stage, keep the old deadline.
+This is the one limit that was changed, because the test was wrong. It gives a run 180 s after its last close, of which a quarter is for faults that have not ended. But a window that was held up is
+*promised* its least time, and a second for the move. Seed 316178 can have 35 such windows, which must stay open for 164 s. So the test could ask for what the promises forbid.
+
+A run now gets the longer of two times: the 180 s, or that quarter and the time that is promised for the windows which had no result at the last close. The second is longer only if over 135 s are promised,
+so every other run has the old deadline. Past the 180 s, some bidder must also get a new result every 10 s. The ledger's moved closes play no part, so a close that runs away still fails.
+
+Our first replacement added the least times of *all* windows to the 180 s, whether or not they were held up. That was looser than it had to be, and is gone.
+We also tried the old deadline again: the seed failed under 3 of 40 schedules, and the one that we read had only its last window left.
 
 ## A wrong guess
 We took the first test to fail because the leader proposed before all seven entries had come. It failed as often when every message took the same time.

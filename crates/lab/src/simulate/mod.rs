@@ -34,7 +34,7 @@ use bidder::Bidder;
 use bulkhead_client::Fate;
 use bulkhead_mpc_core::mask_ledger;
 use bulkhead_primitives::{OperatorId, Time};
-use bulkhead_protocol::timing::LEAST_TIME_MAX;
+use bulkhead_protocol::timing::{LEAST_TIME_MAX, MOVE_TIME};
 use bulkhead_simulator::{Simulation, World};
 use faults::FaultInjector;
 use futures::future::join;
@@ -47,8 +47,6 @@ const FOUNDING_TROUBLE_MAX: Duration = Duration::from_secs(30);
 /// How long all may take after the last window was to close. Most faults have ended within a
 /// quarter of this.
 const OVERTIME_MAX: Duration = Duration::from_secs(180);
-/// The overtime has room for a backlog that is owed no more than this, so it gets no further time.
-const SHORT_BACKLOG: Duration = Duration::from_secs(30);
 /// Past the overtime, a backlog of windows must give some bidder a result this often.
 const BACKLOG_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// How long an operator has to rejoin if its disk is wiped so late that this runs past the
@@ -174,6 +172,7 @@ async fn play(cluster: &Cluster) -> Result<()> {
         let start = host.wall_clock();
         let mut results = 0;
         let mut latest_result = start;
+        let mut owed = Duration::ZERO;
         loop {
             let now = host.wall_clock();
             let results_now = cluster.history.facts().results.len();
@@ -181,11 +180,15 @@ async fn play(cluster: &Cluster) -> Result<()> {
                 results = results_now;
                 latest_result = now;
             }
-            let deadline = injector.end().unwrap_or(start) + OVERTIME_MAX;
+            let end = injector.end().unwrap_or(start);
+            if now <= end {
+                owed = promised_to_bidders(cluster);
+            }
+            let deadline = end + OVERTIME_MAX;
             let is_rejoining = cluster.unfinished_bidders().is_empty()
                 && now < injector.latest_fault() + LATE_REJOIN_TIME_MAX;
-            let is_working_off_a_backlog = now < deadline + least_times(&cluster.scenario)
-                && now < latest_result + BACKLOG_PAUSE_MAX;
+            let is_working_off_a_backlog =
+                now < end + OVERTIME_MAX / 4 + owed && now < latest_result + BACKLOG_PAUSE_MAX;
             if now >= deadline && !is_rejoining && !is_working_off_a_backlog {
                 break;
             }
@@ -208,16 +211,18 @@ async fn play(cluster: &Cluster) -> Result<()> {
     inspected.with_context(|| format!("{witness} does not serve the whole public record"))?
 }
 
-/// Faults may hold up every window of a deployment, and each is then owed its least time in turn.
-/// This follows from the scenario and not from the ledger, so a close that runs away still fails.
-fn least_times(scenario: &Scenario) -> Duration {
+/// How long the windows that have no result yet must stay open, one after the other, if faults have
+/// held them all up. The moved closes of the ledger play no part, so a close that runs away fails.
+fn promised_to_bidders(cluster: &Cluster) -> Duration {
+    let facts = cluster.history.facts();
     let owed = |exchange: &Arc<Exchange>| {
-        LEAST_TIME_MAX.min(exchange.period / 2) * exchange.windows().count() as u32
+        let read = facts.results.keys().map(|(window, _)| *window);
+        let latest = read.filter(|it| it.deployment == exchange.id).max();
+        let held_up = exchange.windows().filter(|it| Some(*it) > latest).count();
+        (LEAST_TIME_MAX.min(exchange.period / 2) + MOVE_TIME) * held_up as u32
     };
-    let longest = scenario.exchanges.iter().map(owed).max();
-    longest
-        .filter(|owed| *owed > SHORT_BACKLOG)
-        .unwrap_or_default()
+    let longest = cluster.scenario.exchanges.iter().map(owed).max();
+    longest.unwrap_or_default()
 }
 
 /// Deploys every program and starts its bidders. Gives the times at which their windows close.
