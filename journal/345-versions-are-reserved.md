@@ -22,5 +22,5 @@ the listing and its pad keys. A worker keeps about 100 bytes for each party in e
 **What stays.** A caller of the library that gives a version of its own, above the reserved ranges, answers for that slot as before.
 
 **An independent attack** broke it twice: with [a replaced worker](409-a-replaced-worker-granted-versions.md), which is mended, and with
-[two processes at once](416-two-processes-of-one-party.md), which is partly mended. A reading found no way for two cheaters to stop a reservation or to use up the versions,
+[two processes at once](416-two-processes-of-one-party.md), which is mended for every bid that was saved. A reading found no way for two cheaters to stop a reservation or to use up the versions,
 and none for a worker to come back under an incarnation in which it has granted, short of old disks at both it and its control node.

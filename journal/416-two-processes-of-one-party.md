@@ -1,4 +1,4 @@
-# Two processes of one party (finding 116, partly open)
+# Two processes of one party (finding 116, open for one kind of unsaved bid)
 
 ## How it showed
 An attack on [reservations](345-versions-are-reserved.md) found it. One process of a party was running. A second, on another folder, had a bid saved and ended.
@@ -6,30 +6,42 @@ The first then amended that bid. The amendment was saved, and the older bid stoo
 
 ## The cause
 Ranges of versions are in the order in which processes reserved them, and a process never learned that a later one had. So all that the later one signed outranked it.
-By a reading of the old code, versions from the clock had the same flaw within a window that the first process had already prepared for. But they were renewed
-for each window, and reservations were not.
+*Saved* rested on receipts alone, which say that a sheet is in the agreed set, and not that it stands.
 
 ## The mend
-Workers already sent each grant on all of the party's links. A process now listens, and once three operators have told of a higher range, it reserves anew before its
-next bid (rule V4). Two cheaters cannot set that off. It also reserves anew for each window, so news that it missed does no harm beyond the windows that it has prepared for.
-It reads its range only when it signs, or a call that began under the old range could jump past the new one.
+**Before it signs.** Workers send each grant on all of the party's links. A process that is shown a higher range under its party's signature reserves anew before its
+next bid (rule V4). It also reserves anew for each window. It reads its range only when it signs, or a call that began under the old range could jump past the new one.
+
+**After it signs.** A process that was cut off or paused has missed that news. So beside each sheet it asks all workers for their last grant, under a fresh nonce, and the
+sheet's fate waits for five answers (rule V5, `client::rivals`). They share an honest worker with the five that granted the other range, so two cheaters cannot hide it, and it is signed,
+so they cannot make one up. The sheet's fate is then `Contested`: the commands exit with 1, and the agent answers 412. The same order again is signed under a new range, and stands.
+
+Grants are kept in memory. If the workers have restarted, or the sheet is of an earlier process on the same folder, the process reads its party's sheets from five operators instead.
+Every saved sheet is among those.
+
+| what lost | why |
+| --- | --- |
+| A new reservation before each bid | No bid could be signed unless five workers answer at that moment, and both `resending` tests failed |
+| To sign again by itself | A process cannot tell whether the other's bid came before its own order or after. If after, it would overturn a saved amendment |
+| The last grant inside each receipt | It would need the same reading of sheets after a restart, and a path for each party in a promise that many share |
 
 ## What it cost
-No message or format has changed, and a bid of a lone process that has prepared for its window waits for nothing new. Preparing takes two more round trips for each shard in
-every window. Until then, and after another process has reserved, a bid cannot be signed unless five workers answer. So an agent that has been out of reach since before it
-prepared for a window turns bids for it away, where it used to keep them.
+There is a new request and a new reply, and a sheet in a bidder's journal says who chose its versions. Each call that chooses versions sends one small request to each operator for each
+shard. It goes beside the sheet and takes two hops where a receipt takes three. After workers have restarted, the first bid takes two hops more, and up to 250 ms if others are silent.
+With two silent and one restarted, so does each bid until the next window. A bid can be contested though the other process has only prepared, or has bid elsewhere.
+
+Preparing takes two more round trips for each shard in every window. Until then, and after another process has reserved, a bid cannot be signed unless five workers answer. So an agent that has been out of
+reach since before it prepared for a window turns bids for it away.
 
 ## What is open
-A process has prepared for a window, and fewer than three operators' news of another's reservation reaches it before it signs there: it is cut off or paused, it has lost its links, or
-cheaters keep silent while an honest link is down. Its amendment in that window is still saved and outranked.
+All of these must hold. A process misses another's reservation. The other signs a bid that is **never saved**, and that reaches none of the five operators who are asked later, or only cheaters among them.
+The grant is then lost from sight: an honest worker that gave it restarts, or the first process restarts or reserves anew before its own sheet has a fate. The first process's bid in that slot is reported as saved, and the other's
+can still stand. Its sender was last told that it may yet count.
 
-- We tried a new reservation before each bid, and the amendment then stood. But no bid can then be signed unless five workers answer at that moment, and both
-  `resending` tests of `client` failed. To confirm the present range has the same fault, and lets two silent cheaters make each bid wait for the slowest honest operator.
-- To sign again on learning of the higher range is unsound, so we did not build it. A process that takes an order while it is out of reach cannot tell whether the other's bid came before
-  or after. If after, signing again would overturn a saved amendment.
-- Left to try: confirm the range while the sheet is on its way, and give an outranked bid a fate of its own in place of *saved*.
+To call every such bid contested would do that to each lone bidder after each restart. What is left to try is to keep grants on disk for each window, and to recover them as books are.
 
 ## The tests
-In `crates/client/tests/bidder/versions.rs`, `if_a_process_that_started_later_has_bid_meanwhile` and `even_unheard_by_a_process_that_has_only_prepared_for_another_window`
-fail without the mend. `two_cheaters_that_tell_of_a_later_process_hold_up_no_bid` guards the threshold.
-`even_unheard_by_a_process_that_has_prepared_for_this_window` is expected to fail.
+In `crates/client/tests/bidder/versions.rs`, `if_a_process_that_started_later_has_bid_meanwhile` and `even_unheard_by_a_process_that_has_only_prepared_for_another_window` fail without V4.
+`a_process_that_has_prepared_for_this_window_is_told_that_it_is_contested`, the three that begin with `also_if`, and the agent's `a_bid_that_another_process_outranks_is_not_shown_as_saved` fail without V5.
+The two about two cheaters and the one about a lone process guard against false alarms.
+`even_against_an_unsaved_bid_whose_range_the_workers_have_forgotten` is expected to fail.

@@ -271,7 +271,7 @@ export class Bidding {
 
   #heldBid(bid) {
     const form = this.#forms.get(bid.input);
-    const mayCount = !bid.withdrawn || bid.status === "refused";
+    const mayCount = !bid.withdrawn || bid.status === "refused" || bid.status === "contested";
     const actions = form && [
       make("button.link", { onclick: () => form.amend(bid) }, "Amend"),
       mayCount && make("button.link", { onclick: () => form.withdraw(bid) }, "Withdraw"),

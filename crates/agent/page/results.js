@@ -6,7 +6,8 @@ import { Listing, count, fill, make, roundName, show, summary } from "./parts.js
 // The page knows no rule, so it takes zero, no and none to mean that nothing was won.
 const isSomething = (value) =>
   value && typeof value === "object" ? Object.values(value).some(isSomething) : !!value;
-const counts = (bid) => (bid.status === "saved" ? !bid.withdrawn : bid.earlier?.withdrawn === false);
+const counts = (bid) =>
+  bid.status === "saved" || bid.status === "contested" ? !bid.withdrawn : bid.earlier?.withdrawn === false;
 const tile = (number, words) => make("div.card", make("strong", show(number)), make("span.faint", words));
 
 export class Results {

@@ -14,6 +14,8 @@ use serde_json::Value;
 use std::{collections::BTreeMap, time::Duration};
 use utoipa::ToSchema;
 
+const CONTESTED: &str = "another process of this party has taken higher versions, so any bid of its own in the same slot stands instead; send this again";
+
 /// The last thing that this party has said in one slot.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Bid {
@@ -47,6 +49,8 @@ pub enum BidStatus {
     Saved,
     /// It is on this disk, and the agent goes on sending it, after a restart too. It may yet count.
     Pending,
+    /// It counts unless another process of this party has bid in the same slot. Send it again to be sure.
+    Contested,
     /// Its window is over and the operators have not said, so only the public record can tell.
     Unknown,
     /// It will never count.
@@ -87,6 +91,7 @@ fn judge(fate: Option<Fate>) -> (BidStatus, Option<String>) {
     match fate {
         Some(Fate::Saved) => (BidStatus::Saved, None),
         None => (BidStatus::Pending, None),
+        Some(Fate::Contested) => (BidStatus::Contested, Some(CONTESTED.into())),
         Some(Fate::Forgotten) => (BidStatus::Unknown, None),
         Some(Fate::Refused(reason)) => (BidStatus::Refused, Some(reason.to_string())),
     }
@@ -205,11 +210,14 @@ impl Bidder {
             let (status, refusal) = judge(progress.fate);
             let objection = progress.objection.map(|objection| objection.to_string());
             let mut earlier = None;
-            if status != BidStatus::Saved {
+            if !matches!(status, BidStatus::Saved | BidStatus::Contested) {
                 // The latest version that is saved is the one that counts meanwhile.
                 for (content, progress) in versions {
-                    if progress.fate == Some(Fate::Saved) {
-                        earlier = Some(content);
+                    match progress.fate {
+                        Some(Fate::Saved) => earlier = Some(content),
+                        // It outranks those before it, and may not count itself.
+                        Some(Fate::Contested) => earlier = None,
+                        _ => {}
                     }
                 }
             }

@@ -177,6 +177,9 @@ enum Sending {
     /// The window is not open, or the operators refused some of the bids.
     #[response(status = CONFLICT)]
     Refused(Problem),
+    /// Another process of this party may outrank some of the bids. Send them again.
+    #[response(status = PRECONDITION_FAILED)]
+    Contested(Problem),
     /// Some bids are wrong. None was sent.
     #[response(status = UNPROCESSABLE_ENTITY)]
     Wrong(Problem),
@@ -199,6 +202,12 @@ async fn send(
     let status = match sent.status {
         BidStatus::Saved => StatusCode::OK,
         BidStatus::Pending => StatusCode::ACCEPTED,
+        BidStatus::Contested => {
+            return Err(Problem::new(
+                StatusCode::PRECONDITION_FAILED,
+                sent.failure(),
+            ));
+        }
         BidStatus::Unknown | BidStatus::Refused => {
             return Err(Problem::new(StatusCode::CONFLICT, sent.failure()));
         }

@@ -9,9 +9,9 @@ use crate::{
     bids::BidStatus,
     orders,
 };
-use bulkhead_client::{Fate, Focus};
+use bulkhead_client::{Client, Fate, Focus};
 use bulkhead_simulator::Simulation;
-use exchange::{CARRIER, Exchange, SHIPPER, send, terms};
+use exchange::{CARRIER, Exchange, SHIPPER, WINDOW, send, terms};
 use serde_json::json;
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -64,5 +64,42 @@ fn the_same_request_again_leaves_one_bid_in_force() {
                 exchange.results(&exchange.client(CARRIER).await).await,
                 [(0, won)]
             );
+        });
+}
+
+#[test]
+fn a_bid_that_another_process_outranks_is_not_shown_as_saved() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let exchange = Exchange::open(world).await;
+            let world = &exchange.world;
+            let agent = start(&exchange, home.path()).await;
+            agent.client.take_stock(WINDOW).await;
+            world.sleep(Duration::from_secs(1)).await;
+
+            let carrier = exchange.machine(CARRIER);
+            let workers = (0..7).flat_map(|operator| [(operator, 1), (operator, 2)]);
+            let workers: Vec<_> = workers
+                .map(|(it, number)| exchange.node(it, number))
+                .collect();
+            for worker in &workers {
+                world.cut(worker, &carrier);
+            }
+            let spare = world.machine("spare").boot();
+            let other = Client::start(spare, exchange.config(CARRIER))
+                .await
+                .unwrap();
+            assert_eq!(send(&other, exchange::offer(0, 900)).await, Fate::Saved);
+            assert!(offer(&agent, Duration::ZERO).await == BidStatus::Pending);
+            for worker in &workers {
+                world.mend(worker, &carrier);
+            }
+
+            world.sleep(TIMEOUT).await;
+            let bids = json!(agent.latest_bids(&agent.client.sheets(0).await.unwrap()));
+            assert_eq!(bids[0]["status"], "contested");
+            assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
         });
 }

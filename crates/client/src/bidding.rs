@@ -6,7 +6,7 @@
 
 use crate::{
     Client, Error, Listing, Verdict,
-    journal::{JournalRecord, SheetWithValues},
+    journal::{JournalRecord, Origin, SheetWithValues},
     submitter::Command,
 };
 use bulkhead_engine::{Participant, PreparedBid};
@@ -85,6 +85,8 @@ struct Row {
     value: Option<String>,
     prepared: Option<PreparedBid>,
     orders: Vec<usize>,
+    /// That of our range, if we have chosen the version.
+    floor: Option<u64>,
 }
 
 /// A row whose version may be still to choose.
@@ -237,7 +239,7 @@ impl Client {
         let mut fresh = Vec::new();
         if !self.0.subscription.opened_after_start(shard.window.round) {
             let held = self.0.register.lock().await.sheet_ids(shard.window);
-            fresh = self.sheets_at_operators(shard, held).await;
+            fresh = self.0.own_sheets.at_operators(shard, held).await;
         }
 
         let mut register = self.0.register.lock().await;
@@ -333,6 +335,7 @@ impl Setting {
                 value,
                 prepared,
                 orders: vec![index],
+                floor: None,
             },
             needs_version: version.is_none(),
         })
@@ -436,6 +439,7 @@ impl Setting {
                 return Err(Error::Orders(vec![complaint]));
             };
             row.bid.version = version;
+            row.floor = Some(floor);
         }
 
         // The same order again must share the first one's sheet. A new sheet would have a new pad,
@@ -536,9 +540,11 @@ impl Setting {
         // The pad follows from the header, whose salt is fresh, so no two sheets share a pad.
         self.pad_keys.encrypt(&header.digest(genesis), &mut secret);
         let sheet = Sheet::sign(header, secret.into(), genesis, &self.client.0.key);
+        let floor = rows.iter().find_map(|row| row.floor);
         SheetWithValues {
             id: sheet.id(genesis),
             sheet,
+            origin: floor.map_or(Origin::Given, |floor| Origin::Chosen { floor }),
             values: rows.iter_mut().map(|row| row.value.take()).collect(),
         }
     }

@@ -50,6 +50,22 @@ pub struct SheetWithValues {
     /// For each of the sheet's bids, its value as JSON. `None` for a withdrawal, and throughout a
     /// sheet that was recovered from the operators after a lost disk.
     pub values: Vec<Option<String>>,
+    /// Who chose its versions.
+    pub origin: Origin,
+}
+
+/// Who chose the versions in a sheet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// A process on this folder chose some or all of them.
+    Chosen {
+        /// The version after which that process's range began.
+        floor: u64,
+    },
+    /// A caller on this folder gave them all, and answers for them.
+    Given,
+    /// The sheet was taken back from the operators, since this folder lacked it.
+    TakenBack,
 }
 
 /// Names the journals of one party in one deployment of one cluster, so that others may share its

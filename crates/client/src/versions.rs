@@ -3,10 +3,11 @@
 //!
 //! Another process of the party may reserve a higher range at any time. A worker sends each grant on
 //! all of the party's links, so this one overhears that, and reserves anew before its next bid. In
-//! case it was out of reach just then, it also reserves anew for each window.
+//! case it was out of reach just then, it also reserves anew for each window, and `rivals` checks
+//! each sheet.
 
 use crate::Client;
-use bulkhead_primitives::{OperatorId, Shard, Window};
+use bulkhead_primitives::{OperatorId, PublicKey, Roster, Shard, Window};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     incarnation::Scope,
@@ -64,6 +65,27 @@ impl Ranges {
         floors.collect()
     }
 
+    /// Whether another process of the party is known to have asked for a range above this floor.
+    pub fn has_rival(&self, shard: Shard, floor: u64, roster: &Roster, key: &PublicKey) -> bool {
+        self.with(shard.index, |range| {
+            let overheard = range.overheard.values();
+            let mut higher = overheard.filter(|granted| granted.floor() > floor);
+            // If a forgery were believed, cheaters could send us back for a new range just before
+            // the close.
+            higher.any(|granted| granted.verify(roster, Scope::of(shard), key))
+        })
+    }
+
+    /// Has the next bid in this shard reserve anew, unless a range above this floor has been
+    /// reserved already.
+    pub fn give_up(&self, index: u16, floor: u64) {
+        self.with(index, |range| {
+            if range.floor <= floor {
+                range.windows.clear();
+            }
+        });
+    }
+
     pub fn forget_before(&self, window: Window) {
         for range in self.ranges.lock().values_mut() {
             range.windows = range.windows.split_off(&window);
@@ -95,12 +117,12 @@ impl Client {
     }
 
     fn has_range(&self, shard: Shard) -> bool {
-        self.0.ranges.with(shard.index, |range| {
-            // A reservation has t + 1 honest grants. If fewer were believed, cheaters could send us
-            // back for a new range just before the close.
-            let overheard = range.overheard.values();
-            let higher = overheard.filter(|granted| granted.floor() > range.floor);
-            range.windows.contains(&shard.window) && higher.count() < self.committee().one_honest()
+        let ranges = &self.0.ranges;
+        let floor = ranges.with(shard.index, |range| {
+            range.windows.contains(&shard.window).then_some(range.floor)
+        });
+        floor.is_some_and(|floor| {
+            !ranges.has_rival(shard, floor, self.roster(), self.0.key.public())
         })
     }
 

@@ -184,6 +184,7 @@ impl<W: Write> Page<'_, W> {
                     "refused",
                     json!({"sheet": short(&sheet.id), "reason": reason(why)}),
                 ),
+                Fate::Contested => ("contested", json!({"sheet": short(&sheet.id)})),
                 Fate::Forgotten => ("forgotten", json!({"sheet": short(&sheet.id)})),
             },
             Event::CloseMoved { shard, close } => (

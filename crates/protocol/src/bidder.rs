@@ -81,6 +81,12 @@ pub enum Request {
     SeedCommitments {
         epoch: SeedEpoch,
     },
+    /// The last range of versions that was granted to the party. The nonce tells the answer from
+    /// one that was given earlier.
+    LastGrant {
+        scope: Scope,
+        nonce: [u8; 16],
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -187,6 +193,10 @@ pub enum Reply {
     SeedCommitments {
         epoch: SeedEpoch,
         commitments: Vec<Digest>,
+    },
+    LastGrant {
+        nonce: [u8; 16],
+        answer: Box<Reserved>,
     },
 }
 

@@ -1,4 +1,4 @@
-//! How a bidder's process gets versions above all that its party has used: rules V1 to V3 of
+//! How a bidder's process gets versions above all that its party has used: rules V1 to V5 of
 //! `docs/protocol.md`.
 //!
 //! A process cannot know what earlier ones have signed. Its disk may be old or empty, and a cheater
@@ -10,12 +10,17 @@
 //! Workers keep reservations in memory only. A number therefore begins with a height of the log,
 //! and a worker grants only heights from its own start to its present one. Its start is an entry of
 //! the log, and so above every height that it granted before it restarted.
+//!
+//! A process signs without asking anybody, so another may have reserved since. While its sheet is on
+//! its way it has its range [confirmed](Confirming).
 
 use crate::{
     incarnation::{Incarnation, NewIncarnation, Scope},
     ledger::Ledger,
 };
-use bulkhead_primitives::{Digest, OperatorId, Party, Roster, SecretKey, Signature, Signed};
+use bulkhead_primitives::{
+    Digest, OperatorId, Party, PublicKey, Roster, SecretKey, Signature, Signed,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -43,6 +48,13 @@ impl Reservation {
     /// The version after which the [`RANGE`] begins.
     pub fn floor(&self) -> u64 {
         floor_of(self.number)
+    }
+
+    /// Whether the party with this key has asked for it, and no operator has made it up.
+    #[must_use]
+    pub fn verify(&self, roster: &Roster, scope: Scope, key: &PublicKey) -> bool {
+        let digest = reservation_digest(roster.genesis(), scope, self.number, self.nonce);
+        key.verify(&digest, &self.signature)
     }
 
     /// What its asker gave to [`Reserving::new`].
@@ -139,6 +151,30 @@ impl Grants {
     }
 }
 
+/// The latest incarnation of each operator that any answer has shown.
+#[derive(Default)]
+struct Latest(BTreeMap<OperatorId, Incarnation>);
+
+impl Latest {
+    fn hear(&mut self, answer: &Reserved, scope: Scope, roster: &Roster) {
+        for news in answer.seen.iter().take(roster.committee().size()) {
+            let is_news = Some(&news.statement.incarnation) > self.0.get(&news.signer);
+            if is_news && news.statement.scope == scope && news.verify(roster) {
+                self.0.insert(news.signer, news.statement.incarnation);
+            }
+        }
+    }
+
+    /// How many of these incarnations are not known to have ended. A worker that has been replaced
+    /// does not know what its successor has granted.
+    fn count_standing(&self, answered: &BTreeMap<OperatorId, Incarnation>) -> usize {
+        let standing = answered
+            .iter()
+            .filter(|(operator, incarnation)| Some(*incarnation) >= self.0.get(operator));
+        standing.count()
+    }
+}
+
 /// A bidder's attempt to get a reservation.
 pub struct Reserving<'a> {
     roster: &'a Roster,
@@ -152,8 +188,7 @@ pub struct Reserving<'a> {
     /// Each number that we have asked for, and who has granted it in which incarnation. Grants of
     /// the earlier ones still count, or cheaters could keep us asking anew for ever.
     asked: BTreeMap<u64, BTreeMap<OperatorId, Incarnation>>,
-    /// The latest incarnation of each operator that any answer has shown.
-    latest: BTreeMap<OperatorId, Incarnation>,
+    latest: Latest,
 }
 
 impl<'a> Reserving<'a> {
@@ -167,21 +202,13 @@ impl<'a> Reserving<'a> {
             heights: BTreeMap::new(),
             taken: 0,
             asked: BTreeMap::new(),
-            latest: BTreeMap::new(),
+            latest: Latest::default(),
         }
     }
 
     pub fn hear(&mut self, operator: OperatorId, answer: &Reserved) {
         self.heights.insert(operator, (answer.since, answer.height));
-        for news in answer.seen.iter().take(self.roster.committee().size()) {
-            let NewIncarnation {
-                scope, incarnation, ..
-            } = news.statement;
-            let is_news = Some(&incarnation) > self.latest.get(&news.signer);
-            if is_news && scope == self.scope && news.verify(self.roster) {
-                self.latest.insert(news.signer, incarnation);
-            }
-        }
+        self.latest.hear(answer, self.scope, self.roster);
         let Some(granted) = &answer.granted else {
             return;
         };
@@ -196,11 +223,9 @@ impl<'a> Reserving<'a> {
 
     /// Will ask for a number above this one, if the party has signed it.
     pub fn outbid(&mut self, granted: &Reservation) {
-        if granted.number > self.taken {
-            let digest = self.digest(granted.number, granted.nonce);
-            if self.key.public().verify(&digest, &granted.signature) {
-                self.taken = granted.number;
-            }
+        if granted.number > self.taken && granted.verify(self.roster, self.scope, self.key.public())
+        {
+            self.taken = granted.number;
         }
     }
 
@@ -232,11 +257,7 @@ impl<'a> Reserving<'a> {
     /// Once a quorum has granted a reservation: the version after which the [`RANGE`] begins.
     pub fn floor(&self) -> Option<u64> {
         for (number, grants) in &self.asked {
-            // A worker that has been replaced does not know what its successor has granted.
-            let standing = grants
-                .iter()
-                .filter(|(operator, incarnation)| Some(*incarnation) >= self.latest.get(operator));
-            if standing.count() >= self.roster.committee().quorum() {
+            if self.latest.count_standing(grants) >= self.roster.committee().quorum() {
                 return Some(floor_of(*number));
             }
         }
@@ -245,6 +266,56 @@ impl<'a> Reserving<'a> {
 
     fn digest(&self, number: u64, nonce: [u8; 16]) -> Digest {
         reservation_digest(self.roster.genesis(), self.scope, number, nonce)
+    }
+}
+
+/// A bidder's attempt to learn that no range above its own had been reserved when it signed a sheet.
+/// It must hear only answers that were given after that.
+pub struct Confirming<'a> {
+    roster: &'a Roster,
+    scope: Scope,
+    floor: u64,
+    answered: BTreeMap<OperatorId, Incarnation>,
+    /// Those among them that can have granted no higher range, in any incarnation.
+    confirmed: BTreeMap<OperatorId, Incarnation>,
+    latest: Latest,
+}
+
+impl<'a> Confirming<'a> {
+    pub fn new(roster: &'a Roster, scope: Scope, floor: u64) -> Self {
+        Self {
+            roster,
+            scope,
+            floor,
+            answered: BTreeMap::new(),
+            confirmed: BTreeMap::new(),
+            latest: Latest::default(),
+        }
+    }
+
+    pub fn hear(&mut self, operator: OperatorId, answer: &Reserved) {
+        self.latest.hear(answer, self.scope, self.roster);
+        self.answered.insert(operator, answer.incarnation);
+        // A worker has forgotten what it granted below its start.
+        let remembers = answer.since <= self.floor >> (COUNT_BITS + RANGE_BITS);
+        let granted = answer.granted.as_ref().map(Reservation::floor);
+        if remembers && granted <= Some(self.floor) {
+            self.confirmed.insert(operator, answer.incarnation);
+        }
+    }
+
+    /// Whether an honest worker has answered from every quorum that has granted a range.
+    pub fn is_answered(&self) -> bool {
+        self.latest.count_standing(&self.answered) >= self.roster.committee().quorum()
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.latest.count_standing(&self.confirmed) >= self.roster.committee().quorum()
+    }
+
+    /// Whether so many cannot confirm the range that no quorum ever will.
+    pub fn is_hopeless(&self) -> bool {
+        self.answered.len() - self.confirmed.len() >= self.roster.committee().one_honest()
     }
 }
 

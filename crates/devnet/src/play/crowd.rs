@@ -584,6 +584,7 @@ impl Submitted {
                         .extend(carried.into_iter().filter_map(|index| rows[index].take()));
                 }
                 Fate::Refused(_) => {}
+                Fate::Contested => bail!("a sheet whose versions were given is contested"),
                 Fate::Forgotten => {
                     bail!("the operators forgot a window before a bidder had heard of its sheet")
                 }

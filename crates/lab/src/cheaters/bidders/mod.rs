@@ -7,7 +7,7 @@ mod flood;
 mod four_receipts;
 pub mod own_words;
 
-use bulkhead_client::SheetWithValues;
+use bulkhead_client::{Origin, SheetWithValues};
 use bulkhead_engine::PreparedBid;
 use bulkhead_host::Rng;
 use bulkhead_mpc_core::PadKeys;
@@ -93,6 +93,7 @@ impl Rogue {
         SheetWithValues {
             id: sheet.id(&self.genesis),
             sheet,
+            origin: Origin::Given,
             values: lines.iter().map(|line| line.value.clone()).collect(),
         }
     }

@@ -1,0 +1,126 @@
+//! Whether another process of the party outranks a sheet: rule V5 of `docs/protocol.md`.
+//!
+//! A process signs under its range without asking anybody, so that it can take bids while the
+//! operators are out of reach. It may then have missed that another process has reserved a higher
+//! one. So while a sheet is on its way, it asks what the workers have granted since.
+//!
+//! A sheet that may be outranked is never signed again under a higher range. Nothing shows whether
+//! the other's bid was given before or after ours, and if after, that would overturn an amendment
+//! which has been reported as saved. The user is told, and decides.
+
+use crate::{journal::SheetWithValues, own_sheets::OwnSheets, versions::Ranges};
+use bulkhead_primitives::{AuctionId, Instant, Shard};
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    incarnation::Scope,
+    sheet::{Bid, SheetId},
+    timing,
+    versions::Confirming,
+};
+use rand::RngExt;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+pub(crate) struct Rivals {
+    pub own_sheets: Arc<OwnSheets>,
+    pub ranges: Arc<Ranges>,
+}
+
+/// What the operators show of the party's other processes.
+pub(crate) enum Finding {
+    /// None has reserved a higher range.
+    NoRival,
+    /// One has. It may have signed anything, in a sheet that cheaters hide.
+    HigherRange,
+    /// The workers cannot tell, but these are all the party's saved sheets, and perhaps others.
+    Sheets(Vec<Arc<SheetWithValues>>),
+}
+
+impl Rivals {
+    /// For sheets that this process has signed by now, under the range with this floor.
+    pub async fn check(&self, shard: Shard, floor: u64) -> Finding {
+        let OwnSheets {
+            host,
+            rpc,
+            roster,
+            key,
+            ..
+        } = &*self.own_sheets;
+        let scope = Scope::of(shard);
+        let nonce = host.rng().random();
+        let is_answer = move |reply: &Reply| matches!(reply, Reply::LastGrant { nonce: of, .. } if *of == nonce);
+        let mut inquiry = rpc.ask_all(&Request::LastGrant { scope, nonce }, is_answer);
+        let mut confirming = Confirming::new(roster, scope, floor);
+        let mut stragglers_due = Instant::NEVER;
+        loop {
+            let (operator, reply) = tokio::select! {
+                biased;
+                () = host.sleep_until(stragglers_due) => break,
+                answer = inquiry.next() => answer,
+            };
+            if let Reply::LastGrant { answer, .. } = &*reply {
+                confirming.hear(operator, answer);
+            }
+            // The connection has shown this answer to the ranges already.
+            if self.ranges.has_rival(shard, floor, roster, key) {
+                return Finding::HigherRange;
+            }
+            if confirming.is_confirmed() {
+                return Finding::NoRival;
+            }
+            // With fewer answers, cheaters could keep a rival from us.
+            if !confirming.is_answered() {
+                continue;
+            }
+            if confirming.is_hopeless() {
+                self.ranges.give_up(shard.index, floor);
+                break;
+            }
+            // This wait only keeps two cheaters from making us read our sheets for every bid.
+            stragglers_due = stragglers_due.min(host.now() + rpc.timeout(timing::RETRY));
+        }
+        drop(inquiry);
+        self.read_sheets(shard).await
+    }
+
+    /// For sheets of an earlier process on this folder, whose range has been outbid as a matter of
+    /// course, and for workers that have forgotten their grants.
+    pub async fn read_sheets(&self, shard: Shard) -> Finding {
+        tracing::info!(path = "range-unconfirmed", %shard, "looking for another process's bids");
+        Finding::Sheets(self.own_sheets.at_operators(shard, BTreeSet::new()).await)
+    }
+}
+
+/// The slots in which a sheet that was not signed on this folder may have a higher version.
+pub(crate) struct Contest {
+    is_everywhere: bool,
+    highest: BTreeMap<(AuctionId, u8, u8), u64>,
+}
+
+impl Contest {
+    pub fn new(finding: &Finding, is_ours: impl Fn(&SheetId) -> bool) -> Self {
+        let mut highest = BTreeMap::new();
+        if let Finding::Sheets(sheets) = finding {
+            let foreign = sheets.iter().filter(|sheet| !is_ours(&sheet.id));
+            for bid in foreign.flat_map(|it| &it.sheet.header.bids) {
+                let version = highest.entry(slot_of(bid)).or_default();
+                *version = bid.version.max(*version);
+            }
+        }
+        Self {
+            is_everywhere: matches!(finding, Finding::HigherRange),
+            highest,
+        }
+    }
+
+    pub fn touches(&self, ours: &SheetWithValues) -> bool {
+        let is_outranked = |bid: &Bid| self.highest.get(&slot_of(bid)) >= Some(&bid.version);
+        self.is_everywhere || ours.sheet.header.bids.iter().any(is_outranked)
+    }
+}
+
+fn slot_of(bid: &Bid) -> (AuctionId, u8, u8) {
+    (bid.auction, bid.input, bid.slot)
+}
