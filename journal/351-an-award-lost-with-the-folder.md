@@ -16,11 +16,11 @@
 The log already keeps the commitments for good, and all seven operators sign them after the holders have checked them. A client asks for an epoch's 21, believes three equal replies, and derives its keys.
 Nothing is sent or stored for a party, so there is nothing that a cheating bidder or two operators could spoil. Wrapped keys are gone from the results, with the exchange that opened them. bcf2bd5 still has them.
 
-**What stays.** A rule can address an output to a party that is not admitted when the window is agreed. No key of that party's is known then, so the output is under its pad keys as before.
-If it is admitted later, it can read that output until the seeds are erased.
+A rule can address an output to a party that is not admitted when the window is agreed. No key of that party's is known then, so that output has
+[keys of another kind](422-an-output-from-before-the-admission.md).
 
 **Tests.** `a_party_that_has_only_its_key_reads_its_awards_after_the_erasure` and the rest of `lab`'s `output_keys`, and `a_winner_that_has_lost_its_folder_too_still_reads_its_award` in `client`.
-Three tests that expected `Expired` now expect the award. `after_the_erasure_such_an_output_gives_an_error_and_the_public_results` keeps that error tested.
+Three tests that expected `Expired` now expect the award.
 
 **Cost.** A worker takes 30 multiplications on the curve for each admitted party, once in each epoch. It does that in the background when the epoch's first window opens, so the usual close waits for no public-key work.
 After a restart, a window that is agreed already waits for the keys of its own recipients. The worker keeps about 300 bytes for each party.

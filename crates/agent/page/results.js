@@ -73,10 +73,8 @@ export class Results {
     const warning =
       lost.length > 0 &&
       `${count(lost.length, "bid")} of yours not saved, the first in auction ${lost[0].auction}.`;
-    const unreadable = stages.flatMap((stage) => stage.auctions).find((result) => result.error);
     const parts = [
       top,
-      unreadable && make("p.card.bad", `In auction ${unreadable.auction}, and perhaps others, ${unreadable.error}.`),
       warning && make("p.card.bad", warning),
       this.#tiles(results, outputs, byAuction),
     ];

@@ -17,8 +17,6 @@ use serde_json::Value;
 use std::convert::Infallible;
 use utoipa::ToSchema;
 
-const UNREADABLE: &str = "the private outputs cannot be read: they were made before this party was admitted, and their keys are erased";
-
 /// One stage of one round, verified and decrypted by the agent.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Results {
@@ -45,8 +43,6 @@ struct AuctionResult {
     public: Option<Value>,
     /// The outputs that only this party could decrypt, if there are any.
     private: Option<Value>,
-    /// Set if there are private outputs for this party that cannot be decrypted, because the folder lacks the keys.
-    error: Option<String>,
     /// If the auction ended in an abort: whose fault that was.
     guilty: Option<String>,
     /// The bidders who signed two versions of one bid.
@@ -89,22 +85,15 @@ impl Bidder {
         if let Some(results) = self.archive.results(window).await? {
             return Ok(results);
         }
-        let results = self.describe(window, &self.fetch(window).await?)?;
+        let published = self.client.results(window, &self.focus).await?;
+        let results = self.describe(window, &published)?;
         self.archive.keep_results(window, &results).await?;
         Ok(results)
     }
 
-    async fn fetch(&self, window: Window) -> Result<Published> {
-        let published = self.client.readable_results(window, &self.focus).await?;
-        if let Err(error) = published.check_readable() {
-            tracing::error!(%error, "a private result cannot be read");
-        }
-        Ok(published)
-    }
-
     pub async fn follow_results(&self, mut window: Window) -> Result<Infallible> {
         loop {
-            let published = self.fetch(window).await?;
+            let published = self.client.results(window, &self.focus).await?;
             if !self.archive.has(window) {
                 let results = self.describe(window, &published)?;
                 self.archive.keep_results(window, &results).await?;
@@ -179,7 +168,6 @@ impl Bidder {
             parameters,
             public: None,
             private: None,
-            error: None,
             guilty: None,
             blamed,
         };
@@ -189,9 +177,6 @@ impl Bidder {
                 result.public = Some(self.client.engine().public(public)?.into());
                 result.private = private.clone().map(Value::from);
             }
-        }
-        if opened.is_unreadable {
-            result.error = Some(UNREADABLE.into());
         }
         Ok(result)
     }

@@ -97,16 +97,35 @@ impl Client {
     }
 
     /// The keys to this party's private outputs in a window of this epoch.
-    pub(crate) async fn keys_to_outputs(
-        &self,
-        window: Window,
-        epoch: SeedEpoch,
-    ) -> Option<Arc<PadKeys>> {
+    pub(crate) async fn keys_to_outputs(&self, window: Window, epoch: SeedEpoch) -> Arc<PadKeys> {
         // The operators did not know the party's identity key then, so they used the seeds alone.
         if self.0.welcome.since > window {
-            return self.pad_keys(epoch).await;
+            return self.early_output_keys().await;
         }
-        Some(self.output_keys(epoch).await)
+        self.output_keys(epoch).await
+    }
+
+    /// The operators have them for good, so they are not saved.
+    async fn early_output_keys(&self) -> Arc<PadKeys> {
+        if let Some(keys) = self.0.early_output_keys.get() {
+            return keys.clone();
+        }
+        let judge = |answers: &Answers<Reply>| {
+            let mut held = Vec::new();
+            for (operator, reply) in answers {
+                if let Reply::EarlyOutputKeys(keys) = &**reply
+                    && let Ok(keys) = codec::decode::<HeldPadKeys>(keys)
+                {
+                    held.push((*operator, keys));
+                }
+            }
+            let shown = held.iter().map(|(operator, keys)| (*operator, keys));
+            PadKeys::agreed(self.committee(), shown)
+        };
+        let is_answer = |reply: &Reply| matches!(reply, Reply::EarlyOutputKeys(_));
+        let inquiry = self.0.rpc.ask_all(&Request::EarlyOutputKeys, is_answer);
+        let keys = Arc::new(inquiry.until(judge).await);
+        self.0.early_output_keys.get_or_init(|| keys).clone()
     }
 
     /// They take nothing but our identity key and the log's commitments, so they are not saved.

@@ -27,7 +27,7 @@ pub(crate) struct Opener {
     pub client: Client,
     window: Window,
     /// They are fetched at once, but only a private output waits for them.
-    output_keys: Shared<Task<Option<Arc<PadKeys>>>>,
+    output_keys: Shared<Task<Arc<PadKeys>>>,
     /// A party that watches a window may be about to bid in it, and should not have to wait then.
     _fetching_pad_keys: Task<()>,
     /// From the answers about all of the window's shards.
@@ -120,7 +120,7 @@ impl Opener {
             .iter()
             .any(|result| self.own_ciphertext(result).is_some());
         let pad_keys = if needs_keys {
-            self.output_keys.clone().await
+            Some(self.output_keys.clone().await)
         } else {
             None
         };
@@ -157,7 +157,6 @@ impl Opener {
 
     fn open(&self, result: ResultView, pad_keys: Option<&PadKeys>) -> Result<Opened, Error> {
         let ciphertext = self.own_ciphertext(&result).cloned();
-        let is_unreadable = ciphertext.is_some() && pad_keys.is_none();
         let ResultView {
             auction,
             parameters,
@@ -188,7 +187,6 @@ impl Opener {
             parameters,
             ending,
             blamed,
-            is_unreadable,
         })
     }
 }

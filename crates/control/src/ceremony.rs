@@ -1,7 +1,8 @@
 //! Making one epoch's seeds, with no dealer. No I/O.
 //!
 //! 1. Each holder of a seed sends the other holders a contribution. The seed is the hash of them
-//!    all, so one honest holder makes it unpredictable to those outside.
+//!    all, so one honest holder makes it unpredictable to those outside. Its lasting part is that
+//!    of the epoch before, if there is one.
 //! 2. Each operator sends all a commitment to each of its seeds.
 //! 3. If every seed's holders agree, each operator saves its seeds and signs the list of
 //!    commitments.
@@ -10,7 +11,7 @@
 //! different seeds.
 
 use crate::message::Part;
-use bulkhead_mpc_core::{Holders, Seed};
+use bulkhead_mpc_core::{Holders, Seed, Seeds};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Roster, SeedEpoch, Signature};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,8 @@ pub(crate) struct Ceremony {
     me: OperatorId,
     epoch: SeedEpoch,
     draw: Draw,
+    /// Our seeds of the epoch before. Empty in the first ceremony.
+    previous: HeldSeeds,
     parts: BTreeMap<OperatorId, Part>,
     seeds: Option<HeldSeeds>,
     /// To those seeds. Each takes a multiplication on a curve, so they are not made for each message.
@@ -72,10 +75,27 @@ impl Ceremony {
             me,
             epoch,
             draw,
+            previous: HeldSeeds::new(),
             parts: BTreeMap::new(),
             seeds: None,
             commitments: BTreeMap::new(),
             signed: None,
+        }
+    }
+
+    /// For the epoch after that of these seeds.
+    pub fn following(previous: &Seeds, draw: Draw) -> Self {
+        let seeds = previous
+            .iter()
+            .map(|(holders, seed)| (holders, seed.clone()));
+        Self {
+            previous: seeds.collect(),
+            ..Self::new(
+                previous.committee(),
+                previous.operator(),
+                previous.epoch() + 1,
+                draw,
+            )
         }
     }
 
@@ -139,7 +159,11 @@ impl Ceremony {
             for member in holders.members() {
                 contributions.push(self.contribution(holders, member)?);
             }
-            seeds.insert(holders, Seed::combine(contributions));
+            let mut seed = Seed::combine(contributions);
+            if let Some(previous) = self.previous.get(&holders) {
+                seed.inherit(previous);
+            }
+            seeds.insert(holders, seed);
         }
         Some(seeds)
     }

@@ -49,6 +49,10 @@ fn pin_seeds(vectors: &mut Vectors, seeds: &Seeds) {
     );
 
     let (deployment, party, window, block, prover) = sample::<(_, Party, Window, BlockName, _)>();
+    vectors.value(
+        "early output keys",
+        &seeds.early_output_keys(deployment, party),
+    );
     for domain in [
         PrfDomain::PadKey { deployment, party },
         PrfDomain::Carry { written_in: window },

@@ -61,6 +61,7 @@ pub fn own(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Seed;
     use bulkhead_primitives::Committee;
     use std::collections::BTreeSet;
 
@@ -90,5 +91,43 @@ mod tests {
                 assert!(seen.insert(key.0), "a key serves twice");
             }
         }
+    }
+
+    #[test]
+    fn early_output_keys_outlast_the_epoch_and_serve_for_nothing_else() {
+        let of_epoch = |epoch| Seeds::dealt(Digest::ZERO, Committee::Seven, epoch, 1).remove(0);
+        let party = Party { role: 0, number: 0 };
+        assert!(of_epoch(0).early_output_keys(0, party) == of_epoch(1).early_output_keys(0, party));
+
+        let seeds = of_epoch(0);
+        let mut seen = BTreeSet::new();
+        for keys in [
+            seeds.early_output_keys(0, party),
+            seeds.early_output_keys(1, party),
+            seeds.early_output_keys(0, Party { number: 1, ..party }),
+            seeds.pad_keys(0, party),
+        ] {
+            for key in &keys.0 {
+                assert!(seen.insert(key.0), "a key serves twice");
+            }
+        }
+    }
+
+    /// What outlasts the erasure must open no bid, and a peer that lends a seed must not alter it.
+    #[test]
+    fn the_lasting_part_of_a_seed_changes_its_commitment_and_no_pad_key() {
+        let seeds = Seeds::dealt(Digest::ZERO, Committee::Seven, 0, 1).remove(0);
+        let mut altered = Vec::new();
+        for (holders, seed) in seeds.iter() {
+            let mut other = seed.clone();
+            other.inherit(&Seed::from_bytes([1; 32]));
+            assert_ne!(other.commitment(0, holders), seed.commitment(0, holders));
+            altered.push((holders, other));
+        }
+        let altered =
+            Seeds::new(Digest::ZERO, Committee::Seven, seeds.operator(), 0, altered).unwrap();
+        let party = Party { role: 0, number: 0 };
+        assert!(altered.pad_keys(0, party) == seeds.pad_keys(0, party));
+        assert!(altered.early_output_keys(0, party) != seeds.early_output_keys(0, party));
     }
 }

@@ -175,7 +175,7 @@ impl PadCache {
     }
 
     /// The pads under each party's [output keys](crate::output_keys). A party that has none gets
-    /// those that come from the seeds alone. All operators must find the same parties to have them.
+    /// those under its [early ones](Seeds::early_output_keys). All operators must find the same parties to have them.
     pub fn for_outputs(
         seeds: Arc<Seeds>,
         deployment: DeploymentId,
@@ -203,9 +203,11 @@ impl PadCache {
 
     fn make(&self, party: Party) -> PadShares {
         let seeds = &self.seeds;
-        match self.output_keys.as_ref().and_then(|keys_of| keys_of(party)) {
-            Some(keys) => PadShares(Streams::new(&keys.0, seeds.weights(seeds.operator()))),
-            None => seeds.pad_shares(self.deployment, party),
-        }
+        let Some(keys_of) = &self.output_keys else {
+            return seeds.pad_shares(self.deployment, party);
+        };
+        let keys =
+            keys_of(party).unwrap_or_else(|| seeds.early_output_keys(self.deployment, party));
+        PadShares(Streams::new(&keys.0, seeds.weights(seeds.operator())))
     }
 }

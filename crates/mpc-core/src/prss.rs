@@ -6,12 +6,14 @@
 //! its own point (Cramer, Damgård and Ishai, 2005). It takes no message.
 
 use crate::{
-    Shares,
+    HeldPadKeys, Shares,
     gf8::Gf8,
     prf::{Key, Streams},
     prf_domain::{PrfDomain, start_of},
 };
-use bulkhead_primitives::{Committee, Digest, OperatorId, SeedEpoch, Window, codec, key_agreement};
+use bulkhead_primitives::{
+    Committee, DeploymentId, Digest, OperatorId, Party, SeedEpoch, Window, codec, key_agreement,
+};
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -57,17 +59,35 @@ impl Holders {
 
 /// A seed, or one holder's contribution to it. Serialise it only for a holder, or for its own disk.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ZeroizeOnDrop)]
-pub struct Seed(#[serde(with = "codec::array")] [u8; 32]);
+pub struct Seed {
+    /// New in each epoch. Every mask comes from this, but for the one below.
+    #[serde(with = "codec::array")]
+    fresh: [u8; 32],
+    /// Handed on from each epoch to the next, and so never erased. It gives only the
+    /// [early output keys](Seeds::early_output_keys).
+    #[serde(with = "codec::array")]
+    lasting: [u8; 32],
+}
 
 impl Seed {
+    const ZERO: Self = Self {
+        fresh: [0; 32],
+        lasting: [0; 32],
+    };
+
     pub fn generate(random: &mut impl CryptoRng) -> Self {
-        let mut seed = Self([0; 32]);
-        random.fill_bytes(&mut seed.0);
+        let mut seed = Self::ZERO;
+        random.fill_bytes(&mut seed.fresh);
+        random.fill_bytes(&mut seed.lasting);
         seed
     }
 
+    /// For tests.
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
-        Self(bytes)
+        Self {
+            fresh: bytes,
+            lasting: [0; 32],
+        }
     }
 
     /// The seed that these contributions make. Give one from each holder, in rising order of
@@ -77,9 +97,19 @@ impl Seed {
             blake3::Hasher::new_derive_key("bulkhead: a seed from its holders' contributions");
         // One honest contribution makes the hash unpredictable to all who are not holders.
         for contribution in contributions {
-            hasher.update(&contribution.0);
+            hasher.update(&contribution.fresh);
+            hasher.update(&contribution.lasting);
         }
-        Self(hasher.finalize().into())
+        let mut output = hasher.finalize_xof();
+        let mut seed = Self::ZERO;
+        output.fill(&mut seed.fresh);
+        output.fill(&mut seed.lasting);
+        seed
+    }
+
+    /// Takes over the lasting part of the same holders' seed of an earlier epoch.
+    pub fn inherit(&mut self, earlier: &Self) {
+        self.lasting = earlier.lasting;
     }
 
     /// Binds a seed to its place without revealing it. It is an X25519 public key, whose secret key
@@ -92,19 +122,21 @@ impl Seed {
     /// Whoever knows them has one of every party's output keys, so they are as secret as the seed.
     pub(crate) fn coins(&self, epoch: SeedEpoch, holders: Holders) -> Zeroizing<[u8; 32]> {
         let mut hasher = blake3::Hasher::new_derive_key("bulkhead: the coins of a seed");
-        hasher.update(&self.0);
+        hasher.update(&self.fresh);
+        // So the commitment binds this part too, and no cheater can lend out a false one.
+        hasher.update(&self.lasting);
         hasher.update(&codec::encode(&(epoch, holders)));
         Zeroizing::new(hasher.finalize().into())
     }
+}
 
-    /// The key for one domain. Keys of different domains are unrelated, so a bidder who is given
-    /// its pad keys learns nothing of the seed, or of any other mask.
-    fn derive(&self, label: &Digest, holders: Holders) -> Key {
-        let mut input = [holders.0; 33];
-        input[..32].copy_from_slice(&label.0);
-        let hash = Zeroizing::new(<[u8; 32]>::from(blake3::keyed_hash(&self.0, &input)));
-        Key(std::array::from_fn(|index| hash[index]))
-    }
+/// The key for one domain, from a part of a seed. Keys of different domains are unrelated, so a
+/// bidder who is given its pad keys learns nothing of the seed, or of any other mask.
+fn derive_key(secret: &[u8; 32], label: &Digest, holders: Holders) -> Key {
+    let mut input = [holders.0; 33];
+    input[..32].copy_from_slice(&label.0);
+    let hash = Zeroizing::new(<[u8; 32]>::from(blake3::keyed_hash(secret, &input)));
+    Key(std::array::from_fn(|index| hash[index]))
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -180,8 +212,9 @@ impl Seeds {
         master: u64,
     ) -> Vec<Self> {
         let seed = |holders| {
-            let digest = Digest::of("dealt seed", &(master, epoch, holders));
-            (holders, Seed(digest.0))
+            let fresh = Digest::of("dealt seed", &(master, epoch, holders)).0;
+            let lasting = Digest::of("dealt lasting seed", &(master, holders)).0;
+            (holders, Seed { fresh, lasting })
         };
         let held = |operator| Holders::including(committee, operator).map(seed).collect();
         committee
@@ -222,8 +255,19 @@ impl Seeds {
         // The genesis and the epoch keep masks apart even if a seed should ever serve twice.
         let label = Digest::of("mask label", &(self.genesis, self.epoch, domain));
         self.iter()
-            .map(|(holders, seed)| seed.derive(&label, holders))
+            .map(|(holders, seed)| derive_key(&seed.fresh, &label, holders))
             .collect()
+    }
+
+    /// The keys to a party's outputs in the windows that were agreed before its admission, when no
+    /// identity key was known for it. They are the same in every epoch, so it can fetch them however
+    /// late it comes. They mask nothing else. For that party alone.
+    pub fn early_output_keys(&self, deployment: DeploymentId, party: Party) -> HeldPadKeys {
+        let label = Digest::of("early output keys", &(self.genesis, deployment, party));
+        let keys = self
+            .iter()
+            .map(|(holders, seed)| derive_key(&seed.lasting, &label, holders));
+        HeldPadKeys(keys.collect())
     }
 
     /// Each of our seeds' polynomials at an operator's point.

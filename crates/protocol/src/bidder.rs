@@ -87,6 +87,8 @@ pub enum Request {
         scope: Scope,
         nonce: [u8; 16],
     },
+    /// The keys to the party's outputs from before its admission.
+    EarlyOutputKeys,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -198,6 +200,8 @@ pub enum Reply {
         nonce: [u8; 16],
         answer: Box<Reserved>,
     },
+    /// The operator's part of them, encoded.
+    EarlyOutputKeys(Bytes),
 }
 
 /// What never changes about a party's membership of a deployment.
@@ -208,7 +212,7 @@ pub struct Welcome {
     pub program: Program,
     pub party: Party,
     /// The earliest window that was not yet agreed when the party was admitted. From it on, the
-    /// party's outputs are under its output keys.
+    /// party's outputs are under its output keys, and before it under its early output keys.
     pub since: Window,
 }
 

@@ -56,8 +56,7 @@ pub struct Policy {
     pub worker_lost_ms: u64,
     /// How old seeds may get before this operator calls for new ones.
     pub epoch_s: u64,
-    /// How long old seeds outlive their last use, so that recipients can still fetch their pad
-    /// keys.
+    /// How long old seeds outlive their last use.
     pub old_seeds_s: u64,
     /// The memory that a worker has. The operator approves no capacity that needs more.
     pub memory_mib: u64,

@@ -1,18 +1,19 @@
 //! A bidder that is away while the operators renew their seeds and erase the old ones.
 
 use crate::{exchange::*, set_reserves, test, test_with, won};
-use bulkhead_client::{Ending, Error, Fate, Focus, Order};
-use bulkhead_primitives::{Party, SeedEpoch, Window};
+use bulkhead_client::{Client, Ending, Fate, Focus, Order};
+use bulkhead_primitives::{Committee, Party, SeedEpoch, Window};
 use bulkhead_protocol::{
-    admin::{Request, Status},
+    admin::{Phase, Request, Status},
     bidder::Reply,
     ledger::REMEMBERED_ROUNDS,
     limits::Quota,
     motion::{Bidder, Change},
     operator::Policy,
 };
+use parking_lot::Mutex;
 use serde_json::json;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 fn quick_to_erase() -> Setup {
     Setup {
@@ -144,7 +145,10 @@ async fn admit_a_latecomer(exchange: &Exchange) -> Party {
 }
 
 async fn assert_reads_its_grant(exchange: &Exchange, party: Party) {
-    let client = exchange.client(party).await;
+    assert_grant_is_read(&exchange.client(party).await).await;
+}
+
+async fn assert_grant_is_read(client: &Client) {
     let published = client.results(WINDOW, &Focus::OWN).await.unwrap();
     let Ending::Result { private, .. } = &published.results[0].ending else {
         panic!("it was aborted")
@@ -160,7 +164,7 @@ fn grant() -> Setup {
 }
 
 #[test]
-fn an_output_from_before_a_partys_admission_is_read_with_its_pad_keys() {
+fn an_output_from_before_a_partys_admission_is_read_at_once() {
     test_with(grant(), |exchange| async move {
         assert_reads_its_grant(&exchange, admit_a_latecomer(&exchange).await).await;
     });
@@ -206,44 +210,56 @@ fn a_party_that_is_admitted_as_the_window_closes_reads_its_output() {
     }
 }
 
-/// Finding 122, which is open.
+/// Finding 122.
 #[test]
-#[should_panic(expected = "an output from before the admission is lost")]
 fn a_party_reads_an_output_from_before_its_admission_after_the_erasure() {
     test_with(grant(), |exchange| async move {
         let party = admit_a_latecomer(&exchange).await;
         erase(&exchange, 1, 1).await;
-        let client = exchange.client(party).await;
-        let read = client.results(WINDOW, &Focus::OWN).await;
-        assert!(read.is_ok(), "an output from before the admission is lost");
+        assert_reads_its_grant(&exchange, party).await;
     });
 }
 
-/// No key of the party's was known when the output was made.
 #[test]
-fn after_the_erasure_such_an_output_gives_an_error_and_the_public_results() {
+fn also_if_it_is_admitted_only_after_two_erasures_and_the_loss_of_every_control_disk() {
+    test_with(grant(), |exchange| async move {
+        list_an_auction_of(&exchange, LATECOMER).await;
+        erase(&exchange, 1, 0).await;
+        for operator in Committee::Seven.operators() {
+            exchange.node(operator.0, 0).wipe();
+            exchange.restart_operator(operator);
+            exchange.world.sleep(Duration::from_secs(10)).await;
+            let is_back = |status: &Status| {
+                (status.phase == Phase::Ready && status.seeds == [1]).then_some(())
+            };
+            exchange.admin.until(7, is_back).await;
+        }
+        erase(&exchange, 2, 3).await;
+        admit(&exchange, LATECOMER).await;
+        assert_reads_its_grant(&exchange, LATECOMER).await;
+    });
+}
+
+#[test]
+fn two_liars_that_answer_first_do_not_spoil_such_an_output() {
     test_with(grant(), |exchange| async move {
         let party = admit_a_latecomer(&exchange).await;
-        erase(&exchange, 1, 1).await;
-        let client = exchange.client(party).await;
-        assert!(matches!(
-            client.results(WINDOW, &Focus::OWN).await,
-            Err(Error::Expired(WINDOW))
-        ));
-        let published = client.readable_results(WINDOW, &Focus::OWN).await.unwrap();
-        let result = &published.results[0];
-        let Ending::Result {
-            public,
-            private: None,
-        } = &result.ending
-        else {
-            panic!("it is not as it was")
-        };
-        assert_eq!(
-            json!(exchange.engine.public(public).unwrap()),
-            json!({"distance": 100})
-        );
-        assert!(result.is_unreadable);
+        let lies = Mutex::new(BTreeSet::new());
+        let lie: Lie = Arc::new(move |operator, reply| {
+            let Reply::EarlyOutputKeys(keys) = &reply else {
+                return Some(reply);
+            };
+            let mut lies = lies.lock();
+            if operator.0 >= 2 {
+                return (lies.len() == 2).then_some(reply);
+            }
+            lies.insert(operator);
+            // The first byte counts the keys.
+            let mut keys = keys.to_vec();
+            keys[1..].fill(1);
+            Some(Reply::EarlyOutputKeys(keys.into()))
+        });
+        assert_grant_is_read(&exchange.client_hearing(party, lie).await).await;
     });
 }
 
