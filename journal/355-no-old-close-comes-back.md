@@ -10,4 +10,4 @@ agree, the client takes the one with the highest count, and never one with a low
 
 **Test.** `nor_do_two_cheaters_that_side_with_it`, in `crates/client/tests/bidder/stale_calendar.rs`.
 
-**Cost.** None. A process that has just started can still believe those three for the moment until three others have answered.
+**Cost.** None. A process that had just started [could still believe those three](434-a-new-process-believed-an-old-close.md).
