@@ -1,6 +1,6 @@
 //! What counterparts send each other, and what goes into the journal.
 
-use crate::Heartbeat;
+use crate::{Heartbeat, RollCall};
 use bulkhead_primitives::{OperatorId, Signed};
 use bulkhead_protocol::{
     incarnation::Incarnation,
@@ -48,6 +48,10 @@ pub enum Message {
     /// "These sheets came in time."
     Sighting(GroupSighting),
     WantSightings(Vec<SheetId>),
+    /// "Do you still take bids?"
+    WantOpen(RollCall),
+    /// "I do."
+    Open(RollCall),
 }
 
 /// "Any receipt that I have given without showing your new incarnation is for a sheet in this much

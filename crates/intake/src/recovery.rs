@@ -344,7 +344,7 @@ impl Intake {
     }
 
     /// Without a clock, only the peers can tell us that the window was closed while we were away. If
-    /// we took bids then, two cheaters would have the third sighting of a late one.
+    /// we took bids then, operators that restart in turn could make up the quorum of a roll call.
     ///
     /// To wait costs no bid, since none is saved unless a quorum is open. And if t + 1 peers have
     /// really closed, their seals close us too.

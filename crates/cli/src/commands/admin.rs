@@ -423,19 +423,19 @@ impl AdminSession {
         }
 
         self.admin.close(window).await;
-        if round.is_none() {
-            // Until the log has fixed it, the next `close` would find this very window open, and
-            // close no other.
-            loop {
-                let (deployment, _) = self.find(name).await?;
-                if deployment.first_open() != window {
-                    break;
-                }
-                self.host.sleep(POLL).await;
-            }
+        // Only control nodes have answered, and one that restarts forgets what it was asked.
+        if let Some(round) = round {
+            return Ok(format!(
+                "asked to close round {round}, stage {stage}. Bids may count for as long as `bulkhead status` shows it open"
+            ));
+        }
+        // Until the log has fixed it, the next `close` would find this very window open, and close
+        // no other.
+        while self.find(name).await?.0.first_open() == window {
+            self.host.sleep(POLL).await;
         }
         Ok(format!(
-            "closing round {}, stage {}",
+            "closed round {}, stage {}",
             window.round, window.stage
         ))
     }

@@ -144,9 +144,110 @@ fn nor_can_they_through_operators_that_were_down_when_a_window_was_closed_by_han
 }
 
 #[test]
-#[should_panic(expected = "the late sheet counts")]
 fn nor_through_one_that_was_cut_off_then() {
     assert_no_late_sheet_counts(&[6], |bench, operator| set_up(bench, [operator], true));
+}
+
+/// Three honest operators close by hand, and the other two stay cut off from them. Those two take a
+/// sheet in time, so that they have answers to earlier roll calls. Later the cheaters answer every
+/// roll call, past and future, and ask for sightings for a minute.
+#[test]
+fn nor_through_two_that_stay_cut_off_whatever_the_cheaters_answer() {
+    let mut bench = Bench::new(0);
+    let saved = bench.sheet(1, 1);
+    bench.send(&saved, 0..7);
+    bench.deliver();
+    assert!(bench.is_saved(&saved));
+    set_up(&mut bench, [0, 1, 5, 6], false);
+    bench.close(2..5);
+    set_up(&mut bench, 2..5, false);
+    set_up(&mut bench, [0, 1, 5, 6], true);
+
+    let late = bench.sheet(0, 1);
+    bench.send(&late, [0, 1, 5, 6]);
+    for number in (0..600).chain([u64::MAX]) {
+        for (cheater, honest) in [(0, 5), (0, 6), (1, 5), (1, 6)] {
+            let call = RollCall {
+                incarnation: 0,
+                number,
+            };
+            let group = fixtures::sighting(
+                &bench.ledger,
+                SHARD,
+                OperatorId(cheater),
+                &[bench.id(&late)],
+            );
+            for message in [
+                Message::Open(call),
+                Message::Sighting(group.to_group()),
+                Message::WantSightings(vec![bench.id(&late)]),
+            ] {
+                let addressed = (OperatorId(cheater), OperatorId(honest), message);
+                bench.in_flight.push(addressed);
+            }
+        }
+        bench.wait(1);
+    }
+    set_up(&mut bench, 2..5, true);
+    bench.log_takes_from = [0, 1, 5, 6].into();
+    bench.close(CHEATERS);
+    bench.wait(5);
+    bench.log_takes_from = (0..7).collect();
+    let agreed = bench.agreed();
+    assert!(!agreed.contains(&bench.id(&late)), "the late sheet counts");
+    assert!(agreed.contains(&bench.id(&saved)));
+}
+
+/// The network has kept answers that were meant for operator 6 before it restarted.
+#[test]
+fn an_answer_to_an_earlier_incarnations_roll_call_does_not_count() {
+    for (incarnation, counts) in [(0, false), (1, true)] {
+        let mut bench = Bench::new(0);
+        bench.restart(6, 0, Start::CURRENT);
+        bench.deliver();
+        bench.send(&bench.sheet(0, 1), [6]);
+        bench.in_flight.clear();
+        let call = RollCall {
+            incarnation,
+            number: 1,
+        };
+        for peer in (0..6).map(OperatorId) {
+            let intake = &mut bench.nodes[6].intake;
+            intake.receive(peer, Message::Open(call), &bench.ledger, &mut bench.random);
+        }
+        bench.drive(6);
+        let is_sighting = |(_, _, it): &(_, _, Message)| matches!(it, Message::Sighting(_));
+        assert_eq!(bench.in_flight.iter().any(is_sighting), counts);
+    }
+}
+
+/// Only four operators are up, so no roll call passes.
+#[test]
+fn a_sheet_that_waits_for_a_roll_call_is_booked_when_a_fifth_is_back_or_the_window_gets_a_clock() {
+    for gets_clock in [false, true] {
+        let mut bench = Bench::new(0);
+        set_up(&mut bench, 0..3, false);
+        let sheet = bench.sheet(0, 1);
+        bench.send(&sheet, 3..7);
+        bench.wait(20);
+        assert!(bench.tallies.is_empty());
+        if gets_clock {
+            let schedule = Schedule {
+                round: 0,
+                close: CLOSE,
+                period: Duration::from_secs(20),
+            };
+            let change = Change::Reschedule {
+                deployment: 0,
+                schedule,
+            };
+            bench.log(&fixtures::motion(&bench.ledger, change));
+        } else {
+            set_up(&mut bench, [2], true);
+        }
+        bench.wait(RETRY_TICKS as usize);
+        assert_eq!(bench.tallies[&bench.id(&sheet)].count(), 4);
+    }
 }
 
 /// Operator 6 restarts. The cheaters tell it that they have closed, and never seal.
@@ -228,7 +329,7 @@ fn cheaters_cannot_put_in_a_sheet_that_a_revoked_key_signs_afterwards() {
 /// Operators 3 to 6 never saw the sheet, and cannot tell whether the books that have it are honest.
 #[test]
 fn a_sheet_that_one_honest_operator_took_in_time_can_count_through_any_book() {
-    let mut bench = Bench::new(0);
+    let mut bench = scheduled_bench();
     let option = bench.sheet(0, 1);
     set_up(&mut bench, 3..7, false);
     bench.send(&option, 0..3);

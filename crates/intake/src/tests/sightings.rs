@@ -26,7 +26,7 @@ fn a_sheet_gets_receipts_once_three_operators_have_it_and_waits_for_no_timer() {
 
 #[test]
 fn sightings_that_were_lost_are_asked_for() {
-    let mut bench = Bench::new(0);
+    let mut bench = scheduled_bench();
     let sheet = bench.sheet(0, 1);
     bench.send(&sheet, 0..5);
     bench.loss = 1.0;
@@ -70,7 +70,7 @@ fn pending_sheets_count_against_the_quota() {
 #[test]
 fn an_honest_book_is_acked_although_nobody_else_ever_heard_of_its_sheet() {
     for is_moved in [false, true] {
-        let mut bench = Bench::new(0);
+        let mut bench = scheduled_bench();
         let sheet = bench.sheet(0, 1);
         bench.send(&sheet, 0..3);
         bench.in_flight.retain(|(_, to, _)| to.index() == 2);
@@ -97,7 +97,7 @@ fn an_honest_book_is_acked_although_nobody_else_ever_heard_of_its_sheet() {
 
 #[test]
 fn a_cheaters_sightings_of_phantoms_push_out_only_its_own() {
-    let mut bench = Bench::new(0);
+    let mut bench = scheduled_bench();
     let sheet = bench.sheet(0, 1);
     bench.send(&sheet, 1..3);
     bench.deliver();
@@ -239,7 +239,7 @@ fn a_timely_sheet_is_saved_although_its_sightings_and_the_first_requests_for_the
 /// Operator 0 alone is given a flood, which therefore stays pending.
 #[test]
 fn one_partys_pending_sheets_do_not_put_off_the_request_for_anothers_sightings() {
-    let mut bench = Bench::new(0);
+    let mut bench = scheduled_bench();
     let genesis = bench.ledger.roster().genesis();
     // A real quota can be this large, but the fixture's is not.
     for version in 0..2 * ASKED_SHEETS_MAX as u64 {

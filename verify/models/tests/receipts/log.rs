@@ -27,6 +27,8 @@ const SCHEDULE: Schedule = Schedule {
 /// What the log has ordered, or as much of that as one operator has seen.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Log {
+    /// The window has no clock.
+    pub is_by_hand: bool,
     pub incarnations: [Incarnation; OPERATORS],
     pub has_close_moved: bool,
     /// The incarnation in which each operator sealed a book without the sheet.
@@ -42,9 +44,11 @@ impl Log {
                 deployment: 0,
                 schedule: SCHEDULE,
             };
-            ledger
-                .apply(&fixtures::motion(&ledger, by_the_clock))
-                .unwrap();
+            if !self.is_by_hand {
+                ledger
+                    .apply(&fixtures::motion(&ledger, by_the_clock))
+                    .unwrap();
+            }
             if self.has_close_moved {
                 ledger.apply(&move_close(&ledger)).unwrap();
             }

@@ -10,6 +10,9 @@
 //!
 //! A second search lets the sheet be pending while other things happen: see [`Sightings`].
 //!
+//! In a third, the window has no clock, and any operator may miss the close. A sheet is then in time
+//! only if it exists while at most one honest operator has closed.
+//!
 //! The cheater does the worst that it can: it gives a receipt that nothing voids, reports an empty
 //! book, and seals one. It gives its sighting to whom and when it likes. In each state, the search
 //! also tries what a process would do with a book of the cheater's that has the sheet.
@@ -67,6 +70,8 @@ enum Bug {
     VoidSealCounts,
     /// The cheater can sign a sighting in an honest operator's name.
     CheaterAloneSights,
+    /// A peer answers a roll call although it has closed.
+    ClosedPeerAnswers,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -76,7 +81,10 @@ struct State {
     /// All that have been signed, until the sheet is saved.
     receipts: Vec<Receipt>,
     is_saved: bool,
-    /// The sheet has reached an honest process that had neither closed nor yet to recover.
+    /// The sheet has been sent to an honest process. Kept only where the window has no clock.
+    is_made: bool,
+    /// The sheet has reached an honest process that had neither closed nor yet to recover. Without
+    /// a clock: it has existed before [the close](State::is_closed_by_hand).
     was_in_time: bool,
 }
 
@@ -97,6 +105,10 @@ enum Action {
     SendSheetToOldProcess(usize),
     SendSighting(usize),
     SendSightingToOldProcess(usize),
+    AnswerRollCall {
+        from: usize,
+        to: usize,
+    },
     CatchUpWithLog(usize),
     /// It closes, and its seal goes into the log. Closing any earlier would only keep it from
     /// giving receipts.
@@ -130,6 +142,7 @@ enum Action {
 struct Intakes {
     bug: Option<Bug>,
     sightings: Sightings,
+    is_by_hand: bool,
 }
 
 /// When the cheater's sighting reaches a process that has the sheet.
@@ -148,6 +161,15 @@ impl State {
     fn processes(&self) -> impl Iterator<Item = &Process> {
         let operators = self.operators.iter();
         operators.flat_map(|it| it.left_behind.iter().chain([&it.process]))
+    }
+
+    /// Whether t + 1 honest operators take no bids, in any of their processes.
+    fn is_closed_by_hand(&self) -> bool {
+        let has_closed = |operator: &&Operator| {
+            let mut processes = operator.left_behind.iter().chain([&operator.process]);
+            processes.all(|process| process.summary.is_closed)
+        };
+        self.operators.iter().filter(has_closed).count() >= COMMITTEE.one_honest()
     }
 
     fn give(&mut self, to: usize, input: Input) -> Step {
@@ -191,8 +213,19 @@ impl State {
 
 impl Intakes {
     fn with(bug: Option<Bug>) -> Self {
-        let sightings = Sightings::AtOnce;
-        Self { bug, sightings }
+        Self {
+            bug,
+            sightings: Sightings::AtOnce,
+            is_by_hand: false,
+        }
+    }
+
+    fn by_hand(bug: Option<Bug>) -> Self {
+        Self {
+            bug,
+            sightings: Sightings::Delayed,
+            is_by_hand: true,
+        }
     }
 
     fn faults_max(&self) -> u32 {
@@ -209,7 +242,18 @@ impl Intakes {
 
     fn may_close_move(&self, state: &State) -> bool {
         let log = &state.log;
-        self.has_faults_left(state) && !log.has_close_moved && log.with_moved_close().is_some()
+        !self.is_by_hand
+            && self.has_faults_left(state)
+            && !log.has_close_moved
+            && log.with_moved_close().is_some()
+    }
+
+    fn note_sheet(&self, state: &mut State, is_recipient_open: bool) {
+        if self.is_by_hand {
+            state.is_made = true;
+        } else {
+            state.was_in_time |= is_recipient_open;
+        }
     }
 
     fn send_sheet(&self, process: &Process) -> Step {
@@ -281,7 +325,7 @@ impl Intakes {
         if state.log.empty_seals[index].is_none() {
             actions.push(Action::Seal(index));
         }
-        if self.may_close_move(state) {
+        if self.may_close_move(state) || self.is_by_hand {
             actions.push(Action::SealIsDelayed(index));
         }
         if process.summary.view != state.log {
@@ -296,6 +340,10 @@ impl Intakes {
         }
 
         let peers = (0..HONEST).filter(|peer| *peer != index);
+        if process.summary.awaits_roll_call {
+            let answer = |from| Action::AnswerRollCall { from, to: index };
+            actions.extend(peers.clone().map(answer));
+        }
         if let Some(recovery) = process.summary.recovery {
             actions.push(Action::CheaterReports { to: index });
             actions.extend(peers.clone().map(|from| Action::Report { from, to: index }));
@@ -328,7 +376,10 @@ impl Model for Intakes {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let log = Log::default();
+        let log = Log {
+            is_by_hand: self.is_by_hand,
+            ..Log::default()
+        };
         let operator = |index| Operator {
             process: Process::start(id(index), log, Belief::FirstIncarnation, None),
             left_behind: None,
@@ -339,6 +390,7 @@ impl Model for Intakes {
             operators: std::array::from_fn(operator),
             receipts: Vec::new(),
             is_saved: false,
+            is_made: false,
             was_in_time: false,
         }]
     }
@@ -369,17 +421,34 @@ impl Model for Intakes {
                 *old = step.process.clone();
                 self.take_receipt(&mut state, &step);
             }
+            Action::AnswerRollCall { from, to } => {
+                let Operator {
+                    process,
+                    left_behind,
+                    ..
+                } = &before.operators[from];
+                let mut processes = left_behind.iter().chain([process]);
+                let is_answered = processes.any(|it| it.step(Input::AskedIfOpen).says_open);
+                if is_answered || self.bug == Some(Bug::ClosedPeerAnswers) {
+                    let step = state.give(to, Input::HearsOpen);
+                    self.take_receipt(&mut state, &step);
+                }
+            }
             Action::SendSheet(index) => {
-                state.was_in_time |= before.operators[index].process.summary.is_open();
+                self.note_sheet(
+                    &mut state,
+                    before.operators[index].process.summary.is_open(),
+                );
                 let step = self.send_sheet(&before.operators[index].process);
                 state.operators[index].process = step.process.clone();
                 self.take_receipt(&mut state, &step);
             }
             Action::SendSheetToOldProcess(index) => {
                 let old = state.operators[index].left_behind.as_mut()?;
-                state.was_in_time |= old.summary.is_open();
+                let was_open = old.summary.is_open();
                 let step = self.send_sheet(old);
                 *old = step.process.clone();
+                self.note_sheet(&mut state, was_open);
                 self.take_receipt(&mut state, &step);
             }
             Action::CatchUpWithLog(index) => {
@@ -453,6 +522,7 @@ impl Model for Intakes {
                 state.give(index, Input::Inherits(old));
             }
         }
+        state.was_in_time |= state.is_made && !state.is_closed_by_hand();
         if state == *before { None } else { Some(state) }
     }
 
@@ -507,8 +577,10 @@ impl Model for Intakes {
             ),
             Property::sometimes(
                 "one that had sealed takes a sheet that is saved",
-                |_, state: &State| {
-                    state.is_saved && state.operators.iter().any(has_reopened_for_sheet)
+                |model: &Self, state: &State| {
+                    // Without a clock no close moves.
+                    let has_reopened = state.operators.iter().any(has_reopened_for_sheet);
+                    state.is_saved && (has_reopened || model.is_by_hand)
                 },
             ),
             Property::sometimes("an empty disk gets a saved sheet", |_, state: &State| {
@@ -523,22 +595,27 @@ impl Model for Intakes {
 
 #[test]
 fn a_saved_sheet_is_never_lost() {
-    search_everything(Sightings::AtOnce);
+    search_everything(Intakes::with(None));
 }
 
 #[test]
 fn nor_is_it_however_late_the_sightings_come() {
-    search_everything(Sightings::Delayed);
+    search_everything(Intakes {
+        sightings: Sightings::Delayed,
+        ..Intakes::with(None)
+    });
 }
 
-fn search_everything(sightings: Sightings) {
-    let search = Intakes {
-        bug: None,
-        sightings,
-    }
-    .checker()
-    .threads(4)
-    .finish_when(HasDiscoveries::AnyFailures);
+#[test]
+fn nor_in_a_window_that_is_closed_by_hand_where_no_late_sheet_counts_whoever_misses_the_close() {
+    search_everything(Intakes::by_hand(None));
+}
+
+fn search_everything(model: Intakes) {
+    let search = model
+        .checker()
+        .threads(4)
+        .finish_when(HasDiscoveries::AnyFailures);
     let checker = search.spawn_dfs().join();
     println!(
         "{} states, to a depth of {}",
@@ -616,6 +693,14 @@ fn a_seal_from_before_the_close_moved_lacks_a_sheet_that_was_saved_since() {
 fn if_the_cheater_alone_can_sight_a_sheet_a_late_one_is_taken() {
     let bug = Some(Bug::CheaterAloneSights);
     let search = Intakes::with(bug)
+        .checker()
+        .finish_when(HasDiscoveries::AnyOf([IS_KEPT_OUT].into()));
+    search.spawn_bfs().join().assert_any_discovery(IS_KEPT_OUT);
+}
+
+#[test]
+fn if_a_peer_that_has_closed_answers_a_roll_call_a_late_sheet_is_taken() {
+    let search = Intakes::by_hand(Some(Bug::ClosedPeerAnswers))
         .checker()
         .finish_when(HasDiscoveries::AnyOf([IS_KEPT_OUT].into()));
     search.spawn_bfs().join().assert_any_discovery(IS_KEPT_OUT);

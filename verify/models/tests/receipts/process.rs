@@ -7,7 +7,7 @@
 //! history is run on that too, to check it.
 
 use crate::{CHEATER, COMMITTEE, OPERATORS, SHARD, bidder::Receipt, log::Log, memo::Memo};
-use bulkhead_intake::{BookName, Effect, Intake, IntakeContext, Message, Report, Start};
+use bulkhead_intake::{BookName, Effect, Intake, IntakeContext, Message, Report, RollCall, Start};
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
     bidder::Reply,
@@ -63,6 +63,10 @@ pub enum Input {
     Sheet,
     /// The cheater's sighting of it. With the process's own, that is enough.
     Sighting,
+    /// A peer asks whether it takes bids.
+    AskedIfOpen,
+    /// An honest peer answers its latest roll call. The cheater has answered at once.
+    HearsOpen,
     /// Enough peers say that they have sealed. Unlike the administrator's word, a move of the close
     /// overrides that.
     Close,
@@ -80,6 +84,8 @@ pub struct Summary {
     pub view: Log,
     pub incarnation: Incarnation,
     pub recovery: Option<Recovery>,
+    /// It has taken the sheet, and has not signed a sighting.
+    pub awaits_roll_call: bool,
     /// It has signed a sighting, and has not booked the sheet.
     pub is_sheet_pending: bool,
     pub has_sheet_in_book: bool,
@@ -122,6 +128,7 @@ struct History {
 pub struct Step {
     pub process: Process,
     pub receipt: Option<Receipt>,
+    pub says_open: bool,
     pub outage_status: Option<OutageStatus>,
 }
 
@@ -192,6 +199,7 @@ impl Process {
     fn run(&self, input: &Input) -> Step {
         let mut driver = self.replay();
         driver.receipt = None;
+        driver.says_open = false;
         driver.outage_status = None;
         driver.give(input);
         let mut history = History::clone(&self.history);
@@ -212,6 +220,8 @@ struct Driver {
     empty_seals: Option<[u64; 2]>,
     receipt: Option<Receipt>,
     outage_status: Option<OutageStatus>,
+    roll_call: Option<RollCall>,
+    says_open: bool,
     has_signed_sighting: bool,
     has_vouched: bool,
     has_handed_sheet_over: bool,
@@ -253,6 +263,8 @@ impl Driver {
             empty_seals: None,
             receipt: None,
             outage_status: None,
+            roll_call: None,
+            says_open: false,
             has_signed_sighting: false,
             has_vouched: false,
             has_handed_sheet_over: false,
@@ -276,6 +288,17 @@ impl Driver {
             Input::Sighting => {
                 let group = fixtures::sighting(&self.ledger, SHARD, CHEATER, &[*SHEET_ID]);
                 self.receive(CHEATER, Message::Sighting(group.to_group()));
+            }
+            Input::AskedIfOpen => {
+                let call = RollCall {
+                    incarnation: 0,
+                    number: 1,
+                };
+                self.receive(CHEATER, Message::WantOpen(call));
+            }
+            Input::HearsOpen => {
+                let peer = COMMITTEE.peers(self.me).next().unwrap();
+                self.receive(peer, Message::Open(self.roll_call.unwrap()));
             }
             Input::Close => {
                 for peer in COMMITTEE.peers(self.me) {
@@ -434,6 +457,11 @@ impl Driver {
                 self.has_handed_sheet_over =
                     sighting::are_all_sighted(claims, SHARD, roster, &mut rand::rng());
             }
+            Effect::ToPeer(CHEATER, Message::WantOpen(call)) => {
+                self.roll_call = Some(call);
+                self.receive(CHEATER, Message::Open(call));
+            }
+            Effect::ToPeer(_, Message::Open(_)) => self.says_open = true,
             Effect::ToPeer(_, Message::Sighting(_)) => {
                 self.has_signed_sighting = true;
                 self.has_vouched = true;
@@ -459,6 +487,7 @@ impl Driver {
             view: self.view,
             incarnation: self.incarnation,
             recovery: self.intake.is_recovering().then_some(self.recovery),
+            awaits_roll_call: self.roll_call.is_some() && !self.has_signed_sighting,
             is_sheet_pending: self.has_signed_sighting && !has_sheet_in_book,
             has_sheet_in_book,
             has_sheet_on_disk: self.has_handed_sheet_over,
@@ -471,6 +500,7 @@ impl Driver {
                 history: Arc::new(history),
             },
             receipt: self.receipt,
+            says_open: self.says_open,
             outage_status,
         }
     }
