@@ -427,6 +427,7 @@ impl<'a> Lowerer<'a> {
                 after
                     .into_iter()
                     .map(|(local, term)| {
+                        self.require_steady_literals(local, &term)?;
                         self.leave(term, before.get(&local))
                             .map(|term| (local, term))
                     })
@@ -475,6 +476,19 @@ impl<'a> Lowerer<'a> {
             parameters.push(self.builder.parameter(self.builder.ty(initial)));
             parameters[parameters.len() - 1]
         })
+    }
+
+    /// Literals are combined exactly, and a trial sees only the first turn. A type that followed
+    /// from it would depend on where a count begins: `count -= 1` would be signed only from zero.
+    fn require_steady_literals(&mut self, local: LocalId, after: &Term<'a>) -> Lowered<()> {
+        let before = self.type_of(&self.read(local)?);
+        match before.outgrown_literal(&self.type_of(after)) {
+            None => Ok(()),
+            Some((from, to)) => self.fail_with(
+                format!("a loop turns a bare literal from `{from}` into `{to}`"),
+                format!("write the type that it starts with, as in `0 as {to}`"),
+            ),
+        }
     }
 
     /// A carried variable at the end of the body.
