@@ -13,8 +13,8 @@ Blanking afterwards is cheaper, but the compiler moved that step to the recipien
 **What else is absent.** We went through the rest of the library and the core operations:
 - `min_by` and `max_by` order empty slots too, totally and stably. `first`, `last`, `any` and the sums are associative in every bit. The sort is stable in every column.
   So none of them depends on the circuits. `smallest` was the only one that made up rows of its own.
-- A slot that `filter` has emptied still holds its bid, and so may a `None`. That depends on the bids alone, and every `declassify` and every output blanks it.
-  It stays so, because blanking a row under a secret flag would make its public `sender` secret, and `by_sender` could no longer follow a `filter`.
+- A slot that `filter` has emptied still holds its bid, and so may a `None`. That depends on the bids alone. The committee blanks it in every `declassify`, and since
+  [130](430-a-recipient-was-sent-dropped-bids.md) in every output and in state. Within a round it stays so, because blanking a row under a secret flag would make its public `sender` secret, and `by_sender` could no longer follow a `filter`.
 
 **Tests.** In the engine's `plans`: `a_recipient_gets_the_same_bytes_for_an_empty_place_under_every_plan`, `an_empty_place_for_a_later_recipient_is_carried_alike_under_every_plan`,
 `an_empty_place_decides_no_lot` and `the_empty_places_of_smallest_are_carried_alike_under_every_plan`. Their three rules are among those whose bytes are pinned to the version.
@@ -30,3 +30,6 @@ The engine's `noise` tries 360 random source rules. The lab's `circuits` has `an
 **An independent attack.** Thirteen rules kept a mostly emptied list's pick in state and across a stage: by `min_by`, `max_by`, `first`, `last`, `get`, nested `smallest`, a sort and a draw.
 Results and carries were the same under five plans (`what_an_emptied_slot_holds_is_carried_alike_under_every_plan`). Some 60 expressions around 47 to 50 and 56 found
 [113](413-a-comment-in-an-expression.md) and [114](414-fields-out-of-order-before-a-base.md).
+
+**A second independent attack** looked for a party that is sent what an emptied slot holds, and found [130](430-a-recipient-was-sent-dropped-bids.md). It also took out the mends of
+this finding, 113 and 114, and saw the lab's test and theirs fail. What else it tried is among [the leads](302-leads-compiler.md).

@@ -97,7 +97,7 @@ impl Compiled {
     /// Rises whenever one compiled program would come to take other bytes in a bid, or to give
     /// others in a result or a carry. Running deployments are then refused. Other circuits for the
     /// same results need no new version.
-    pub const VERSION: u32 = 17;
+    pub const VERSION: u32 = 18;
 
     /// The program's name. Nodes that agree on it agree on what its bids and results are.
     pub fn hash(&self) -> Digest {

@@ -35,10 +35,9 @@ pub enum Check {
     /// An operand that makes a result free serves nothing else.
     HandleIsReadOnce,
 
-    /// A recipient may read all that it is sent.
+    /// Only a single recipient finishes an output. It may read all that it is sent, and none of that
+    /// is absent.
     RecipientMayRead,
-    /// Only a single recipient finishes an output.
-    RecipientIsOneParty,
     /// Nobody finishes for itself an output that others must be able to trust.
     RecipientAloneTrusts,
 

@@ -4,6 +4,8 @@
 //! A recipient can be sent, in place of an output, any values that it may read and from which the
 //! output follows. That saves shared arithmetic on what has already been released to it. Outputs to
 //! each member of a family are sent as they are.
+//!
+//! It is left only [arithmetic](is_arithmetic), so it is sent nothing that is absent.
 
 use super::{Check, Draft, End, cut::Cut, sizes::Sizes};
 use crate::{
@@ -12,7 +14,10 @@ use crate::{
     mechanisms::Cost,
     rewrite,
 };
-use bulkhead_language::ir::{Block, Op, Statement, Var};
+use bulkhead_language::{
+    ir::{Block, Op, Program, Statement, Var},
+    scalar::{Binary, Scalar},
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A bit of a private output is padded, opened, and stored in the result.
@@ -111,7 +116,7 @@ fn deliveries(draft: &Draft, labels: &mut Labels) -> BTreeMap<usize, Delivery> {
         };
         let audience = to.map_or_else(Formula::anyone, |to| labels.party(to, *when));
         let rows = to.map_or(0, |to| draft.program[to].ty.depth);
-        let open = Check::RecipientIsOneParty.passes(to.is_some() && rows == 0)
+        let open = Check::RecipientMayRead.passes(to.is_some() && rows == 0)
             && Check::RecipientAloneTrusts.passes(trust.is_none())
             && !draft.options.naive;
         let delivery = deliveries.entry(*output).or_insert_with(|| Delivery {
@@ -128,6 +133,21 @@ fn deliveries(draft: &Draft, labels: &mut Labels) -> BTreeMap<usize, Delivery> {
             .take_if(|earlier| !open || earlier != values);
     }
     deliveries
+}
+
+/// Whether an operation takes only single scalars, and lets no flag choose among them.
+///
+/// A `None` or an emptied slot may still hold a dropped bid, until a choice under its flag gets rid
+/// of it. A recipient that made that choice would be sent the bid, and one that went through a list
+/// would see where a filter dropped it.
+fn is_arithmetic(program: &Program, op: &Op) -> bool {
+    match *op {
+        Op::Binary(Binary::And | Binary::Or, left, _) => program[left].ty.scalar != Scalar::Bool,
+        Op::Binary(..) | Op::Not(_) | Op::Cast(_) | Op::Equal(..) | Op::Less(_) => true,
+        // These give their operand as it is.
+        Op::Annotate { .. } | Op::Endorse { .. } | Op::Claim(_) => true,
+        _ => false,
+    }
 }
 
 impl<'a> Pure<'a> {
@@ -162,9 +182,7 @@ impl<'a> Pure<'a> {
         audience: &Formula,
         values: &[Var],
     ) -> Option<(Vec<Var>, Vec<Statement>)> {
-        let readable = |var: &Var| {
-            Check::RecipientMayRead.passes(audience.implies(&draft.demand(*var).label.readers))
-        };
+        let readable = |var: &Var| audience.implies(&draft.demand(*var).label.readers);
         let mut cut = Cut::new();
         let mut runnable = BTreeMap::new();
         let mut seen = BTreeSet::new();
@@ -181,9 +199,12 @@ impl<'a> Pure<'a> {
             }
             let sending = Some(sizes.bits(&draft.program, var) * DELIVERED_BIT);
             let place = self.place_of.get(&var).filter(|&&place| {
-                *runnable
-                    .entry(place)
-                    .or_insert_with(|| self.statements[place].1.iter().all(readable))
+                *runnable.entry(place).or_insert_with(|| {
+                    let (statement, reads) = &self.statements[place];
+                    Check::RecipientMayRead.passes(
+                        is_arithmetic(&draft.program, &statement.op) && reads.iter().all(readable),
+                    )
+                })
             });
             let place = match place {
                 Some(&place) if draft.is_secret(var) => place,

@@ -236,7 +236,7 @@ fn a_recipient_that_finishes_a_whole_table() {
     let table = "let told = declassify bids.by_sender(|_, own| own.sum_by(|bid| bid.value)) to {read: each};
         output squares to each = told.map_values(|told| told * told);";
     assert_refused(
-        Check::RecipientIsOneParty,
+        Check::RecipientMayRead,
         &[BIDS, ENDORSE, table],
         "is not what is received",
     );
