@@ -1,6 +1,7 @@
 //! Who may use the agent's port, which is for its page. Programs have the socket.
 //!
-//! - Other machines cannot connect: it listens on the loopback interface only.
+//! - Other machines cannot connect: it listens on the loopback interface only, at an address that is new
+//!   at each start.
 //! - Other users of this machine can connect, but lack the token. It is new at each start, so one
 //!   that was sent to whoever held the port in between is worth nothing.
 //! - Other web pages lack it too. It is never in a cookie, which a browser would send to every port
@@ -18,7 +19,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
 /// The page may load its own files and talk to the agent. It may do nothing else, and nobody may frame it.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
@@ -35,23 +36,23 @@ const ON_EVERY_RESPONSE: [(HeaderName, &str); 4] = [
 ];
 
 pub struct Guard {
-    port: u16,
+    address: SocketAddr,
     token: String,
     countersign: HeaderValue,
 }
 
 impl Guard {
-    pub fn new(port: u16) -> Self {
+    pub fn new(address: SocketAddr) -> Self {
         let secret = || hex::encode(rand::random::<[u8; 16]>());
         Self {
-            port,
+            address,
             token: secret(),
             countersign: secret().try_into().expect("hex digits fit in a header"),
         }
     }
 
     pub fn url(&self) -> String {
-        format!("http://127.0.0.1:{}", self.port)
+        format!("http://{}", self.address)
     }
 
     pub fn token(&self) -> &str {
@@ -66,8 +67,11 @@ impl Guard {
             return false;
         };
         let (name, port) = host.split_once(':').unwrap_or((host, "80"));
-        // Another site can point a name of its own at this machine (DNS rebinding).
-        if !matches!(name, "127.0.0.1" | "localhost") || port.parse() != Ok(self.port) {
+        // Another site can point a name of its own at this machine (DNS rebinding). The last two are
+        // for the far end of a tunnel.
+        let is_ours =
+            name.parse() == Ok(self.address.ip()) || matches!(name, "127.0.0.1" | "localhost");
+        if !is_ours || port.parse() != Ok(self.address.port()) {
             return false;
         }
         // A browser names the page that asks. A program sends no origin at all.

@@ -59,11 +59,11 @@ pub struct Agent {
 struct Notice(PathBuf);
 
 impl Agent {
-    /// Listens on the loopback interface; port 0 is any that is free. The caller has `home` to itself.
+    /// Listens at a loopback address of its own; port 0 is any that is free. The caller has `home` to itself.
     pub async fn open(host: Host, config: Config, home: &Path, port: u16) -> Result<Self> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
+        let listener = listen_at_a_fresh_address(port).await;
         let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
-        let guard = Guard::new(listener.local_addr()?.port());
+        let guard = Guard::new(listener.local_addr()?);
         let notice = Notice(home.into());
         // Some file systems have no sockets. The page works without one.
         let socket = listen_privately(home)
@@ -106,6 +106,23 @@ impl Agent {
             outcome = self.context.attend(self.config, &self.notice.0, focus) => outcome,
             outcome = serving => Err(outcome.err().context("the server has stopped")?.into()),
         }
+    }
+}
+
+/// Whoever held an address earlier can have left code in the browser for it, such as a service worker,
+/// which would then get our token and every bid. Nobody can prepare sixteen million addresses.
+async fn listen_at_a_fresh_address(port: u16) -> io::Result<TcpListener> {
+    let address = rand::random_range(
+        Ipv4Addr::new(127, 1, 0, 1).to_bits()..Ipv4Addr::new(127, 255, 255, 255).to_bits(),
+    );
+    match TcpListener::bind((Ipv4Addr::from_bits(address), port)).await {
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+            tracing::warn!(
+                "this system has only one loopback address, so open the page in a new private window"
+            );
+            TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await
+        }
+        outcome => outcome,
     }
 }
 

@@ -16,7 +16,7 @@ use std::path::PathBuf;
 pub struct Arguments {
     /// The bidder's folder, from `bulkhead bidder HOME init`
     home: PathBuf,
-    /// The port for the page, at 127.0.0.1 [default: any that is free]
+    /// The port for the page, at a loopback address that is new each time [default: any that is free]
     #[arg(long)]
     port: Option<u16>,
     /// Fetch the public results of every auction, and not only of those that concern this party
