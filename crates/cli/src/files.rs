@@ -1,12 +1,12 @@
 //! The small files that commands share: keys and configurations, and the folders that hold them.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bulkhead_primitives::SecretKey;
 use serde::de::DeserializeOwned;
 use std::{
     fs,
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::Path,
 };
 use zeroize::Zeroizing;
@@ -40,6 +40,36 @@ pub fn write_durably(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
 /// For its owner's eyes only.
 pub fn create_private_folder(folder: &Path) -> Result<()> {
     create_folders(folder, 0o700).with_context(|| format!("cannot create {}", folder.display()))
+}
+
+/// Shuts other users out of a folder, and fails if it is theirs or they have put anything into it.
+pub fn make_private(folder: &Path) -> Result<()> {
+    const STICKY: u32 = 0o1000;
+    let shown = folder.display();
+    let me = rustix::process::geteuid().as_raw();
+    let metadata = fs::metadata(folder).with_context(|| format!("cannot use {shown}"))?;
+    ensure!(
+        metadata.uid() == me && metadata.mode() & STICKY == 0,
+        "{shown} is another user's, or is shared; use a folder of your own"
+    );
+    if metadata.mode() & 0o077 != 0 {
+        fs::set_permissions(folder, fs::Permissions::from_mode(0o700))
+            .with_context(|| format!("cannot shut other users out of {shown}"))?;
+    }
+    // Only now, when they can add no more.
+    for entry in fs::read_dir(folder).with_context(|| format!("cannot list {shown}"))? {
+        let entry = entry?;
+        // A process that is using the folder may have removed it since.
+        let Ok(metadata) = entry.metadata() else {
+            continue;
+        };
+        ensure!(
+            metadata.uid() == me || metadata.uid() == 0,
+            "another user has made {}; use a folder of your own",
+            entry.path().display()
+        );
+    }
+    Ok(())
 }
 
 /// What is synced in a folder is lost with it, unless its name is synced too, and so on upwards.

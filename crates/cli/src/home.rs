@@ -43,6 +43,7 @@ pub fn create(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<Publ
         cluster: cluster.clone(),
     })?;
     files::create_private_folder(folder)?;
+    files::make_private(folder)?;
     files::write_durably(&folder.join(SETTINGS), settings)?;
     let key = files::read_or_create_key(&folder.join(KEY))?;
     Ok(key.public().clone())
@@ -56,6 +57,8 @@ pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
         file.exists(),
         "{shown} is not a bidder's folder; `bulkhead bidder {shown} init` makes one"
     );
+    // Whoever could write here could put in other operators' keys, or a socket of their own.
+    files::make_private(folder)?;
     let Settings {
         deployment,
         cluster,
