@@ -15,6 +15,7 @@ mark would take from the party's quota at each start, and would put idle bidders
 
 **Tests.** `crates/client/tests/bidder/versions.rs`: wrong clocks, 30 earlier processes, a backup of the folder, restarts of all workers, quorums that
 share one honest operator, and cheaters that name the highest numbers. The planted bug `reserved-below-start` has a worker forget its start.
+All seven fail if every process takes the same range. The two with restarts also fail with the planted bug, and the last if a reservation's signature goes unchecked.
 
 **Cost.** There is a new request and a new reply. A process takes two round trips for each shard before its first bid there (now [in each window](416-two-processes-of-one-party.md)), at the same time as it fetches
 the listing and its pad keys. A worker keeps about 100 bytes for each party in each shard. One process can amend one slot 65,535 times in a window.
