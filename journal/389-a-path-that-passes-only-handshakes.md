@@ -1,14 +1,28 @@
-# A path that passes only QUIC's handshake stops results (finding 89, open)
+# A path that passed only QUIC's handshake stopped results (finding 89)
 
-## How it shows
-A filter passes the first packets of each QUIC connection and nothing after them. No round gets a result, though TCP works.
+## How it showed
+A filter passed the first packets of each QUIC connection and nothing after them. No round got a result, though TCP worked.
 
 ## The cause
-A link moves once the handshake is over, and dies when QUIC times out. Nothing remembers that, so the next link moves again at once.
+A link moved once the handshake was over, and died when QUIC timed out. Nothing remembered that, so the next link moved again at once.
+On a path that passes only small packets, QUIC need not even time out.
 
-## The mend to try
-None has been tried yet. Keep links to that peer and address on TCP for a time that doubles, and move only once a full packet of data has been acknowledged.
-The caller cannot go by its own timeout: the listener's may come first, or the link may be given up for silence before either.
+## The mend
+Each end sends a *pulse* twice a second: a datagram that says how much it has written (`host::real::quic::pulse`). The path works while the stream advances, or while pulses say that nothing is outstanding.
+That is one rule for paths that pass nothing, only small packets, only one direction, or stop later. Time spent waiting for the link's own reader does not count.
 
-## The test
-`a_path_that_passes_only_handshakes_is_left_for_tcp` in `host/tests/quic.rs` is expected to fail.
+- An end moves only once something has come after the handshake. So the finding's filter costs no link at all.
+- After 2.5 s of a stall, new links with that peer stay on TCP: for 30 s, and twice as long each time, up to an hour. That is before any user of a link gives it up and dials again.
+  Both ends remember, since only the receiver may know. It goes by the peer's key, so a cheater can keep only its own links on TCP.
+- After 5 s the link ends.
+
+To go on over TCP within the same link would lose no time. But the sender would have to keep what QUIC has already delivered, and every user of a link copes with its end anyway.
+
+## The tests
+In `host/tests/quic.rs`: the four whose names end in `is_left_for_tcp`, and `a_stall_is_remembered_although_the_links_user_gives_up_first`.
+`a_link_that_is_idle_or_is_not_read_stays_on_quic` is the control.
+
+## What it cost
+The protocol has a new datagram. An idle QUIC link sends two packets a second each way, and their acknowledgements, where it sent one in 5 s.
+A pause or a partition of 5 s now ends a QUIC link, where it took 15 s, and links with that peer are then on TCP for 30 s or more.
+A path that fails only after the first pulse loses its links, and 5 s, each time that QUIC is tried again.

@@ -272,8 +272,8 @@ impl Reader for Inward {
             && let Some(listener) = listener.upgrade()
             && let Some(profile) = quic::Profile::of(kind)
         {
-            self.upgrade
-                .start(listener.expect(*ticket, peer.clone(), kind, profile));
+            let handshake = listener.expect(*ticket, peer.clone(), kind, profile);
+            self.upgrade.start(listener.penalty(peer), handshake);
         }
     }
 

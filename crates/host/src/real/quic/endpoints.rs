@@ -1,7 +1,7 @@
 //! The handshakes by which a link gets its QUIC connection.
 
 use super::{
-    Accepted, Profile, Room, Side,
+    Accepted, Penalty, Profile, Room, Side,
     port::{Port, Ticket},
 };
 use crate::{LinkKind, real::tls};
@@ -107,6 +107,10 @@ impl Listener {
             crypto,
             room,
         })
+    }
+
+    pub fn penalty(&self, peer: &PublicKey) -> Penalty {
+        self.room.penalty(peer)
     }
 
     /// Honours a recognised peer's ticket for as long as the returned handshake is waited for.

@@ -5,6 +5,10 @@
 //! and goes on over QUIC, so frames keep their order. Where UDP is blocked it never succeeds, and
 //! nothing has waited for it.
 //!
+//! A path may pass the handshake and fail later. An end moves only once it has had a `pulse` from
+//! the other. If the connection then stalls, the link ends, and the next ones stay on TCP for a
+//! while (`room`).
+//!
 //! The TCP connection stays open, and the link ends when either connection does. So a killed peer's
 //! kernel still tells us at once, and the limits on callers' sockets also limit their QUIC
 //! connections.
@@ -18,12 +22,13 @@ mod congestion;
 mod endpoints;
 mod parity;
 mod port;
+mod pulse;
 mod room;
 mod transfer;
 
 pub use endpoints::{Dialler, Listener, ticket};
 pub use port::Ticket;
-pub use room::Room;
+pub use room::{Penalty, Room};
 pub use transfer::Sending;
 
 use super::{network::ACKNOWLEDGEMENT_TIMEOUT, sockets::Socket};
@@ -39,6 +44,7 @@ use tokio::{
     sync::{Notify, mpsc, oneshot},
     task::JoinSet,
 };
+use transfer::Receiving;
 
 /// A link is busy once it has carried this much in a burst, which is more than TCP sends in its
 /// first round trip.
@@ -128,7 +134,6 @@ impl Profile {
         transport.datagram_send_buffer_size(sending_bytes / 4);
         transport.initial_rtt(round_trip);
         transport.max_idle_timeout(IdleTimeout::try_from(ACKNOWLEDGEMENT_TIMEOUT).ok());
-        transport.keep_alive_interval(Some(ACKNOWLEDGEMENT_TIMEOUT / 3));
         let bounds = congestion::WindowBounds {
             initial_bytes: self.initial_window_bytes(),
             bytes_max: sending_bytes as u64,
@@ -198,7 +203,11 @@ impl Upgrade {
     }
 
     /// The link stays on TCP if the handshake gives nothing.
-    pub fn start(&self, handshake: impl Future<Output = Option<Accepted>> + Send + 'static) {
+    pub fn start(
+        &self,
+        penalty: Penalty,
+        handshake: impl Future<Output = Option<Accepted>> + Send + 'static,
+    ) {
         let Some((to_writer, to_reader)) = self.outlets.lock().take() else {
             return;
         };
@@ -208,14 +217,25 @@ impl Upgrade {
             let Some(accepted) = handshake.await else {
                 return;
             };
-            let connection = established.get_or_init(|| accepted.connection.clone());
+            let connection = &accepted.connection;
             // Boxed, since most links never get here and each has this task.
             let carry = Box::pin(async {
                 socket.forgive_lost_probes()?;
-                to_writer
-                    .send(Sending::open(connection.clone()).await?)
-                    .ok();
-                transfer::receive(connection, accepted.window_bytes, to_reader).await
+                let sending = Sending::open(connection.clone()).await?;
+                let written_bytes = sending.written_bytes();
+                let watchdog = pulse::Watchdog::new(penalty);
+                let mut receiving = Receiving::new(connection, accepted.window_bytes, watchdog);
+                let receive = async {
+                    receiving.first_datagram().await?;
+                    established.get_or_init(|| connection.clone());
+                    to_writer.send(sending).ok();
+                    receiving.pass_on(to_reader).await
+                };
+                tokio::select! {
+                    biased;
+                    never = pulse::send(connection, &written_bytes) => match never {},
+                    ended = receive => ended,
+                }
             });
             let ended = carry.await;
             tracing::debug!(?ended, "a link's QUIC connection has ended");
@@ -226,8 +246,8 @@ impl Upgrade {
                 );
             connection.close(0u32.into(), b"");
             // A peer that leaves ends the TCP connection itself, behind frames that we may not have
-            // read yet.
-            if !has_peer_left {
+            // read yet. If we never moved, the link goes on, unless the peer has written its mark.
+            if !has_peer_left && established.get().is_some() {
                 socket.close();
             }
         });

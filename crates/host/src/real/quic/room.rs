@@ -4,6 +4,10 @@
 //! A connection keeps its place until its memory is free. That can be long after its link has
 //! ended, since QUIC lingers for three round trips, and the peer decides how long those seem. So
 //! the links that we dial are counted too.
+//!
+//! There is no room for a peer whose path has just stalled (`pulse`), for a time that doubles. Only
+//! the receiving end may know of a stall, so both ends remember. It is by the peer's key, so nobody
+//! can keep another's links on TCP.
 
 use super::{Profile, Side};
 use crate::LinkKind;
@@ -15,8 +19,12 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::Duration,
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep_until},
+};
 
 /// Of each kind and in each direction: a link, and its successor.
 const OPERATORS_CONNECTIONS_MIN: usize = 2;
@@ -28,10 +36,40 @@ const SHARD_BYTES_MAX: usize = Profile::Mpc.bytes_max(Side::Caller)
 // `docs/limits.md` and the worker's budgets state this figure.
 const _: () = assert!(SHARD_BYTES_MAX == 124 << 20);
 
+/// How long links stay on TCP after a first stall, which may only have been a pause of the peer's.
+const PENALTY_MIN: Duration = Duration::from_secs(30);
+const PENALTY_MAX: Duration = Duration::from_secs(3600);
+/// A stall that comes this long after the last penalty has ended is a first one.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
+
 /// The peer, the link's kind, and our side of it.
 type Owner = (PublicKey, &'static str, Side);
 
+/// The means to keep one peer's links on TCP.
+pub struct Penalty {
+    room: Arc<Room>,
+    peer: PublicKey,
+}
+
+impl Penalty {
+    pub(super) fn impose(&self) {
+        let now = Instant::now();
+        let mut penalties = self.room.penalties.lock();
+        penalties.retain(|_, (end, _)| now < *end + FORGIVEN_AFTER);
+        let span = match penalties.get(&self.peer) {
+            // All links on a path stall together.
+            Some((end, _)) if now < *end => return,
+            Some((_, span)) => PENALTY_MAX.min(*span * 2),
+            None => PENALTY_MIN,
+        };
+        tracing::warn!(peer = %self.peer, ?span, "QUIC has stalled, so links stay on TCP");
+        penalties.insert(self.peer.clone(), (now + span, span));
+    }
+}
+
 pub struct Room {
+    /// When each peer's latest penalty ends, and how long it is.
+    penalties: Mutex<BTreeMap<PublicKey, (Instant, Duration)>>,
     of_owners: Mutex<BTreeMap<Owner, Arc<Semaphore>>>,
     of_bidders: Arc<Semaphore>,
     operators_connections_max: AtomicUsize,
@@ -40,6 +78,7 @@ pub struct Room {
 impl Default for Room {
     fn default() -> Self {
         Self {
+            penalties: Mutex::default(),
             of_owners: Mutex::default(),
             of_bidders: Arc::new(Semaphore::new(0)),
             operators_connections_max: OPERATORS_CONNECTIONS_MIN.into(),
@@ -61,12 +100,28 @@ impl Room {
             .store(connections_max, Relaxed);
     }
 
+    pub fn penalty(self: &Arc<Self>, peer: &PublicKey) -> Penalty {
+        Penalty {
+            room: self.clone(),
+            peer: peer.clone(),
+        }
+    }
+
+    /// `None` unless the peer has a penalty now.
+    fn end_of_penalty(&self, peer: &PublicKey) -> Option<Instant> {
+        let (end, _) = *self.penalties.lock().get(peer)?;
+        (Instant::now() < end).then_some(end)
+    }
+
     /// `None` if the caller has to try again later.
     pub(super) fn take_for_caller(
         &self,
         peer: &PublicKey,
         kind: LinkKind,
     ) -> Option<Vec<OwnedSemaphorePermit>> {
+        if self.end_of_penalty(peer).is_some() {
+            return None;
+        }
         let mut permits = vec![
             self.of_owner(peer, kind, Side::Listener)
                 .try_acquire_owned()
@@ -84,6 +139,9 @@ impl Room {
         peer: &PublicKey,
         kind: LinkKind,
     ) -> Vec<OwnedSemaphorePermit> {
+        while let Some(end) = self.end_of_penalty(peer) {
+            sleep_until(end).await;
+        }
         // One process may speak for any number of bidders, each with its own link to the same
         // operator.
         if kind == LinkKind::Bidder {

@@ -1,5 +1,5 @@
 use super::*;
-use crate::real::quic::transfer;
+use crate::real::quic::{pulse::Watchdog, transfer::Receiving};
 use bulkhead_primitives::SecretKey;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -124,6 +124,8 @@ async fn datagrams_do_not_pile_up_before_the_stream_begins_or_while_nobody_reads
         let (listener, address) = listener_with_room_for(1);
         let (near, far) = call(&listener, address, 1, [1; 16]).await;
         let (to_reader, _unread) = mpsc::channel(1);
+        let watchdog = Watchdog::new(listener.penalty(SecretKey::from_seed(&[1; 32]).public()));
+        let receiving = Receiving::new(&far.connection, far.window_bytes, watchdog);
         let attack = async {
             let mut stream = near.connection.open_uni().await.unwrap();
             for _ in 0..4 {
@@ -140,7 +142,7 @@ async fn datagrams_do_not_pile_up_before_the_stream_begins_or_while_nobody_reads
         };
         tokio::select! {
             biased;
-            ended = transfer::receive(&far.connection, far.window_bytes, to_reader) => panic!("{ended:?}"),
+            ended = receiving.pass_on(to_reader) => panic!("{ended:?}"),
             waiting = attack => assert!(waiting < 25, "{waiting} datagrams wait"),
         }
     }
