@@ -283,7 +283,7 @@ impl Copies {
         }
     }
 
-    fn found(&mut self, book: BookName, ids: Vec<SheetId>) {
+    pub fn found(&mut self, book: BookName, ids: Vec<SheetId>) {
         self.searches.remove(&book);
         self.books.insert(
             book,
@@ -294,17 +294,6 @@ impl Copies {
                 ..Copy::default()
             },
         );
-    }
-
-    /// Takes the lists of the sealed books that an earlier incarnation had, and whose sheets are
-    /// already in our store.
-    pub fn inherit_sealed(&mut self, earlier: Self) {
-        for (book, copy) in earlier.books {
-            let is_known = self.books.get(&book).is_some_and(|ours| ours.logged);
-            if copy.logged && !is_known {
-                self.found(book, copy.ids);
-            }
-        }
     }
 
     /// Whether the peer may be sent this much more in this tick.

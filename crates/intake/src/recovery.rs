@@ -30,7 +30,6 @@
 use crate::{BookName, Effect, Intake, Message, Report, quota::Allowance};
 use bulkhead_primitives::{OperatorId, Time};
 use bulkhead_protocol::{admin::Word, incarnation::Incarnation, ledger::Ledger, timing};
-use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
 
 /// We wait this long for the last peer: if a party is over its quota, since that report lets us
@@ -182,38 +181,17 @@ impl Intake {
         }
     }
 
-    /// Takes over the journals of this operator's earlier incarnations, which ran on other
-    /// disks. The caller vouches that with our own they have all that was promised, so we no longer
-    /// know of anything that we lack.
-    pub fn inherit(&mut self, journals: &[Vec<Bytes>], grace: Option<Duration>, ledger: &Ledger) {
-        let Some(recovery) = &mut self.recovery else {
-            return;
-        };
-        if recovery.start != Start::Rebuilding {
-            return;
+    /// Whether the disk is still known to lack something.
+    pub fn is_rebuilding(&self) -> bool {
+        let recovery = self.recovery.as_ref();
+        recovery.is_some_and(|recovery| recovery.start == Start::Rebuilding)
+    }
+
+    /// We have all that earlier incarnations left, so we stand where any restarted worker does.
+    pub(crate) fn end_rebuilding(&mut self, grace: Option<Duration>) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.start = Start::Restarted { grace };
         }
-        let open =
-            |journal: &Vec<Bytes>| Self::open(self.seat.clone(), Start::Fresh, journal, ledger);
-        let Ok(incarnations) = journals.iter().map(open).collect::<Result<Vec<_>, _>>() else {
-            return;
-        };
-        recovery.start = Start::Restarted { grace };
-        for earlier in incarnations {
-            self.sealing.closed |= earlier.sealing.closed;
-            for (index, sheet) in (0..).zip(earlier.store.sheets()) {
-                let ours = self.keep(sheet.read().expect("`open` keeps every sheet in memory"));
-                if let Some(sightings) = earlier.store.sightings(index).expect("and its sightings")
-                {
-                    self.keep_sightings(ours, sightings);
-                }
-                if earlier.book.members.contains(index) && !self.book.members.contains(ours) {
-                    self.book.push(ours, self.store.at(ours));
-                }
-            }
-            // We may be the last honest holder of a book that is sealed in the log.
-            self.copies.inherit_sealed(earlier.copies);
-        }
-        self.advance(ledger);
     }
 
     pub(crate) fn ask_for_reports(&mut self, ledger: &Ledger) {

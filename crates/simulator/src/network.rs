@@ -72,6 +72,8 @@ struct State {
     weather: LinkConditions,
     local_weather: BTreeMap<String, LinkConditions>,
     cuts: BTreeMap<String, BTreeMap<String, u32>>,
+    /// The bytes a second that each connection brings to a machine, where that is limited.
+    rates: BTreeMap<String, u64>,
     /// The machines that lost power silently and are still off.
     dark: BTreeSet<String>,
     /// The machine on which each address was last listened at.
@@ -99,6 +101,7 @@ impl Wires {
             weather: LinkConditions::CALM,
             local_weather: BTreeMap::new(),
             cuts: BTreeMap::new(),
+            rates: BTreeMap::new(),
             dark: BTreeSet::new(),
             homes: BTreeMap::new(),
             listeners: BTreeMap::new(),
@@ -141,6 +144,22 @@ impl Wires {
             .get(machine)
             .unwrap_or(&state.weather)
             .clone()
+    }
+
+    pub fn set_rate_to(&self, machine: &str, bytes_a_second: Option<u64>) {
+        let rates = &mut self.state.lock().rates;
+        match bytes_a_second {
+            Some(rate) => rates.insert(machine.into(), rate),
+            None => rates.remove(machine),
+        };
+    }
+
+    /// How long a frame of this length holds up a connection to a machine.
+    pub fn transfer_time(&self, to: &str, bytes: usize) -> Duration {
+        match self.state.lock().rates.get(to) {
+            Some(rate) => Duration::from_micros(bytes as u64 * 1_000_000 / rate),
+            None => Duration::ZERO,
+        }
     }
 
     pub fn change_cuts(&self, from: &str, to: &str, change: i32) {

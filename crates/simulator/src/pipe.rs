@@ -181,7 +181,9 @@ impl Outward {
         if lost || flow.unread_for_ever {
             return Ok(());
         }
-        let arrival = arrival.max(flow.latest.unwrap_or_default());
+        let wires = &self.port.wires;
+        let transfer_time = wires.transfer_time(&self.far.machine, frame.len());
+        let arrival = arrival.max(flow.latest.unwrap_or_default()) + transfer_time;
         flow.latest = Some(arrival);
         let is_repeated = !first && executor.chance(weather.repeat);
         let copies = if is_repeated { 2 } else { 1 };

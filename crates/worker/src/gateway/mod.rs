@@ -129,10 +129,7 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
         (Greeting::Sibling, true) => relay::attend(&gateway, link).await,
         (Greeting::Bequest { deployment, index }, true) => {
             if let Some(server) = worker.server(deployment, index) {
-                worker
-                    .host
-                    .timeout(timing::STEP_TIMEOUT, server.inherit(link))
-                    .await;
+                server.inherit(link).await;
             }
         }
         (Greeting::Records { deployment, index }, true) => {

@@ -1,6 +1,6 @@
 //! The golden vectors of this crate. A change to one needs a new `FORMAT`: see CONTRIBUTING.md.
 
-use super::{attempts, handover::HandoverReply, incarnation, record_handover};
+use super::{attempts, handover, incarnation, record_handover};
 use crate::wire::{Greeting, MpcHeader, Note, Relayed};
 use bulkhead_primitives::golden::Vectors;
 
@@ -11,7 +11,8 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<Note>("message between counterparts");
     vectors.encodings::<MpcHeader>("header of an MPC frame");
     vectors.encodings::<Relayed>("relayed frame");
-    vectors.encodings::<HandoverReply>("handover");
+    vectors.encodings::<handover::Need>("request for a sibling's journals");
+    vectors.encodings::<handover::Answer>("answer with a sibling's journals");
     vectors.encodings::<incarnation::Note>("record of a disk's history");
     vectors.encodings::<attempts::Note>("record of an attempt");
     vectors.encodings::<record_handover::Want>("request for a sibling's record");

@@ -13,49 +13,93 @@
 //! If the host's witness shows of each disk along the chain that it is no old copy, the new owner
 //! needs only four peers.
 //!
+//! Bidders decide how long a journal is. So the new owner asks for one piece at a time, and asks
+//! for the next once its intake is writing the last. Nothing limits how long a piece may take: the
+//! new owner repeats its question, which is its sign of life, and is told that the answer is sent.
+//!
 //! These are the journals of intake. The records of published windows go by `record_handover`.
 
 use super::{
     ShardServer,
     archive::{intake_journal, shard_named},
     incarnation::{DiskEvidence, DiskHistory, DiskHistoryJournal, Gap, IncarnationId},
-    intake_driver::IntakeEvent,
-    record_handover,
+    intake_driver::{self, IntakeEvent, Records},
+    record_handover::{self, receive},
+    window::Mailbox,
 };
 use crate::{
     Error,
     wire::{Greeting, SIBLING_LIMITS},
     worker::Worker,
 };
-use bulkhead_host::Link;
+use bulkhead_host::{DiskError, Host, Link};
+use bulkhead_intake::Estate;
 use bulkhead_primitives::{DeploymentId, Window, codec};
-use bulkhead_protocol::timing;
+use bulkhead_protocol::{record::PIECE_BYTES, timing};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::oneshot;
 
 /// Before each offer. Most new owners have no need of one by then.
 const PAUSE: Duration = Duration::from_secs(2);
 
-/// The new owner's answer to an offer.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-enum Need {
+/// From the new owner.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Need {
     Unknown,
     Nothing,
-    DiskThatSaw(IncarnationId),
+    Part(Question),
 }
 
-/// The records of each window's intake.
-type IntakeJournals = BTreeMap<Window, Vec<Bytes>>;
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Question {
+    /// Only the disk that saw this incarnation answers.
+    incarnation: IncarnationId,
+    /// Each number is answered once.
+    number: u64,
+    part: Part,
+}
 
-/// One disk's answer to [`Need::DiskThatSaw`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Part {
+    /// Some records of a window's intake, from this one on.
+    Journal { window: Window, start: u64 },
+    /// This comes last, since the witness judges a journal as it is opened.
+    Standing,
+}
+
+/// From the old worker.
 #[derive(Serialize, Deserialize)]
-pub(super) struct HandoverReply {
-    intake_journals: IntakeJournals,
+pub(super) struct Answer {
+    number: u64,
+    content: Content,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Content {
+    /// An earlier frame has the answer.
+    Sent,
+    /// None at the journal's end, or if the disk has no such journal.
+    Records(Vec<Bytes>),
+    Standing(Standing),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Standing {
     gap: Gap,
     /// The disk cannot be an old copy.
     is_current: bool,
 }
+
+/// What one disk's journals have promised, for each window that needs to know.
+type Estates = BTreeMap<Window, Estate>;
 
 /// How far a new owner has got.
 #[derive(Default)]
@@ -74,19 +118,9 @@ pub struct Chain {
     own: DiskHistory,
     /// The earliest incarnation for which the chain draws on our own disk.
     own_oldest: IncarnationId,
-    estates: Vec<IntakeJournals>,
+    estates: Vec<Estates>,
     /// Whether none of the siblings' disks can be an old copy.
     are_current: bool,
-}
-
-impl Handover {
-    fn need(&self) -> Need {
-        match self {
-            Self::Idle => Need::Unknown,
-            Self::Needless => Need::Nothing,
-            Self::Gathering(chain) => Need::DiskThatSaw(chain.wanted),
-        }
-    }
 }
 
 /// Offers what this disk has of a shard, until its new home needs nothing.
@@ -112,75 +146,199 @@ async fn offer_journals(
     mark: DiskHistoryJournal,
 ) -> Result<(), Error> {
     loop {
-        match worker
-            .host
-            .timeout(timing::STEP_TIMEOUT, offer(&worker, deployment, index))
-            .await
-            .flatten()
-        {
-            Some((Need::DiskThatSaw(incarnation), mut link)) => {
-                // Otherwise it may need this disk later in the chain.
-                if let Some(gap) = mark.history.gap_after(incarnation) {
-                    let intake_journals = intake_journals(&worker, deployment, index).await?;
-                    let evidence = DiskEvidence::of(&worker, deployment, index);
-                    let is_current = mark
-                        .history
-                        .run_of(incarnation)
-                        .is_some_and(|run| evidence.covers(run));
-                    link.sender.send(codec::encode(&HandoverReply {
-                        intake_journals,
-                        gap,
-                        is_current,
-                    }));
-                    worker
-                        .host
-                        .timeout(timing::STEP_TIMEOUT, link.receiver.recv())
-                        .await;
-                }
+        let calling = call(&worker, deployment, index);
+        let link = worker.host.timeout(timing::STEP_TIMEOUT, calling).await;
+        if let Some(link) = link.flatten() {
+            let bequest = Bequest {
+                worker: &worker,
+                deployment,
+                index,
+                history: &mark.history,
+                opened: BTreeSet::new(),
+                latest: None,
+            };
+            if bequest.answer(link).await?.is_break() {
+                return Ok(());
             }
-            Some((Need::Nothing, _)) => return Ok(()),
-            Some((Need::Unknown, _)) | None => {}
         }
         worker.host.sleep(PAUSE).await;
     }
 }
 
-async fn offer(worker: &Worker, deployment: DeploymentId, index: u16) -> Option<(Need, Link)> {
+async fn call(worker: &Worker, deployment: DeploymentId, index: u16) -> Option<Link> {
     let new_owner = worker
         .view()
         .route(worker.me, deployment, index)?
         .to_owned();
-    let mut link = worker
+    let link = worker
         .host
         .connect(&new_owner, &worker.key, worker.key.public(), SIBLING_LIMITS)
         .await
         .ok()?;
     link.sender
         .send(codec::encode(&Greeting::Bequest { deployment, index }));
-    Some((codec::decode(&link.receiver.recv().await?).ok()?, link))
+    Some(link)
 }
 
-async fn intake_journals(
-    worker: &Worker,
+/// The old worker's side of one link.
+struct Bequest<'a> {
+    worker: &'a Worker,
     deployment: DeploymentId,
     index: u16,
-) -> Result<IntakeJournals, Error> {
-    let mut intake_journals = IntakeJournals::new();
-    for shard in worker
-        .host
-        .journals()
-        .await?
-        .iter()
-        .filter_map(|journal| shard_named(journal, "intake"))
-    {
-        if (shard.window.deployment, shard.index) == (deployment, index) {
-            intake_journals.insert(
-                shard.window,
-                worker.host.open_journal(&intake_journal(shard)).await?.1,
-            );
+    history: &'a DiskHistory,
+    opened: BTreeSet<Window>,
+    /// The journal that was asked for last. It waits in a spool.
+    latest: Option<(Window, Records)>,
+}
+
+impl Bequest<'_> {
+    /// Breaks once nothing is needed, and continues if the link ends or falls silent.
+    async fn answer(mut self, mut link: Link) -> Result<ControlFlow<()>, DiskError> {
+        let mut answered = None;
+        loop {
+            let question = match receive(self.worker, &mut link).await {
+                Some(Need::Part(question)) => question,
+                Some(Need::Nothing) => return Ok(ControlFlow::Break(())),
+                Some(Need::Unknown) | None => return Ok(ControlFlow::Continue(())),
+            };
+            // It may need this disk later in the chain.
+            let Some(gap) = self.history.gap_after(question.incarnation) else {
+                return Ok(ControlFlow::Continue(()));
+            };
+            let number = question.number;
+            let content = match question.part {
+                _ if Some(number) <= answered => Content::Sent,
+                Part::Journal { window, start } => {
+                    Content::Records(self.read(window, start).await?)
+                }
+                Part::Standing => {
+                    let is_current = self.is_current(question.incarnation).await?;
+                    Content::Standing(Standing { gap, is_current })
+                }
+            };
+            answered = answered.max(Some(number));
+            link.sender.send(codec::encode(&Answer { number, content }));
         }
     }
-    Ok(intake_journals)
+
+    async fn read(&mut self, window: Window, start: u64) -> Result<Vec<Bytes>, DiskError> {
+        self.latest.take_if(|(latest, _)| *latest != window);
+        if self.latest.is_none() && self.windows_on_disk().await?.contains(&window) {
+            let shard = window.shard(self.index);
+            let (_, records) = intake_driver::open_journal(self.worker, shard).await?;
+            self.opened.insert(window);
+            self.latest = Some((window, records));
+        }
+        match &self.latest {
+            Some((_, records)) => records.read_from(start as usize, PIECE_BYTES),
+            None => Ok(Vec::new()),
+        }
+    }
+
+    async fn is_current(&mut self, incarnation: IncarnationId) -> Result<bool, DiskError> {
+        // Any journal may give an old copy away, also one that nobody has asked for.
+        for window in self.windows_on_disk().await? {
+            if self.opened.insert(window) {
+                let name = intake_journal(window.shard(self.index));
+                self.worker.host.replay_journal(&name, drop).await?;
+            }
+        }
+        let evidence = DiskEvidence::of(self.worker, self.deployment, self.index);
+        let run = self.history.run_of(incarnation);
+        Ok(run.is_some_and(|run| evidence.covers(run)))
+    }
+
+    async fn windows_on_disk(&self) -> Result<BTreeSet<Window>, DiskError> {
+        let mut windows = BTreeSet::new();
+        for journal in self.worker.host.journals().await? {
+            if let Some(shard) = shard_named(&journal, "intake")
+                && shard.window.deployment == self.deployment
+                && shard.index == self.index
+            {
+                windows.insert(shard.window);
+            }
+        }
+        Ok(windows)
+    }
+}
+
+/// The new owner's side of one link. Each method gives `None` if the link has ended.
+struct Heir<'a> {
+    host: &'a Host,
+    link: Link,
+    /// The one that was put last.
+    question: Question,
+}
+
+impl Heir<'_> {
+    /// Feeds a window's journal to its intake, to its end or until the intake needs no more.
+    async fn read_journal(
+        &mut self,
+        window: Window,
+        mailbox: &Mailbox,
+        estates: &mut Estates,
+    ) -> Option<()> {
+        let mut estate = Estate::default();
+        let mut start = 0;
+        loop {
+            let Content::Records(records) = self.ask(Part::Journal { window, start }).await? else {
+                return None;
+            };
+            if records.is_empty() {
+                estates.insert(window, estate);
+                return Some(());
+            }
+            start += records.len() as u64;
+            let (back, read) = oneshot::channel();
+            let event = IntakeEvent::ReadEstate(Box::new(estate), records, back);
+            mailbox.intake_driver.send(event).ok();
+            match self.keeping_alive(read).await {
+                Ok(read) => estate = read,
+                // An intake that has stopped rebuilding never starts again.
+                Err(_) => return Some(()),
+            }
+        }
+    }
+
+    async fn ask(&mut self, part: Part) -> Option<Content> {
+        self.question.part = part;
+        self.question.number += 1;
+        let first_number = self.question.number;
+        self.put_question();
+        loop {
+            let receiving = self.link.receiver.recv();
+            let Some(frame) = self.host.timeout(timing::HEARTBEAT, receiving).await else {
+                self.put_question();
+                continue;
+            };
+            let Answer { number, content } = codec::decode(&frame?).ok()?;
+            match content {
+                // The answer would have come before this, so it is lost.
+                Content::Sent if number == self.question.number => {
+                    self.question.number += 1;
+                    self.put_question();
+                }
+                Content::Sent => {}
+                content if number >= first_number => return Some(content),
+                _ => {}
+            }
+        }
+    }
+
+    async fn keeping_alive<T>(&mut self, work: impl Future<Output = T> + Send) -> T {
+        let mut work = pin!(work);
+        loop {
+            match self.host.timeout(timing::HEARTBEAT, &mut work).await {
+                Some(outcome) => return outcome,
+                None => self.put_question(),
+            }
+        }
+    }
+
+    fn put_question(&self) {
+        let need = Need::Part(self.question);
+        self.link.sender.send(codec::encode(&need));
+    }
 }
 
 impl ShardServer {
@@ -200,11 +358,39 @@ impl ShardServer {
 
     /// Answers a sibling's offer.
     pub async fn inherit(&self, mut link: Link) -> Option<()> {
-        let need = self.handover.lock().need();
-        link.sender.send(codec::encode(&need));
+        let wanted = match &*self.handover.lock() {
+            Handover::Idle => Err(Need::Unknown),
+            Handover::Needless => Err(Need::Nothing),
+            Handover::Gathering(chain) => Ok(chain.wanted),
+        };
+        let incarnation = match wanted {
+            Ok(incarnation) => incarnation,
+            Err(need) => {
+                link.sender.send(codec::encode(&need));
+                // Closing the link first could cut that short.
+                receive::<Answer>(&self.worker, &mut link).await;
+                return None;
+            }
+        };
         link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
-        let bequest = codec::decode(&link.receiver.recv().await?).ok()?;
-        let mut chain = self.extend_chain(need, bequest)?;
+        let mut heir = Heir {
+            host: &self.worker.host,
+            link,
+            question: Question {
+                incarnation,
+                number: 0,
+                part: Part::Standing,
+            },
+        };
+        // A window that opens later than these was never open to an earlier incarnation.
+        let mut estates = Estates::new();
+        for (window, mailbox) in self.live.read(Clone::clone) {
+            heir.read_journal(window, &mailbox, &mut estates).await?;
+        }
+        let Content::Standing(standing) = heir.ask(Part::Standing).await? else {
+            return None;
+        };
+        let mut chain = self.extend_chain(incarnation, estates, standing)?;
         let estates = &mut chain.estates;
         // Our own journals may not have been opened yet, so each window asks the witness itself.
         let own_run = chain.own.run_of(chain.own_oldest);
@@ -219,32 +405,36 @@ impl ShardServer {
         self.succession.set_handed_over();
         // Where a sibling has no journal it promised nothing, or the window is published.
         for (window, mailbox) in self.live.read(Clone::clone) {
-            let journals = estates
+            let of_window = estates
                 .iter_mut()
-                .filter_map(|intake_journals| intake_journals.remove(&window))
+                .filter_map(|of_disk| of_disk.remove(&window))
                 .collect();
             mailbox
                 .intake_driver
-                .send(IntakeEvent::Inherit(journals, current_if_own_run))
+                .send(IntakeEvent::Inherit(of_window, current_if_own_run))
                 .ok();
         }
         Some(())
     }
 
     /// If this disk ends the chain, gives that.
-    fn extend_chain(&self, asked: Need, bequest: HandoverReply) -> Option<Chain> {
+    fn extend_chain(
+        &self,
+        asked: IncarnationId,
+        estates: Estates,
+        standing: Standing,
+    ) -> Option<Chain> {
         let mut handover = self.handover.lock();
         let Handover::Gathering(chain) = &mut *handover else {
             return None;
         };
-        if asked != Need::DiskThatSaw(chain.wanted) {
+        if asked != chain.wanted {
             return None;
         }
-        let HandoverReply {
-            intake_journals,
+        let Standing {
             mut gap,
             is_current,
-        } = bequest;
+        } = standing;
         // The shard may have been here before, and our own journals are open already.
         if let Gap::UpTo(incarnation) = gap
             && let Some(own_gap) = chain.own.gap_after(incarnation)
@@ -252,7 +442,7 @@ impl ShardServer {
             gap = own_gap;
             chain.own_oldest = incarnation;
         }
-        chain.estates.push(intake_journals);
+        chain.estates.push(estates);
         chain.are_current &= is_current;
         if let Gap::UpTo(incarnation) = gap {
             chain.wanted = incarnation;

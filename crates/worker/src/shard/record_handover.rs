@@ -165,7 +165,8 @@ async fn keep_alive(worker: &Worker, link: &Link) -> Infallible {
     }
 }
 
-async fn receive<T: DeserializeOwned>(worker: &Worker, link: &mut Link) -> Option<T> {
+/// `None` if the link ends or falls silent.
+pub(super) async fn receive<T: DeserializeOwned>(worker: &Worker, link: &mut Link) -> Option<T> {
     let receiving = worker
         .host
         .timeout(timing::STEP_TIMEOUT, link.receiver.recv());
