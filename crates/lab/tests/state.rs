@@ -420,3 +420,35 @@ fn a_record_that_only_two_have_stored_reaches_the_rest() {
     });
     assert!(staged.unwrap().took("record-adopted") >= 3);
 }
+
+/// A carry's first frame comes later than any step is waited for, as if its record had to be read.
+struct SlowCarries;
+
+impl Meddler for SlowCarries {
+    fn outgoing(&mut self, insider: &mut Insider, line: &TappedLink, it: Message) -> Vec<Message> {
+        let Message::Other(frame) = &it else {
+            return vec![it];
+        };
+        let is_request = matches!(codec::decode(frame), Ok(Greeting::Carry(_)));
+        if !is_request && codec::decode::<(Publication, Vec<Digest>)>(frame).is_err() {
+            return vec![it];
+        }
+        tracing::info!(path = "slow-carry");
+        let delay = insider.host.sleep(Duration::from_secs(7));
+        let line = line.clone();
+        let send = async move {
+            delay.await;
+            line.send(&it);
+        };
+        insider.host.spawn(send).detach();
+        Vec::new()
+    }
+}
+
+#[test]
+fn state_moves_although_every_source_is_slow_to_begin() {
+    let mut scenario = scenario(&CHURN[..2], distinct_deposit);
+    scenario.meddlers.push(Box::new(|| Box::new(SlowCarries)));
+    let staged = stage(0, scenario, async |_| {}).unwrap();
+    assert!(staged.took("slow-carry") > 0 && staged.took("state-moved") > 0);
+}
