@@ -23,6 +23,6 @@ A Merkle tree over the pieces would let each prove itself. But every worker woul
 The format: a `ShardResult` has three more numbers. Each sheet's and each result's encoded length is worked out once.
 
 ## An independent attack
-It was a reading only. The size follows from canonical encodings of what the head's hashes cover, so it is the same at all honest workers, and no true record is too long for it.
-No fetch can spin. One doubt was not tried: whoever has a record read owes a second for each 32 MiB, a worker keeps it for 20 s, and a client waits 30 s for a piece.
-So an auditor may be slow to fetch a record of over 0.75 GiB, and may never get one of over 1.1 GiB.
+The size follows from canonical encodings of what the head's hashes cover, so it is the same at all honest workers, and no true record is too long for it. No fetch can spin.
+That much was read. A second attack ran records of up to 1.2 GiB, slow links, bidders that ask about other rounds meanwhile, and many readers of one carry.
+It found [131](431-a-long-record-was-read-for-each-piece.md), [132](432-repeated-requests-filled-a-slow-link.md) and [141](441-a-long-carry-never-came.md).

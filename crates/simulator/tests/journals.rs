@@ -328,3 +328,45 @@ async fn append_until_it_fails(host: Host, incarnation: u8, durable: Arc<Mutex<V
         }
     }
 }
+
+#[test]
+fn one_record_of_a_finished_journal_is_read_by_itself_and_damage_is_an_error() {
+    const FULL_BYTES: usize = 20_000;
+    // The last ends a page, or has a shorter length before it, or is full.
+    for last_bytes in [1, 127, 128, 1_238, FULL_BYTES] {
+        Simulation::new(0).run(|world| async move {
+            let machine = world.machine("a");
+            let host = machine.boot();
+            let (mut journal, _) = host.open_journal("j").await.unwrap();
+            let lengths = [FULL_BYTES, FULL_BYTES, FULL_BYTES, last_bytes];
+            let records = lengths.map(|length| {
+                let mut random = host.rng();
+                (0..length).map(|_| random.random()).collect::<Bytes>()
+            });
+            for record in &records {
+                journal.append(record.clone());
+                journal.sync().await.unwrap();
+            }
+            drop(journal);
+            let read = async |host: &Host, number| {
+                host.read_finished_record("j", FULL_BYTES, number).await
+            };
+            for (number, record) in (0..).zip(&records) {
+                assert!(read(&host, number).await.unwrap() == Some((record.clone(), 4)));
+            }
+            assert!(read(&host, 4).await.unwrap().is_none());
+            assert!(read(&host, u32::MAX).await.unwrap().is_none());
+
+            assert!(machine.flip_a_bit("j", &mut world.rng()));
+            let host = machine.boot();
+            let mut errors = 0;
+            for (number, record) in (0..).zip(&records) {
+                match read(&host, number).await {
+                    Ok(found) => assert!(found == Some((record.clone(), 4))),
+                    Err(error) => errors += usize::from(error.is_damage),
+                }
+            }
+            assert!(errors > 0);
+        });
+    }
+}

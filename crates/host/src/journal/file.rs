@@ -9,7 +9,7 @@ use crate::backend::{Attempt, Disk, File};
 use bytes::Bytes;
 use commonware_cryptography::Crc32;
 use parking_lot::Mutex;
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 const PAGE_BYTES: usize = 4096;
 /// The rest of a page is two slots, each with a length of 2 bytes and the checksum of so many.
@@ -92,6 +92,41 @@ impl JournalFile {
             }
         }
         Ok(unseen_bytes > 0)
+    }
+
+    /// The length of the records of a journal that is synced to its end. `None` if that is damaged.
+    pub async fn finished_bytes(&self) -> io::Result<Option<u64>> {
+        let page_bytes = self.length.saturating_sub(HEADER_BYTES);
+        if page_bytes == 0 || !page_bytes.is_multiple_of(PAGE_BYTES as u64) {
+            return Ok(None);
+        }
+        let last = self.length - PAGE_BYTES as u64;
+        let page = self.file.read(last, PAGE_BYTES).await?;
+        let last_bytes = page.first_chunk().map_or(0, checked_bytes);
+        let full_pages = page_bytes / PAGE_BYTES as u64 - 1;
+        let bytes = full_pages * u64::from(PAGE_DATA_BYTES) + last_bytes;
+        Ok((last_bytes > 0 && bytes >= self.synced_bytes()).then_some(bytes))
+    }
+
+    /// A stretch of the records, within [`Self::finished_bytes`]. `None` if a page is damaged.
+    pub async fn read_stretch(&self, stretch: Range<u64>) -> io::Result<Option<Bytes>> {
+        let data_bytes = u64::from(PAGE_DATA_BYTES);
+        let first = stretch.start / data_bytes;
+        let pages = (stretch.end.div_ceil(data_bytes) - first) as usize;
+        let offset = HEADER_BYTES + first * PAGE_BYTES as u64;
+        let chunk = self.file.read(offset, pages * PAGE_BYTES).await?;
+        let mut data = Vec::with_capacity(chunk.len());
+        let mut unseen_bytes = stretch.end - first * data_bytes;
+        for page in chunk.as_chunks().0 {
+            let expected_bytes = unseen_bytes.min(data_bytes);
+            if checked_bytes(page) < expected_bytes {
+                return Ok(None);
+            }
+            data.extend_from_slice(&page[..expected_bytes as usize]);
+            unseen_bytes -= expected_bytes;
+        }
+        let skipped_bytes = (stretch.start % data_bytes) as usize;
+        Ok((unseen_bytes == 0).then(|| Bytes::from(data).slice(skipped_bytes..)))
     }
 
     /// Makes all that can be read durable.

@@ -13,7 +13,7 @@ use crate::{
     witness::{Comparison, Tally},
 };
 use bytes::Bytes;
-use commonware_codec::RangeCfg;
+use commonware_codec::{Decode, EncodeSize, RangeCfg, ReadExt, varint::UInt};
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{Error, segmented::variable};
 use commonware_utils::{NZU16, NZUsize};
@@ -126,6 +126,39 @@ impl Host {
             .await?;
         note_synced(name, &mut file, &records).await?;
         self.shared.witness.opened(name, comparison).map(drop)
+    }
+
+    /// One record of a finished journal, and how many it has. All but the last must be `full_bytes`
+    /// long, so that no other has to be read. `None` if there are not that many.
+    pub async fn read_finished_record(
+        &self,
+        name: &str,
+        full_bytes: usize,
+        number: u32,
+    ) -> Result<Option<(Bytes, u32)>, DiskError> {
+        let failed = |error: io::Error| failure(name, error);
+        let damaged = || DiskError {
+            is_damage: true,
+            ..failure(name, "it is damaged")
+        };
+        let file = self.journal_file(name).await?;
+        let total_bytes = file.finished_bytes().await.map_err(failed)?;
+        let total_bytes = total_bytes.ok_or_else(damaged)?;
+        // The library writes an item's size, and then the item: the record's length and its bytes.
+        let item_bytes = full_bytes.encode_size() + full_bytes;
+        let stride = (UInt(item_bytes as u32).encode_size() + item_bytes) as u64;
+        let start = u64::from(number) * stride;
+        if start >= total_bytes {
+            return Ok(None);
+        }
+        let stretch = file.read_stretch(start..total_bytes.min(start + stride));
+        let mut item = stretch.await.map_err(failed)?.ok_or_else(damaged)?;
+        let size = UInt::<u32>::read(&mut item).map_err(|_| damaged())?;
+        if size.0 as usize != item.len() {
+            return Err(damaged());
+        }
+        let record = Bytes::decode_cfg(item, &RangeCfg::from(..)).map_err(|_| damaged())?;
+        Ok(Some((record, total_bytes.div_ceil(stride) as u32)))
     }
 
     /// Looks at a journal that is not open, and changes nothing.

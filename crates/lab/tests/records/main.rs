@@ -5,6 +5,7 @@
 mod carry_flood;
 mod dripped;
 mod false_offer;
+mod long;
 mod long_carry;
 mod old_rounds;
 mod recut;

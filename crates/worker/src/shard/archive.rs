@@ -12,6 +12,7 @@
 
 use super::{
     ShardServer,
+    piece_reader::PieceQuery,
     query_queue::QueryQueue,
     record::EncodedRecord,
     record_reader::{CarryReader, Query},
@@ -106,7 +107,8 @@ impl Attested {
 pub struct Archive {
     host: Host,
     state: Latest<ArchiveState>,
-    queries: Arc<QueryQueue>,
+    pub queries: QueryQueue<Query>,
+    pub piece_queries: QueryQueue<PieceQuery>,
 }
 
 #[derive(Default)]
@@ -153,11 +155,7 @@ struct Watcher {
 }
 
 impl Archive {
-    pub async fn open(
-        host: &Host,
-        deployment: DeploymentId,
-        index: u16,
-    ) -> Result<(Self, Arc<QueryQueue>), Error> {
+    pub async fn open(host: &Host, deployment: DeploymentId, index: u16) -> Result<Self, Error> {
         let journals: BTreeSet<String> = host.journals().await?.into_iter().collect();
         let mut state = ArchiveState::default();
         for journal in &journals {
@@ -170,13 +168,12 @@ impl Archive {
                 state.stored.insert(shard.window);
             }
         }
-        let queries = Arc::<QueryQueue>::default();
-        let archive = Self {
+        Ok(Self {
             host: host.clone(),
             state: Latest::new(state),
-            queries: queries.clone(),
-        };
-        Ok((archive, queries))
+            queries: QueryQueue::default(),
+            piece_queries: QueryQueue::default(),
+        })
     }
 
     pub fn is_stored(&self, window: Window) -> bool {
@@ -253,6 +250,13 @@ impl Archive {
     pub fn ask(&self, window: Window, query: Query) {
         if self.is_stored(window) {
             self.queries.push(window, query);
+        }
+    }
+
+    /// The same for a piece of its record.
+    pub fn ask_for_piece(&self, window: Window, query: PieceQuery) {
+        if self.is_stored(window) {
+            self.piece_queries.push(window, query);
         }
     }
 

@@ -1,9 +1,8 @@
-//! Questions about stored windows, while they wait for the record reader.
+//! Questions about stored windows, while they wait for the record reader or the piece reader.
 //!
 //! Each asker has its own room, and askers take turns, so a flood delays the others by one reading
 //! at most. Every other turn is an operator's, since a round may be waiting for one to catch up.
 
-use super::record_reader::Query;
 use bulkhead_primitives::{OperatorId, Party, Window};
 use parking_lot::Mutex;
 use std::{
@@ -13,49 +12,63 @@ use std::{
 use tokio::sync::Notify;
 
 /// How many questions of one asker may wait.
-const WAITING_MAX: usize = 64;
-/// A watch can list many auctions, so it gets no further back in its queue than this.
-const WATCH_PLACE_MAX: usize = 8;
+pub const WAITING_MAX: usize = 64;
 
-#[derive(Default)]
-pub struct QueryQueue {
-    state: Mutex<State>,
+pub enum Asker {
+    /// `None` is this worker itself.
+    Operator(Option<OperatorId>),
+    Bidder(Party),
+}
+
+/// A question that can wait here.
+pub trait Queued {
+    fn asker(&self) -> Asker;
+
+    /// It is dropped if so many of its asker's are waiting, which must be one at least.
+    fn place_max(&self) -> usize;
+}
+
+pub struct QueryQueue<Query> {
+    state: Mutex<State<Query>>,
     asked: Notify,
 }
 
-#[derive(Default)]
-struct State {
-    /// `None` is this worker itself.
-    operators: Turns<Option<OperatorId>>,
-    bidders: Turns<Party>,
+struct State<Query> {
+    operators: Turns<Option<OperatorId>, Query>,
+    bidders: Turns<Party, Query>,
     is_bidders_turn: bool,
 }
 
 /// A round robin of askers.
-struct Turns<Asker> {
+struct Turns<Key, Query> {
     /// No queue is empty.
-    waiting: BTreeMap<Asker, VecDeque<(Window, Query)>>,
-    served_last: Option<Asker>,
+    waiting: BTreeMap<Key, VecDeque<(Window, Query)>>,
+    served_last: Option<Key>,
 }
 
-impl QueryQueue {
+impl<Query> Default for QueryQueue<Query> {
+    fn default() -> Self {
+        let state = State {
+            operators: Turns::default(),
+            bidders: Turns::default(),
+            is_bidders_turn: false,
+        };
+        Self {
+            state: Mutex::new(state),
+            asked: Notify::new(),
+        }
+    }
+}
+
+impl<Query: Queued> QueryQueue<Query> {
     /// Drops the question if its asker's room is full. Askers repeat their questions.
     pub fn push(&self, window: Window, query: Query) {
         let mut state = self.state.lock();
-        let (queue, room) = match &query {
-            Query::Watch(account, ..) => (state.bidders.queue_of(account.party), WATCH_PLACE_MAX),
-            Query::Verdicts(account, ..)
-            | Query::MySheets(account, _)
-            | Query::Page(account, _)
-            | Query::Piece(account, _) => (state.bidders.queue_of(account.party), WAITING_MAX),
-            Query::PeerPiece(peer, _) => (state.operators.queue_of(Some(*peer)), WAITING_MAX),
-            // These are not repeated. Our own tasks ask them, and each waits for its answer.
-            Query::Announcement(reader, _) => {
-                let asker = reader.as_ref().map(|(operator, _)| *operator);
-                (state.operators.queue_of(asker), usize::MAX)
-            }
+        let queue = match query.asker() {
+            Asker::Operator(operator) => state.operators.queue_of(operator),
+            Asker::Bidder(party) => state.bidders.queue_of(party),
         };
-        if queue.len() < room {
+        if queue.len() < query.place_max() {
             queue.push_back((window, query));
             self.asked.notify_one();
         }
@@ -79,7 +92,7 @@ impl QueryQueue {
     }
 }
 
-impl State {
+impl<Query> State<Query> {
     fn pop(&mut self) -> Option<(Window, Query)> {
         self.is_bidders_turn = !self.is_bidders_turn;
         if self.is_bidders_turn {
@@ -90,7 +103,7 @@ impl State {
     }
 }
 
-impl<Asker> Default for Turns<Asker> {
+impl<Key, Query> Default for Turns<Key, Query> {
     fn default() -> Self {
         Self {
             waiting: BTreeMap::new(),
@@ -99,9 +112,9 @@ impl<Asker> Default for Turns<Asker> {
     }
 }
 
-impl<Asker: Ord + Copy> Turns<Asker> {
+impl<Key: Ord + Copy, Query> Turns<Key, Query> {
     /// The caller must leave it with a question in it.
-    fn queue_of(&mut self, asker: Asker) -> &mut VecDeque<(Window, Query)> {
+    fn queue_of(&mut self, asker: Key) -> &mut VecDeque<(Window, Query)> {
         self.waiting.entry(asker).or_default()
     }
 
