@@ -8,6 +8,7 @@
 use crate::PublicRecord;
 use anyhow::{Context, Result, ensure};
 use bulkhead_engine::Engine;
+use bulkhead_language::interface::StateKey;
 use bulkhead_primitives::{AuctionId, Digest, OperatorId, Outcome, Party, PublicKey, Window};
 use bulkhead_protocol::{
     ledger::{Deployment, Ledger},
@@ -75,16 +76,37 @@ impl PublicRecord {
 
     fn check(&self, ledger: &Ledger, engine: &Engine) -> Result<Findings> {
         let deployment = self.deployed(ledger)?;
-        ensure!(
-            engine.program().hash() == deployment.program.hash,
-            "another program was deployed"
-        );
+        let mut audit = Audit::new(ledger, deployment, engine)?;
         let shards = self.shards.iter().map(Record::shard);
         ensure!(
             shards.eq(crate::agreed_shards(deployment)),
             "the results are not those of the agreed windows"
         );
-        let mut findings = Findings {
+        for window in self.shards.chunks(deployment.program.shards.into()) {
+            audit.check_window(window)?;
+        }
+        Ok(audit.findings())
+    }
+}
+
+/// An audit that takes a deployment's windows one after another, from the first.
+pub(crate) struct Audit<'a> {
+    ledger: &'a Ledger,
+    deployment: &'a Deployment,
+    engine: &'a Engine,
+    /// The link of the last window's head.
+    previous: Digest,
+    state_keys: BTreeSet<StateKey>,
+    findings: Findings,
+}
+
+impl<'a> Audit<'a> {
+    pub fn new(ledger: &'a Ledger, deployment: &'a Deployment, engine: &'a Engine) -> Result<Self> {
+        ensure!(
+            engine.program().hash() == deployment.program.hash,
+            "another program was deployed"
+        );
+        let findings = Findings {
             genesis: *ledger.roster().genesis(),
             operators: ledger.roster().keys().to_vec(),
             deployment: deployment.program.name.clone(),
@@ -92,34 +114,46 @@ impl PublicRecord {
             blamed: ledger.blamed().iter().map(OperatorId::to_string).collect(),
             ..Findings::default()
         };
-        let mut previous = Digest::ZERO;
-        let mut state_keys = BTreeSet::new();
-        for window in self.shards.chunks(deployment.program.shards.into()) {
-            let head = &window[0].publication.head.statement;
+        Ok(Self {
+            ledger,
+            deployment,
+            engine,
+            previous: Digest::ZERO,
+            state_keys: BTreeSet::new(),
+            findings,
+        })
+    }
+
+    /// Takes every shard of the next window, in order.
+    pub fn check_window(&mut self, window: &[Record]) -> Result<()> {
+        let head = &window[0].publication.head.statement;
+        ensure!(
+            head.previous == self.previous,
+            "{} does not follow from the window before it",
+            head.window
+        );
+        for shard in window {
             ensure!(
-                head.previous == previous,
-                "{} does not follow from the window before it",
+                shard.publication.head.statement == *head,
+                "{} has two heads",
                 head.window
             );
-            for shard in window {
-                ensure!(
-                    shard.publication.head.statement == *head,
-                    "{} has two heads",
-                    head.window
-                );
-                let checked = check_shard(shard, ledger, deployment, engine);
-                checked.with_context(|| format!("shard {} is unsound", shard.shard()))?;
-                findings.count(shard, engine);
-                findings
-                    .thinly_held
-                    .extend(thinly_held(shard, ledger, engine));
-            }
-            crate::state::check(window, engine, &mut state_keys)
-                .with_context(|| format!("the persistent state of {} is unsound", head.window))?;
-            previous = head.link();
-            findings.windows += 1;
+            let checked = check_shard(shard, self.ledger, self.deployment, self.engine);
+            checked.with_context(|| format!("shard {} is unsound", shard.shard()))?;
+            self.findings.count(shard, self.engine);
+            self.findings
+                .thinly_held
+                .extend(thinly_held(shard, self.ledger, self.engine));
         }
-        Ok(findings)
+        crate::state::check(window, self.engine, &mut self.state_keys)
+            .with_context(|| format!("the persistent state of {} is unsound", head.window))?;
+        self.previous = head.link();
+        self.findings.windows += 1;
+        Ok(())
+    }
+
+    pub fn findings(self) -> Findings {
+        self.findings
     }
 }
 

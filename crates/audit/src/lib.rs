@@ -3,15 +3,18 @@
 //! All of it hangs from the operators' signatures, so it may come from anybody. It holds no secret.
 //!
 //! [`fetch`] gets it from a running cluster, [`PublicRecord::write`] stores it as a folder, and
-//! [`PublicRecord::audit_folder`] checks every byte of such a folder offline.
+//! [`PublicRecord::audit_folder`] checks every byte of such a folder offline. A party that has no
+//! administrator's key fetches and checks in one go, with [`audit_as_party`].
 
 mod checks;
 mod files;
 mod log;
+mod party;
 mod state;
 
 pub use checks::{Findings, ThinlyHeld};
 pub use log::fetch_ledger;
+pub use party::{audit_as_party, fetch_as_party};
 
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::{Admin, Client};

@@ -1,12 +1,19 @@
-//! Reads the log from the operators' control nodes, trusting none of them.
+//! Reads the log from the operators, trusting none of them.
 
 use anyhow::{Context, Result, ensure};
-use bulkhead_client::Admin;
+use bulkhead_client::{Admin, LogSource};
 use bulkhead_consensus::{BlockRef, Final, PartialLot, Verifier, View};
 use bulkhead_primitives::{OperatorId, Roster, codec};
-use bulkhead_protocol::{bidder::REPLY_LIST_BYTES_MAX, ledger::Ledger};
+use bulkhead_protocol::{
+    bidder::REPLY_LIST_BYTES_MAX,
+    ledger::Ledger,
+    log::{Answer, Question},
+    timing,
+};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use rand::RngExt;
+use std::{collections::BTreeMap, time::Duration};
 
 /// The ledger at the end of the log. Unlike [`PublicRecord::fetch_log`](crate::PublicRecord), it
 /// keeps no block.
@@ -30,67 +37,103 @@ pub(crate) fn apply(ledger: &mut Ledger, next: &Final) {
     }
 }
 
-/// Hands over each lot of the log, checked, until a quorum has had nothing more.
+/// Hands over each lot of the log, checked, until it has all that a quorum had when they first
+/// answered. If fewer can be asked, it takes all of those.
+///
+/// A window's head is signed by a quorum, of whom an honest one is in ours. So no window that was
+/// published before the call is left out. Cheaters that overstate their logs are simply not needed.
 ///
 /// Each operator is asked at its own pace, so one that is slow, or gives little at a time, holds up
 /// nobody.
-pub(crate) async fn read(admin: &Admin, roster: &Roster, take: impl FnMut(Final)) {
+pub(crate) async fn read(source: &impl LogSource, roster: &Roster, take: impl FnMut(Final)) {
     let mut reader = Reader {
         verifier: Verifier::new(roster),
         take,
     };
-    let operators = admin.operators().iter();
+    let operators = source.log_operators();
+    let quorum = roster.committee().quorum().min(operators.len());
+    let nonce = source.host().rng().random();
+    let ask = |operator, after, partial, pause| ask(source, nonce, operator, after, partial, pause);
     let mut questions: FuturesUnordered<_> = operators
-        .map(|&operator| ask(admin, operator, 0, None))
+        .into_iter()
+        .map(|operator| ask(operator, 0, None, Duration::ZERO))
         .collect();
-    let mut finished = 0;
-    while finished < admin.quorum()
-        && let Some((operator, after, answer)) = questions.next().await
-    {
-        let partial = match answer {
-            Answer::Lots(lots) => reader.take_lots(&lots),
-            Answer::More(lot) => reader.complete(lot),
-            Answer::Nothing => None,
+    // The first that each has stated. Later ones could stay ahead of us for ever.
+    let mut stated_tips = BTreeMap::new();
+    while let Some((operator, after, heard)) = questions.next().await {
+        let partial = match heard {
+            Heard::Lots { tip, lots } => {
+                stated_tips.entry(operator).or_insert(tip);
+                reader.take_lots(&lots)
+            }
+            Heard::More(lot) => reader.complete(lot),
+            Heard::Nothing => None,
         };
         let tip = reader.verifier.tip().view;
-        match partial {
-            Some(partial) => questions.push(ask(admin, operator, after, Some(partial))),
-            None if tip > after => questions.push(ask(admin, operator, tip, None)),
-            None => finished += 1,
+        let is_reached = |stated: &View| *stated <= tip;
+        // With fewer, cheaters could choose where the log ends.
+        if stated_tips.values().filter(|it| is_reached(it)).count() >= quorum {
+            return;
         }
+        if stated_tips.get(&operator).is_some_and(is_reached) {
+            continue;
+        }
+        questions.push(match partial {
+            Some(_) => ask(operator, after, partial, Duration::ZERO),
+            None if tip > after => ask(operator, tip, None, Duration::ZERO),
+            // It has given less than it says it has. An honest one may be restarting.
+            None => ask(operator, tip, None, timing::HEDGE),
+        });
     }
 }
 
 /// A lot that is still being gathered, and the next block that it lacks.
 type Partial = (PartialLot, BlockRef);
 
-enum Answer {
-    /// Each is encoded.
-    Lots(Vec<Bytes>),
+enum Heard {
+    /// Each lot is encoded.
+    Lots {
+        tip: View,
+        lots: Vec<Bytes>,
+    },
     /// A lot that has grown by a piece.
     More(PartialLot),
     Nothing,
 }
 
-/// Asks for the next piece of a lot, or else for the lots after a view.
+/// After a pause, asks for the next piece of a lot, or else for the lots after a view.
 async fn ask(
-    admin: &Admin,
+    source: &impl LogSource,
+    nonce: u64,
     operator: OperatorId,
     after: View,
     partial: Option<Partial>,
-) -> (OperatorId, View, Answer) {
-    let Some((mut lot, top)) = partial else {
-        let lots = admin.log_after(operator, after).await;
-        return (operator, after, Answer::Lots(lots));
+    pause: Duration,
+) -> (OperatorId, View, Heard) {
+    if !pause.is_zero() {
+        source.host().sleep(pause).await;
+    }
+    let question = match &partial {
+        Some((_, top)) => Question::Piece {
+            after,
+            view: top.view,
+            top: top.digest,
+        },
+        None => Question::Lots { after, nonce },
     };
-    let piece = admin.log_piece(operator, after, top.view, top.digest).await;
-    let blocks = codec::decode_within(&piece, REPLY_LIST_BYTES_MAX).unwrap_or_default();
-    let answer = if lot.take(blocks) {
-        Answer::More(lot)
-    } else {
-        Answer::Nothing
+    let heard = match (source.ask_about_log(operator, question).await, partial) {
+        (Answer::Lots { tip, lots }, None) => Heard::Lots { tip, lots },
+        (Answer::Piece(piece), Some((mut lot, _))) => {
+            let blocks = codec::decode_within(&piece, REPLY_LIST_BYTES_MAX).unwrap_or_default();
+            if lot.take(blocks) {
+                Heard::More(lot)
+            } else {
+                Heard::Nothing
+            }
+        }
+        _ => Heard::Nothing,
     };
-    (operator, after, answer)
+    (operator, after, heard)
 }
 
 struct Reader<Take> {

@@ -5,19 +5,19 @@
 //! faulty.
 
 use crate::{
-    Error,
+    Error, LogSource,
     quorum_rpc::{QuorumRpc, repeated},
 };
 use bulkhead_host::{Dial, Event, Host, Limits, LinkKind, Task};
 use bulkhead_primitives::{
-    AuctionId, Committee, DeploymentId, Digest, OperatorId, SecretKey, Window, codec,
+    AuctionId, Committee, DeploymentId, OperatorId, SecretKey, Window, codec,
 };
 use bulkhead_protocol::{
     admin::{FRAME_BYTES_MAX, MOTION_BYTES_MAX, Reply, Request, Status},
     genesis::{Cluster, Genesis, Unanimous},
+    log::{Answer, Question},
     motion::{Change, Motion},
 };
-use bytes::Bytes;
 use rand::RngExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -362,13 +362,12 @@ impl Admin {
 
     /// Waits for the ceremony, and checks every operator's signature on its outcome.
     pub async fn genesis(&self) -> Unanimous<Genesis> {
-        let is_answer = |reply: &Reply| matches!(reply, Reply::Genesis(_));
-        let mut inquiry = self
-            .rpc
-            .ask(self.operators.clone(), &Request::Genesis, is_answer);
+        let is_answer = |reply: &Reply| matches!(reply, Reply::Log(Question::Genesis, _));
+        let request = Request::Log(Question::Genesis);
+        let mut inquiry = self.rpc.ask(self.operators.clone(), &request, is_answer);
         loop {
             let (_, reply) = inquiry.next().await;
-            let Reply::Genesis(genesis) = &*reply else {
+            let Reply::Log(_, Answer::Genesis(genesis)) = &*reply else {
                 continue;
             };
             // A cheater can make a genesis that verifies, under keys of its own.
@@ -380,35 +379,6 @@ impl Admin {
             {
                 return genesis.clone();
             }
-        }
-    }
-
-    /// The next encoded lots of final blocks after a view, as one operator tells them.
-    pub async fn log_after(&self, operator: OperatorId, after: u64) -> Vec<Bytes> {
-        let is_answer =
-            move |reply: &Reply| matches!(reply, Reply::Log { after: its, .. } if *its == after);
-        let mut inquiry = self.rpc.ask([operator], &Request::Log { after }, is_answer);
-        match &*inquiry.next().await.1 {
-            Reply::Log { finals, .. } => finals.clone(),
-            _ => Vec::new(),
-        }
-    }
-
-    /// More of a lot of which [`Self::log_after`] gave only the head. See [`Request::LogPiece`].
-    pub async fn log_piece(
-        &self,
-        operator: OperatorId,
-        after: u64,
-        view: u64,
-        top: Digest,
-    ) -> Bytes {
-        let is_answer =
-            move |reply: &Reply| matches!(reply, Reply::LogPiece { top: its, .. } if *its == top);
-        let request = Request::LogPiece { after, view, top };
-        let mut inquiry = self.rpc.ask([operator], &request, is_answer);
-        match &*inquiry.next().await.1 {
-            Reply::LogPiece { blocks, .. } => blocks.clone(),
-            _ => Bytes::new(),
         }
     }
 
@@ -429,6 +399,27 @@ impl Admin {
     /// A quorum, or all that it speaks for if those are fewer.
     pub fn quorum(&self) -> usize {
         self.committee.quorum().min(self.operators.len())
+    }
+}
+
+impl LogSource for Admin {
+    fn host(&self) -> &Host {
+        &self.host
+    }
+
+    fn log_operators(&self) -> Vec<OperatorId> {
+        self.operators.clone()
+    }
+
+    async fn ask_about_log(&self, operator: OperatorId, question: Question) -> Answer {
+        let is_answer =
+            move |reply: &Reply| matches!(reply, Reply::Log(its, _) if *its == question);
+        let mut inquiry = self.rpc.ask([operator], &Request::Log(question), is_answer);
+        loop {
+            if let Reply::Log(_, answer) = &*inquiry.next().await.1 {
+                return answer.clone();
+            }
+        }
     }
 }
 

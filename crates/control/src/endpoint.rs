@@ -9,9 +9,13 @@ use bulkhead_host::{
     Event, Host, Inbox, Incoming, Limits, Link, LinkKind, Listener, Mesh, RateLimiter, Sender, Task,
 };
 use bulkhead_primitives::{Digest, Instant, OperatorId, PublicKey, codec};
-use bulkhead_protocol::{admin, feed::Report, folder::FolderId};
-use std::collections::{BTreeMap, VecDeque};
-use tokio::sync::mpsc;
+use bulkhead_protocol::{admin, feed::Report, folder::FolderId, log, timing};
+use bytes::Bytes;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 /// A worker's first frame is the whole ledger.
 const WORKER_LIMITS: Limits = Limits {
@@ -24,6 +28,11 @@ const ADMIN_LIMITS: Limits = Limits {
     frame_bytes: admin::FRAME_BYTES_MAX,
     queue_bytes: 16 << 20,
 };
+const GATEWAY_LIMITS: Limits = Limits {
+    kind: LinkKind::Audit,
+    frame_bytes: 1 << 10,
+    queue_bytes: 1 << 10,
+};
 const GREETING_BYTES: usize = 16;
 const UNGREETED_PER_PEER_MAX: usize = 4;
 const ADMIN_LINKS_MAX: usize = 256;
@@ -34,9 +43,19 @@ pub(crate) enum Inbound {
     /// What we sent this peer before may have been lost.
     Connected(OperatorId),
     Admin(admin::Request, Sender),
+    Gateway(GatewayQuestion),
     Worker(WorkerLink),
     /// From the worker link of this number; `None` once it has closed.
     Report(u64, Option<Report>),
+}
+
+/// A party's question about the log, which one of our gateways has passed on.
+pub(crate) struct GatewayQuestion {
+    pub question: log::Question,
+    /// Takes the encoded [`log::Answer`].
+    pub answer: oneshot::Sender<Bytes>,
+    /// No other gateway's question comes until this is dropped.
+    pub turn: OwnedSemaphorePermit,
 }
 
 pub(crate) struct WorkerLink {
@@ -63,6 +82,7 @@ struct Acceptor {
     admin: PublicKey,
     control: Mesh,
     log: Mesh,
+    gateways_turn: Arc<Semaphore>,
     queue: mpsc::Sender<Inbound>,
 }
 
@@ -102,6 +122,7 @@ impl Endpoint {
             admin: config.admin.clone(),
             control: mesh.clone(),
             log: log.0.clone(),
+            gateways_turn: Arc::new(Semaphore::new(1)),
             queue: sender,
         };
         let rate_limiter = RateLimiter::new(RATE_LIMITER_PERIOD);
@@ -217,6 +238,15 @@ impl Acceptor {
         }
         let operator = OperatorId(self.keys.iter().position(|key| key == incoming.peer())? as u8);
         incoming.recognise();
+        if operator == self.me && incoming.kind() == LinkKind::Audit {
+            let link = incoming.admit(GATEWAY_LIMITS);
+            let hearing = hear_gateway(link, self.gateways_turn.clone(), queue);
+            let host = self.host.clone();
+            let task = self.host.spawn(async move {
+                host.timeout(timing::LOG_ANSWER_TIMEOUT, hearing).await;
+            });
+            return Some((task, WORKER_LINKS_MAX));
+        }
         if operator == self.me {
             let task = self
                 .host
@@ -255,6 +285,36 @@ async fn hear_admin(mut link: Link, queue: mpsc::Sender<Inbound>) {
             .await
             .ok();
     }
+}
+
+/// Answers the one question that such a link carries.
+async fn hear_gateway(
+    mut link: Link,
+    turn: Arc<Semaphore>,
+    queue: mpsc::Sender<Inbound>,
+) -> Option<()> {
+    let question = codec::decode(&link.receiver.recv().await?).ok()?;
+    let answering = async {
+        let turn = turn.acquire_owned().await.ok()?;
+        let (answer, answered) = oneshot::channel();
+        let asked = GatewayQuestion {
+            question,
+            answer,
+            turn,
+        };
+        queue.send(Inbound::Gateway(asked)).await.ok()?;
+        answered.await.ok()
+    };
+    let answer = tokio::select! {
+        biased;
+        // A question that outlasted its link would keep its place, and those could pile up.
+        _ = link.receiver.recv() => return None,
+        answer = answering => answer?,
+    };
+    link.sender.send(answer);
+    // The gateway hangs up once it has the answer.
+    link.receiver.recv().await;
+    Some(())
 }
 
 async fn hear_worker(

@@ -208,7 +208,7 @@ impl Founding<'_> {
             }
             Inbound::Worker(link) => _ = self.workers.insert(link.address.clone(), link),
             Inbound::Report(number, None) => self.workers.retain(|_, link| link.number != number),
-            Inbound::Admin(..) | Inbound::Report(..) => {}
+            Inbound::Admin(..) | Inbound::Gateway(_) | Inbound::Report(..) => {}
         }
     }
 

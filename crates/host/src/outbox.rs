@@ -97,6 +97,11 @@ impl Sender {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
+    /// How much waits to be written.
+    pub fn unwritten_bytes(&self) -> usize {
+        self.0.queue.lock().bytes
+    }
+
     /// Whether nothing that is sent will ever arrive.
     pub fn is_closed(&self) -> bool {
         self.0.queue.lock().closed

@@ -8,11 +8,10 @@ use crate::{
     circuits::{Circuits, Computing},
     feed::Counters,
     folder::Generation,
-    genesis::{Genesis, Unanimous},
+    log,
     motion::{Motion, Serials},
 };
 use bulkhead_primitives::{DeploymentId, Digest, OperatorId, SeedEpoch, Window, link::LinkStatus};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// The largest encoded motion. Split long lists of bidders or auctions over several.
@@ -31,11 +30,7 @@ pub enum Request {
     /// Closes a window now, at this operator, whatever the schedule says.
     Close(Window),
     Status,
-    Genesis,
-    /// The next megabyte or so of the log after this view. Start with 0.
-    Log {
-        after: u64,
-    },
+    Log(log::Question),
     /// Calls for new seeds now. The others join in once t + 1 have called. Answered with `Status`.
     Renew {
         epoch: SeedEpoch,
@@ -45,13 +40,6 @@ pub enum Request {
     Drain {
         worker: String,
         drain: bool,
-    },
-    /// The block `top` of this view, and a frameful of its ancestors. It is for a lot that is too
-    /// long for one reply, and of which `Log` has given only the last block.
-    LogPiece {
-        after: u64,
-        view: u64,
-        top: Digest,
     },
     /// Gives the administrator's word to the one process that waits under this code, if any does.
     /// Answered with `Status`.
@@ -132,17 +120,7 @@ pub enum Reply {
     },
     Closing(Window),
     Status(Box<Status>),
-    Genesis(Unanimous<Genesis>),
-    /// Each is an encoded `bulkhead_consensus::Final`. There are none at the end of the log.
-    Log {
-        after: u64,
-        finals: Vec<Bytes>,
-    },
-    /// An encoded list of `bulkhead_consensus::Block`s, newest first.
-    LogPiece {
-        top: Digest,
-        blocks: Bytes,
-    },
+    Log(log::Question, log::Answer),
     CaughtUp {
         nonce: u64,
     },

@@ -10,6 +10,7 @@ use crate::{
     genesis::Genesis,
     incarnation::Scope,
     ledger::OPEN_ROUNDS,
+    log,
     motion::{Program, Schedule},
     page::PieceName,
     receipt::Receipt,
@@ -89,6 +90,8 @@ pub enum Request {
     },
     /// The keys to the party's outputs from before its admission.
     EarlyOutputKeys,
+    /// The gateway asks its control node. It keeps only a party's latest question.
+    Log(log::Question),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -202,6 +205,7 @@ pub enum Reply {
     },
     /// The operator's part of them, encoded.
     EarlyOutputKeys(Bytes),
+    Log(log::Question, log::Answer),
 }
 
 /// What never changes about a party's membership of a deployment.

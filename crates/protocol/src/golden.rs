@@ -9,6 +9,7 @@ use crate::{
     genesis::{FORMAT, Genesis, NewEpoch},
     incarnation::NewIncarnation,
     ledger::{Entry, Snapshot},
+    log,
     motion::{Approval, Motion},
     receipt::Promise,
     record::{Carry, Record},
@@ -33,6 +34,8 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<bidder::Reply>("reply to a bidder");
     vectors.encodings::<admin::Request>("administrator's request");
     vectors.encodings::<admin::Reply>("reply to an administrator");
+    vectors.encodings::<log::Question>("question about the log");
+    vectors.encodings::<log::Answer>("answer about the log");
     vectors.encodings::<(u64, Feed)>("feed");
     vectors.encodings::<Report>("worker's report");
     vectors.encodings::<Entry>("log entry");

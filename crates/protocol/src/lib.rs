@@ -9,7 +9,7 @@
 //! - At the [`close`] each operator's [`seal`] goes into the log. The first five fix the agreed
 //!   set.
 //! - The operators compute the [`results`] from the [`standing`] bids, and five sign them.
-//! - Anyone may fetch the [`record`] of it all.
+//! - Anyone may fetch the [`log`] and the [`record`] of it all.
 //!
 //! The [`ledger`] is what the log's entries add up to. [`bidder`], [`admin`] and [`feed`] are the
 //! messages on a worker's link to a bidder, a control node's to its administrator, and a control
@@ -31,6 +31,7 @@ pub mod incarnation;
 pub mod input_schema;
 pub mod ledger;
 pub mod limits;
+pub mod log;
 pub mod motion;
 pub mod operator;
 pub mod page;

@@ -30,6 +30,9 @@ pub const RESEND_MIN: Duration = Duration::from_secs(2);
 pub const RESEND_MAX: Duration = Duration::from_secs(8);
 /// How long a connection waits for the other side's next step.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a gateway's question about the log may take, with its wait behind those of the
+/// operator's other gateways.
+pub const LOG_ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
 const _: () =
     assert!(is_less(BACKOFF_MIN, RETRY) && is_less(RETRY, HEDGE) && is_less(HEDGE, RESEND_MIN));

@@ -9,7 +9,7 @@ use std::{io::Write, path::PathBuf};
 /// Every byte of DIR/record/ must follow from the operators' signatures.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// What `bulkhead run --out` wrote, or the record's own folder
+    /// What `bulkhead run --out` or `bulkhead bidder DIR audit --out` wrote, or the record's own folder
     dir: PathBuf,
     /// Also insist that the operators are those of this cluster.toml
     #[arg(long, value_name = "FILE")]

@@ -2,7 +2,6 @@
 
 use super::{Node, publishing::Series};
 use crate::Error;
-use bulkhead_consensus::BlockRef;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{Time, Window, codec};
 use bulkhead_protocol::{
@@ -10,7 +9,6 @@ use bulkhead_protocol::{
     ledger::Deployment,
 };
 
-const READERS_MAX: usize = 8;
 /// How many rounds that are not open yet can be closed in advance.
 const CLOSED_AHEAD_MAX: u64 = 16;
 
@@ -18,7 +16,10 @@ impl Node {
     pub(super) async fn obey(&mut self, request: Request, admin: Sender) -> Result<(), Error> {
         let reply = match request {
             Request::Status => Some(Reply::Status(self.status().into())),
-            Request::Genesis => Some(Reply::Genesis(self.genesis.clone())),
+            Request::Log(question) => {
+                self.read_log_for_admin(question, admin.clone());
+                None
+            }
             Request::Vouch { start, word } => {
                 self.vouch(start, word);
                 self.workers.vouch(start, word);
@@ -26,24 +27,6 @@ impl Node {
             }
             _ if !self.rejoin.is_caught_up() => None,
             Request::Approve { motion, attempt } => self.approve(motion, attempt, &admin),
-            Request::Log { after } => {
-                let history = self.log.history();
-                self.read_log(admin.clone(), async move {
-                    let stored = history.after(after).await;
-                    let finals = stored.iter().map(codec::encode).collect();
-                    Reply::Log { after, finals }
-                });
-                None
-            }
-            Request::LogPiece { after, view, top } => {
-                let history = self.log.history();
-                self.read_log(admin.clone(), async move {
-                    let blocks = history.ancestors(after, BlockRef { view, digest: top });
-                    let blocks = codec::encode(&blocks.await);
-                    Reply::LogPiece { top, blocks }
-                });
-                None
-            }
             Request::CatchUp { nonce } => {
                 self.survey_heights(nonce, admin.clone());
                 None
@@ -90,15 +73,6 @@ impl Node {
             self.vault.save().await?;
         }
         Ok(())
-    }
-
-    fn read_log(&mut self, admin: Sender, read: impl Future<Output = Reply> + Send + 'static) {
-        self.readers.retain(|reader| !reader.is_finished());
-        if self.readers.len() < READERS_MAX {
-            self.readers.push(self.context.host.spawn(async move {
-                admin.send(codec::encode(&read.await));
-            }));
-        }
     }
 
     fn hindrance(&self) -> Option<Hindrance> {

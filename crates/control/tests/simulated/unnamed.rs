@@ -8,13 +8,18 @@ use crate::{
 };
 use bulkhead_consensus::{BlockRef, Final};
 use bulkhead_primitives::codec;
-use bulkhead_protocol::admin::{Phase, Reply, Request, Waiting};
+use bulkhead_protocol::{
+    admin::{Phase, Reply, Request, Waiting},
+    log::{Answer, Question},
+};
 use bulkhead_simulator::{DiskImage, LinkConditions, Machine};
 use rand::RngExt;
 use std::time::Duration;
 
 async fn log(cluster: &Cluster, operator: u8) -> Vec<BlockRef> {
-    let Reply::Log { finals, .. } = cluster.ask(operator, Request::Log { after: 0 }).await else {
+    let request = Request::Log(Question::Lots { after: 0, nonce: 0 });
+    let Reply::Log(_, Answer::Lots { lots: finals, .. }) = cluster.ask(operator, request).await
+    else {
         panic!()
     };
     let lots = finals.iter().map(|it| codec::decode::<Final>(it).unwrap());

@@ -69,7 +69,7 @@ impl Intercepted {
         dialled: Option<&str>,
     ) -> Connection {
         let peer = self.identity.peer(&key);
-        let (outward, inward) = self.streams(&peer, dialled);
+        let (outward, inward) = self.streams(&peer, kind, dialled);
         let writer = Arc::new(Mutex::new(writer));
         let line = TappedLink {
             peer,
@@ -98,7 +98,7 @@ impl Intercepted {
     }
 
     /// What the node sends on such a link, and what it gets.
-    fn streams(&self, peer: &Peer, dialled: Option<&str>) -> (Stream, Stream) {
+    fn streams(&self, peer: &Peer, kind: LinkKind, dialled: Option<&str>) -> (Stream, Stream) {
         let Identity {
             cluster, is_worker, ..
         } = &*self.identity;
@@ -109,6 +109,7 @@ impl Intercepted {
                 .any(|contact| contact.control == address)
         };
         match (is_worker, peer) {
+            _ if kind == LinkKind::Audit => (Stream::Other, Stream::Other),
             (false, Peer::Operator(_)) => (Stream::ControlGreeting, Stream::ControlGreeting),
             (false, Peer::Own) => (Stream::Feed, Stream::Reports),
             (true, Peer::Operator(_)) => (Stream::WorkerGreeting, Stream::WorkerGreeting),

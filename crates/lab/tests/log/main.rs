@@ -3,6 +3,7 @@
 
 mod long_lot;
 mod outrun;
+mod party_audit;
 mod stuffed;
 
 use bulkhead_lab::simulate::Scenario;

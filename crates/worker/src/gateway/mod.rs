@@ -8,6 +8,7 @@
 mod account;
 mod bidder;
 mod listing;
+mod log;
 mod relay;
 mod subscription;
 
@@ -37,6 +38,7 @@ struct Gateway {
     worker: Arc<Worker>,
     accounts: Mutex<BTreeMap<(DeploymentId, Party), Arc<Account>>>,
     siblings: relay::Siblings,
+    log_questions: log::LogQuestions,
 }
 
 impl Gateway {
@@ -64,9 +66,11 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
         worker,
         accounts: Mutex::default(),
         siblings: Default::default(),
+        log_questions: Default::default(),
     });
     let worker = &gateway.worker;
     let _announcing = worker.host.spawn(subscription::announce(gateway.clone()));
+    let _asking = worker.host.spawn(log::pass_on(gateway.clone()));
     let mut links = BTreeMap::<Option<PublicKey>, VecDeque<Task>>::new();
     loop {
         let incoming = listener.accept().await;

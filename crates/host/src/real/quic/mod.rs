@@ -87,7 +87,11 @@ impl Profile {
             LinkKind::Mpc => Some(Self::Mpc),
             LinkKind::Control | LinkKind::Log | LinkKind::Counterpart => Some(Self::Operator),
             LinkKind::Bidder => Some(Self::Bidder),
-            LinkKind::Admin | LinkKind::Feed | LinkKind::Sibling | LinkKind::Carry => None,
+            LinkKind::Admin
+            | LinkKind::Feed
+            | LinkKind::Sibling
+            | LinkKind::Carry
+            | LinkKind::Audit => None,
         }
     }
 

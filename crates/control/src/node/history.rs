@@ -1,0 +1,72 @@
+//! Answering questions about the log's past: the administrator's, and those that our gateways pass
+//! on for parties.
+
+use super::Node;
+use crate::endpoint::GatewayQuestion;
+use bulkhead_consensus::BlockRef;
+use bulkhead_host::Sender;
+use bulkhead_primitives::codec;
+use bulkhead_protocol::{
+    admin::Reply,
+    log::{Answer, Question},
+};
+use std::time::Duration;
+
+const ADMIN_READERS_MAX: usize = 8;
+/// After a read for a party, the next waits so many times as long as that took. So all parties
+/// together get a sixteenth of the archive's time.
+const REST_FACTOR: u32 = 15;
+/// It waits at least this long, since each question also costs a handshake.
+const REST_MIN: Duration = Duration::from_millis(25);
+
+impl Node {
+    pub(super) fn read_log_for_admin(&mut self, question: Question, admin: Sender) {
+        self.admin_readers.retain(|reader| !reader.is_finished());
+        if self.admin_readers.len() < ADMIN_READERS_MAX
+            && let Some(answer) = self.read_log(question)
+        {
+            self.admin_readers.push(self.context.host.spawn(async move {
+                admin.send(codec::encode(&Reply::Log(question, answer.await)));
+            }));
+        }
+    }
+
+    pub(super) fn read_log_for_gateway(&mut self, asked: GatewayQuestion) {
+        let Some(answer) = self.read_log(asked.question) else {
+            return;
+        };
+        let host = self.context.host.clone();
+        // There is one turn, so the task before this one has ended.
+        self.gateway_reader = Some(self.context.host.spawn(async move {
+            let start = host.now();
+            asked.answer.send(codec::encode(&answer.await)).ok();
+            let took = host.now().since(start);
+            host.sleep(REST_MIN.max(took * REST_FACTOR)).await;
+            drop(asked.turn);
+        }));
+    }
+
+    fn read_log(&self, question: Question) -> Option<impl Future<Output = Answer> + use<>> {
+        // An old disk would say that the log ends before windows that are published.
+        if question != Question::Genesis && !self.rejoin.is_caught_up() {
+            return None;
+        }
+        let genesis = self.genesis.clone();
+        let tip = self.rejoin.applied_view();
+        let history = self.log.history();
+        Some(async move {
+            match question {
+                Question::Genesis => Answer::Genesis(genesis),
+                Question::Lots { after, .. } => {
+                    let stored = history.after(after).await;
+                    let lots = stored.iter().map(codec::encode).collect();
+                    Answer::Lots { tip, lots }
+                }
+                Question::Piece { after, view, top } => {
+                    let blocks = history.ancestors(after, BlockRef { view, digest: top });
+                    Answer::Piece(codec::encode(&blocks.await))
+                }
+            }
+        })
+    }
+}
