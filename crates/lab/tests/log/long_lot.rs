@@ -1,7 +1,7 @@
 //! For five seconds, while one honest control node is down, two cheaters vote to notarize and not to
 //! finalize. Views go on turning, and all their blocks then become final together, as one lot.
 
-use crate::{CHEATERS, lane};
+use crate::{CHEATERS, rounds_of_lane};
 use bulkhead_audit::{PublicRecord, fetch_ledger};
 use bulkhead_consensus::{BLOCK_BYTES_MAX, Channel, ENTRY_BYTES_MAX, Final, Message as Log};
 use bulkhead_devnet::local::Node;
@@ -83,7 +83,8 @@ fn control(operator: OperatorId) -> Member {
 }
 
 fn scenario(plot: &Arc<Mutex<Plot>>, cheats: Vec<Cheat>) -> Scenario {
-    let mut scenario = lane();
+    // A script may wait for the third close to make a block, and the run must outlast it.
+    let mut scenario = rounds_of_lane(4);
     Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(20);
     scenario.cheats = CHEATERS.map(|it| (it, cheats.clone())).into();
     let plot = plot.clone();

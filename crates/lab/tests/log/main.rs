@@ -14,8 +14,12 @@ const LANE: &str = include_str!("../../../../examples/lane.bh");
 const CHEATERS: [OperatorId; 2] = [OperatorId(0), OperatorId(1)];
 
 fn lane() -> Scenario {
+    rounds_of_lane(3)
+}
+
+fn rounds_of_lane(rounds: u64) -> Scenario {
     let workload = Arbitrary {
-        rounds: 3,
+        rounds,
         auctions: 2,
         members: 2,
         ..Arbitrary::default()
