@@ -6,12 +6,16 @@ use crate::{
     cluster::{Cluster, SIZE, Start},
     millis, simulate,
 };
-use bulkhead_consensus::{BLOCK_BYTES_MAX, Channel, ENTRY_BYTES_MAX, Message};
+use bulkhead_consensus::{BLOCK_BYTES_MAX, Channel, ENTRY_BYTES_MAX, Final, Message};
 use bulkhead_simulator::LinkConditions;
 use bytes::Bytes;
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::SeqCst},
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
 };
 
 const LAGGARD: usize = 6;
@@ -182,5 +186,76 @@ fn a_peer_that_asks_for_old_blocks_again_and_again_gets_an_eighth_of_the_time() 
             (30..=1000 / 7).contains(&spent_ms),
             "{spent_ms} ms of a second"
         );
+    });
+}
+
+/// Has the laggard fetch the log, and then takes its disk away.
+async fn every_lot(cluster: &Cluster) -> Vec<Final> {
+    let lots = Arc::new(Mutex::new(BTreeMap::new()));
+    let seen = lots.clone();
+    cluster.lose(move |from, _, sent| {
+        let Message::Finals(finals) = sent else {
+            return false;
+        };
+        if from == 0 {
+            let finals = finals.iter().map(|lot| (lot.view(), lot.clone()));
+            seen.lock().extend(finals);
+        }
+        from != 0
+    });
+    round_trips_to_catch_up(cluster).await;
+    cluster.machine(LAGGARD).wipe();
+    cluster.machine(LAGGARD).set_weather(None);
+    lots.lock().values().cloned().collect()
+}
+
+/// The cheater shows ever lower certificates, all true, and hands over the blocks below each. It is
+/// quicker than the honest peers, who would fill the gap from below. Each block weighs 2 MiB.
+#[test]
+fn a_cheater_cannot_make_a_laggard_hold_the_whole_log_in_memory() {
+    const CHEATER: usize = 0;
+    simulate(1, async |cluster| {
+        cluster.machine(LAGGARD).wipe();
+        for block in 0..200 {
+            let leader = cluster.status(0).view as usize % SIZE % LAGGARD;
+            for number in 0..30 {
+                cluster.submit(leader, vec![0, block, number]);
+            }
+            cluster.until(|| cluster.has(0, &[0, block, 29])).await;
+        }
+        cluster.world.sleep(millis(1000)).await;
+        let lots = every_lot(&cluster).await;
+
+        let mut script = Vec::new();
+        for run in lots[1..].rchunks(10) {
+            script.push(Message::Finals(vec![run.last().unwrap().clone()]));
+            let blocks = run.iter().flat_map(|lot| lot.blocks.clone());
+            script.push(Message::Ancestors(blocks.rev().collect()));
+        }
+        // A node answers these from its memory.
+        for block in lots.iter().flat_map(|lot| &lot.blocks) {
+            let block_ref = block.block_ref();
+            script.push(Message::Want { block_ref, tip: 0 });
+        }
+        let heartbeats = script.len() as u64;
+        let mut script = script.into_iter();
+        let held = Arc::new(Mutex::new(BTreeSet::new()));
+        let shown = held.clone();
+        cluster.rewrite(move |from, to, sent| match (from, to, &sent) {
+            (CHEATER, LAGGARD, Message::Heartbeat(_)) => script.next().into_iter().collect(),
+            (LAGGARD, CHEATER, Message::Block(block)) if block.entries.len() == 30 => {
+                shown.lock().insert(block.view);
+                Vec::new()
+            }
+            (_, LAGGARD, _) => Vec::new(),
+            _ => vec![sent],
+        });
+        cluster.boot(LAGGARD, Start::Following);
+        cluster.world.sleep(millis(200 * heartbeats + 5000)).await;
+        let held_mib = 2 * held.lock().len();
+        assert!((1..=160).contains(&held_mib), "it holds {held_mib} MiB");
+
+        cluster.lose(|_, _, _| false);
+        cluster.order(&ALL).await;
     });
 }
