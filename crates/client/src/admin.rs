@@ -274,7 +274,10 @@ impl Admin {
     }
 
     /// Waits until the log that this administrator reads has every change that five operators had
-    /// seen enacted before the call. One that speaks for all operators reads from a quorum anyway.
+    /// seen enacted before the call. It also waits until five have all that
+    /// this log had, so that the next administrator reads at least as much.
+    ///
+    /// One that speaks for all operators reads from a quorum anyway.
     pub async fn catch_up(&self) {
         if self.operators.len() == self.committee.size() {
             return;

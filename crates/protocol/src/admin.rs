@@ -47,7 +47,8 @@ pub enum Request {
         start: StartCode,
         word: Word,
     },
-    /// Answered once this operator's log has all that a quorum's had after the request was made.
+    /// Answered once this operator's log has all that a quorum's had after the request was made, and
+    /// a quorum's have all that this one had then.
     CatchUp {
         /// Drawn anew for each command.
         nonce: u64,

@@ -209,11 +209,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
 impl AdminSession {
     /// Gives what was done, in words.
     async fn act(&self, action: Action) -> Result<String> {
-        // A stale log could show a change as in force that has been undone since. `close` speaks
-        // only of our own operators, and needs no others.
-        if !matches!(action, Action::Close { .. }) {
-            self.admin.catch_up().await;
+        // `close` speaks only of our own operators, and needs no others.
+        if matches!(action, Action::Close { .. }) {
+            return self.carry_out(action).await;
         }
+        // A stale log could show a change as in force that has been undone since.
+        self.admin.catch_up().await;
+        let done = self.carry_out(action).await?;
+        // Until five have what we report, another administrator's log could still show otherwise.
+        self.admin.catch_up().await;
+        Ok(done)
+    }
+
+    async fn carry_out(&self, action: Action) -> Result<String> {
         match action {
             Action::Deploy {
                 file,

@@ -4,13 +4,18 @@
 //! cannot tell that it has missed something. So the node asks its peers anew for each command, and
 //! answers once its ledger is as high as a quorum's. If five have seen a change enacted, an honest
 //! one of them is in that quorum. Cheaters that overstate their heights are simply not needed.
+//!
+//! So an administrator must be told nothing that five have not seen, and a block can be final at one
+//! node alone. The answer therefore also waits until a quorum is as high as we were when we were
+//! asked, and each command asks once more before it reports. This is the write-back of an atomic
+//! register (Attiya, Bar-Noy and Dolev, 1995).
 
 use super::Node;
 use crate::message::Message;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{OperatorId, codec};
 use bulkhead_protocol::admin::Reply;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const SURVEYS_MAX: usize = 8;
 
@@ -23,6 +28,10 @@ struct Survey {
     admin: Sender,
     /// The first that each peer has stated. Later ones could stay ahead of a busy log for ever.
     heights: BTreeMap<OperatorId, u64>,
+    /// Our height when we were first asked.
+    asked_at: u64,
+    /// The peers that have stated at least that.
+    level_with_us: BTreeSet<OperatorId>,
 }
 
 impl Surveys {
@@ -41,6 +50,8 @@ impl Node {
                 nonce,
                 admin,
                 heights: BTreeMap::new(),
+                asked_at: self.ledger.height(),
+                level_with_us: BTreeSet::new(),
             });
             self.surveys.0.truncate(SURVEYS_MAX);
         }
@@ -58,17 +69,20 @@ impl Node {
     pub(super) fn hear_height(&mut self, from: OperatorId, nonce: u64, height: u64) {
         if let Some(survey) = self.surveys.find(nonce) {
             survey.heights.entry(from).or_insert(height);
+            if height >= survey.asked_at {
+                survey.level_with_us.insert(from);
+            }
             self.end_surveys();
         }
     }
 
-    /// Answers those in which a quorum is no higher than we are.
+    /// Answers those in which a quorum is no higher than we are, and a quorum no lower than we were.
     pub(super) fn end_surveys(&mut self) {
         let ours = self.ledger.height();
         let quorum = self.context.committee.quorum();
         self.surveys.0.retain(|survey| {
             let level = survey.heights.values().filter(|theirs| **theirs <= ours);
-            let is_over = level.count() + 1 >= quorum;
+            let is_over = level.count().min(survey.level_with_us.len()) + 1 >= quorum;
             if is_over {
                 let nonce = survey.nonce;
                 survey.admin.send(codec::encode(&Reply::CaughtUp { nonce }));

@@ -125,6 +125,12 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// The administrator of this operator alone.
+    pub fn admin_of(&self, operator: OperatorId) -> anyhow::Result<Admin> {
+        let keys = [(operator, self.admin_key.clone())].into();
+        Ok(Admin::new(&self.world.host(), &self.contacts, keys)?)
+    }
+
     pub fn nodes_of(&self, operator: OperatorId) -> impl Iterator<Item = Node> + use<> {
         let workers = (0..self.scenario.workers).map(Some);
         [None]

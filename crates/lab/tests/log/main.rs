@@ -4,6 +4,7 @@
 mod long_lot;
 mod outrun;
 mod party_audit;
+mod stale_admin;
 mod stuffed;
 
 use bulkhead_lab::simulate::Scenario;
