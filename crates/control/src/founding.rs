@@ -10,7 +10,7 @@
 //! choose between them. So:
 //!
 //! 1. A node *locks* on the first complete genesis that it signed itself or that t + 1 peers show.
-//!    It saves that, tells all, and signs and locks nothing else.
+//!    It saves that, tells all, and signs and locks nothing else. A peer's lost disk has no say.
 //! 2. It *founds* on a genesis once a quorum has locked on it, or t + 1 have founded on it.
 //!
 //! Two quorums share an honest operator, so all who found do so on the same one.
@@ -276,19 +276,26 @@ impl Founding<'_> {
         Ok(())
     }
 
-    /// One that we do not remember signing may be that of an earlier cluster with the same keys, so
-    /// it takes more backers than can be cheaters.
+    /// Whether a genesis that this peer shows is one to lock on.
+    fn is_credible(&self, peer: OperatorId, genesis: &Genesis) -> bool {
+        // One that we do not remember signing may be that of an earlier cluster with the same keys,
+        // so it takes more backers than can be cheaters.
+        if self.backers(genesis).count() >= self.context.committee.one_honest() {
+            return true;
+        }
+        // If we have since signed with another draw of this peer's, it speaks from a disk that is
+        // gone. Others may have locked on the later genesis, and neither would get a quorum.
+        let latest = self.progress.signed.last();
+        self.progress.outcome_of(genesis).is_some()
+            && latest.is_some_and(|it| it.nonces[peer.index()] == genesis.nonces[peer.index()])
+    }
+
     async fn lock(&mut self) -> Result<(), Error> {
-        let is_credible = |Unanimous { statement, .. }: &&Unanimous<Genesis>| {
-            self.progress.outcome_of(statement).is_some()
-                || self.backers(statement).count() >= self.context.committee.one_honest()
-        };
         let shown = self
             .reports
-            .values()
-            .map(|report| &report.genesis)
-            .find(is_credible)
-            .cloned();
+            .iter()
+            .find(|(peer, report)| self.is_credible(**peer, &report.genesis.statement))
+            .map(|(_, report)| report.genesis.clone());
         self.progress.locked = shown;
         if self.progress.locked.is_none()
             && let Some(statement) = self.signing.clone()

@@ -4,6 +4,7 @@
 mod long_lot;
 mod outrun;
 mod party_audit;
+mod split_founding;
 mod stale_admin;
 mod stuffed;
 
