@@ -2,7 +2,7 @@
 
 use crate::{
     all_but,
-    cluster::{Cluster, SIZE, Start, unilateral},
+    cluster::{Cluster, PAID_NONCE, SIZE, Start, announcement, unilateral},
     epochs::finalizes,
     millis, simulate,
 };
@@ -47,5 +47,43 @@ fn leaders_that_restart_in_turn_beside_a_cheaters_true_entries_are_not_refused_f
         }
         let honest = BTreeSet::from_iter(all_but(&CHEATERS));
         assert_eq!(leaders_who_succeed(&cluster).await, honest);
+    });
+}
+
+/// Ends one consensus epoch after another, as fast as any leader will pay for it.
+async fn spin_epochs(cluster: &Cluster, cheater: usize) {
+    for incarnation in 1.. {
+        let entry = announcement(cheater, incarnation, PAID_NONCE);
+        cluster.submit(cheater, entry.clone());
+        while !cluster.has(cheater, &entry) {
+            cluster.world.sleep(millis(5)).await;
+        }
+    }
+}
+
+/// Each honest operator restarts once meanwhile, and has to be named before it votes again.
+#[test]
+fn cheaters_that_spin_epochs_until_every_purse_is_empty_hold_up_nobody() {
+    simulate(1, async |cluster| {
+        let honest = all_but(&CHEATERS);
+        let carry_on = async {
+            for &restarted in &honest {
+                cluster.boot(restarted, Start::Fenced);
+                for _ in 0..20 {
+                    let took = cluster.order(&honest).await;
+                    assert!(took < millis(5000), "an entry took {took:?}");
+                    cluster.world.sleep(millis(1000)).await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = spin_epochs(&cluster, CHEATERS[0]) => {}
+            () = spin_epochs(&cluster, CHEATERS[1]) => {}
+            () = carry_on => {}
+        }
+        assert!(cluster.endings(CHEATERS[0]).len() > 500);
+        cluster.lose(|from, _, _| CHEATERS.contains(&from));
+        assert!(cluster.order(&honest).await < millis(5000));
     });
 }

@@ -90,6 +90,8 @@ pub fn announcement(index: usize, incarnation: Incarnation, nonce: [u8; 16]) -> 
 }
 
 const UNILATERAL: &[u8] = b"unilateral";
+/// An announcement under this nonce is paid from the purse for its signer.
+pub const PAID_NONCE: [u8; 16] = [0xaa; 16];
 
 /// An entry as long as an announcement, which is paid from the purse for this signer.
 pub fn unilateral(signer: usize, number: usize) -> Bytes {
@@ -99,13 +101,19 @@ pub fn unilateral(signer: usize, number: usize) -> Bytes {
         .into()
 }
 
-/// Takes every entry for a joint one, unless it was made by [`unilateral`].
+/// Takes every entry for a joint one, unless it was made by [`unilateral`] or has the
+/// [`PAID_NONCE`].
 struct ByMark;
 
 impl Judge for ByMark {
     fn follow(&mut self, _: &Final) {}
 
     fn effect(&self, entry: &[u8]) -> Effect {
+        if let Ok(Entry::Incarnation(announcement)) = codec::decode(entry)
+            && announcement.statement.nonce == PAID_NONCE
+        {
+            return Effect::Unilateral(announcement.signer);
+        }
         match entry.strip_prefix(UNILATERAL) {
             Some([signer, ..]) => Effect::Unilateral(OperatorId(*signer)),
             _ => Effect::Joint,

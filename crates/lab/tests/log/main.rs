@@ -1,6 +1,7 @@
 //! Cheaters who make the log grow, or keep others from reading it.
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+mod continuations;
 mod long_lot;
 mod outrun;
 mod party_audit;
