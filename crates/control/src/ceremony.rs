@@ -7,8 +7,9 @@
 //! 3. If every seed's holders agree, each operator saves its seeds and signs the list of
 //!    commitments.
 //!
-//! It takes every operator, and a cheater can hold it up. It cannot make honest holders keep
-//! different seeds.
+//! It takes every *participant*, so a cheater among them can hold it up. It cannot make honest
+//! holders keep different seeds. The participants are a quorum at least, and so have t + 1 of each
+//! seed's holders. Those who take no part fetch their seeds afterwards.
 
 use crate::message::Part;
 use bulkhead_mpc_core::{Holders, Seed, Seeds};
@@ -51,6 +52,8 @@ pub(crate) struct Outcome {
 pub(crate) struct Ceremony {
     committee: Committee,
     me: OperatorId,
+    /// In rising order, and we are one.
+    participants: Vec<OperatorId>,
     epoch: SeedEpoch,
     draw: Draw,
     /// Our seeds of the epoch before. Empty in the first ceremony.
@@ -69,10 +72,17 @@ struct Signing {
 }
 
 impl Ceremony {
-    pub fn new(committee: Committee, me: OperatorId, epoch: SeedEpoch, draw: Draw) -> Self {
+    pub fn new(
+        committee: Committee,
+        me: OperatorId,
+        participants: Vec<OperatorId>,
+        epoch: SeedEpoch,
+        draw: Draw,
+    ) -> Self {
         Self {
             committee,
             me,
+            participants,
             epoch,
             draw,
             previous: HeldSeeds::new(),
@@ -84,7 +94,7 @@ impl Ceremony {
     }
 
     /// For the epoch after that of these seeds.
-    pub fn following(previous: &Seeds, draw: Draw) -> Self {
+    pub fn following(previous: &Seeds, participants: Vec<OperatorId>, draw: Draw) -> Self {
         let seeds = previous
             .iter()
             .map(|(holders, seed)| (holders, seed.clone()));
@@ -93,10 +103,26 @@ impl Ceremony {
             ..Self::new(
                 previous.committee(),
                 previous.operator(),
+                participants,
                 previous.epoch() + 1,
                 draw,
             )
         }
+    }
+
+    /// The other participants.
+    pub fn peers(&self) -> impl Iterator<Item = OperatorId> {
+        self.participants
+            .iter()
+            .copied()
+            .filter(|it| *it != self.me)
+    }
+
+    /// Those of a seed's holders who take part.
+    fn makers(&self, holders: Holders) -> impl Iterator<Item = OperatorId> {
+        holders
+            .members()
+            .filter(|it| self.participants.contains(it))
     }
 
     fn shared_with(&self, peer: OperatorId) -> impl Iterator<Item = Holders> + use<> {
@@ -130,7 +156,7 @@ impl Ceremony {
                 .commitments
                 .as_ref()
                 .is_none_or(|commitments| commitments.len() == held);
-        if !well_formed {
+        if !well_formed || !self.participants.contains(&from) {
             return false;
         }
         self.parts.insert(from, part);
@@ -154,9 +180,9 @@ impl Ceremony {
     fn combine(&self) -> Option<HeldSeeds> {
         let mut seeds = HeldSeeds::new();
         for holders in Holders::including(self.committee, self.me) {
-            // Every holder must contribute, or the one honest holder might be left out.
+            // Every one must contribute, or the one honest holder might be left out.
             let mut contributions = Vec::new();
-            for member in holders.members() {
+            for member in self.makers(holders) {
                 contributions.push(self.contribution(holders, member)?);
             }
             let mut seed = Seed::combine(contributions);
@@ -197,7 +223,7 @@ impl Ceremony {
         let seeds = self.seeds.clone()?;
         let mut commitments = Vec::new();
         for holders in Holders::all(self.committee) {
-            let mut members = holders.members();
+            let mut members = self.makers(holders);
             let first = self.commitment(holders, members.next()?)?;
             for member in members {
                 // A cheater may have given two honest holders different contributions.
@@ -246,10 +272,10 @@ impl Ceremony {
         }
     }
 
-    /// Everybody's, in their order.
+    /// Every participant's, in their order.
     pub fn signatures(&self) -> Option<Vec<Signature>> {
         let signatures = &self.signed.as_ref()?.signatures;
-        if signatures.len() != self.committee.size() {
+        if signatures.len() != self.participants.len() {
             return None;
         }
         Some(signatures.values().copied().collect())
@@ -265,7 +291,7 @@ impl Ceremony {
                 .any(|holders| self.commitment(holders, peer) != self.commitment(holders, self.me)),
             (None, None) => !self.parts.contains_key(&peer),
         };
-        self.committee.peers(self.me).filter(is_awaited).collect()
+        self.peers().filter(is_awaited).collect()
     }
 }
 
@@ -276,7 +302,10 @@ mod tests {
 
     fn exchange(tamper: impl Fn(OperatorId, OperatorId, &mut Part)) -> Vec<Ceremony> {
         let (committee, mut random) = (Committee::Seven, StdRng::from_seed([0; 32]));
-        let start = |me| Ceremony::new(committee, me, 0, Draw::new(committee, me, &mut random));
+        let start = |me| {
+            let draw = Draw::new(committee, me, &mut random);
+            Ceremony::new(committee, me, committee.operators().collect(), 0, draw)
+        };
         let mut all: Vec<_> = committee.operators().map(start).collect();
         for from in committee.operators().chain(committee.operators()) {
             for to in committee.peers(from) {

@@ -83,7 +83,14 @@ pub(crate) async fn found(
         signed: Vec::new(),
         locked: None,
     });
-    let ceremony = Ceremony::new(context.committee, context.me, 0, progress.draw.clone());
+    let everybody = context.committee.operators().collect();
+    let ceremony = Ceremony::new(
+        context.committee,
+        context.me,
+        everybody,
+        0,
+        progress.draw.clone(),
+    );
 
     let mut founding = Founding {
         context,

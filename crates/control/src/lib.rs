@@ -7,7 +7,7 @@
 //! | does | in |
 //! | --- | --- |
 //! | comes back after a restart, whatever the disk holds | `node::rejoining` |
-//! | renews, recovers and erases seeds | `node::epochs` |
+//! | renews, recovers and erases seeds | `node::renewal`, `node::epochs` |
 //! | gathers approvals for its administrator's motions | `node::motions` |
 //! | lets only the folder that holds a worker's seat be fed | `node::seats` |
 //! | places shards on its workers, and feeds them | `placement`, `node::workers` |

@@ -10,7 +10,7 @@ use crate::{
     placement::{Layout, ShardKey},
 };
 use bulkhead_host::Host;
-use bulkhead_primitives::{SeedEpoch, codec};
+use bulkhead_primitives::{OperatorId, SeedEpoch, codec};
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
     genesis::{FORMAT, Genesis, Unanimous},
@@ -29,8 +29,10 @@ pub(crate) struct Contents {
     /// While the first ceremony lasts.
     pub founding: Option<Progress>,
     pub genesis: Option<Unanimous<Genesis>>,
-    /// For the epoch after the log's, those of the ceremony that we last signed.
     pub seeds: BTreeMap<SeedEpoch, HeldSeeds>,
+    /// For an epoch that the log has not fixed yet, those of the ceremony that we last signed with
+    /// each set of participants.
+    pub signed_seeds: BTreeMap<(SeedEpoch, Vec<OperatorId>), HeldSeeds>,
     /// The seeds of these epochs are gone, and are never fetched again.
     pub erased: ErasedEpochs,
     /// How long bidders have had to fetch their keys since a window last needed each of the epochs

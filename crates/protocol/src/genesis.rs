@@ -73,14 +73,38 @@ impl Statement for Genesis {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewEpoch {
     pub epoch: SeedEpoch,
-    /// Each control node's incarnation. A restart voids a ceremony, so an operator need keep the
-    /// seeds of only one.
-    pub incarnations: Vec<Incarnation>,
+    /// Who took part in the ceremony, in rising order, each with its control node's incarnation. The
+    /// restart of one voids the ceremony, so an operator need keep the seeds of only one attempt.
+    pub participants: Vec<(OperatorId, Incarnation)>,
     pub seeds: Vec<Digest>,
 }
 
 impl Statement for NewEpoch {
     const DOMAIN: &'static str = "new epoch";
+}
+
+/// New seeds under the signature of each participant, in their order.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedEpoch {
+    pub statement: NewEpoch,
+    pub signatures: Vec<Signature>,
+}
+
+impl SignedEpoch {
+    #[must_use]
+    pub fn verify(&self, roster: &Roster) -> bool {
+        let participants = &self.statement.participants;
+        let are_distinct = participants.is_sorted_by(|(earlier, _), (later, _)| earlier < later);
+        // A quorum has t + 1 of each seed's holders. With fewer, cheaters could be the only ones to
+        // have a seed, or to contribute to it.
+        if !are_distinct || participants.len() < roster.committee().quorum() {
+            return false;
+        }
+        let digest = self.statement.digest(roster.genesis());
+        let mut signed = participants.iter().zip(&self.signatures);
+        self.signatures.len() == participants.len()
+            && signed.all(|((signer, _), signature)| roster.verify(*signer, &digest, signature))
+    }
 }
 
 /// A statement under the signature of every operator, in their order.

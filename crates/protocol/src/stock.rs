@@ -57,7 +57,7 @@ mod tests {
     use super::*;
     use crate::{
         fixtures::{held_seal, ledger, sign},
-        genesis::{NewEpoch, Unanimous},
+        genesis::{NewEpoch, SignedEpoch},
         ledger::{Entry, Ledger, Rejection},
     };
     use bulkhead_mpc_core::Template;
@@ -192,14 +192,14 @@ mod tests {
         let mut ledger = ledger(1);
         let statement = NewEpoch {
             epoch: 1,
-            incarnations: ledger.control_incarnations(),
+            participants: ledger.participants(ledger.roster().committee().operators()),
             seeds: Vec::new(),
         };
         let signatures =
             (0..7).map(|signer| sign(&ledger, OperatorId(signer), statement.clone()).signature);
         let signatures = signatures.collect();
         ledger
-            .apply(&Entry::Epoch(Unanimous {
+            .apply(&Entry::Epoch(SignedEpoch {
                 statement,
                 signatures,
             }))

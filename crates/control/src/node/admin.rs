@@ -102,7 +102,7 @@ impl Node {
             folder: Some(self.ledger.control_folder(self.context.me).generation),
             epoch: self.ledger.epoch(),
             seeds: self.epochs.held.keys().copied().collect(),
-            ceremony_awaits: self.epochs.awaited(),
+            ceremony_awaits: self.renewal.awaited(),
             leader: Some(bulkhead_consensus::leader(self.context.committee, log.view)),
             log_tip: log.tip,
             log_view: log.view,

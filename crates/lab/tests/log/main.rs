@@ -5,6 +5,7 @@ mod continuations;
 mod long_lot;
 mod outrun;
 mod party_audit;
+mod renewal;
 mod split_founding;
 mod stale_admin;
 mod stuffed;

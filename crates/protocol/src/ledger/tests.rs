@@ -3,6 +3,7 @@ use crate::{
     circuits::{Circuits, CircuitsSerial, Network},
     close::{Cause, OutageReport},
     fixtures::*,
+    genesis::NewEpoch,
     motion::Schedule,
     receipt::{Basis, Promise, Receipt, ReceiptTally},
     sheet::{Header, Refusal},
@@ -101,18 +102,43 @@ fn the_first_seal_ends_the_listing_whether_or_not_the_round_is_remembered() {
 }
 
 #[test]
+fn new_seeds_take_five_different_participants_who_have_all_signed() {
+    let ledger = ledger(1);
+    let is_taken = |participants: &[u8], signers: &[u8]| {
+        let statement = NewEpoch {
+            epoch: 1,
+            participants: ledger.participants(participants.iter().copied().map(OperatorId)),
+            seeds: Vec::new(),
+        };
+        let signature = |&signer| sign(&ledger, OperatorId(signer), statement.clone()).signature;
+        let signatures = signers.iter().map(signature).collect();
+        let entry = Entry::Epoch(SignedEpoch {
+            statement,
+            signatures,
+        });
+        ledger.clone().apply(&entry).is_ok()
+    };
+    assert!(is_taken(&[0, 2, 3, 4, 6], &[0, 2, 3, 4, 6]));
+    assert!(!is_taken(&[0, 2, 3, 4], &[0, 2, 3, 4]));
+    assert!(!is_taken(&[0, 2, 3, 4, 4], &[0, 2, 3, 4, 4]));
+    assert!(!is_taken(&[0, 2, 3, 4, 6], &[0, 2, 3, 4, 5]));
+    assert!(!is_taken(&[0, 2, 3, 4, 6], &[0, 2, 3, 4]));
+    assert!(!is_taken(&[0, 2, 3, 4, 9], &[0, 2, 3, 4, 6]));
+}
+
+#[test]
 fn a_new_epoch_starts_with_the_next_round_to_open() {
     let mut ledger = ledger(1);
     let statement = NewEpoch {
         epoch: 1,
-        incarnations: ledger.control_incarnations(),
+        participants: ledger.participants(ledger.roster().committee().operators()),
         seeds: Vec::new(),
     };
     let signatures =
         (0..7).map(|signer| sign(&ledger, OperatorId(signer), statement.clone()).signature);
     let signatures = signatures.collect();
     ledger
-        .apply(&Entry::Epoch(Unanimous {
+        .apply(&Entry::Epoch(SignedEpoch {
             statement,
             signatures,
         }))

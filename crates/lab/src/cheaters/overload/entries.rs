@@ -7,7 +7,7 @@ use bulkhead_primitives::{Digest, OperatorId, Signature, Signed, Statement, Time
 use bulkhead_protocol::{
     close::{Cause, MoveClose, OutageReport},
     folder::Folder,
-    genesis::{NewEpoch, Unanimous},
+    genesis::{NewEpoch, SignedEpoch},
     incarnation::{NewIncarnation, Scope},
     ledger::{Entry, Ledger},
     motion::{ApprovedMotion, Change, Motion},
@@ -102,14 +102,14 @@ fn unsigned_listing(ledger: &Ledger, parameters: Vec<Vec<u64>>) -> Option<Entry>
 fn forged_epoch(insider: &Insider, ledger: &Ledger) -> Entry {
     let statement = NewEpoch {
         epoch: ledger.epoch() + 1,
-        incarnations: ledger.control_incarnations(),
+        participants: ledger.participants(ledger.roster().committee().operators()),
         seeds: Vec::new(),
     };
     let ours = insider
         .identity
         .key
         .sign(&statement.digest(ledger.roster().genesis()));
-    Entry::Epoch(Unanimous {
+    Entry::Epoch(SignedEpoch {
         statement,
         signatures: vec![ours; ledger.roster().committee().size()],
     })
