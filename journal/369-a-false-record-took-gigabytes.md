@@ -25,4 +25,4 @@ The format: a `ShardResult` has three more numbers. Each sheet's and each result
 ## An independent attack
 The size follows from canonical encodings of what the head's hashes cover, so it is the same at all honest workers, and no true record is too long for it. No fetch can spin.
 That much was read. A second attack ran records of up to 1.2 GiB, slow links, bidders that ask about other rounds meanwhile, and many readers of one carry.
-It found [131](431-a-long-record-was-read-for-each-piece.md), [132](432-repeated-requests-filled-a-slow-link.md) and [141](441-a-long-carry-never-came.md).
+It found [131](431-a-long-record-was-read-for-each-piece.md), [132](432-repeated-requests-filled-a-slow-link.md), [141](441-a-long-carry-never-came.md) and [157](457-long-results-are-read-for-each-page.md).

@@ -11,7 +11,7 @@ On a path that passes only small packets, QUIC need not even time out.
 Each end sends a *pulse* twice a second: a datagram that says how much it has written (`host::real::quic::pulse`). The path works while the stream advances, or while pulses say that nothing is outstanding.
 That is one rule for paths that pass nothing, only small packets, only one direction, or stop later. Time spent waiting for the link's own reader does not count.
 
-- An end moves only once something has come after the handshake. So the finding's filter costs no link at all.
+- An end moves only once something has come after the handshake. So the finding's filter costs a new link nothing.
 - After 2.5 s of a stall, new links with that peer stay on TCP: for 30 s, and twice as long each time, up to an hour. That is before any user of a link gives it up and dials again.
   Both ends remember, since only the receiver may know. It goes by the peer's key, so a cheater can keep only its own links on TCP.
 - After 5 s the link ends.
@@ -21,6 +21,9 @@ To go on over TCP within the same link would lose no time. But the sender would 
 ## The tests
 In `host/tests/quic.rs`: the four whose names end in `is_left_for_tcp`, and `a_stall_is_remembered_although_the_links_user_gives_up_first`.
 `a_link_that_is_idle_or_is_not_read_stays_on_quic` is the control.
+
+On real processes, with the kernel's filter set once the links had moved, the first round took 5 to 6 s and the next ones 1 s: with only handshakes passing, only packets of up to 1,100 bytes,
+and nothing towards the listeners.
 
 ## What it cost
 The protocol has a new datagram. An idle QUIC link sends two packets a second each way, and their acknowledgements, where it sent one in 5 s.

@@ -15,7 +15,7 @@ A bad page, or a first piece that opens no certified record, makes the worker fe
 
 ## The tests
 `questions_about_other_rounds_do_not_hold_up_an_audit` in `lab/tests/records`, and `one_record_of_a_finished_journal_is_read_by_itself_and_damage_is_an_error` in `simulator/tests/journals.rs`.
-The run with 1.2 GiB takes 28 GiB of memory, so it is no test.
+The run with 1.2 GiB takes 28 GiB of memory, so it is no test. With the mend that record came in 35 s.
 
 ## What it cost
 A piece is read from the disk each time that it is asked for. A peer gets 32 MiB a second, as a bidder does.

@@ -36,7 +36,7 @@ fn after_a_long_record(script: impl AsyncFnOnce(&Cluster)) {
     assert_eq!(stage(0, scenario, script).unwrap().took("script-ended"), 1);
 }
 
-async fn client(cluster: &Cluster, machine: &str, party: usize) -> Client {
+pub async fn client(cluster: &Cluster, machine: &str, party: usize) -> Client {
     let exchange = &cluster.scenario.exchanges[0];
     let key = exchange.keys.values().nth(party).unwrap().clone();
     let config = Config {
@@ -55,7 +55,7 @@ async fn ledger(cluster: &Cluster) -> Arc<Ledger> {
 }
 
 /// A bidder that asks every operator about two small, stored rounds in turn.
-async fn browse(cluster: &Cluster) {
+pub async fn browse(cluster: &Cluster) {
     let client = client(cluster, "browser", 0).await;
     for round in [1, 2].into_iter().cycle() {
         let window = Window {

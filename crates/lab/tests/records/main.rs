@@ -4,6 +4,7 @@
 
 mod carry_flood;
 mod dripped;
+mod evicted;
 mod false_offer;
 mod long;
 mod long_carry;
