@@ -15,12 +15,12 @@
 //! | triples, and pages touched ahead of the close | 1/16 each | the window that closes next, which inherits the products |
 //! | batches | 1/4, or less if the index of sheets is large | the window that is cleared |
 //!
-//! The last three are parts of what one shard has. The rest is for the sheets' index and the
+//! The last three are parts of what one shard has, and all the worker's shards have the same. The rest is for the sheets' index and the
 //! results, which the deployment's capacity bounds (`bulkhead_deployment::sizing`).
 //!
 //! An operator's part is what it can take by cheating, so two of those parts may be full. An honest
-//! operator's connections hold little, and count among the fixed bytes. A worker of under 2 GiB
-//! still has the links of two shards on QUIC.
+//! operator's connections hold little, and count among the fixed bytes. A worker of under 1 GiB
+//! keeps all its links with other operators on TCP.
 
 use bulkhead_deployment::sizing::FIXED_BYTES;
 use bulkhead_host::{LinkBudget, SpoolBudget};
@@ -57,5 +57,24 @@ impl Budgets {
             bidder_links: LinkBudget::new(LINK_BYTES_MIN.max(addressable_bytes / 16)),
             unchecked_sheets: Arc::new(Semaphore::new(addressable_bytes / 32)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "two cheaters' QUIC connections have no room")]
+    fn the_parts_leave_room_for_the_quic_connections_of_two_cheaters() {
+        let memory_bytes: u64 = 8 << 30;
+        let spare_bytes = memory_bytes - FIXED_BYTES;
+        // The table above, with two open windows.
+        let parts = [8, 16, 32, 16, 16, 16, 16, 4].map(|divisor| spare_bytes / divisor);
+        let quic_bytes = bidders_quic_bytes(memory_bytes) + 2 * operators_quic_bytes(memory_bytes);
+        assert!(
+            parts.iter().sum::<u64>() + quic_bytes as u64 <= spare_bytes,
+            "two cheaters' QUIC connections have no room beside the other parts"
+        );
     }
 }

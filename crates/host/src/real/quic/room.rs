@@ -27,7 +27,7 @@ use tokio::{
 };
 
 /// Of each kind and in each direction: a link, and its successor.
-const OPERATORS_CONNECTIONS_MIN: usize = 2;
+const OPERATORS_CONNECTIONS_BY_DEFAULT: usize = 2;
 /// What one operator's connections for one shard can make a worker hold.
 const SHARD_BYTES_MAX: usize = Profile::Mpc.bytes_max(Side::Caller)
     + Profile::Mpc.bytes_max(Side::Listener)
@@ -42,8 +42,13 @@ const PENALTY_MAX: Duration = Duration::from_secs(3600);
 /// A stall that comes this long after the last penalty has ended is a first one.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 
-/// The peer, the link's kind, and our side of it.
-type Owner = (PublicKey, &'static str, Side);
+/// What one bidder may have with one operator: a link for each of so many workers, or fewer and some
+/// that linger.
+const BIDDERS_CALLS_MAX: usize = 16;
+
+/// The peer, the link's kind, and our side of it. One process may speak for any number of bidders,
+/// so a bidder that calls is named too.
+type Owner = (PublicKey, &'static str, Side, Option<PublicKey>);
 
 /// The means to keep one peer's links on TCP.
 pub struct Penalty {
@@ -81,7 +86,7 @@ impl Default for Room {
             penalties: Mutex::default(),
             of_owners: Mutex::default(),
             of_bidders: Arc::new(Semaphore::new(0)),
-            operators_connections_max: OPERATORS_CONNECTIONS_MIN.into(),
+            operators_connections_max: OPERATORS_CONNECTIONS_BY_DEFAULT.into(),
         }
     }
 }
@@ -95,7 +100,7 @@ impl Room {
 
     /// Each operator may have this much. It does not apply to one that has a connection already.
     pub fn set_for_each_operator(&self, memory_bytes: usize) {
-        let connections_max = OPERATORS_CONNECTIONS_MIN.max(memory_bytes / SHARD_BYTES_MAX);
+        let connections_max = memory_bytes / SHARD_BYTES_MAX;
         self.operators_connections_max
             .store(connections_max, Relaxed);
     }
@@ -122,10 +127,18 @@ impl Room {
         if self.end_of_penalty(peer).is_some() {
             return None;
         }
+        let connections_max = if kind == LinkKind::Bidder {
+            1
+        } else {
+            self.operators_connections_max.load(Relaxed)
+        };
         let mut permits = vec![
-            self.of_owner(peer, kind, Side::Listener)
-                .try_acquire_owned()
-                .ok()?,
+            self.of_owner(
+                (peer.clone(), kind.alpn(), Side::Listener, None),
+                connections_max,
+            )
+            .try_acquire_owned()
+            .ok()?,
         ];
         if kind == LinkKind::Bidder {
             permits.push(self.of_bidders.clone().try_acquire_owned().ok()?);
@@ -133,40 +146,66 @@ impl Room {
         Some(permits)
     }
 
-    /// Waits until we may call this peer.
+    /// Waits until we may call this peer under our `own` key.
     pub async fn take_for_call(
         &self,
+        own: &PublicKey,
         peer: &PublicKey,
         kind: LinkKind,
     ) -> Vec<OwnedSemaphorePermit> {
         while let Some(end) = self.end_of_penalty(peer) {
             sleep_until(end).await;
         }
-        // One process may speak for any number of bidders, each with its own link to the same
-        // operator.
-        if kind == LinkKind::Bidder {
-            return Vec::new();
-        }
-        Vec::from_iter(
-            self.of_owner(peer, kind, Side::Caller)
-                .acquire_owned()
-                .await,
-        )
+        let (bidder, connections_max) = if kind == LinkKind::Bidder {
+            (Some(own.clone()), BIDDERS_CALLS_MAX)
+        } else {
+            (None, self.operators_connections_max.load(Relaxed))
+        };
+        let owner = (peer.clone(), kind.alpn(), Side::Caller, bidder);
+        Vec::from_iter(self.of_owner(owner, connections_max).acquire_owned().await)
     }
 
-    fn of_owner(&self, peer: &PublicKey, kind: LinkKind, side: Side) -> Arc<Semaphore> {
-        let connections_max = if kind == LinkKind::Bidder {
-            1
-        } else {
-            self.operators_connections_max.load(Relaxed)
-        };
+    fn of_owner(&self, owner: Owner, connections_max: usize) -> Arc<Semaphore> {
         let mut of_owners = self.of_owners.lock();
         // Owners that have no connection any more.
         of_owners.retain(|_, room| Arc::strong_count(room) > 1);
         let all_free = || Arc::new(Semaphore::new(connections_max));
-        of_owners
-            .entry((peer.clone(), kind.alpn(), side))
-            .or_insert_with(all_free)
-            .clone()
+        of_owners.entry(owner).or_insert_with(all_free).clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::SecretKey;
+    use futures::FutureExt;
+
+    #[test]
+    fn an_operator_gets_no_connections_that_could_hold_more_than_its_memory() {
+        let peer = SecretKey::from_seed(&[0; 32]).public().clone();
+        for (memory_mib, connections) in [(64, 0), (128, 1), (1024, 8)] {
+            let room = Room::default();
+            room.set_for_each_operator(memory_mib << 20);
+            let call = |_| room.take_for_caller(&peer, LinkKind::Mpc);
+            let held: Vec<_> = (0..100).map_while(call).collect();
+            assert_eq!(held.len(), connections, "{memory_mib} MiB");
+        }
+    }
+
+    /// A connection holds its permits for as long as it lingers.
+    #[test]
+    fn one_operator_can_make_only_so_many_of_a_bidders_connections_linger() {
+        let [bidder, other_bidder, cheater, honest] =
+            [0, 1, 2, 3].map(|seed| SecretKey::from_seed(&[seed; 32]).public().clone());
+        let room = Room::default();
+        let call = |own, peer| {
+            room.take_for_call(own, peer, LinkKind::Bidder)
+                .now_or_never()
+        };
+        let mut lingering: Vec<_> = (0..1000).map_while(|_| call(&bidder, &cheater)).collect();
+        assert_eq!(lingering.len(), BIDDERS_CALLS_MAX);
+        assert!(call(&bidder, &honest).is_some() && call(&other_bidder, &cheater).is_some());
+        lingering.pop();
+        assert!(call(&bidder, &cheater).is_some());
     }
 }
