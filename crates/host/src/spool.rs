@@ -4,6 +4,9 @@
 //! A round of the usual size never touches the file, so it waits for no disk. Nothing here is
 //! synced or outlives the process, so it is only for what can be computed again, or read again from
 //! a journal.
+//!
+//! Bytes that a full disk refuses stay in memory, beyond the budget. So the process must then stop:
+//! see [`Host::scratch_failure`].
 
 use crate::{
     DiskError, Host,
@@ -13,8 +16,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
+use tokio::sync::watch;
 
 /// What an allocation costs beyond its bytes.
 const ALLOCATION_BYTES: u64 = 64;
@@ -40,12 +44,15 @@ pub struct Spool(Arc<Shared>);
 
 struct Shared {
     disk: Option<Arc<dyn Disk>>,
+    failure: ScratchFailure,
     budget: SpoolBudget,
     taken_bytes: AtomicU64,
     /// Made when it is first needed.
     file: Mutex<Option<Arc<dyn ScratchFile>>>,
-    has_warned: AtomicBool,
 }
+
+/// Why a write to one of a host's scratch files has failed, once one has.
+pub(crate) type ScratchFailure = watch::Sender<Option<String>>;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -64,24 +71,33 @@ pub struct Extent {
 
 impl Host {
     pub fn spool(&self, budget: &SpoolBudget) -> Spool {
-        Spool::new(Some(self.backends().disk.clone()), budget.clone())
+        let disk = self.backends().disk.clone();
+        let failure = self.shared.scratch_failure.clone();
+        Spool::new(Some(disk), failure, budget.clone())
+    }
+
+    /// Waits until the disk has refused the bytes of one of this host's spools.
+    pub async fn scratch_failure(&self) -> DiskError {
+        let mut failure = self.shared.scratch_failure.subscribe();
+        let reason = failure.wait_for(Option::is_some).await;
+        DiskError::of_scratch(reason.ok().and_then(|it| it.clone()).unwrap_or_default())
     }
 }
 
 impl Spool {
-    fn new(disk: Option<Arc<dyn Disk>>, budget: SpoolBudget) -> Self {
+    fn new(disk: Option<Arc<dyn Disk>>, failure: ScratchFailure, budget: SpoolBudget) -> Self {
         Self(Arc::new(Shared {
             disk,
+            failure,
             budget,
             taken_bytes: AtomicU64::new(0),
             file: Mutex::new(None),
-            has_warned: AtomicBool::new(false),
         }))
     }
 
     /// One that never writes anything.
     pub fn in_memory() -> Self {
-        Self::new(None, SpoolBudget::new(u64::MAX))
+        Self::new(None, ScratchFailure::default(), SpoolBudget::new(u64::MAX))
     }
 
     pub fn keep(&self, bytes: Bytes) -> Spooled {
@@ -112,12 +128,10 @@ impl Spool {
         if self.reserve(memory_bytes) {
             return None;
         }
-        // A full disk must lose nothing. The budget is the lesser promise.
+        // Until the process has stopped, it must still be given back what it kept.
         let outcome = self.write(self.0.disk.as_deref()?, &encode());
-        if let Err(error) = &outcome
-            && !self.0.has_warned.swap(true, Relaxed)
-        {
-            tracing::warn!(path = "scratch-failed", %error, "keeping in memory what should go to the disk");
+        if let Err(error) = &outcome {
+            self.0.failure.send_replace(Some(error.to_string()));
         }
         outcome.ok()
     }

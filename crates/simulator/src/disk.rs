@@ -104,6 +104,7 @@ pub struct Drive {
     executor: Arc<Executor>,
     folders: Mutex<Folders>,
     full: Mutex<bool>,
+    scratch_full: Mutex<bool>,
     hangs: Mutex<bool>,
     fails_syncs: Mutex<bool>,
     fails_removals: Mutex<Option<String>>,
@@ -119,6 +120,7 @@ impl Drive {
             executor,
             folders: Mutex::default(),
             full: Mutex::new(false),
+            scratch_full: Mutex::new(false),
             hangs: Mutex::new(false),
             fails_syncs: Mutex::new(false),
             fails_removals: Mutex::new(None),
@@ -129,6 +131,10 @@ impl Drive {
 
     pub fn forget_witnesses(&self) {
         self.witnesses.lock().clear();
+    }
+
+    pub fn set_scratch_full(&self, full: bool) {
+        *self.scratch_full.lock() = full;
     }
 
     pub fn set_full(&self, full: bool) {
@@ -327,7 +333,7 @@ impl Disk for Mounted {
 
     fn scratch(&self) -> io::Result<Arc<dyn ScratchFile>> {
         Ok(Arc::new(Scratch {
-            drive: self.drive.clone(),
+            disk: self.clone(),
             content: Mutex::default(),
         }))
     }
@@ -366,14 +372,14 @@ impl WitnessFile for Witness {
 }
 
 struct Scratch {
-    drive: Arc<Drive>,
+    disk: Mounted,
     content: Mutex<Vec<u8>>,
 }
 
 impl ScratchFile for Scratch {
     fn append(&self, bytes: &[u8]) -> io::Result<u64> {
-        if *self.drive.full.lock() {
-            return Err(ErrorKind::StorageFull.into());
+        if *self.disk.drive.full.lock() || *self.disk.drive.scratch_full.lock() {
+            return Err(self.disk.refuse(ErrorKind::StorageFull));
         }
         let mut content = self.content.lock();
         content.extend_from_slice(bytes);

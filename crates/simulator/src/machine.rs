@@ -186,6 +186,11 @@ impl Machine {
         self.0.drive.restore(image);
     }
 
+    /// The disk has room for journals, and none for a scratch file.
+    pub fn set_scratch_full(&self, full: bool) {
+        self.0.drive.set_scratch_full(full);
+    }
+
     /// While the disk is full, writes fail, after perhaps writing a part.
     pub fn set_disk_full(&self, full: bool) {
         self.0.drive.set_full(full);

@@ -178,3 +178,24 @@ fn workers_that_keep_everything_on_disk_recover_and_get_the_same_results() {
     assert!(findings.count("scratch-opened") > 0 && findings.count("record-adopted") > 0);
     assert!(findings.saved > 0.9);
 }
+
+/// While it clears, a worker writes to no journal. So that alone would stop it too late.
+#[test]
+fn a_worker_whose_scratch_file_is_refused_stops() {
+    let findings = Trial {
+        rounds: 1,
+        ..Trial::default()
+    }
+    .run(44, async |site| {
+        site.at(0, -3900).await;
+        site.start_worker_with(4, 0, 1 << 20);
+        site.at(0, -100).await;
+        let worker = site.worker(4, 0);
+        worker.set_scratch_full(true);
+        site.world.sleep(Duration::from_secs(5)).await;
+        assert!(!worker.is_up(), "it keeps in memory what its disk refuses");
+        worker.set_scratch_full(false);
+        site.start_worker(4, 0);
+    });
+    assert!(findings.saved > 0.9);
+}
