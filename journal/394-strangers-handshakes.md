@@ -12,5 +12,4 @@ A handshake may read 4 KiB, on either side (`host::real::handshake`).
 ## The test
 `verify/scenarios/94-strangers-handshakes.sh`.
 
-## What is open
-The other exceptions under "Memory, disk and time budgets" in [the limits](../docs/limits.md) have been neither shown nor ruled out.
+The other parts of this finding are in [their own entry](394-the-largest-rounds.md).

@@ -1,15 +1,15 @@
-# The capacity does not pay for an output to every sender in every auction
+# The capacity did not pay for an output to every sender in every auction (finding 108)
 
-**This is open.** It was found by counting, while [finding 67](367-recipients-that-bids-name.md) was mended, and no run has shown a worker pass its memory that way.
+**How it showed.** It was found by counting, and no run has shown a worker pass its memory that way. `capacity` and `market` give each sender an output in each auction that it bids in.
+Each such entry takes about 80 bytes, in each of the windows that a worker keeps. Hundreds of parties with single bids in tens of thousands of auctions made more than the capacity had set aside for those bids.
 
-**How it shows.** `capacity` and `market` give each sender an output in each auction that it bids in. Each such entry takes about 80 bytes, in each of the windows that a worker keeps. If hundreds of parties
-each put single bids into tens of thousands of auctions, the entries take more than the capacity has set aside for those bids. One bidder cannot do it, and the administrators must list that many auctions.
+**Cause.** The number of entries is at most that of the parties times that of the auctions. The capacity bounded the bids and the auctions, each by itself.
 
-**Cause.** The number of entries is at most that of the parties times that of the auctions. The capacity bounds the bids and the auctions, each by itself.
+**Mend.** The capacity has a bound on the entries, `sender_entries`, which is 13 million at 8 GiB. For each party that may bid in any auction, the ledger takes the smaller of the shard's auctions and the party's
+quota in all stages. It holds the sum against that bound at each admission, limit and listing. The rounds that are not open yet count with the longest of their lists. `admin` gives the figures before it proposes anything.
+An earlier attempt charged every bid for an entry, and Tidewater then no longer fitted the defaults.
 
-**What was tried.** Charging every bid for an entry is sound. It lowered the default capacity of `capacity` to 18 million bids in 8 GiB, and a carrier's default quota to 143,719. Tidewater at five times its load
-then no longer fits the defaults, though it has only 40 carriers in 2,000 auctions. So that was undone.
+**Tests.** `the_capacity_pays_for_an_output_to_every_sender_in_every_auction` in `deployment`, and
+`the_outputs_to_senders_are_held_against_the_capacity_at_each_listing_admission_and_limit` in `protocol`.
 
-**What is left to try.** Give the capacity a bound on the entries, and have the ledger hold the sum over all parties of the smaller of its quota and the round's auctions against it, at each admission, limit and listing.
-
-**Test.** `the_capacity_pays_for_an_output_to_every_sender_in_every_auction` in `deployment` is expected to fail.
+**Cost.** A new field in `Capacity`. Under `market`, 640 parties with default quotas can be in about 20,000 auctions a shard.

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""Checks that `memory_mib` is a ceiling: a worker is killed whenever it passes it, and none ever must be.
+"""Checks that `memory_mib` is a ceiling: a worker is killed whenever it passes it, and none ever must be. Nor may it pass `disk_mib`.
 
 Each case admits as many parties as fill the capacity, with the default quotas. They use those up in both open rounds.
 Meanwhile other parties ask one operator for replies and never read them. Then both rounds must be published.
-It needs Linux, for /proc, and seven times --memory. The scratch files of `market` and `netting` take tens of GiB of disk,
-and `netting` may take over a hundred. So a case is given up before it fills the disk, and --auctions makes it smaller.
+It needs Linux, for /proc, and seven times --memory. The scratch files of `market` and `netting` take tens of GiB of disk.
+So a case is given up before it fills the disk, and --auctions or --disk makes it smaller.
 """
 import argparse
+import contextlib
 import os
 import re
 import shutil
@@ -39,6 +40,10 @@ class Case:
     split: bool = False
     # With operators dead, prepared products need proofs, which are kept for laggards too.
     dead: tuple = ()
+    # So many copies of the rule share the workers, each with an equal part. Each takes --memory more.
+    deployments: int = 1
+    # Whether the second round is closed while the first is still being cleared.
+    backlog: bool = False
 
 
 CASES = [
@@ -48,19 +53,23 @@ CASES = [
     # Few auctions keep these two quick. Most of their bids are amendments.
     Case("split", "examples/market.bh", {"carrier": 64, "shipper": 64}, 20, split=True),
     Case("one-auction", "examples/market.bh", {"carrier": 64, "shipper": 64}, 1, split=True),
+    Case("two-rules", "examples/market.bh", {"carrier": 64, "shipper": 64}, 100, split=True, deployments=2),
+    Case("backlog", "examples/market.bh", {"carrier": 64, "shipper": 64}, 100, split=True, backlog=True),
 ]
 
 
 class Site:
     """Seven operators in one folder, whose workers are killed and started again if they pass their memory."""
 
-    def __init__(self, folder, options):
+    def __init__(self, folder, options, deployments):
         self.folder = folder
+        self.memory_mib = options.memory * deployments
         self.options = options
         self.environment = dict(os.environ, BULKHEAD_CLUSTER=str(folder / "cluster.toml"))
         self.controls = []
         self.workers = {}
         self.peak_mib = 0
+        self.peak_disk_mib = 0
         self.kills = 0
         self.ended = threading.Event()
         self.watcher = threading.Thread(target=self.watch)
@@ -83,7 +92,7 @@ class Site:
 
     def up(self):
         admin = self.bulkhead("keygen", "--out", "admin.key")
-        words = ["configure", ".", "--port", self.options.port, "--memory", f"{self.options.memory}MiB"]
+        words = ["configure", ".", "--port", self.options.port, "--memory", self.memory_mib, "--disk", self.options.disk]
         for operator in OPERATORS:
             key = self.bulkhead("keygen", "--out", f"operator-{operator}/identity.key")
             words += ["--operator", "127.0.0.1", "--key", key, "--admin", admin]
@@ -94,12 +103,12 @@ class Site:
             self.controls.append(self.start(operator, "control"))
             self.workers[operator] = self.start(operator, "worker")
 
-    def admit(self, parties):
+    def admit(self, rule, parties):
         keys = []
         for party in parties:
-            key = self.bulkhead("bidder", party, "init", "--cluster", "cluster.toml", "--deployment", "rule")
+            key = self.bulkhead("bidder", f"{rule}/{party}", "init", "--cluster", "cluster.toml", "--deployment", rule)
             keys.append(f"{party}={key}")
-        return self.bulkhead("admin", "admit", "rule", *keys)
+        return self.bulkhead("admin", "admit", rule, *keys)
 
     def watch(self):
         # The kernel's high-water mark misses no peak, however seldom it is read.
@@ -108,10 +117,20 @@ class Site:
                 found = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{worker.pid}/status").read_text())
                 mib = int(found[1]) >> 10 if found else 0
                 self.peak_mib = max(self.peak_mib, mib)
-                if mib > self.options.memory or not found:
+                if mib > self.memory_mib or not found:
                     end(worker)
                     self.kills += 1
                     self.workers[operator] = self.start(operator, "worker")
+
+    def measure_disks(self):
+        """Scratch files have no name, so only a process's descriptors show them."""
+        for operator, worker in list(self.workers.items()):
+            sizes = {}
+            for path in [*Path(f"/proc/{worker.pid}/fd").glob("*"), *(self.folder / f"operator-{operator}").glob("worker-0/*/*")]:
+                with contextlib.suppress(OSError):
+                    status = path.stat()
+                    sizes[status.st_dev, status.st_ino] = status.st_blocks * 512
+            self.peak_disk_mib = max(self.peak_disk_mib, sum(sizes.values()) >> 20)
 
     def stored(self, round_):
         """Whether every worker has the round's record, and has let go of its sheets."""
@@ -134,19 +153,27 @@ def end(process):
     process.wait()
 
 
-def play(case, site, patience_s):
-    """Gives the number of bids in one round's quotas."""
-    site.bulkhead("admin", "deploy", ROOT / case.program, "--name", "rule")
+def deploy(case, site, rule):
+    """Gives each role's folders, and their quota."""
+    sizes = ["--memory", site.options.memory, "--disk", site.options.disk // case.deployments]
+    site.bulkhead("admin", "deploy", ROOT / case.program, "--name", rule, *sizes)
     (site.folder / "auctions.csv").write_text("auction\n" + "".join(f"{n}\n" for n in range(case.auctions)))
     for round_ in (0, 1):
-        site.bulkhead("admin", "list", "rule", "auctions.csv", "--round", round_)
+        site.bulkhead("admin", "list", rule, "auctions.csv", "--round", round_)
     if case.others:
-        site.admit(case.others)
+        site.admit(rule, case.others)
     crowds = []
     for role, count in case.roles.items():
         parties = [f"{role}-{number}" for number in range(count)]
-        quota = re.search(r"(\d+) bids, (\d+) sheets, (\d+) slots", site.admit(parties)).groups()
-        crowds.append((parties, *map(int, quota)))
+        quota = re.search(r"(\d+) bids, (\d+) sheets, (\d+) slots", site.admit(rule, parties)).groups()
+        crowds.append(([f"{rule}/{party}" for party in parties], *map(int, quota)))
+    return crowds
+
+
+def play(case, site, patience_s):
+    """Gives the number of bids in one round's quotas."""
+    rules = [f"rule-{number}" for number in range(case.deployments)]
+    crowds = [crowd for rule in rules for crowd in deploy(case, site, rule)]
     for operator in case.dead:
         end(site.workers.pop(operator))
     site.watcher.start()
@@ -160,8 +187,10 @@ def play(case, site, patience_s):
     try:
         deadline = time.monotonic() + patience_s
         for round_ in (0, 1):
-            site.bulkhead("admin", "close", "rule", "--round", round_)
-            while not site.stored(round_):
+            for rule in rules:
+                site.bulkhead("admin", "close", rule, "--round", round_)
+            while not (site.stored(round_) or case.backlog and round_ == 0):
+                site.measure_disks()
                 if time.monotonic() > deadline or site.kills > 20:
                     raise RuntimeError(f"round {round_} was not stored everywhere")
                 if shutil.disk_usage(site.folder).free < FREE_DISK_BYTES_MIN:
@@ -176,6 +205,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin", type=Path, default=ROOT / "target/release", help="the folder with both programs")
     parser.add_argument("--memory", type=int, default=512, metavar="MIB")
+    parser.add_argument("--disk", type=int, default=4 << 20, metavar="MIB", help="what the operators state")
     parser.add_argument("--port", type=int, default=24000, help="the first of those that the operators listen on")
     parser.add_argument("--patience", type=int, default=1800, metavar="SECONDS", help="for clearing both rounds")
     parser.add_argument("--auctions", type=int, metavar="N", help="list no more, which is quicker; the other bids become amendments")
@@ -190,12 +220,12 @@ def main():
             continue
         case.auctions = min(case.auctions, options.auctions or case.auctions)
         with tempfile.TemporaryDirectory() as folder:
-            site = Site(Path(folder), options)
+            site = Site(Path(folder), options, case.deployments)
             start = time.monotonic()
             try:
                 site.up()
                 outcome = f"quotas of {play(case, site, options.patience):,} bids"
-                failures += site.kills > 0
+                failures += site.kills > 0 or site.peak_disk_mib > options.disk
             except RuntimeError as error:
                 outcome = f"BROKEN: {error}"
                 failures += 1
@@ -206,7 +236,8 @@ def main():
                     for log in site.folder.glob("operator-*/*.log"):
                         shutil.copy(log, options.logs / case.name / f"{log.parent.name}-{log.name}")
         seconds = time.monotonic() - start
-        print(f"{case.name}: {outcome}; peak {site.peak_mib} of {options.memory} MiB, {site.kills} kills, {seconds:.0f} s", flush=True)
+        peaks = f"peak {site.peak_mib} of {site.memory_mib} MiB, and {site.peak_disk_mib} MiB of disk"
+        print(f"{case.name}: {outcome}; {peaks}, {site.kills} kills, {seconds:.0f} s", flush=True)
     return 1 if failures else 0
 
 

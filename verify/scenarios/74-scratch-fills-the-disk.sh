@@ -1,8 +1,7 @@
 #!/usr/bin/env bash
-# Members of `netting` bid within their default quotas. Every worker's scratch file takes its whole disk of 20 MiB, so none can store
-# the record. A round that cannot fit should be refused when it is admitted or listed.
-# Open: a worker has stopped for a full disk, in a round that was admitted
-UNSHARE=--mount MEMORY=512
+# Members of `netting` bid within their default quotas. Every worker's scratch file would take its whole disk of 20 MiB, so that none
+# could store the record. A rule that cannot fit must be refused, with the figure and the setting to change.
+UNSHARE=--mount MEMORY=512 DISK=20
 . "$(dirname "$0")/lib.sh"
 site
 for n in {0..6}; do
@@ -13,7 +12,13 @@ for n in {0..6}; do
     cp -a disk-$n/. operator-$n/worker-0
 done
 up || exit 2
-$B admin deploy "$EXAMPLES/business/netting.bh" 2>/dev/null || exit 2
+if ! $B admin deploy "$EXAMPLES/business/netting.bh" 2>refusal.txt; then
+    grep -q 'a disk of 20 MiB .* may take [0-9]* MiB .*`disk_mib`' refusal.txt || bug "the refusal does not help: $(cat refusal.txt)"
+    # The administrators cannot promise more than the operators have.
+    $B admin deploy "$EXAMPLES/business/netting.bh" --disk 1TiB 2>refusal.txt && bug "a capacity for a larger disk was approved"
+    grep -q '`disk_mib` leaves 20 MiB' refusal.txt || bug "the operators' refusal does not help: $(cat refusal.txt)"
+    exit $STATUS
+fi
 { echo auction; seq 0 39; } >netting.csv
 $B admin list netting netting.csv --round 0 || exit 2
 admit netting bank-0 >/dev/null

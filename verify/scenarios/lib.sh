@@ -2,7 +2,7 @@
 # A scenario runs from the project's root. It exits with 0 if its promise held, with 1 if it has shown a bug, with 2 if it could
 # not set its scene, and with 77 if this machine cannot run it.
 #
-# B names the binary. MEMORY is `configure --memory`, UNSHARE adds namespaces, and KEEP=1 keeps the site's folder.
+# B names the binary. MEMORY and DISK are those of `configure`, UNSHARE adds namespaces, and KEEP=1 keeps the site's folder.
 if [ -z "$PRIVATE" ]; then
     [ "$(id -u)" = 0 ] || UNSHARE="--map-root-user $UNSHARE"
     unshare --net $UNSHARE true 2>/dev/null || { echo "it needs namespaces of its own"; exit 77; }
@@ -63,7 +63,7 @@ site() {
     for n in {0..6}; do
         words+=(--operator 127.0.0.1 --key "$($B keygen --out operator-$n/identity.key)" --admin "$admin")
     done
-    $B configure . --port 24000 ${MEMORY:+--memory $MEMORY} "${words[@]}" &>/dev/null
+    $B configure . --port 24000 ${MEMORY:+--memory $MEMORY} ${DISK:+--disk $DISK} "${words[@]}" &>/dev/null
 }
 
 # folder OPERATOR NODE OPTION...: runs `bulkhead folder`. NODE is `control`, or a worker's index.

@@ -5,17 +5,31 @@ use crate::{
     rule::{Selection, split},
     values::{seconds, size},
 };
-use anyhow::Result;
-use bulkhead_deployment::sizing;
+use anyhow::{Result, ensure};
+use bulkhead_deployment::{disk, sizing};
 use bulkhead_engine::{Budget, Engine};
 use bulkhead_language::{Source, interface::Interface};
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Party, PublicKey};
 use bulkhead_protocol::{
+    limits::Capacity,
     motion::{Bidder, Program},
     operator::Policy,
 };
 use std::{path::Path, sync::Arc, time::Duration};
+
+/// Fails if the disk of a capacity pays for no round at all.
+pub fn check_disk(capacity: Capacity) -> Result<()> {
+    let is_empty = capacity.bids == 0 || capacity.sheets == 0 || capacity.auctions == 0;
+    ensure!(
+        !is_empty,
+        "a disk of {} MiB for each shard has no room for a round of this rule, which may take {} MiB \
+         before any bid; raise --disk and `disk_mib`, or lower --memory or --auction-budget",
+        capacity.disk_bytes >> 20,
+        capacity.fixed_disk_bytes.div_ceil(1 << 20)
+    );
+    Ok(())
+}
 
 /// Bidders for a deployment that has none yet, each with its role's default quota.
 pub fn first_bidders(program: &Program, keys: Vec<(Party, PublicKey)>) -> Vec<Bidder> {
@@ -50,6 +64,10 @@ pub struct Compilation {
     /// sheets follows from it [default: a worker's memory, shared among its shards]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub memory: Option<u64>,
+    /// The disk that one shard's unfinished rounds may take at each worker, as in 100GiB. The
+    /// capacity is cut down to fit it [default: a worker's disk, shared among its shards]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub disk: Option<u64>,
     /// The memory that one auction may take. No party is admitted whose slots could make one
     /// larger. Below 256MiB, rounds are also cleared in batches of this size [default: an eighth of
     /// --memory, up to 1GiB]
@@ -101,9 +119,10 @@ impl Compilation {
         let doublings = TripleLayout::STANDARD.block_groups().ilog2() as u8;
         let streams = self.streams.unwrap_or(rule.engine.streams());
         let layout = TripleLayout::new(streams, doublings).unwrap_or(TripleLayout::STANDARD);
-        let usual_bytes =
-            sizing::memory_for_a_shard(Policy::default().memory_bytes(), workers, shards);
-        let memory_bytes = self.memory.unwrap_or(usual_bytes);
+        let usual = Policy::default();
+        let part_of = |worker_bytes| sizing::part_for_a_shard(worker_bytes, workers, shards);
+        let memory_bytes = self.memory.unwrap_or(part_of(usual.memory_bytes()));
+        let disk_bytes = self.disk.unwrap_or(part_of(usual.disk_bytes()));
         let budget_bytes = self
             .auction_budget
             .unwrap_or(sizing::default_auction_budget(memory_bytes));
@@ -115,6 +134,10 @@ impl Compilation {
             time,
         });
         let batch_bytes = budget_bytes.min(bulkhead_deployment::BATCH_BYTES_MAX);
+        let batch_bids_max = rule.engine.most_bids_within(Budget {
+            memory_bytes: batch_bytes,
+            time: Duration::MAX,
+        });
         let program =
             bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, layout);
         let stream_bids_min = bulkhead_deployment::STREAM_BIDS_MIN;
@@ -122,9 +145,12 @@ impl Compilation {
             max_auction_bids: Some(most_bids),
             batch_bytes,
             stream_bids_min,
+            auction_bytes: budget_bytes,
+            batch_bids_max,
             ..program
         };
         let capacity = sizing::capacity(&program, &rule.engine, memory_bytes, budget_bytes);
+        let capacity = disk::within(disk_bytes, capacity, &program, &rule.engine);
         Program {
             capacity,
             ..program

@@ -25,7 +25,7 @@ pub fn share(text: &str) -> Result<f64, &'static str> {
     }
 }
 
-/// An amount of memory in bytes, from text such as `512MiB` or `8GiB`. A bare number is in MiB.
+/// An amount of memory or disk in bytes, from text such as `512MiB` or `8GiB`. A bare number is in MiB.
 pub fn size(text: &str) -> Result<u64, &'static str> {
     let digits_end = text.find(|it: char| !it.is_ascii_digit());
     let (digits, unit) = text.split_at(digits_end.unwrap_or(text.len()));

@@ -360,6 +360,7 @@ impl Founding<'_> {
             operator: Some(self.context.me),
             ceremony_awaits: Some(awaited),
             worker_memory_bytes: self.context.config.policy.memory_bytes(),
+            worker_disk_bytes: self.context.config.policy.disk_bytes(),
             ..Status::default()
         }
     }

@@ -26,6 +26,7 @@ pub mod message;
 mod node;
 mod placement;
 mod result_store;
+mod room;
 mod vault;
 
 use bulkhead_consensus::Judge;

@@ -10,7 +10,9 @@
 //!   one up. Before such a move we give notice, and if the way is not clear we withdraw it for a
 //!   random time. It also waits until the shard is served where it is: after two moves in a row, no
 //!   disk has all of it.
+//! - No shard moves to a worker that has not the memory and the disk for it beside its own.
 
+use bulkhead_deployment::demand::Demand;
 use bulkhead_primitives::{DeploymentId, Instant};
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
@@ -46,6 +48,10 @@ pub(crate) struct Survey<'a> {
     pub may_move: &'a dyn Fn(ShardKey) -> bool,
     /// Whether its home has caught up with it, or there is nothing to catch up with.
     pub is_at_home: &'a dyn Fn(ShardKey) -> bool,
+    /// Of each shard of a deployment.
+    pub demand: &'a dyn Fn(DeploymentId) -> Demand,
+    /// What each worker has.
+    pub room: Demand,
 }
 
 impl Layout {
@@ -53,15 +59,26 @@ impl Layout {
         self.homes.values().filter(|home| *home == worker).count()
     }
 
+    /// A worker that has nothing else to do is as good a home as the shard can have.
+    fn has_room(&self, worker: &str, shard: ShardKey, survey: &Survey) -> bool {
+        let mut taken = Demand::default();
+        for ((deployment, _), home) in &self.homes {
+            if home == worker {
+                taken = taken.plus((survey.demand)(*deployment));
+            }
+        }
+        taken == Demand::default() || taken.plus((survey.demand)(shard.0)).is_within(survey.room)
+    }
+
     fn least_loaded<'a>(
         &self,
         survey: &Survey<'a>,
-        fit: impl Fn(Health) -> bool,
+        fit: impl Fn(&str, Health) -> bool,
     ) -> Option<&'a str> {
         let candidates = survey
             .workers
             .iter()
-            .filter(|(worker, health)| fit(*health) && !self.draining.contains(*worker));
+            .filter(|(worker, health)| fit(worker, *health) && !self.draining.contains(*worker));
         candidates
             .map(|(worker, _)| *worker)
             .min_by_key(|worker| self.load(worker))
@@ -74,7 +91,7 @@ impl Layout {
         if self.homes.contains_key(&shard) {
             return false;
         }
-        let Some(home) = self.least_loaded(survey, |health| health != Health::Lost) else {
+        let Some(home) = self.least_loaded(survey, |_, health| health != Health::Lost) else {
             return false;
         };
         self.homes.insert(shard, home.into());
@@ -83,8 +100,20 @@ impl Layout {
 
     /// Where a shard had better be, and whether it is out of service where it is.
     fn better_home<'a>(&self, shard: ShardKey, survey: &Survey<'a>) -> Option<(&'a str, bool)> {
+        // Demands take some work to add up, and as a rule nothing wants to move.
+        self.better_home_among(shard, survey, |_| true)?;
+        self.better_home_among(shard, survey, |worker| self.has_room(worker, shard, survey))
+    }
+
+    fn better_home_among<'a>(
+        &self,
+        shard: ShardKey,
+        survey: &Survey<'a>,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Option<(&'a str, bool)> {
         let home = self.homes.get(&shard)?;
-        let target = self.least_loaded(survey, |health| health == Health::Alive)?;
+        let fit = |worker: &str, health| health == Health::Alive && is_wanted(worker);
+        let target = self.least_loaded(survey, fit)?;
         match survey.workers.iter().find(|(worker, _)| worker == home)?.1 {
             Health::Lost => Some((target, true)),
             Health::Awaited => None,
@@ -184,6 +213,8 @@ mod tests {
             workers: &[("a", Awaited), ("b", Alive)],
             may_move: &|_| true,
             is_at_home: &|_| true,
+            demand: &|_| Demand::default(),
+            room: Demand::default(),
         };
         assert!((0..6).all(|index| layout.settle((0, index), &first)));
         layout.draining = draining.iter().map(|worker| worker.to_string()).collect();
@@ -197,6 +228,8 @@ mod tests {
                 workers,
                 may_move: &|_| may_move,
                 is_at_home: &|_| is_at_home,
+                demand: &|_| Demand::default(),
+                room: Demand::default(),
             };
             mover.step(&mut layout, &survey, &mut random);
         }
@@ -204,6 +237,30 @@ mod tests {
             .iter()
             .map(|(worker, _)| layout.load(worker))
             .collect()
+    }
+
+    /// Four workers have a shard each, and three of them are lost.
+    #[test]
+    fn a_worker_takes_over_only_the_shards_that_it_has_room_for() {
+        let sized = |memory_bytes, disk_bytes| Demand {
+            memory_bytes,
+            disk_bytes,
+        };
+        for (demand, kept) in [(sized(2, 2), 4), (sized(4, 1), 2), (sized(1, 8), 1)] {
+            let mut survey = Survey {
+                now: Instant::default(),
+                workers: &[("a", Alive), ("b", Alive), ("c", Alive), ("d", Alive)],
+                may_move: &|_| true,
+                is_at_home: &|_| true,
+                demand: &|_| demand,
+                room: sized(8, 8),
+            };
+            let mut layout = Layout::default();
+            assert!((0..4).all(|index| layout.settle((0, index), &survey)));
+            survey.workers = &[("a", Alive), ("b", Lost), ("c", Lost), ("d", Lost)];
+            rearrange(&mut layout, &survey, |_, _| true);
+            assert_eq!(layout.load("a"), kept, "{demand:?}");
+        }
     }
 
     #[test]

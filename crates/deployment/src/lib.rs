@@ -4,6 +4,8 @@
 //! auditor compiles that source itself, which checks its labels, and goes on only if it gets the
 //! very same program.
 
+pub mod demand;
+pub mod disk;
 pub mod sizing;
 
 use bulkhead_compiler::compile;
@@ -78,6 +80,8 @@ pub fn describe(
         })),
         batch_bytes: BATCH_BYTES_MAX,
         stream_bids_min: 0,
+        auction_bytes: AUCTION_BUDGET_BYTES,
+        batch_bids_max: 0,
     }
 }
 

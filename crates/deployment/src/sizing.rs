@@ -3,7 +3,7 @@
 //! Motions carry these as plain numbers, so changing a default here changes nothing that is
 //! deployed.
 
-use bulkhead_engine::Engine;
+use bulkhead_engine::{Engine, RECIPIENT_BYTES};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     input_schema::{InputSchema, InputSpec, SenderRole},
@@ -18,6 +18,9 @@ use std::{
 /// What a worker takes whatever its limits: the program, its threads' heaps, and what is in flight
 /// between operators.
 pub const FIXED_BYTES: u64 = 192 << 20;
+/// Even a batch of few bids can take this much, in gates that save exchanges, or that a loop leaves
+/// waiting.
+pub const BATCH_BYTES_MIN: u64 = 80 << 20;
 
 /// A sheet's entries in the index and the books stay in memory, in both open rounds. A party and
 /// two operators can make a worker hold six quotas. At about 300 bytes for each sheet, they then
@@ -52,8 +55,8 @@ const NAMED_MEMBERS_MIN: u64 = 1024;
 /// What an auction may take by default, however short the windows are.
 const AUCTION_TIME_MIN: Duration = Duration::from_secs(60);
 
-/// What each shard has at an operator with so many workers, of so much memory each.
-pub fn memory_for_a_shard(worker_bytes: u64, workers: usize, shards: u16) -> u64 {
+/// What each shard has at an operator with so many workers, of so much memory or disk each.
+pub fn part_for_a_shard(worker_bytes: u64, workers: usize, shards: u16) -> u64 {
     let shards_a_worker = usize::from(shards).div_ceil(workers.max(1));
     worker_bytes / shards_a_worker.max(1) as u64
 }
@@ -72,7 +75,7 @@ pub fn default_auction_time(period: Option<Duration>) -> Duration {
 }
 
 /// What so much memory for one shard pays for. An auction may take a quarter of it, so a larger
-/// budget needs more.
+/// budget needs more. [`crate::disk::within`] cuts it down to what a disk pays for.
 ///
 /// `engine` must run the program, whose own capacity is not looked at.
 pub fn capacity(
@@ -82,7 +85,8 @@ pub fn capacity(
     auction_budget_bytes: u64,
 ) -> Capacity {
     let schema = &program.form;
-    let results = engine.result_price(program.max_auction_bids.unwrap_or(u64::MAX));
+    let bids_max = program.max_auction_bids.unwrap_or(u64::MAX);
+    let results = engine.result_price(bids_max);
     let field_bytes = |input: &InputSpec| {
         MEMORY_A_CIPHERTEXT_BYTE * input.ciphertext_bytes as u64
             + MEMORY_A_PLAINTEXT_BYTE * input.plaintext_bytes as u64
@@ -104,11 +108,19 @@ pub fn capacity(
         .saturating_sub(FIXED_BYTES)
         .max(memory_bytes / 4);
     let window_bytes = divisible_bytes / stages_with_bids.len().max(1) as u64;
+    let sender_entries = if engine.footprint(bids_max).has_sender_entries {
+        // These too can be at their limit beside the bids.
+        window_bytes / (2 * MEMORY_A_RESULT_BYTE * RECIPIENT_BYTES)
+    } else {
+        u64::MAX
+    };
     Capacity {
         bids: window_bytes / bid_bytes,
         sheets: window_bytes / MEMORY_A_SHEET_BYTES,
         auctions: divisible_bytes / auction_bytes,
+        sender_entries,
         memory_bytes: memory_bytes.max(auction_budget_bytes.saturating_mul(4)),
+        ..Capacity::UNLIMITED
     }
 }
 
@@ -269,14 +281,13 @@ mod tests {
         );
     }
 
-    /// The number of such recipients is that of the parties times that of the auctions, and the
-    /// capacity bounds neither that product nor the parties.
+    /// The number of such recipients is that of the parties times that of the auctions.
     #[test]
-    #[should_panic(expected = "the capacity does not pay for every sender's entry")]
     fn the_capacity_pays_for_an_output_to_every_sender_in_every_auction() {
         const PARTIES: u64 = 640;
         let capacity = capacity_of(include_str!("../../../examples/market.bh"));
         let entries = capacity.bids.min(PARTIES * capacity.auctions);
+        let entries = entries.min(capacity.sender_entries);
         assert!(
             entries * RECIPIENT_BYTES <= MEMORY_BYTES / 4,
             "the capacity does not pay for every sender's entry: {capacity:?}"

@@ -171,6 +171,7 @@ pub struct Status {
     pub sent_bytes: u64,
     /// What each of its workers has.
     pub worker_memory_bytes: u64,
+    pub worker_disk_bytes: u64,
 }
 
 impl Status {

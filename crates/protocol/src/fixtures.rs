@@ -29,7 +29,7 @@ pub const CAPACITY: Capacity = Capacity {
     bids: 6 * QUOTA.bids,
     sheets: 6 * QUOTA.sheets,
     auctions: 10_000,
-    memory_bytes: 0,
+    ..Capacity::UNLIMITED
 };
 
 pub fn operator_key(operator: OperatorId) -> SecretKey {
@@ -99,6 +99,8 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         max_auction_bids: Some(5 * 256),
         batch_bytes: 256 << 20,
         stream_bids_min: 0,
+        auction_bytes: 0,
+        batch_bids_max: u64::MAX,
     });
     let bidder = |party| Bidder {
         party,

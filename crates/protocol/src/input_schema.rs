@@ -33,6 +33,12 @@ impl InputSchema {
             .map(|&word| Party::from_word(word))
     }
 
+    /// Whether any member of this role may bid in any auction.
+    pub fn is_open_to(&self, role: u8) -> bool {
+        let mut inputs = self.inputs.iter();
+        inputs.any(|input| input.senders.contains(&SenderRole::Role(role)))
+    }
+
     /// The most bids that one input could have in one auction, among parties with so many slots
     /// each.
     pub fn largest_auction(&self, parties: &[(Party, u16)]) -> u64 {

@@ -32,10 +32,20 @@ pub struct Capacity {
     pub bids: u64,
     pub sheets: u64,
     /// An auction has a listing and a result even if nobody bids in it.
+    ///
+    /// It also bounds the keys of persistent state that all rounds and shards have ever listed,
+    /// since all of them can come to wait in one shard.
     pub auctions: u64,
+    /// For a rule with an output to every sender: how many pairs of a party and an auction that it
+    /// bids in there may be.
+    pub sender_entries: u64,
     /// What a worker needs for one shard at that load. An operator whose workers have less does not
     /// approve it.
     pub memory_bytes: u64,
+    /// The same for the disk that the shard's unfinished rounds take.
+    pub disk_bytes: u64,
+    /// The part of that which it needs at any load.
+    pub fixed_disk_bytes: u64,
 }
 
 impl Capacity {
@@ -44,6 +54,9 @@ impl Capacity {
         bids: u64::MAX,
         sheets: u64::MAX,
         auctions: u64::MAX,
+        sender_entries: u64::MAX,
         memory_bytes: 0,
+        disk_bytes: 0,
+        fixed_disk_bytes: 0,
     };
 }

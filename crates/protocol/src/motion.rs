@@ -185,6 +185,10 @@ pub struct Program {
     /// With wide gates, a round takes only as many streams as get so many bids each. Zero spreads
     /// any round over all.
     pub stream_bids_min: u32,
+    /// The operators' budget for the memory of one auction.
+    pub auction_bytes: u64,
+    /// An auction in which no input has more bids than this takes no more than `batch_bytes`.
+    pub batch_bids_max: u64,
 }
 
 impl Program {

@@ -60,6 +60,9 @@ pub struct Policy {
     pub old_seeds_s: u64,
     /// The memory that a worker has. The operator approves no capacity that needs more.
     pub memory_mib: u64,
+    /// The disk that a worker has for unfinished rounds, besides the records that it keeps for good.
+    /// The operator approves no capacity that needs more.
+    pub disk_mib: u64,
 }
 
 impl Default for Policy {
@@ -74,6 +77,7 @@ impl Default for Policy {
             epoch_s: 24 * 60 * 60,
             old_seeds_s: 60 * 60,
             memory_mib: 8 << 10,
+            disk_mib: 4 << 20,
         }
     }
 }
@@ -81,6 +85,10 @@ impl Default for Policy {
 impl Policy {
     pub fn memory_bytes(&self) -> u64 {
         self.memory_mib.saturating_mul(1 << 20)
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.disk_mib.saturating_mul(1 << 20)
     }
 
     pub fn grace(&self) -> Option<Duration> {

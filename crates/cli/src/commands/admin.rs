@@ -88,6 +88,9 @@ enum Action {
         /// State the capacity that this much memory for each shard pays for, as in 16GiB
         #[arg(long, value_name = "SIZE", value_parser = size)]
         memory: Option<u64>,
+        /// The same for each shard's disk, as in 8TiB
+        #[arg(long, value_name = "SIZE", value_parser = size)]
+        disk: Option<u64>,
     },
     /// Revoke a bidder's admission
     Revoke {
@@ -244,8 +247,11 @@ impl AdminSession {
                 parties,
                 quota,
                 memory,
+                disk,
             } => {
-                let done = self.limit(&deployment, &parties, quota, memory).await?;
+                let done = self
+                    .limit(&deployment, &parties, quota, memory, disk)
+                    .await?;
                 self.warn_of_overrun(&deployment).await?;
                 Ok(done)
             }
@@ -302,9 +308,7 @@ impl AdminSession {
         check
             .settle(&self.host, &self.admin, selection, IfUndeclared::Refuse)
             .await?;
-        if compilation.memory.is_none() {
-            compilation.memory = Some(self.memory_for_a_shard(&compilation).await);
-        }
+        self.fill_in_sizes(&mut compilation).await;
         let default_time = sizing::default_auction_time(clock.period);
         let time = *compilation.auction_time.get_or_insert(default_time);
 
@@ -318,10 +322,13 @@ impl AdminSession {
             "one auction may exceed the budget whatever its bids; shorten the program's ranges, \
              or raise --auction-budget or --auction-time"
         );
+        let memory_bytes = compilation.memory.unwrap_or(program.capacity.memory_bytes);
+        let in_memory = sizing::capacity(&program, &rule.engine, memory_bytes, 0);
         ensure!(
-            program.capacity.auctions > 0 && program.capacity.bids > 0,
+            in_memory.auctions > 0 && in_memory.bids > 0,
             "the results of one auction may not fit the memory; output less, or raise --memory"
         );
+        crate::deployment::check_disk(program.capacity)?;
         if rule.engine.auction_time(most_bids.saturating_add(1)) > time {
             eprintln!(
                 "An auction of more than {most_bids} bids could take over {} s on the declared \
@@ -385,6 +392,7 @@ impl AdminSession {
         check_numbering(&auctions, &deployment)?;
         check_horizon(&auctions, &deployment)?;
         check_keys(&auctions, &deployment, &interface)?;
+        check_results(&auctions, &deployment)?;
 
         let is_next = |one: &Listing, next: &Listing| {
             one.round == next.round && one.auction + 1 == next.auction
@@ -589,8 +597,8 @@ fn check_numbering(auctions: &[Listing], deployment: &Deployment) -> Result<()> 
         // Operators would refuse too, but only once the first part of the file is listed for good.
         ensure!(
             u64::from(next) <= deployment.auctions_max(),
-            "nothing was listed: round {} would have {next} auctions, and the memory pays for the listings and \
-             results of {}; raise it with `admin limit --memory`",
+            "nothing was listed: round {} would have {next} auctions, and the memory and the disk pay \
+             for {}; raise them with `admin limit --memory` or `--disk`",
             listings[0].round,
             deployment.auctions_max()
         );
@@ -610,6 +618,32 @@ fn check_horizon(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
         ahead <= most,
         "nothing was listed: the rounds that are not open yet would have {ahead} auctions, and the memory \
          pays for {most}; list them later, or raise it with `admin limit --memory`"
+    );
+    Ok(())
+}
+
+/// Operators would refuse too, but only once the first part of the file is listed for good.
+fn check_results(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
+    let capacity = deployment.capacity();
+    for listings in auctions.chunk_by(|one, next| one.round == next.round) {
+        let round = listings[0].round;
+        let listed = listings.iter().map(|it| u64::from(it.auction) + 1).max();
+        let load = deployment.load_of(listed.unwrap_or(0), round, &[]);
+        ensure!(
+            load.sender_entries <= capacity.sender_entries,
+            "nothing was listed: a shard of round {round} could have {} outputs to senders, and the memory \
+             pays for {}; list fewer auctions, lower --bids, or raise it with `admin limit --memory`",
+            load.sender_entries,
+            capacity.sender_entries
+        );
+    }
+    let new_keys = deployment.new_state_keys(auctions.iter().map(|it| &it.parameters));
+    let keys = deployment.state_keys_listed() + new_keys.len() as u64;
+    ensure!(
+        keys <= capacity.auctions,
+        "nothing was listed: {keys} keys would have persistent state, and the memory and the disk pay \
+         for {}; raise them with `admin limit --memory` or `--disk`",
+        capacity.auctions
     );
     Ok(())
 }

@@ -36,6 +36,9 @@ pub struct Arguments {
     /// The memory that each worker has, as in 512MiB or 8GiB
     #[arg(long, value_name = "SIZE", default_value = "8GiB", value_parser = crate::values::size)]
     memory: u64,
+    /// The disk that each worker has for unfinished rounds, as in 100GiB
+    #[arg(long, value_name = "SIZE", default_value = "4TiB", value_parser = crate::values::size)]
+    disk: u64,
     /// Whether a rebooted node may trust its own disk, unasked, when the others cannot move without it
     ///
     /// With `off`, a node that reboots while two operators are away waits for one of them, or for
@@ -79,6 +82,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         admins,
         cold,
         memory,
+        disk,
         grace,
     } = arguments;
     Committee::of_size(operators.len()).context("give --operator 7 times, or 4")?;
@@ -152,6 +156,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let policy = Policy {
         cold,
         memory_mib: memory >> 20,
+        disk_mib: disk >> 20,
         grace: grace == Grace::On,
         ..Policy::default()
     };

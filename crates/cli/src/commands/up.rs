@@ -156,6 +156,7 @@ impl Arguments {
         let program =
             self.compilation
                 .describe(name, rule, crate::access::most_workers(admin.cluster()));
+        crate::deployment::check_disk(program.capacity)?;
         let deployed = admin
             .change(Change::Deploy {
                 program: program.clone().into(),

@@ -120,6 +120,7 @@ impl Node {
             motions: self.motions.status(),
             blamed: self.ledger.blamed().iter().copied().collect(),
             worker_memory_bytes: self.context.config.policy.memory_bytes(),
+            worker_disk_bytes: self.context.config.policy.disk_bytes(),
             grace_ms: self
                 .context
                 .config

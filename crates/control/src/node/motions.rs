@@ -9,7 +9,10 @@
 //! has signed, it *declines* only for a reason that no later entry can undo, and else keeps waiting.
 
 use super::{Node, publishing::SHARDS_IN_A_FRAME};
-use crate::message::Message;
+use crate::{
+    message::Message,
+    room::{self, Room},
+};
 use bulkhead_host::{Sender, Task};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Signed, codec};
 use bulkhead_protocol::{
@@ -154,37 +157,6 @@ fn check(motion: &Motion, committee: Committee) -> Verdict {
     Ok(())
 }
 
-/// Whether this operator's workers have the memory for the capacity that a motion states, if it
-/// states one.
-fn check_memory(change: &Change, ledger: &Ledger, workers: usize, worker_bytes: u64) -> Verdict {
-    let (capacity, shards) = match change {
-        Change::Deploy { program, .. } => (program.capacity, program.shards),
-        Change::Limit {
-            deployment,
-            capacity: Some(capacity),
-            ..
-        } => {
-            // A node that is behind in the log must not approve what it cannot judge.
-            let deployment = ledger
-                .deployment(*deployment)
-                .ok_or(Rejection::UnknownDeployment.to_string())?;
-            (*capacity, deployment.program.shards)
-        }
-        _ => return Ok(()),
-    };
-    let available_bytes =
-        bulkhead_deployment::sizing::memory_for_a_shard(worker_bytes, workers, shards);
-    if capacity.memory_bytes > available_bytes {
-        return Err(format!(
-            "the capacity needs {} MiB for each shard, and this operator's `memory_mib` leaves {} MiB for each; \
-             state less with --memory, and an --auction-budget of a quarter of that at most",
-            capacity.memory_bytes.div_ceil(1 << 20),
-            available_bytes >> 20
-        ));
-    }
-    Ok(())
-}
-
 impl Node {
     /// Gives the answer if there is one already.
     pub(super) fn approve(
@@ -236,9 +208,16 @@ impl Node {
         if self.motions.pending.len() == PENDING_MAX {
             return Err("too many motions are waiting already".into());
         }
-        let worker_bytes = self.context.config.policy.memory_bytes();
-        let workers = self.context.config.workers.len();
-        check_memory(change, &self.ledger, workers, worker_bytes)
+        let config = &self.context.config;
+        let room = Room {
+            ledger: &self.ledger,
+            layout: &self.vault.contents.layout,
+            workers: config.workers.len(),
+            worker: room::of_a_worker(&config.policy),
+            is_finished: &|deployment| self.is_finished(deployment),
+        };
+        let pending = self.motions.pending.values();
+        room.check(change, pending.map(|it| &it.motion.change).collect())
     }
 
     /// Gives our approval of a pending motion, or puts its end off.

@@ -11,6 +11,9 @@ use bulkhead_language::interface::StateKey;
 use bulkhead_mpc_core::{MpcBackend, Rows};
 use std::collections::BTreeMap;
 
+/// Dormant state takes several times its size while it is in shares, so it goes in such lots.
+const LOT_BYTES: usize = 8 << 20;
+
 /// The state of a key that an earlier round listed, and this one does not.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Dormant {
@@ -80,6 +83,20 @@ impl Engine {
 
     /// The same state under this window's pads.
     pub async fn pass_on(
+        &self,
+        dormant: &[Dormant],
+        mpc: &mut impl MpcBackend,
+    ) -> Result<Vec<Vec<u8>>, Error> {
+        let longest = dormant.iter().map(|it| it.carry.len()).max().unwrap_or(0);
+        let lot_length = (LOT_BYTES / longest.max(1)).max(1);
+        let mut carries = Vec::new();
+        for lot in dormant.chunks(lot_length) {
+            carries.extend(self.pass_lot_on(lot, mpc).await?);
+        }
+        Ok(carries)
+    }
+
+    async fn pass_lot_on(
         &self,
         dormant: &[Dormant],
         mpc: &mut impl MpcBackend,

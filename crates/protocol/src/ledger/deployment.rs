@@ -1,6 +1,9 @@
 //! One deployed program: its bidders, its auctions, and how far its windows have come.
 
-use super::{Admission, LISTED_TOO_FAR_AHEAD, Rejection, UNUSABLE_NETWORK, require, require_now};
+use super::{
+    Admission, LISTED_TOO_FAR_AHEAD, Rejection, UNUSABLE_NETWORK, quotas::TOO_MANY_SENDER_ENTRIES,
+    require, require_now,
+};
 use crate::{
     circuits::{Circuits, CircuitsSerial},
     close::{MoveClose, Moves},
@@ -48,6 +51,8 @@ pub struct Deployment {
     pub(super) admissions: Arc<BTreeMap<Party, Admission>>,
     pub(super) parties: Arc<BTreeMap<[u8; 32], Party>>,
     listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
+    /// Every key of persistent state that any round has listed. Its state is kept for good.
+    state_keys: Arc<BTreeSet<Vec<u64>>>,
     seals: BTreeMap<Shard, Vec<Signed<Seal>>>,
     continuations: BTreeMap<Shard, Continuations>,
     /// The epoch of the rounds from each of these on.
@@ -89,6 +94,7 @@ impl Deployment {
             admissions: Arc::default(),
             parties: Arc::default(),
             listings: BTreeMap::new(),
+            state_keys: Arc::default(),
             seals: BTreeMap::new(),
             continuations: BTreeMap::new(),
             epochs: BTreeMap::from([(0, epoch)]),
@@ -162,6 +168,11 @@ impl Deployment {
         } else {
             None
         }
+    }
+
+    /// Whether it is retired, and all its windows are agreed.
+    pub fn has_ended(&self) -> bool {
+        self.retired && self.first_open.round >= self.first_future_round
     }
 
     /// Every window that is agreed or open, in order.
@@ -252,6 +263,39 @@ impl Deployment {
             .saturating_mul(self.program.shards.into())
     }
 
+    /// How many auctions a round lists. For one that is not open yet, the most that any such lists.
+    pub(super) fn most_auctions(&self, round: u64) -> u64 {
+        if round < self.first_future_round {
+            return self.auctions(round).len() as u64;
+        }
+        let ahead = self.listings.range(self.first_future_round..);
+        let lengths = ahead.map(|(_, listing)| listing.len() as u64);
+        lengths.max().unwrap_or(0)
+    }
+
+    pub fn state_keys_listed(&self) -> u64 {
+        self.state_keys.len() as u64
+    }
+
+    /// The keys of persistent state that these auctions would be the first to list.
+    pub fn new_state_keys<'a>(
+        &self,
+        auctions: impl IntoIterator<Item = &'a Vec<u64>>,
+    ) -> BTreeSet<Vec<u64>> {
+        let mut keys = BTreeSet::new();
+        let Some(key_words) = &self.program.form.state_key else {
+            return keys;
+        };
+        for parameters in auctions {
+            let words = key_words.iter().filter_map(|it| parameters.get(it.index));
+            let key: Vec<_> = words.copied().collect();
+            if !self.state_keys.contains(&key) {
+                keys.insert(key);
+            }
+        }
+        keys
+    }
+
     /// How many auctions the rounds that are not open yet have together.
     pub fn listed_ahead(&self) -> u64 {
         let ahead = self.listings.range(self.first_future_round..);
@@ -330,6 +374,11 @@ impl Deployment {
                             <= self.listed_ahead_max(self.capacity),
                     LISTED_TOO_FAR_AHEAD,
                 )?;
+                require_now(
+                    self.load_of(auctions, round, &[]).sender_entries
+                        <= self.capacity.sender_entries,
+                    TOO_MANY_SENDER_ENTRIES,
+                )?;
                 self.allows_state_keys(round, parameters)
             }
             std::cmp::Ordering::Greater => {
@@ -360,10 +409,18 @@ impl Deployment {
                 "two auctions of one round have the same key of persistent state",
             )?;
         }
-        Ok(())
+        let new_keys = self.new_state_keys(added).len() as u64;
+        require_now(
+            self.state_keys_listed() + new_keys <= self.capacity.auctions,
+            "there would be more keys of persistent state than the capacity",
+        )
     }
 
     pub(super) fn list(&mut self, round: u64, parameters: &[Vec<u64>]) {
+        let new_keys = self.new_state_keys(parameters);
+        if !new_keys.is_empty() {
+            Arc::make_mut(&mut self.state_keys).extend(new_keys);
+        }
         Arc::make_mut(self.listings.entry(round).or_default()).extend_from_slice(parameters);
     }
 

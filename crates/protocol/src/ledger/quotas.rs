@@ -60,7 +60,14 @@ pub struct Load {
     pub sheets: u64,
     /// The most bids that one input could have in one auction.
     pub largest_auction: u64,
+    /// Those that are listed in one shard.
+    pub auctions: u64,
+    /// See [`Capacity::sender_entries`].
+    pub sender_entries: u64,
 }
+
+pub(super) const TOO_MANY_SENDER_ENTRIES: &str =
+    "the outputs to every sender in every auction would be more than the capacity";
 
 impl Deployment {
     pub fn capacity(&self) -> Capacity {
@@ -79,22 +86,39 @@ impl Deployment {
     }
 
     /// The largest round that the quotas allow, with `changes` added to them or in their place.
+    /// The rounds that are not open yet share their quotas, so each stands for all of them.
     pub fn load(&self, round: u64, changes: &[(Party, Quota)]) -> Load {
+        self.load_of(self.most_auctions(round), round, changes)
+    }
+
+    /// The same, if the round listed so many auctions.
+    pub fn load_of(&self, listed: u64, round: u64, changes: &[(Party, Quota)]) -> Load {
+        let form = &self.program.form;
+        let auctions = listed.div_ceil(self.program.shards.into());
         let mut quotas = self.quotas(round);
         quotas.extend(changes.iter().copied());
         let mut bids: u64 = 0;
         let mut sheets: u64 = 0;
+        let mut sender_entries: u64 = 0;
         let mut slots = Vec::new();
         for (party, quota) in quotas {
             // A sum that wrapped round could pass for one that fits the capacity.
             bids = bids.saturating_add(quota.bids);
             sheets = sheets.saturating_add(quota.sheets);
+            // An auction pays for the few parties that it names. An output can go to those who bid
+            // in any earlier stage.
+            if form.is_open_to(party.role) {
+                let in_all_stages = quota.bids.saturating_mul(form.stages.into());
+                sender_entries = sender_entries.saturating_add(auctions.min(in_all_stages));
+            }
             slots.push((party, quota.slots));
         }
         Load {
             bids,
             sheets,
-            largest_auction: self.program.form.largest_auction(&slots),
+            largest_auction: form.largest_auction(&slots),
+            auctions,
+            sender_entries,
         }
     }
 
@@ -114,6 +138,10 @@ impl Deployment {
         require_now(
             load.sheets <= capacity.sheets,
             "the quotas of sheets would add up to more than the capacity",
+        )?;
+        require_now(
+            load.sender_entries <= capacity.sender_entries,
+            TOO_MANY_SENDER_ENTRIES,
         )?;
         require_now(
             self.program
@@ -193,6 +221,11 @@ impl Deployment {
         require_now(
             self.listed_ahead() <= self.listed_ahead_max(capacity),
             LISTED_TOO_FAR_AHEAD,
+        )?;
+        let auctions = self.load(self.first_future_round(), &[]).auctions;
+        require_now(
+            auctions.max(self.state_keys_listed()) <= capacity.auctions,
+            "more auctions or keys of persistent state are listed than that capacity has room for",
         )?;
         self.fits(capacity, self.first_future_round(), quotas)
     }

@@ -1,9 +1,12 @@
 //! `admin admit` and `admin limit`: who may bid, and how much.
 
 use super::{AdminSession, party};
-use crate::{access, deployment::Compilation};
+use crate::{
+    access,
+    deployment::{Compilation, check_disk},
+};
 use anyhow::{Context, Result, bail, ensure};
-use bulkhead_deployment::sizing;
+use bulkhead_deployment::{disk, sizing};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Party, PublicKey};
 use bulkhead_protocol::{
@@ -47,30 +50,32 @@ struct Plan {
 }
 
 impl AdminSession {
-    /// What `deploy` takes for `--memory`. Separate administrators cannot see each other's workers,
-    /// and must arrive at one motion, so they assume the default.
-    pub(super) async fn memory_for_a_shard(&self, compilation: &Compilation) -> u64 {
-        let cluster = self.admin.cluster();
-        let shards = compilation.shards_for(access::most_workers(cluster));
-        let mut worker_bytes = Policy::default().memory_bytes();
-        if self.is_alone {
+    /// Gives `deploy` the `--memory` and `--disk` that were left out. Separate administrators cannot
+    /// see each other's workers, and must arrive at one motion, so they assume the defaults.
+    pub(super) async fn fill_in_sizes(&self, compilation: &mut Compilation) {
+        let mut memory_bytes = Policy::default().memory_bytes();
+        let mut disk_bytes = Policy::default().disk_bytes();
+        if self.is_alone && (compilation.memory.is_none() || compilation.disk.is_none()) {
             let quorum = self.admin.committee().quorum();
             let statuses = self
                 .admin
                 .survey(&Request::Status, quorum, Duration::MAX)
                 .await;
-            let least = statuses
-                .values()
-                .map(|status| status.worker_memory_bytes)
-                .min();
-            worker_bytes = least.unwrap_or(worker_bytes);
+            let memories = statuses.values().map(|status| status.worker_memory_bytes);
+            memory_bytes = memories.min().unwrap_or(memory_bytes);
+            let disks = statuses.values().map(|status| status.worker_disk_bytes);
+            disk_bytes = disks.min().unwrap_or(disk_bytes);
         }
+        let cluster = self.admin.cluster();
+        let shards = compilation.shards_for(access::most_workers(cluster));
         let fewest_workers = cluster
             .operators
             .iter()
             .map(|operator| operator.gateways.len())
             .min();
-        sizing::memory_for_a_shard(worker_bytes, fewest_workers.unwrap_or(1), shards)
+        let part_of = |bytes| sizing::part_for_a_shard(bytes, fewest_workers.unwrap_or(1), shards);
+        compilation.memory.get_or_insert(part_of(memory_bytes));
+        compilation.disk.get_or_insert(part_of(disk_bytes));
     }
 
     pub(super) async fn admit(
@@ -153,6 +158,7 @@ impl AdminSession {
         names: &[String],
         options: QuotaOptions,
         memory_bytes: Option<u64>,
+        disk_bytes: Option<u64>,
     ) -> Result<String> {
         let (deployment, interface) = self.find(name).await?;
         let changes_quotas = options != QuotaOptions::default();
@@ -160,22 +166,17 @@ impl AdminSession {
             changes_quotas != names.is_empty(),
             "name parties or roles, and give --bids, --sheets or --slots"
         );
-        if !changes_quotas && memory_bytes.is_none() {
+        let changes_capacity = memory_bytes.is_some() || disk_bytes.is_some();
+        if !changes_quotas && !changes_capacity {
             return Ok(show(&deployment, &interface));
         }
         let mut quotas = Vec::new();
         for (party, quota) in chosen(&deployment, &interface, names)? {
             quotas.push((party, options.or(quota)));
         }
-        let program = &deployment.program;
-        let engine = bulkhead_deployment::load(program)?;
-        let capacity = memory_bytes.map(|bytes| sizing::capacity(program, &engine, bytes, 0));
-        if let Some(capacity) = capacity {
-            let least_mib = program.capacity.memory_bytes >> 20;
-            ensure!(
-                capacity.memory_bytes >= program.capacity.memory_bytes,
-                "the auction budget and the batches were set for {least_mib} MiB; less takes a new deployment"
-            );
+        let mut capacity = None;
+        if changes_capacity {
+            capacity = Some(resized(&deployment, memory_bytes, disk_bytes)?);
         }
         check_fit(
             &deployment,
@@ -203,6 +204,32 @@ impl AdminSession {
         );
         Ok(show(&deployment, &interface))
     }
+}
+
+/// The capacity for another size of memory or of disk.
+fn resized(
+    deployment: &Deployment,
+    memory_bytes: Option<u64>,
+    disk_bytes: Option<u64>,
+) -> Result<Capacity> {
+    let program = &deployment.program;
+    let engine = bulkhead_deployment::load(program)?;
+    let before = deployment.capacity();
+    let memory_bytes = memory_bytes.unwrap_or(before.memory_bytes);
+    let least_mib = program.capacity.memory_bytes >> 20;
+    ensure!(
+        memory_bytes >= program.capacity.memory_bytes,
+        "the auction budget and the batches were set for {least_mib} MiB; less takes a new deployment"
+    );
+    ensure!(
+        memory_bytes > 0 && disk_bytes.unwrap_or(before.disk_bytes) > 0,
+        "this deployment states no capacity, so give both --memory and --disk"
+    );
+    let in_memory = sizing::capacity(program, &engine, memory_bytes, 0);
+    let disk_bytes = disk_bytes.unwrap_or(before.disk_bytes);
+    let capacity = disk::within(disk_bytes, in_memory, program, &engine);
+    check_disk(capacity)?;
+    Ok(capacity)
 }
 
 fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Result<Plan> {
@@ -262,9 +289,14 @@ fn check_fit(
         return Ok(());
     };
     let load = deployment.load(round, changes);
+    let mut entries = String::new();
+    if load.sender_entries > capacity.sender_entries {
+        let most = capacity.sender_entries;
+        entries = format!("{} outputs to senders of {most}, ", load.sender_entries);
+    }
     bail!(
-        "{reason}: {} bids of {}, {} sheets of {}, and {} bids in one auction of {}.\n\
-         Give less with --bids, --sheets or --slots, or make room with `admin limit`.",
+        "{reason}: {entries}{} bids of {}, {} sheets of {}, and {} bids in one auction of {}.\n\
+         Give less with --bids, --sheets or --slots, or make room with `admin limit --memory` or `--disk`.",
         load.bids,
         capacity.bids,
         load.sheets,
@@ -301,12 +333,13 @@ fn show(deployment: &Deployment, interface: &Interface) -> String {
     let capacity = deployment.capacity();
     let load = deployment.load(round, &[]);
     let mut lines = vec![format!(
-        "from round {round}, each shard has quotas for {} of {} bids and {} of {} sheets, in {} MiB",
+        "from round {round}, each shard has quotas for {} of {} bids and {} of {} sheets, in {} MiB of memory and {} MiB of disk",
         load.bids,
         capacity.bids,
         load.sheets,
         capacity.sheets,
-        capacity.memory_bytes >> 20
+        capacity.memory_bytes >> 20,
+        capacity.disk_bytes >> 20
     )];
     lines.push(format!(
         "a round may list {} auctions",

@@ -1,8 +1,9 @@
 use crate::{
     fixtures::*,
+    input_schema::KeyWord,
     ledger::{Entry, Ledger, Rejection},
     limits::{Capacity, Quota},
-    motion::{Bidder, Change},
+    motion::{Bidder, Change, Schedule},
     sheet::Refusal,
 };
 use bulkhead_primitives::{OperatorId, Window};
@@ -183,4 +184,70 @@ fn room_that_is_freed_goes_to_a_newcomer_only_after_the_open_rounds() {
         assert_eq!(refusal(&ledger, 4, 2, 0), None);
         assert!((0..4).all(|round| ledger.deployments()[0].load(round, &[]).bids <= CAPACITY.bids));
     }
+}
+
+fn is_not_now(outcome: Result<(), Rejection>) -> bool {
+    matches!(outcome, Err(Rejection::NotNow(_)))
+}
+
+fn list(deployment: u32, round: u64, first: u32, words: std::ops::Range<u64>) -> Change {
+    Change::List {
+        deployment,
+        round,
+        first,
+        parameters: words.map(|word| vec![word]).collect(),
+    }
+}
+
+fn resize(deployment: u32, capacity: Capacity) -> Change {
+    Change::Limit {
+        deployment,
+        capacity: Some(capacity),
+        quotas: Vec::new(),
+    }
+}
+
+#[test]
+fn the_outputs_to_senders_are_held_against_the_capacity_at_each_listing_admission_and_limit() {
+    let mut ledger = ledger(1);
+    let with_entries = |sender_entries| Capacity {
+        sender_entries,
+        ..CAPACITY
+    };
+    // The four parties in ten auctions, and one entry more.
+    assert_eq!(enact(&mut ledger, resize(0, with_entries(41))), Ok(()));
+    for round in [1, 7] {
+        assert!(is_not_now(enact(&mut ledger, list(0, round, 0, 0..11))));
+        assert_eq!(enact(&mut ledger, list(0, round, 0, 0..10)), Ok(()));
+        assert!(is_not_now(enact(&mut ledger, list(0, round, 10, 0..1))));
+    }
+    assert!(is_not_now(enact(&mut ledger, admit(4, QUOTA))));
+    // A party is in no more auctions than it has bids.
+    assert_eq!(enact(&mut ledger, admit(4, SMALL)), Ok(()));
+    assert!(is_not_now(enact(&mut ledger, limit(4, QUOTA, None))));
+    assert!(is_not_now(enact(&mut ledger, resize(0, with_entries(40)))));
+}
+
+#[test]
+fn keys_that_are_no_longer_listed_count_against_the_capacity() {
+    let mut ledger = ledger(1);
+    let with_auctions = |auctions| Capacity {
+        auctions,
+        ..CAPACITY
+    };
+    let mut program = Box::new(ledger.deployments()[0].program.clone());
+    program.name = "keyed".into();
+    program.form.state_key = Some(vec![KeyWord { index: 0, max: 255 }]);
+    program.capacity = with_auctions(10);
+    let schedule = Schedule::BY_HAND;
+    enact(&mut ledger, Change::Deploy { program, schedule }).unwrap();
+
+    assert_eq!(enact(&mut ledger, list(1, 0, 0, 0..6)), Ok(()));
+    assert!(is_not_now(enact(&mut ledger, list(1, 1, 0, 6..11))));
+    assert_eq!(enact(&mut ledger, list(1, 1, 0, 5..10)), Ok(()));
+    // The keys that have state can be listed for ever.
+    assert_eq!(enact(&mut ledger, list(1, 2, 0, 1..9)), Ok(()));
+    assert!(is_not_now(enact(&mut ledger, resize(1, with_auctions(9)))));
+    assert_eq!(enact(&mut ledger, resize(1, with_auctions(11))), Ok(()));
+    assert_eq!(enact(&mut ledger, list(1, 3, 0, 6..11)), Ok(()));
 }

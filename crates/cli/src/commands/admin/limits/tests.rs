@@ -1,5 +1,6 @@
 use super::*;
 use crate::deployment::Rule;
+use bulkhead_deployment::demand::Demand;
 use bulkhead_language::Source;
 use bulkhead_protocol::{fixtures, ledger::Ledger, motion::Schedule};
 use bulkhead_workload::Tidewater;
@@ -199,4 +200,49 @@ fn quotas_that_could_overrun_the_window_get_a_warning() {
             .unwrap()
             .contains("may not fit its window of 60 s")
     );
+}
+
+/// A round of `netting` can send far more than its memory holds, and all of that is kept for
+/// laggards.
+#[test]
+fn quotas_that_could_fill_the_disk_are_refused_until_it_is_raised() {
+    let (mut ledger, interface) = deployed("business/netting");
+    let role = interface.role_named("member").unwrap();
+    let members: Vec<_> = (0..64).map(|number| Party { role, number }).collect();
+    let many = QuotaOptions {
+        bids: Some(100_000),
+        ..QuotaOptions::default()
+    };
+    let Err(refusal) = plan(&ledger.deployments()[1], &members, many) else {
+        panic!("the quotas could fill the disk, and were admitted");
+    };
+    let said = refusal.to_string();
+    assert!(
+        said.contains("6400000 bids of") && said.contains("--disk"),
+        "{said}"
+    );
+
+    let larger = resized(&ledger.deployments()[1], None, Some(1 << 50)).unwrap();
+    let change = Change::Limit {
+        deployment: 1,
+        capacity: Some(larger),
+        quotas: Vec::new(),
+    };
+    enact(&mut ledger, change);
+    admit(&mut ledger, &members, many);
+}
+
+/// The runbook deploys a new version of a rule beside the old one.
+#[test]
+fn two_versions_of_lane_with_all_of_tidewater_fit_one_worker() {
+    let (mut ledger, interface) = deployed("lane");
+    let workload = Tidewater::default().generate(&interface).unwrap();
+    let parties = Vec::from_iter(workload.parties());
+    admit(&mut ledger, &parties, QuotaOptions::default());
+    let demand = Demand::of(&ledger.deployments()[1]);
+    let worker = Demand {
+        memory_bytes: Policy::default().memory_bytes(),
+        disk_bytes: Policy::default().disk_bytes(),
+    };
+    assert!(demand.plus(demand).is_within(worker), "{demand:?}");
 }

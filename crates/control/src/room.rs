@@ -1,0 +1,236 @@
+//! Whether this operator's workers have the memory and the disk for what a motion adds. No I/O.
+//!
+//! A capacity must fit a worker by itself. Beyond that, the [`Demand`]s of all the shards that one
+//! worker has, of every deployment, must fit it together.
+
+use crate::placement::Layout;
+use bulkhead_deployment::{demand::Demand, sizing::part_for_a_shard};
+use bulkhead_primitives::DeploymentId;
+use bulkhead_protocol::{
+    ledger::{Deployment, Ledger, Rejection},
+    limits::Capacity,
+    motion::Change,
+    operator::Policy,
+};
+use std::collections::BTreeMap;
+
+pub(crate) fn of_a_worker(policy: &Policy) -> Demand {
+    Demand {
+        memory_bytes: policy.memory_bytes(),
+        disk_bytes: policy.disk_bytes(),
+    }
+}
+
+pub(crate) struct Room<'a> {
+    pub ledger: &'a Ledger,
+    pub layout: &'a Layout,
+    pub workers: usize,
+    /// What each of them has.
+    pub worker: Demand,
+    /// Whether it is retired, and has nothing left to compute.
+    pub is_finished: &'a dyn Fn(&Deployment) -> bool,
+}
+
+impl Room<'_> {
+    /// `pending` are the other changes that we have approved, which the log may yet enact. Any two
+    /// motions have an honest approver in common, so they cannot both be given the same room.
+    pub fn check(&self, change: &Change, pending: Vec<&Change>) -> Result<(), String> {
+        let capacity = match change {
+            Change::Deploy { program, .. } => {
+                self.check_capacity(program.capacity, program.shards)?;
+                program.capacity
+            }
+            Change::Limit {
+                deployment,
+                capacity: Some(capacity),
+                ..
+            } => {
+                self.check_capacity(*capacity, self.known(*deployment)?.program.shards)?;
+                *capacity
+            }
+            Change::Limit { deployment, .. }
+            | Change::Admit { deployment, .. }
+            | Change::List { deployment, .. } => self.known(*deployment)?.capacity(),
+            _ => return Ok(()),
+        };
+        if capacity == Capacity::UNLIMITED {
+            return Ok(());
+        }
+        let before = self.fullest_worker(&pending);
+        let after = self.fullest_worker(&[&[change], pending.as_slice()].concat());
+        // A worker that is too full already must not keep a rule from listing its usual rounds.
+        let allowed = self.worker.max(before);
+        if after.memory_bytes > allowed.memory_bytes {
+            return Err(format!(
+                "the shards of all deployments could take {} MiB of one worker's memory, and this operator's \
+                 `memory_mib` is {}; raise that, lower quotas with `admin limit`, or retire a deployment",
+                after.memory_bytes.div_ceil(1 << 20),
+                self.worker.memory_bytes >> 20
+            ));
+        }
+        if after.disk_bytes > allowed.disk_bytes {
+            return Err(format!(
+                "the shards of all deployments could take {} MiB of one worker's disk, and this operator's \
+                 `disk_mib` is {}; raise that, lower quotas with `admin limit`, or retire a deployment",
+                after.disk_bytes.div_ceil(1 << 20),
+                self.worker.disk_bytes >> 20
+            ));
+        }
+        Ok(())
+    }
+
+    /// A node that is behind in the log must not approve what it cannot judge.
+    fn known(&self, id: DeploymentId) -> Result<&Deployment, String> {
+        let deployment = self.ledger.deployment(id);
+        deployment.ok_or(Rejection::UnknownDeployment.to_string())
+    }
+
+    fn check_capacity(&self, capacity: Capacity, shards: u16) -> Result<(), String> {
+        let memory_bytes = part_for_a_shard(self.worker.memory_bytes, self.workers, shards);
+        if capacity.memory_bytes > memory_bytes {
+            return Err(format!(
+                "the capacity needs {} MiB for each shard, and this operator's `memory_mib` leaves {} MiB for each; \
+                 state less with --memory, and an --auction-budget of a quarter of that at most",
+                capacity.memory_bytes.div_ceil(1 << 20),
+                memory_bytes >> 20
+            ));
+        }
+        let disk_bytes = part_for_a_shard(self.worker.disk_bytes, self.workers, shards);
+        if capacity.disk_bytes > disk_bytes {
+            return Err(format!(
+                "the capacity needs {} MiB of disk for each shard, and this operator's `disk_mib` leaves {} MiB \
+                 for each; state less with --disk",
+                capacity.disk_bytes.div_ceil(1 << 20),
+                disk_bytes >> 20
+            ));
+        }
+        Ok(())
+    }
+
+    /// The most that any worker could be asked for, whether or not these changes are enacted.
+    fn fullest_worker(&self, changes: &[&Change]) -> Demand {
+        let mut of_homes = BTreeMap::<&str, Demand>::new();
+        let mut of_any = Demand::default();
+        for changed in self.ledger.deployments_after(changes.iter().copied()) {
+            let mut demand = Demand::of(&changed);
+            if let Some(unchanged) = self.ledger.deployment(changed.id) {
+                if (self.is_finished)(unchanged) {
+                    continue;
+                }
+                demand = demand.max(Demand::of(unchanged));
+            }
+            let mut homeless: usize = 0;
+            for index in 0..changed.program.shards {
+                match self.layout.homes.get(&(changed.id, index)) {
+                    Some(home) => {
+                        let sum = of_homes.entry(home).or_default();
+                        *sum = sum.plus(demand);
+                    }
+                    None => homeless += 1,
+                }
+            }
+            for _ in 0..homeless.div_ceil(self.workers.max(1)) {
+                of_any = of_any.plus(demand);
+            }
+        }
+        let fullest = of_homes.into_values().fold(Demand::default(), Demand::max);
+        fullest.plus(of_any)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_protocol::{
+        fixtures::{self, CAPACITY, QUOTA, bidder_key, party},
+        motion::{Bidder, Program, Schedule},
+    };
+
+    const GIB: u64 = 1 << 30;
+    const WORKER: Demand = Demand {
+        memory_bytes: 8 * GIB,
+        disk_bytes: 100 * GIB,
+    };
+
+    /// Deployment 0 is finished, and takes nothing.
+    fn check(ledger: &Ledger, change: &Change, pending: &[&Change]) -> Result<(), String> {
+        let room = Room {
+            ledger,
+            layout: &Layout::default(),
+            workers: 1,
+            worker: WORKER,
+            is_finished: &|deployment| deployment.id == 0,
+        };
+        room.check(change, pending.to_vec())
+    }
+
+    fn enact(ledger: &mut Ledger, change: Change) {
+        assert_eq!(check(ledger, &change, &[]), Ok(()));
+        ledger.replay(&fixtures::motion(ledger, change)).unwrap();
+    }
+
+    fn deploy(ledger: &Ledger, shards: u16, memory_bytes: u64, disk_bytes: u64) -> Change {
+        let program = Box::new(Program {
+            name: format!("rule-{}", ledger.deployments().len()),
+            shards,
+            batch_bytes: 1 << 20,
+            capacity: Capacity {
+                memory_bytes,
+                disk_bytes,
+                ..CAPACITY
+            },
+            ..ledger.deployments()[0].program.clone()
+        });
+        let schedule = Schedule::BY_HAND;
+        Change::Deploy { program, schedule }
+    }
+
+    /// Six parties fill a capacity.
+    fn admit(deployment: DeploymentId, parties: u32) -> Change {
+        let bidder = |party| Bidder {
+            party,
+            key: bidder_key(party).public().clone(),
+            quota: QUOTA,
+        };
+        Change::Admit {
+            deployment,
+            bidders: (0..parties).map(party).map(bidder).collect(),
+        }
+    }
+
+    #[test]
+    fn two_deployments_are_not_both_given_all_of_a_worker() {
+        for (memory_bytes, disk_bytes, setting) in [
+            (WORKER.memory_bytes, GIB, "`memory_mib`"),
+            (GIB, WORKER.disk_bytes, "`disk_mib`"),
+        ] {
+            let mut ledger = fixtures::ledger(1);
+            for _ in 0..2 {
+                let change = deploy(&ledger, 1, memory_bytes, disk_bytes);
+                enact(&mut ledger, change);
+            }
+            let said = check(&ledger, &admit(2, 4), &[&admit(1, 4)]).unwrap_err();
+            assert!(said.contains(setting), "{said}");
+            enact(&mut ledger, admit(1, 4));
+            assert_eq!(check(&ledger, &admit(2, 4), &[]), Err(said));
+            enact(&mut ledger, admit(2, 1));
+        }
+    }
+
+    #[test]
+    fn a_capacity_for_a_larger_disk_is_not_approved() {
+        let ledger = fixtures::ledger(1);
+        let said = check(&ledger, &deploy(&ledger, 2, GIB, 51 * GIB), &[]).unwrap_err();
+        assert!(said.contains("`disk_mib` leaves 51200 MiB"), "{said}");
+    }
+
+    /// However small its budget and its capacity, each may take 80 MiB for a batch.
+    #[test]
+    fn a_worker_gets_no_more_shards_than_it_has_room_for_their_smallest_batches() {
+        let ledger = fixtures::ledger(1);
+        let with_shards = |shards| check(&ledger, &deploy(&ledger, shards, 4 << 20, GIB), &[]);
+        assert_eq!(with_shards(25), Ok(()));
+        let said = with_shards(100).unwrap_err();
+        assert!(said.contains("could take 32000 MiB"), "{said}");
+    }
+}

@@ -1,0 +1,88 @@
+//! What one shard of a deployment can take of a worker, with the quotas and listings that it has.
+//!
+//! A capacity is cut for a worker that has nothing else to do, and few deployments fill theirs. So
+//! shards share a worker for as long as their demands add up to no more than it has.
+
+use crate::{
+    disk::{PARTS, PARTS_FOR_AUCTIONS, PARTS_FOR_BIDS, PARTS_FOR_SHEETS},
+    sizing::BATCH_BYTES_MIN,
+};
+use bulkhead_protocol::{ledger::Deployment, limits::Capacity};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Demand {
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+impl Demand {
+    /// Of the dearest round that is open or to come. A deployment that states no capacity has none.
+    pub fn of(deployment: &Deployment) -> Self {
+        if deployment.capacity() == Capacity::UNLIMITED {
+            return Self::default();
+        }
+        let rounds = deployment.first_open().round..=deployment.first_future_round();
+        let demands = rounds.map(|round| Self::in_round(deployment, round));
+        demands.fold(Self::default(), Self::max)
+    }
+
+    fn in_round(deployment: &Deployment, round: u64) -> Self {
+        let program = &deployment.program;
+        let capacity = deployment.capacity();
+        let load = deployment.load(round, &[]);
+        let auctions = load.auctions.max(deployment.state_keys_listed());
+
+        // A capacity pays for all its limits at once. Bids and sheets take about the same.
+        let memory = |used, room| part(capacity.memory_bytes, used, room);
+        let bids_and_sheets_bytes =
+            memory(load.bids, capacity.bids) / 2 + memory(load.sheets, capacity.sheets) / 2;
+        // However many shards share a worker, each runs one batch at least, in a quarter of its part.
+        let batch_bytes = if load.largest_auction <= program.batch_bids_max {
+            program.batch_bytes
+        } else {
+            program.auction_bytes
+        };
+        let memory_bytes = bids_and_sheets_bytes
+            .max(memory(auctions, capacity.auctions))
+            .max(memory(load.sender_entries, capacity.sender_entries))
+            .max(batch_bytes.max(BATCH_BYTES_MIN).saturating_mul(4));
+
+        let divided_bytes = capacity
+            .disk_bytes
+            .saturating_sub(capacity.fixed_disk_bytes);
+        let disk = |parts, used, room| part(divided_bytes / PARTS * parts, used, room);
+        let disk_bytes = capacity.fixed_disk_bytes
+            + disk(PARTS_FOR_BIDS, load.bids, capacity.bids)
+            + disk(PARTS_FOR_SHEETS, load.sheets, capacity.sheets)
+            + disk(PARTS_FOR_AUCTIONS, auctions, capacity.auctions);
+        Self {
+            memory_bytes,
+            disk_bytes,
+        }
+    }
+
+    /// The more of each.
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            memory_bytes: self.memory_bytes.max(other.memory_bytes),
+            disk_bytes: self.disk_bytes.max(other.disk_bytes),
+        }
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            memory_bytes: self.memory_bytes.saturating_add(other.memory_bytes),
+            disk_bytes: self.disk_bytes.saturating_add(other.disk_bytes),
+        }
+    }
+
+    pub fn is_within(self, other: Self) -> bool {
+        self.max(other) == other
+    }
+}
+
+/// Of so many bytes, which pay for `room`.
+fn part(bytes: u64, used: u64, room: u64) -> u64 {
+    let part = u128::from(bytes) * u128::from(used.min(room)) / u128::from(room.max(1));
+    part as u64
+}

@@ -1,0 +1,102 @@
+//! What a shard's unfinished rounds can take of a worker's disk, in journals and scratch files.
+//!
+//! Nothing on the disk can be dropped to make room: a sheet has its receipts, and a laggard may be
+//! needed to finish the window. So the capacity admits only what the disk has room for.
+
+use bulkhead_engine::{Engine, LinearPrice, TrafficPrice};
+use bulkhead_protocol::{
+    ledger::{BACKLOG_ROUNDS, OPEN_ROUNDS},
+    limits::Capacity,
+    motion::Program,
+};
+use std::collections::BTreeSet;
+
+/// The rounds that have sheets at once. Only those of the backlog are being computed.
+const LIVE_ROUNDS: u64 = BACKLOG_ROUNDS + OPEN_ROUNDS;
+/// A party and two operators can make a worker hold six quotas.
+const QUOTAS_HELD: u64 = 6;
+/// A sheet is in its journal and in the record, and each may have a copy in a scratch file.
+const COPIES: u64 = 4;
+/// A sheet's header, signature and sightings.
+const SHEET_BYTES: u64 = 1 << 10;
+/// A bid's auction, slot and version.
+const BID_HEADER_BYTES: u64 = 16;
+/// What an auction weighs in a batch beyond its bids, in bids, and the least that a bid weighs.
+const AUCTION_WEIGHT_BIDS: u64 = 2;
+const WEIGHT_BYTES_MIN: u64 = 1 << 10;
+
+/// How the disk is divided.
+pub(crate) const PARTS: u64 = PARTS_FOR_BIDS + PARTS_FOR_SHEETS + PARTS_FOR_AUCTIONS;
+pub(crate) const PARTS_FOR_BIDS: u64 = 14;
+pub(crate) const PARTS_FOR_SHEETS: u64 = 1;
+pub(crate) const PARTS_FOR_AUCTIONS: u64 = 1;
+
+/// What a shard takes with no bids to speak of: each stream's last batch, and the products that
+/// each window makes ahead.
+fn fixed_bytes(program: &Program, traffic: TrafficPrice, capacity: Capacity) -> u64 {
+    let batches = BACKLOG_ROUNDS * u64::from(program.shape.streams());
+    let windows = LIVE_ROUNDS * u64::from(program.form.stages);
+    let prepared_bytes = windows.saturating_mul(capacity.memory_bytes / 8);
+    prepared_bytes.saturating_add(traffic.bytes_a_batch.saturating_mul(batches))
+}
+
+/// As much of a capacity as so much disk for one shard pays for.
+pub fn within(disk_bytes: u64, capacity: Capacity, program: &Program, engine: &Engine) -> Capacity {
+    let traffic = engine.traffic_price(bids_max(program));
+    let price = price(program, engine, traffic);
+    let fixed_disk_bytes = fixed_bytes(program, traffic, capacity);
+    let part_bytes = disk_bytes.saturating_sub(fixed_disk_bytes) / PARTS;
+    let inputs = &program.form.inputs;
+    let stages_with_bids: BTreeSet<_> = inputs.iter().map(|input| input.stage).collect();
+    let window_bytes = part_bytes / stages_with_bids.len().max(1) as u64;
+    let sheet_bytes = LIVE_ROUNDS * QUOTAS_HELD * COPIES * SHEET_BYTES;
+    Capacity {
+        bids: (capacity.bids).min(PARTS_FOR_BIDS * window_bytes / price.bytes_a_bid),
+        sheets: (capacity.sheets).min(PARTS_FOR_SHEETS * window_bytes / sheet_bytes),
+        auctions: (capacity.auctions).min(PARTS_FOR_AUCTIONS * part_bytes / price.bytes_an_auction),
+        disk_bytes,
+        fixed_disk_bytes,
+        ..capacity
+    }
+}
+
+fn bids_max(program: &Program) -> u64 {
+    program.max_auction_bids.unwrap_or(u64::MAX)
+}
+
+/// For each bid and each auction of a round, in all the rounds that can be unfinished at once.
+fn price(program: &Program, engine: &Engine, traffic: TrafficPrice) -> LinearPrice {
+    let bids_max = bids_max(program);
+    let results = engine.result_price(bids_max);
+
+    // A bid pays for the part of a batch that it fills, and no batch is less than half full.
+    let sizes = (0..=bids_max.max(1).ilog2().min(30) + 1).map(|doublings| 1 << doublings);
+    let weights = sizes.map(|bids| engine.bytes_a_bid(bids));
+    let weight_bytes = weights.fold(WEIGHT_BYTES_MIN, u64::max);
+    let bids_a_batch = (program.batch_bytes / 2 / weight_bytes).max(1);
+    let batch_part_bytes = traffic.bytes_a_batch.div_ceil(bids_a_batch);
+    let computed = |sent_bytes: u64, weight: u64, result_bytes: u64| {
+        let bytes = sent_bytes
+            .saturating_add(batch_part_bytes.saturating_mul(weight))
+            .saturating_add(result_bytes.saturating_mul(COPIES));
+        bytes.saturating_mul(BACKLOG_ROUNDS)
+    };
+
+    let inputs = program.form.inputs.iter();
+    // In the table its secret fields are three shares.
+    let held_bytes = inputs.map(|input| {
+        let bytes = BID_HEADER_BYTES + (input.ciphertext_bytes + input.plaintext_bytes) as u64;
+        (COPIES + 1) * bytes + 2 * input.ciphertext_bytes as u64
+    });
+    let held_bytes = LIVE_ROUNDS * QUOTAS_HELD * held_bytes.max().unwrap_or(BID_HEADER_BYTES);
+    let sent = traffic.auctions;
+    let listing_bytes = SHEET_BYTES + 8 * program.form.parameters as u64;
+    LinearPrice {
+        bytes_a_bid: computed(sent.bytes_a_bid, 1, results.bytes_a_bid).saturating_add(held_bytes),
+        bytes_an_auction: computed(
+            sent.bytes_an_auction,
+            AUCTION_WEIGHT_BIDS,
+            results.bytes_an_auction.saturating_add(listing_bytes),
+        ),
+    }
+}
