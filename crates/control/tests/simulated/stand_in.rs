@@ -56,6 +56,7 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
     let mut folder = OwnFolder::open(&host, Owner::worker(key.public()))
         .await
         .unwrap();
+    let mut ticks = 0;
     loop {
         host.sleep(Duration::from_millis(50)).await;
         let Ok(mut link) = host
@@ -81,8 +82,9 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
                 {
                     link.sender.send(codec::encode(&Report::Claim(claim)));
                 }
+                ticks += u64::from(matches!(feed, Feed::Tick));
                 let acts = matches!(feed, Feed::Close(_))
-                    || matches!(feed, Feed::Tick) && next.is_multiple_of(2);
+                    || matches!(feed, Feed::Tick) && ticks.is_multiple_of(2);
                 told.lock().take(feed);
                 if acts {
                     told.lock().report(me, &link.sender);
