@@ -127,6 +127,15 @@ impl Pacemaker {
         self.quitters = self.quitters.split_off(&view);
     }
 
+    /// Enters a view that an earlier process had reached. The one that we leave has not failed us,
+    /// and says nothing of our timeouts.
+    pub fn replay(&mut self, view: View) {
+        if view > self.view {
+            self.waiting_since = None;
+            self.enter(view);
+        }
+    }
+
     pub fn has_missed(&self) -> bool {
         self.misses > 0
     }
@@ -329,6 +338,15 @@ mod tests {
         }
         pace.finalized(6);
         assert_eq!(pace.poll(BUSY), Err(BUSY.now + slack));
+    }
+
+    #[test]
+    fn views_that_are_replayed_from_the_disk_do_not_lengthen_the_timeout() {
+        let (mut pace, slack) = (pace(), Timing::default().slack);
+        for view in 2..=20 {
+            assert_eq!(pace.poll(BUSY), Err(BUSY.now + slack));
+            pace.replay(view);
+        }
     }
 
     #[test]
