@@ -13,7 +13,7 @@ cannot be made anew over that data.
 A running node used to make its folder again too, if the disk was detached under it. It now holds the folder open, and stops once the path leads elsewhere.
 
 A folder may still be made under a mount point by mistake, and come to light when the mount fails. One that was made as the runbook says names its number, which the
-good folder has taken by then. So its node exits with 3, and retires nobody. Only `--replaces any` names no number, and its help says when to use it.
+good folder has taken by then. So its node exits with 3, and retires nobody. `--replaces any` named no number, and [has been removed](423-an-unused-folder-retired-the-good-one.md).
 
 **Tests.** `no_node_starts_on_an_empty_disk_or_writes_to_it` in `folder`, and `verify/scenarios/failed_mount.sh`, which also has a folder under the mount point.
 

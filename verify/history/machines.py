@@ -98,6 +98,7 @@ class Machines:
         self.cheats = cheats
         self.names = ["control", *(f"worker-{index}" for index in range(workers))]
         self.processes = {}
+        self.replacements = {}
         self.disks = []
         self.breaches = []
         folder.mkdir()
@@ -246,9 +247,11 @@ class Machines:
             system("sync", "--file-system", self.disks[operator].path)
 
     def replace_folder(self, node):
+        """The folder that the node has must have taken its seat."""
         self.note(f"new folder {node}")
         shutil.rmtree(self.data(node))
-        self.make_folder(node, "--replaces", "any")
+        self.replacements[node] = self.replacements.get(node, 0) + 1
+        self.make_folder(node, "--replaces", self.replacements[node])
 
     def flip_a_bit(self, node, pattern):
         """Well inside the largest file of these journals."""

@@ -19,7 +19,7 @@ SCENARIOS=$PWD/verify/scenarios
 TERMS='{"reserve": 900000, "max_transit": 48}'
 OFFER='{"linehaul": 500, "fuel": 1, "transit": 9}'
 STATUS=0
-declare -A pids has_folder
+declare -A pids has_folder wipes
 
 # Ends the processes in `pids`, and unmounts what MOUNTED lists.
 finish() {
@@ -74,12 +74,13 @@ folder() {
     has_folder[$1.$2]=1
 }
 
-# wipe OPERATOR NODE: gives a node that is stopped a new folder, in place of the one that it has.
+# wipe OPERATOR NODE: gives a node that is stopped a new folder, in place of the one that it has. That one must have taken its seat.
 wipe() {
     local name=control
     [ "$2" = control ] || name=worker-$2
     rm -rf "operator-$1/$name"/*
-    folder "$1" "$2" --replaces any
+    wipes[$1.$2]=$((${wipes[$1.$2]:-0} + 1))
+    folder "$1" "$2" --replaces "${wipes[$1.$2]}"
 }
 
 # start OPERATOR NODE OPTION...: a node's first start makes its folder. WRAP goes before the command.

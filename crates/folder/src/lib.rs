@@ -127,8 +127,12 @@ async fn write(host: &Host, record: Record) -> Result<(), Error> {
     Ok(journal.sync().await?)
 }
 
-/// Makes this a new folder, which will take its seat as that generation, or without one from
-/// whichever folder holds it. Any data that it has stays, and counts as an old disk's.
+/// Makes this a new folder, which will take its seat as that generation. Any data that it has stays,
+/// and counts as an old disk's.
+///
+/// Without a generation it takes the seat from whichever folder holds it, however much later a node
+/// starts on it. That is only for those who run a whole cluster, and start the node at once. No
+/// command makes such a folder and leaves it lying.
 pub async fn admit(host: &Host, generation: Option<Generation>) -> Result<Identity, Error> {
     let identity = Identity {
         id: host.rng().random(),

@@ -21,27 +21,9 @@ pub struct Arguments {
     /// Which of the file's workers it is for, from 0. Without this, it is the control node's
     #[arg(long, value_name = "N")]
     index: Option<usize>,
-    /// The number of the folder that it replaces, or `any`. Without this, it is the node's first
-    ///
-    /// With `any` it replaces whichever folder holds the seat, however much later a node starts on
-    /// it. So give the number, unless you start the node at once.
-    #[arg(long, value_name = "NUMBER", value_parser = replaces)]
-    replaces: Option<Replaces>,
-}
-
-#[derive(Debug, Clone, Copy)]
-enum Replaces {
-    Number(Generation),
-    Any,
-}
-
-fn replaces(text: &str) -> Result<Replaces> {
-    if text == "any" {
-        return Ok(Replaces::Any);
-    }
-    Ok(Replaces::Number(text.parse().context(
-        "give a number that `bulkhead status` shows, or `any`",
-    )?))
+    /// The number of the folder that it replaces. Without this, it is the node's first
+    #[arg(long, value_name = "NUMBER")]
+    replaces: Option<Generation>,
 }
 
 pub fn run(
@@ -66,18 +48,14 @@ pub fn run(
     crate::print_line(format!("{} {outcome}", process.folder.display()))
 }
 
-async fn admit(host: &Host, replaces: Option<Replaces>) -> Result<String> {
+async fn admit(host: &Host, replaces: Option<Generation>) -> Result<String> {
     match replaces {
-        Some(Replaces::Number(number)) => {
+        Some(number) => {
             let generation = number
                 .checked_add(1)
                 .context("no folder can come after that one")?;
             bulkhead_folder::admit(host, Some(generation)).await?;
             Ok(format!("will replace folder {number} when its node starts"))
-        }
-        Some(Replaces::Any) => {
-            bulkhead_folder::admit(host, None).await?;
-            Ok("will replace whichever folder holds the seat when its node starts".into())
         }
         None => match bulkhead_folder::read(host).await? {
             Some(Record {

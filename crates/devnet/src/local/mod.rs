@@ -11,6 +11,7 @@ pub use layout::{Layout, Site};
 
 use crate::report::Usage;
 use anyhow::{Context, Result, ensure};
+use bulkhead_host::{Runtime, Threads};
 use bulkhead_primitives::{Committee, OperatorId, PublicKey};
 use bulkhead_protocol::{genesis::Cluster, operator::Policy};
 use parking_lot::Mutex;
@@ -21,9 +22,12 @@ use std::{
     ffi::OsString,
     fmt, fs,
     net::Ipv4Addr,
+    os::unix::fs::DirBuilderExt,
+    panic,
     path::Path,
     process::{Command, Stdio},
     sync::Arc,
+    thread,
     time::Duration,
 };
 
@@ -255,24 +259,25 @@ impl LocalCluster {
     }
 
     /// Lets a stopped node's folder, made if there is none, take the seat from whichever holds it.
+    /// Start the node next.
     pub fn admit_again(&self, node: Node) -> Result<()> {
-        let mut arguments: Vec<OsString> = ["folder", "--replaces", "any", "--config"]
-            .map(Into::into)
-            .into();
-        arguments.push(self.layout.operator_file(node.operator).into());
-        if let Some(index) = node.worker {
-            arguments.extend(["--index".into(), index.to_string().into()]);
-        }
-        let output = (self.launcher)(None, arguments)
-            .stdin(Stdio::null())
-            .output()
-            .context("cannot run folder")?;
-        ensure!(
-            output.status.success(),
-            "folder failed: {}",
-            String::from_utf8_lossy(&output.stderr).trim()
-        );
-        Ok(())
+        let folder = self.layout.folder(node);
+        let admit = || -> Result<()> {
+            fs::DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(&folder)?;
+            // What is synced in a folder is lost with it, unless its name is synced too.
+            fs::File::open(folder.join(".."))?.sync_all()?;
+            let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
+            runtime.block_on(bulkhead_folder::admit(&runtime.host(&folder), None))?;
+            Ok(())
+        };
+        // The caller may be on a runtime's thread, where no other runtime can block.
+        let outcome = thread::scope(|scope| scope.spawn(admit).join());
+        outcome
+            .unwrap_or_else(|panic| panic::resume_unwind(panic))
+            .with_context(|| format!("cannot make {}", folder.display()))
     }
 
     /// Takes the nodes' figures, and gives each that has ended by itself since the last call, with
