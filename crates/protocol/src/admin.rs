@@ -82,8 +82,8 @@ impl StartCode {
         match word {
             Word::Current => format!(
                 "waits for more operators, since nothing shows that its disk is current. If that \
-                 disk is the one on which it last ran, and has not been restored from a backup, \
-                 type: bulkhead vouch {code}"
+                 disk is the one on which it last ran, and neither it nor that of a worker whose \
+                 shards it took over has been restored from a backup, type: bulkhead vouch {code}"
             ),
             Word::Lost => format!(
                 "waits, since too many operators' workers are on empty or old disks. First bring back \

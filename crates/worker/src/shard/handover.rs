@@ -213,6 +213,11 @@ impl Bequest<'_> {
                 }
                 Part::Standing => {
                     let is_current = self.is_current(question.incarnation).await?;
+                    // The new owner would take a disk that is known to be old for one that may be
+                    // current. It must rebuild from its peers.
+                    if !is_current && self.worker.host.is_disk_refuted() {
+                        return Ok(ControlFlow::Break(()));
+                    }
                     Content::Standing(Standing { gap, is_current })
                 }
             };
