@@ -42,7 +42,7 @@ The lab's `blackout` now takes the witnesses with it, and the drill goes through
 - There are two new messages between control nodes, and a new request.
 
 ## What is left
-Wary voting bears three operators that cheat or have old disks, and not four. A snapshot of a machine's memory brings its witness back. Two copies of one folder that run at once are one faulty operator, as before.
+Six operators later proved too few, and [all seven are now needed](424-old-disks-vouched-for-each-other.md). A snapshot of a machine's memory brings its witness back. Two copies of one folder that run at once are one faulty operator, as before.
 
 ## An independent attack
 Seven operators' real processes were all killed six times, with their witnesses removed, and then single ones 150 times with two operators away. No node needed a person, no

@@ -15,5 +15,5 @@ name again, and `nor_does_it_ask_for_a_word`, in `unnamed` in `control`.
 **Cost.** A refuted disk waits for five peers, even if it is a newer copy that was brought back from another machine. If four or more workers of a shard are refuted at
 once, they wait for all seven and for `vouch --lost`.
 
-**What is left.** A reboot takes the note with it. Four disks that are restored *and* rebooted look like those of a power cut, and can outvote a fifth that is away.
-That is two faults more than the model allows.
+**An independent attack.** A reboot takes the note with it, and four disks that were restored *and* rebooted outvoted a fifth ([124](424-old-disks-vouched-for-each-other.md)). A refuted disk
+could still hand its shard over ([125](425-a-refuted-disk-handed-a-shard-over.md)). By a reading, a kill between the refutation and the recovery, and windows whose journals are compared one after another, are handled rightly.

@@ -21,9 +21,11 @@ is_won() {
 }
 is_won 30 && exit 0
 
-# It is only the sixth that they lack.
-start 5 control
-start 5 0
+# It is only the other two that they lack.
+for n in 5 6; do
+    start $n control
+    start $n 0
+done
 is_won 120 || exit 2
 bug "five operators that are back from a power cut give no result"
 exit $STATUS

@@ -6,10 +6,9 @@
 //! forgotten vote can contradict.
 //!
 //! It asks everybody, under a fresh nonce, for the highest view in which they have voted, if they
-//! have voted to nullify that view. A view *v* is *abandoned* once one operator more than a quorum
-//! has answered *v*: six of seven. Any certificate has five signers, and so four of those six. With
-//! up to three operators that cheat or have old disks, one of the four is honest and remembers its
-//! votes. Therefore:
+//! have voted to nullify that view. A view *v* is *abandoned* once all seven operators have answered
+//! *v*. Any certificate has five signers. With up to four operators that cheat or have old disks, one
+//! of the five is honest and remembers its votes. Therefore:
 //!
 //! 1. No block of *v* is or ever will be final by a certificate of *v*, since that operator has
 //!    voted to nullify it. So we may vote to nullify *v*, whatever we have forgotten.
@@ -20,8 +19,8 @@
 //! No other vote may leave the node, and no other may reach its engine, which would put ours into a
 //! certificate beside it.
 //!
-//! An operator that knows its disk to be lost cannot answer so, and says that instead. If all have
-//! answered, up to t of those count among the six, and among the three that may be faulty.
+//! An operator that knows its disk to be lost cannot answer so, and says that instead. Up to t of
+//! those count among the seven, and among the four that may be faulty.
 
 use crate::View;
 use bulkhead_primitives::{Committee, OperatorId};
@@ -93,9 +92,8 @@ impl Wariness {
         let count = |wanted| self.answers.values().filter(|it| **it == wanted).count();
         let nullifiers = count(LastVote::Nullify(view));
         let is_everyone_here = nullifiers + count(LastVote::Lost) == self.committee.size();
-        // A bare quorum could be two cheaters, two laggards, and we who have forgotten.
-        nullifiers > self.committee.quorum()
-            || (is_everyone_here && nullifiers == self.committee.quorum())
+        // One that is away may be the only signer that remembers, however many agree without it.
+        is_everyone_here && nullifiers >= self.committee.quorum()
     }
 
     /// The disk has turned out to be current.

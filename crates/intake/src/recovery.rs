@@ -6,13 +6,11 @@
 //! signed before it reported to us, and the sheet is in the part of its book that we now add to
 //! ours.
 //!
-//! A peer that has restarted on an old copy of its disk, and has not caught up, is no better than a
-//! cheater here. So a sheet is lost only if four of its five signers fail at once: we, and the
-//! three that we hear. To wait for five peers that have caught up would rule that out, but after a
-//! power cut there are none. So if our five include one that is still recovering, we give the sixth
-//! a moment, and then go on.
+//! A peer that is still recovering may be on an old copy of its disk, and nothing bounds how many
+//! are. So those five must all have caught up. After a power cut none has, and we then need all six:
+//! whichever signer still has the sheet is among them.
 //!
-//! "At once" needs care, since a report is out of date by the time that it arrives. Peers that lose
+//! "All six" needs care, since a report is out of date by the time that it arrives. Peers that lose
 //! their disks in turn could each tell us that they have nothing, and then catch up unheard. So we
 //! keep asking those that are behind, and count their reports together only if there was one moment
 //! at which they were all behind: after each had first said so, and before we put the question that
@@ -32,8 +30,8 @@ use bulkhead_primitives::{OperatorId, Time};
 use bulkhead_protocol::{admin::Word, incarnation::Incarnation, ledger::Ledger, timing};
 use std::{collections::BTreeMap, time::Duration};
 
-/// We wait this long for the last peer: if a party is over its quota, since that report lets us
-/// drop sheets, and if some of the other reports may come from old disks.
+/// We wait this long for the last peer if a party is over its quota, since that report lets us drop
+/// sheets.
 const LAST_PEER_TICKS: u64 = 10;
 /// Most recoveries end by themselves long before we would ask for the administrator's word.
 const PLEA_TICKS: u64 = 50;
@@ -65,8 +63,6 @@ pub(crate) struct Recovery {
     /// The administrator says that the disks which rebuilding peers have lost will not come back.
     are_disks_lost: bool,
     heard: BTreeMap<OperatorId, Heard>,
-    /// The tick at which the latest of those peers first reported.
-    last_newcomer_tick: u64,
 }
 
 /// A peer's latest report.
@@ -97,6 +93,7 @@ struct ReportedBook<'a> {
 enum Grounds {
     /// The log has fixed the shard, so our own book no longer matters.
     Seals,
+    /// Five peers have caught up.
     Quorum,
     /// Everybody has told us all that they have, so waiting could bring nothing more.
     Everyone,
@@ -125,7 +122,6 @@ impl Recovery {
             start,
             are_disks_lost: false,
             heard: BTreeMap::new(),
-            last_newcomer_tick: 0,
         })
     }
 
@@ -261,7 +257,7 @@ impl Intake {
         }
         let mut first_tick = self.ticks;
         match recovery.heard.get(&from) {
-            None => recovery.last_newcomer_tick = self.ticks,
+            None => {}
             Some(earlier) if earlier.report.my_incarnation != report.my_incarnation => {}
             // The network has reordered two answers.
             Some(earlier) if earlier.report.asked_tick > report.asked_tick => return,
@@ -403,11 +399,7 @@ impl Intake {
         let committee = ledger.roster().committee();
         let whole = reports.iter().filter(|report| !report.rebuilding).count();
         let has_heard_everyone = reports.len() + 1 == committee.size();
-        let is_in_doubt = reports
-            .iter()
-            .any(|report| report.recovering && !report.rebuilding);
-        let has_waited = self.ticks >= recovery.last_newcomer_tick + LAST_PEER_TICKS;
-        let awaits_last_peer = is_in_doubt && !has_heard_everyone && !has_waited;
+        let caught_up = reports.iter().filter(|report| !report.is_behind()).count();
 
         let waited = timing::INTAKE_TICK.saturating_mul(self.ticks.try_into().unwrap_or(u32::MAX));
         let is_grace_over =
@@ -419,7 +411,7 @@ impl Intake {
 
         if self.is_fixed(ledger) {
             Some(Grounds::Seals)
-        } else if whole >= committee.quorum() && !awaits_last_peer {
+        } else if caught_up >= committee.quorum() {
             Some(Grounds::Quorum)
         } else if has_heard_everyone && are_enough_whole {
             Some(Grounds::Everyone)

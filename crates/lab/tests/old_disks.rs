@@ -142,28 +142,129 @@ fn nor_do_backups_that_are_restored_without_a_reboot() {
     three_at_once(Machine::restore_without_reboot);
 }
 
+/// Four of the five signers go back to copies from before the bids, and the fifth is away past the
+/// close.
+async fn restore_four_while_the_fifth_is_away(cluster: &Cluster, restore: Restore) {
+    let world = &cluster.world;
+    while cluster.bidders.lock().is_empty() || !cluster.has_rejoined(OperatorId(6)).await {
+        world.sleep(Duration::from_millis(100)).await;
+    }
+    let backups = [0, 1, 2, 3].map(|operator| cluster.machine(&worker(operator)).image());
+    save_at_the_first_five(cluster).await;
+    cluster.machine(&worker(4)).kill();
+    for (operator, backup) in (0..).zip(&backups) {
+        restore(&cluster.machine(&worker(operator)), backup);
+    }
+    for operator in [0, 1, 2, 3, 5, 6] {
+        cluster.boot(&worker(operator));
+    }
+    world.sleep(PERIOD).await;
+    cluster.boot(&worker(4));
+}
+
 /// Their witnesses have refuted them, so they must not outvote the one signer that is away.
 #[test]
 fn four_backups_that_are_restored_without_a_reboot_lose_no_saved_bid() {
     play(scenario(), async |cluster| {
+        restore_four_while_the_fifth_is_away(cluster, Machine::restore_without_reboot).await;
+        vouch(cluster, 0, Word::Lost).await;
+    });
+}
+
+/// To each of the six, this looks like a power cut.
+#[test]
+fn four_backups_that_are_restored_and_rebooted_lose_no_saved_bid() {
+    play(scenario(), async |cluster| {
+        restore_four_while_the_fifth_is_away(cluster, Machine::restore).await;
+    });
+}
+
+/// Operators 0 and 1 cheat. The shard of operator 2 moves to its second worker, which hears only the
+/// cheaters and the two that lack the bids. Then its first worker is put back on a backup.
+#[test]
+fn a_disk_that_its_witness_has_refuted_hands_no_shard_over() {
+    let mut scenario = scenario();
+    scenario.workers = 2;
+    scenario.policy.grace = true;
+    scenario.cheats = CHEATERS.map(|it| (it, vec![Cheat::Omit])).into();
+    scenario.meddlers.push(Box::new(|| Box::new(Forgetful)));
+    let staged = play(scenario, async |cluster| {
+        let world = &cluster.world;
+        let workers_of = |operator| {
+            let nodes = cluster.nodes_of(OperatorId(operator));
+            let workers = nodes.filter(|node| node.worker.is_some());
+            workers.map(|node| cluster.machine(&Member::Node(node)))
+        };
+        while cluster.bidders.lock().is_empty() || !cluster.has_rejoined(OperatorId(6)).await {
+            world.sleep(Duration::from_millis(100)).await;
+        }
+        for bidder in cluster.bidders.lock().iter() {
+            let bidder = cluster.machine(&Member::Bidder(bidder.clone()));
+            for lacking in [3, 4].into_iter().flat_map(workers_of) {
+                world.cut(&bidder, &lacking);
+            }
+        }
+        world.sleep(Duration::from_secs(5)).await;
+        let old = cluster.machine(&worker(2));
+        let backup = old.image();
+        world.sleep(PERIOD / 2).await;
+        let fates = cluster.history.facts().fates.clone();
+        assert!(!fates.is_empty() && fates.values().all(|fate| *fate == Fate::Saved));
+
+        old.kill();
+        let new = workers_of(2).last().unwrap();
+        let signers: Vec<_> = [5, 6].into_iter().flat_map(workers_of).collect();
+        for signer in &signers {
+            world.cut(signer, &new);
+        }
+        while !world.paths().contains_key("shard-moved") {
+            world.sleep(Duration::from_millis(10)).await;
+        }
+        for signer in &signers {
+            signer.pause();
+        }
+        old.restore_without_reboot(&backup);
+        cluster.boot(&worker(2));
+        world.sleep(2 * PERIOD).await;
+
+        for signer in &signers {
+            world.mend(signer, &new);
+            signer.resume();
+        }
+        for bidder in cluster.bidders.lock().iter() {
+            let bidder = cluster.machine(&Member::Bidder(bidder.clone()));
+            for lacking in [3, 4].into_iter().flat_map(workers_of) {
+                world.mend(&bidder, &lacking);
+            }
+        }
+    });
+    assert!(staged.took("witness-refutes-disk") > 0);
+    assert_eq!(staged.took("shard-inherited"), 0);
+}
+
+/// Each is a signer in some of its incarnations, and operators 0 and 1 leave the bids out.
+#[test]
+fn two_copies_of_a_folder_that_run_at_once_lose_no_saved_bid() {
+    let mut scenario = scenario();
+    scenario.cheats = CHEATERS.map(|it| (it, vec![Cheat::Omit])).into();
+    scenario.meddlers.push(Box::new(|| Box::new(Forgetful)));
+    let staged = play(scenario, async |cluster| {
         let world = &cluster.world;
         while cluster.bidders.lock().is_empty() || !cluster.has_rejoined(OperatorId(6)).await {
             world.sleep(Duration::from_millis(100)).await;
         }
-        let backups = [0, 1, 2, 3].map(|operator| cluster.machine(&worker(operator)).image());
-        save_at_the_first_five(cluster).await;
-        cluster.machine(&worker(4)).kill();
-        for (operator, backup) in (0..).zip(&backups) {
-            let machine = cluster.machine(&worker(operator));
-            machine.restore_without_reboot(backup);
-        }
-        for operator in [0, 1, 2, 3, 5, 6] {
-            cluster.boot(&worker(operator));
-        }
-        world.sleep(PERIOD).await;
-        cluster.boot(&worker(4));
-        vouch(cluster, 0, Word::Lost).await;
+        let Member::Node(node) = worker(2) else {
+            unreachable!()
+        };
+        let copy = cluster.machine(&worker(2)).image();
+        let original = cluster.abandon(node);
+        cluster.machine(&worker(2)).restore(&copy);
+        cluster.boot(&worker(2));
+        cluster.reconnect(&original);
+        world.sleep(2 * PERIOD).await;
+        original.machine.crash();
     });
+    assert!(staged.took("displaced") > 2);
 }
 
 #[test]

@@ -41,8 +41,8 @@ pub struct Arguments {
     disk: u64,
     /// Whether a rebooted node may trust its own disk, unasked, when the others cannot move without it
     ///
-    /// With `off`, a node that reboots while two operators are away waits for one of them, or for
-    /// `bulkhead vouch`. Restarts without a reboot, and power cuts after which six operators come
+    /// With `off`, a node that reboots while fewer than five others run on waits for all seven, or
+    /// for `bulkhead vouch`. Restarts without a reboot, and power cuts after which all operators come
     /// back, need nobody. `on` never waits. The risk: a disk that was restored from a backup may
     /// pass for current. That operator is then faulty without knowing it, and beside two cheaters
     /// it can lose a saved bid, or fork the log and so reveal bids. Each operator can change this

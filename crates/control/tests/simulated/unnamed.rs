@@ -108,6 +108,37 @@ fn nor_does_it_ask_for_a_word() {
     });
 }
 
+/// Operators 0 to 4 make blocks final. Four of them then go back to copies from before those, and
+/// meet the two that have missed them. To each of the four, this looks like a power cut.
+#[test]
+fn four_old_disks_do_not_fork_the_log_while_the_fifth_is_away() {
+    simulate(3, async |cluster| {
+        cluster.start().await;
+        cluster.pass(2).await;
+        let backups = [0, 1, 2, 3].map(|operator| cluster.control(operator).image());
+
+        set_link(cluster, &ALL[..5], &ALL[5..], false);
+        cluster.clear(&ALL[..5], 0).await;
+        cluster.pass(1).await;
+
+        set_link(cluster, &ALL[..4], &[4], false);
+        for (operator, backup) in ALL.into_iter().zip(&backups) {
+            cluster.control(operator).restore(backup);
+            cluster.boot(operator);
+            cluster.boot_worker(operator, 0);
+        }
+        set_link(cluster, &ALL[..4], &ALL[5..], true);
+        cluster.pass(60).await;
+
+        let (one, other) = (log(cluster, 4).await, log(cluster, 5).await);
+        let parting = one.iter().zip(&other).find(|(one, other)| one != other);
+        assert_eq!(parting, None, "two honest operators' final logs differ");
+
+        set_link(cluster, &[4], &[0, 1, 2, 3, 5, 6], true);
+        cluster.clear(&ALL, 1).await;
+    });
+}
+
 /// Gives the word to whoever waits under that code.
 async fn vouch(cluster: &Cluster, operator: u8, Waiting { start, word, .. }: Waiting) {
     cluster.ask(operator, Request::Vouch { start, word }).await;
@@ -172,23 +203,32 @@ fn a_reboot_while_two_are_away_waits_for_a_word_that_is_good_for_one_start() {
         cluster.boot(2);
         waiting(cluster, 2).await;
         cluster.boot(0);
-        cluster.clear(&[0, 2, 3, 4, 5, 6], 3).await;
+        cluster.boot(1);
+        cluster.clear(&ALL, 3).await;
     });
 }
 
 #[test]
-fn a_power_cut_needs_nobody_if_six_come_back() {
+fn a_power_cut_needs_nobody_if_all_come_back() {
     simulate(6, async |cluster| {
         cluster.start().await;
         cluster.world.set_weather(LinkConditions::STORMY);
-        cluster.control(0).crash();
         for round in 0..3 {
-            begin_round(cluster, &ALL[1..], round).await;
-            for &operator in &ALL[1..] {
+            begin_round(cluster, &ALL, round).await;
+            for operator in ALL {
                 cluster.boot(operator);
                 cluster.boot_worker(operator, 0);
             }
-            cluster.clear(&ALL[1..], round).await;
+            let start = cluster.world.elapsed();
+            let is_ready = |operator| cluster.status(operator).phase == Phase::Ready;
+            cluster.pass(1).await;
+            cluster.until(|| ALL.into_iter().all(is_ready)).await;
+            let wait = cluster.world.elapsed() - start;
+            assert!(
+                wait < Duration::from_secs(45),
+                "the log was down for {wait:?}"
+            );
+            cluster.clear(&ALL, round).await;
         }
         assert!(cluster.took("log-view-abandoned") > 0);
         assert_eq!(cluster.took("control-grace"), 0);
@@ -206,5 +246,26 @@ fn nor_if_all_come_back_and_two_have_lost_their_disks() {
             cluster.boot(operator);
         }
         cluster.clear(&ALL, 0).await;
+    });
+}
+
+#[test]
+fn six_that_are_back_from_a_power_cut_go_on_once_five_have_been_vouched_for() {
+    simulate(3, async |cluster| {
+        cluster.start().await;
+        cluster.world.set_weather(LinkConditions::STORMY);
+        cluster.control(0).crash();
+        for round in 0..3 {
+            begin_round(cluster, &ALL[1..], round).await;
+            for &operator in &ALL[1..] {
+                cluster.boot(operator);
+                cluster.boot_worker(operator, 0);
+            }
+            for &operator in &ALL[2..] {
+                let waiting = waiting(cluster, operator).await;
+                vouch(cluster, operator, waiting).await;
+            }
+            cluster.clear(&ALL[1..], round).await;
+        }
     });
 }

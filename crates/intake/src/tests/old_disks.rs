@@ -5,6 +5,7 @@
 //! from before the sheet, and the rest stay sound.
 
 use super::*;
+use bulkhead_protocol::admin::Word;
 use std::ops::Range;
 
 const SIGNERS: usize = 5;
@@ -50,7 +51,7 @@ fn three_operators_that_cheat_or_are_on_copies_lose_no_saved_sheet() {
                 .iter()
                 .all(|node| node.intake.is_recovering())
         );
-        connect(&mut bench, 3..4, true);
+        connect(&mut bench, 3..SIGNERS, true);
         bench.wait(200);
         assert!(
             agreed_without(&mut bench, 3..SIGNERS).contains(&sheet),
@@ -68,9 +69,23 @@ fn two_copies_do_not_vouch_for_each_other_while_a_sound_peer_is_about_to_answer(
     assert!(agreed_without(&mut bench, 4..SIGNERS).contains(&sheet));
 }
 
-/// To each operator this looks like the test above, with a sound peer that never answers.
 #[test]
-fn six_operators_go_on_after_a_power_cut_even_without_a_grace_period() {
+fn four_signers_that_cheat_or_are_on_copies_lose_no_saved_sheet_however_long_the_fifth_is_away() {
+    for cheaters in 0..3 {
+        let (mut bench, sheet) = restore_copies(cheaters, 4 - cheaters);
+        bench.wait(200);
+        connect(&mut bench, 4..SIGNERS, true);
+        bench.wait(200);
+        assert!(
+            agreed_without(&mut bench, 4..SIGNERS).contains(&sheet),
+            "the saved sheet is lost beside {cheaters} cheaters"
+        );
+    }
+}
+
+/// To each operator this looks like the test above, so the six wait. It is enough that five vouch.
+#[test]
+fn six_operators_go_on_after_a_power_cut_at_their_administrators_word() {
     let mut bench = Bench::new(0);
     let sheet = bench.sheet(0, 1);
     bench.submit(&sheet, 0..SIGNERS);
@@ -79,6 +94,14 @@ fn six_operators_go_on_after_a_power_cut_even_without_a_grace_period() {
     }
     connect(&mut bench, 4..SIGNERS, false);
     bench.wait(200);
+    assert!(bench.nodes.iter().all(|node| node.intake.is_recovering()));
+    for operator in [0, 1, 2, 3, 5] {
+        let intake = &mut bench.nodes[operator].intake;
+        intake.vouch(Word::Current, &bench.ledger);
+        bench.drive(operator);
+    }
+    bench.wait(200);
+    assert!(!bench.nodes[6].intake.is_recovering());
     assert!(agreed_without(&mut bench, 4..SIGNERS).contains(&bench.id(&sheet)));
 }
 
