@@ -10,7 +10,7 @@ The same held for a live window that the ledger forgot meanwhile, and for the la
 shows to be before the backlog. It does not wait for a window that is only agreed, or one that stalls would keep all from serving. A worker that later finds a record missing or damaged stops saying
 that it serves until it has fetched it.
 
-**Test.** `the_records_of_rounds_without_bids_outlive_every_disk` in `lab`'s `quiet_rounds`. `a_record_with_a_flipped_bit_is_not_cut_while_no_peer_has_given_another` in `worker` has the damaged record.
+**Test.** `the_records_of_rounds_without_bids_outlive_every_disk` in `lab`'s `quiet_rounds`. `a_record_with_a_flipped_bit_is_not_cut_while_no_peer_has_given_another` in `worker` has the damaged record, and `the_last_records_of_a_retired_rule_outlive_its_seeds_and_every_disk` the retired rule.
 
 **Cost.** The feed has one more short message for each window. A worker that lacks one of the latest records says that it serves at least half a second later, which is how long it waits before it fetches one.
 It takes bids meanwhile, as it did before.

@@ -27,11 +27,12 @@ use bulkhead_protocol::{
     record::Record,
     results::{Attestation, Publication},
 };
+use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Weak},
 };
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedMutexGuard, oneshot};
 
 /// How many windows' results stay in memory.
 const RECENT_WINDOWS: usize = 3;
@@ -109,6 +110,8 @@ pub struct Archive {
     state: Latest<ArchiveState>,
     pub queries: QueryQueue<Query>,
     pub piece_queries: QueryQueue<PieceQuery>,
+    /// For each record whose journal some task has open, or waits to open.
+    turns: Mutex<BTreeMap<Window, Weak<tokio::sync::Mutex<()>>>>,
 }
 
 #[derive(Default)]
@@ -173,6 +176,7 @@ impl Archive {
             state: Latest::new(state),
             queries: QueryQueue::default(),
             piece_queries: QueryQueue::default(),
+            turns: Mutex::default(),
         })
     }
 
@@ -187,8 +191,31 @@ impl Archive {
         }
     }
 
+    /// Hold this while the window's record is open. A journal cannot be opened twice at once.
+    pub async fn take_turn(&self, window: Window) -> OwnedMutexGuard<()> {
+        let turn = {
+            let mut turns = self.turns.lock();
+            turns.retain(|_, turn| turn.strong_count() > 0);
+            let turn = turns.get(&window).and_then(Weak::upgrade);
+            let turn = turn.unwrap_or_default();
+            turns.insert(window, Arc::downgrade(&turn));
+            turn
+        };
+        turn.lock_owned().await
+    }
+
+    /// Goes round the stored windows as `turn` grows. `None` if there are none.
+    pub fn stored_in_turn(&self, turn: usize) -> Option<Window> {
+        self.state.read(|state| {
+            let index = turn.checked_rem(state.stored.len())?;
+            state.stored.iter().nth(index).copied()
+        })
+    }
+
     /// Notes that a stored record cannot be read.
-    pub fn lose(&self, window: Window) {
+    pub fn lose(&self, shard: Shard) {
+        tracing::warn!(path = "record-damaged", %shard, "a stored record cannot be read");
+        let window = shard.window;
         self.state.update(|state| {
             state.stored.remove(&window);
             state.missing.insert(window);
@@ -361,6 +388,7 @@ impl Archive {
     pub async fn store(&self, record: EncodedRecord) -> Result<(), Error> {
         let shard = record.shard;
         let name = record_journal(shard);
+        let _turn = self.take_turn(shard.window).await;
         self.host.destroy_journal(&name).await?;
         let (journal, _) = self.host.open_journal(&name).await?;
         record.write_to(&self.host, journal).await?;

@@ -1,6 +1,6 @@
 //! Putting the disk in order when the worker starts, before anything on it is believed.
 //!
-//! Records are left out, since there may be very many. Each is checked when it is read.
+//! Records are left out, since there may be very many. The `record_reader` checks those.
 
 use super::{
     archive::shard_named,

@@ -79,6 +79,7 @@ async fn read(
     let host = &server.worker.host;
     let shard = server.shard(window);
     let name = record_journal(shard);
+    let _turn = server.archive.take_turn(window).await;
     match host.read_finished_record(&name, PIECE_BYTES, number).await {
         Ok(None) => return Ok(None),
         Ok(Some((bytes, of))) => {
@@ -96,7 +97,6 @@ async fn read(
         Err(error) if error.is_damage => {}
         Err(error) => return Err(error),
     }
-    tracing::warn!(path = "record-damaged", %shard, "a stored record cannot be read");
-    server.archive.lose(window);
+    server.archive.lose(shard);
     Ok(None)
 }

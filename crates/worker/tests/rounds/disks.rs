@@ -3,7 +3,8 @@
 use crate::trial::{Site, Trial};
 use bulkhead_folder::Error::OtherCluster;
 use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::fixtures::operator_key;
+use bulkhead_protocol::{admin::Request, fixtures::operator_key, motion::Change, operator::Policy};
+use bulkhead_simulator::DiskImage;
 use std::time::Duration;
 
 fn has_folder(site: &Site, operator: u8, folder: &str) -> bool {
@@ -11,6 +12,12 @@ fn has_folder(site: &Site, operator: u8, folder: &str) -> bool {
         .image()
         .folders
         .contains_key(folder)
+}
+
+/// The two rounds that are open are then the rule's last.
+async fn retire(site: &Site) {
+    let change = Change::Retire { deployment: 0 };
+    site.admin.change(change).await.unwrap();
 }
 
 /// Waits until the failing disk has ended a worker's process.
@@ -102,6 +109,100 @@ fn a_record_with_a_flipped_bit_is_not_cut_while_no_peer_has_given_another() {
         }
     });
     assert!(findings.count("record-damaged") >= 6);
+}
+
+/// Nobody asks for the record meanwhile.
+#[test]
+fn a_record_whose_copies_rot_in_turn_is_not_lost() {
+    const RECORD: &str = "journal-record-d0-r0-s0-0";
+    let trial = Trial {
+        rounds: 1,
+        ..Trial::default()
+    };
+    let findings = trial.run(7, async |site| {
+        site.at(0, -1000).await;
+        retire(site).await;
+        site.at(1, 10_000).await;
+        for operator in 0..7 {
+            let worker = site.worker(operator, 0);
+            assert!(worker.flip_a_bit("record-d0-r0-", &mut site.world.rng()));
+            let damaged = worker.image().folders[RECORD].clone();
+            site.start_worker(operator, 0);
+            site.world.sleep(Duration::from_secs(60)).await;
+            let is_mended = worker.image().folders[RECORD] != damaged;
+            assert!(is_mended, "a damaged record has gone unnoticed");
+        }
+    });
+    assert_eq!(findings.count("record-damaged"), 7);
+}
+
+/// No worker is ready any more, which is true. The record is put back only for the audit.
+#[test]
+fn later_rounds_go_on_without_a_record_that_is_lost_everywhere() {
+    const RECORD: &str = "journal-record-d0-r0-s0-0";
+    let trial = Trial {
+        rounds: 12,
+        ..Trial::default()
+    };
+    trial.run(8, async |site| {
+        site.at(6, 2000).await;
+        let record = site.worker(0, 0).image().folders[RECORD].clone();
+        let restart = |operator, change: &dyn Fn(&mut DiskImage)| {
+            let worker = site.worker(operator, 0);
+            worker.shut_down();
+            let mut image = worker.image();
+            change(&mut image);
+            worker.restore(&image);
+            site.start_worker(operator, 0);
+        };
+        for operator in 0..7 {
+            restart(operator, &|image| drop(image.folders.remove(RECORD)));
+        }
+        while !has_folder(site, 0, "journal-record-d0-r11-s0-0") {
+            site.world.sleep(Duration::from_secs(1)).await;
+        }
+        assert!(!site.readings(0, 0).pop().unwrap().ready);
+        restart(0, &|image| {
+            image.folders.insert(RECORD.into(), record.clone());
+        });
+        for operator in 0..7 {
+            site.serving(operator).await;
+        }
+    });
+}
+
+/// Those rounds have no bids, so their books are had at once, but nobody could compute them again.
+#[test]
+fn the_last_records_of_a_retired_rule_outlive_its_seeds_and_every_disk() {
+    let trial = Trial {
+        rounds: 1,
+        policy: Policy {
+            old_seeds_s: 1,
+            ..Policy::default()
+        },
+        ..Trial::default()
+    };
+    trial.run(9, async |site| {
+        site.at(0, 2000).await;
+        retire(site).await;
+        site.at(2, 2000).await;
+        let renew = Request::Renew { epoch: 1 };
+        site.admin.survey(&renew, 7, Duration::from_secs(5)).await;
+        while site.world.paths().get("seeds-erased") < Some(&7) {
+            site.world.sleep(Duration::from_secs(1)).await;
+        }
+        for operator in 0..7 {
+            site.worker(operator, 0).wipe();
+            site.start_worker(operator, 0);
+            while !site.readings(operator, 0).iter().any(|it| it.ready) {
+                site.world.sleep(Duration::from_millis(1)).await;
+            }
+            for round in 0..3 {
+                let record = format!("journal-record-d0-r{round}-s0-0");
+                assert!(has_folder(site, operator, &record), "it lacks {record}");
+            }
+        }
+    });
 }
 
 /// The two clusters have the same operators' keys and addresses, and differ only in their genesis.
