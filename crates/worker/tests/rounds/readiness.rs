@@ -46,3 +46,30 @@ fn a_worker_that_is_given_no_shard_is_ready() {
         }
     });
 }
+
+#[test]
+fn a_worker_is_not_ready_while_its_control_node_hears_nobody() {
+    Trial::default().run(3, async |site| {
+        site.at(0, 0).await;
+        let peers = || (1..7).map(|peer| site.control(peer));
+        for peer in peers() {
+            site.world.cut(&peer, &site.control(0));
+        }
+        site.world.sleep(Duration::from_secs(20)).await;
+        let earlier = site.readings(0, 0).len();
+        site.world.sleep(Duration::from_secs(20)).await;
+        let readings = site.readings(0, 0).split_off(earlier);
+        assert!(!readings.is_empty());
+        assert!(
+            readings.iter().all(|health| !health.ready),
+            "a worker that cannot hear of the log was ready"
+        );
+
+        for peer in peers() {
+            site.world.mend(&peer, &site.control(0));
+        }
+        while !site.readings(0, 0).pop().unwrap().ready {
+            site.world.sleep(Duration::from_secs(1)).await;
+        }
+    });
+}
