@@ -126,12 +126,13 @@ pub async fn run_judged(
     );
     let owner = Owner::control(context.key.public());
     let mut folder = OwnFolder::open(&context.host, owner).await?;
+    // A process that finds its address taken must stop before it touches the other's witness.
+    let (mut endpoint, log_links) = endpoint::Endpoint::open(&context).await?;
     // Results are kept for good, and prove themselves. The folder's record is open already.
     let watches = |journal: &str| journal.starts_with("vault-") || journal.starts_with("log-");
     let key = &context.key;
     context.host.call_witness(key, "control", watches).await?;
     let mut vault = vault::Vault::open(&context.host).await?;
-    let (mut endpoint, log_links) = endpoint::Endpoint::open(&context).await?;
     let founded = founding::found(&context, &mut folder, &mut vault, &mut endpoint).await?;
     let _watching = context
         .host
