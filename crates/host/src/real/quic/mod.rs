@@ -225,7 +225,7 @@ impl Upgrade {
             // Boxed, since most links never get here and each has this task.
             let carry = Box::pin(async {
                 socket.forgive_lost_probes()?;
-                let sending = Sending::open(connection.clone()).await?;
+                let sending = Sending::open(connection.clone())?;
                 let written_bytes = sending.written_bytes();
                 let watchdog = pulse::Watchdog::new(penalty);
                 let mut receiving = Receiving::new(connection, accepted.window_bytes, watchdog);

@@ -1,4 +1,5 @@
 use super::*;
+use crate::real::quic::Sending;
 use crate::real::quic::{pulse::Watchdog, transfer::Receiving};
 use bulkhead_primitives::SecretKey;
 use bytes::Bytes;
@@ -146,6 +147,16 @@ async fn datagrams_do_not_pile_up_before_the_stream_begins_or_while_nobody_reads
             waiting = attack => assert!(waiting < 25, "{waiting} datagrams wait"),
         }
     }
+}
+
+/// Its datagrams would pile up meanwhile.
+#[tokio::test]
+async fn a_peer_that_grants_no_stream_is_not_waited_for() {
+    let (listener, address) = listener_with_room_for(1);
+    let (_near, far) = call(&listener, address, 1, [1; 16]).await;
+    // This takes the only one that it does grant.
+    let _first = Sending::open(far.connection.clone()).unwrap();
+    assert!(Sending::open(far.connection.clone()).is_err());
 }
 
 /// The kernel hands over up to 64 KiB of packets at once, and a peer can fill all but one of them
