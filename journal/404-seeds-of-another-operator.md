@@ -11,4 +11,4 @@ The worker checked that the seeds decode, and not whose they are, nor that they 
 It checks both, and stops with an error as it does for another cluster's ledger.
 
 ## The test
-`garbled_frames_within_an_operator_may_stop_it_and_harm_nobody_else` showed it, and passed with the mend under the same schedule. It reaches this place only under some schedules.
+`garbled_frames_within_an_operator_may_stop_it_and_harm_nobody_else` showed it, and passed with the mend under the same schedule. It reaches this place only under some schedules, so `a_worker_stops_on_another_operators_seeds` in the lab aims at it.
