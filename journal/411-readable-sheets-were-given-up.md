@@ -12,3 +12,5 @@ history is forgotten first, as before, so the disk counts as an old one that kno
 `a_salvaged_journal_keeps_the_records_before_its_first_bad_page` in `simulator`.
 
 **Cost.** None. Records behind the first bad page are still only in the copy, since nothing says where the next of them begins.
+
+**An independent attack**, by reading only, found nothing. A kill at any step of the salvage repeats it, no earlier copy is written over, and a disk whose history is forgotten hands no shard over.

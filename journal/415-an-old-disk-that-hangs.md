@@ -10,3 +10,5 @@ though six counterparts had every one. So `drain` would not have returned. An in
 **Test.** `an_old_disk_that_hangs_does_not_keep_the_new_owner_from_serving` in `lab`'s `moves_at_once`.
 
 **Cost.** A record that takes a sibling over two seconds may be fetched twice at once.
+
+**An independent attack**, by reading only, found nothing. A sibling that hangs loses its link with the first record and does not call again, so it costs two seconds once, and not for each record.
