@@ -8,7 +8,10 @@
 //! the other's bid was given before or after ours, and if after, that would overturn an amendment
 //! which has been reported as saved. The user is told, and decides.
 
-use crate::{journal::SheetWithValues, own_sheets::OwnSheets, versions::Ranges};
+use crate::{
+    journal::SheetWithValues, own_sheets::OwnSheets, submitter::show_to_its_signer,
+    versions::Ranges,
+};
 use bulkhead_primitives::{AuctionId, Instant, Shard};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
@@ -62,6 +65,10 @@ impl Rivals {
             };
             if let Reply::LastGrant { answer, .. } = &*reply {
                 confirming.hear(operator, answer);
+                let end = confirming
+                    .incarnations()
+                    .end_of(operator, answer.incarnation);
+                show_to_its_signer(end, rpc);
             }
             // The connection has shown this answer to the ranges already.
             if self.ranges.has_rival(shard, floor, roster, key) {

@@ -6,7 +6,7 @@
 //! case it was out of reach just then, it also reserves anew for each window, and `rivals` checks
 //! each sheet.
 
-use crate::Client;
+use crate::{Client, submitter::show_to_its_signer};
 use bulkhead_primitives::{OperatorId, PublicKey, Roster, Shard, Window};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
@@ -148,6 +148,10 @@ impl Client {
             let (operator, reply) = inquiry.next().await;
             if let Reply::Reserved(answer) = &*reply {
                 reserving.hear(operator, answer);
+                let end = reserving
+                    .incarnations()
+                    .end_of(operator, answer.incarnation);
+                show_to_its_signer(end, &self.0.rpc);
             }
             if let Some(floor) = reserving.floor() {
                 return floor;

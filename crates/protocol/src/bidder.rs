@@ -8,7 +8,7 @@
 use crate::{
     close::Moves,
     genesis::Genesis,
-    incarnation::Scope,
+    incarnation::{NewIncarnation, Scope},
     ledger::OPEN_ROUNDS,
     log,
     motion::{Program, Schedule},
@@ -19,7 +19,9 @@ use crate::{
     sheet::{Refusal, Sheet, SheetId},
     versions::{Reservation, Reserved},
 };
-use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, SeedEpoch, Shard, Time, Window};
+use bulkhead_primitives::{
+    AuctionId, DeploymentId, Digest, Party, SeedEpoch, Shard, Signed, Time, Window,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, time::Duration};
@@ -88,6 +90,8 @@ pub enum Request {
         scope: Scope,
         nonce: [u8; 16],
     },
+    /// "Your answer is void by this announcement of your own." It has no reply.
+    Superseded(Box<Signed<NewIncarnation>>),
     /// The keys to the party's outputs from before its admission.
     EarlyOutputKeys,
     /// The gateway asks its control node. It keeps only a party's latest question.

@@ -5,7 +5,7 @@
 //! towards a quorum that is still being gathered.
 
 use crate::folder::Folder;
-use bulkhead_primitives::{DeploymentId, Shard, Statement};
+use bulkhead_primitives::{DeploymentId, OperatorId, Roster, Shard, Signed, Statement};
 use serde::{Deserialize, Serialize};
 
 /// The part of an operator that restarts on its own.
@@ -45,6 +45,44 @@ pub struct NewIncarnation {
 
 impl Statement for NewIncarnation {
     const DOMAIN: &'static str = "incarnation";
+}
+
+/// The latest announcement of each operator that a bidder has been shown in one shard.
+///
+/// A bidder cannot tell whether the log has it. Its signer may have died first, and the shard may be
+/// back with a worker that never let it go. Cheaters could then void that worker's answers for good.
+/// So a bidder shows the announcement to any worker whose answer it voids, which submits it.
+#[derive(Debug, Clone, Default)]
+pub struct KnownIncarnations(Vec<Signed<NewIncarnation>>);
+
+impl KnownIncarnations {
+    pub fn hear(&mut self, seen: &[Signed<NewIncarnation>], scope: Scope, roster: &Roster) {
+        for news in seen.iter().take(roster.committee().size()) {
+            let known = self
+                .of(news.signer)
+                .map_or(0, |it| it.statement.incarnation);
+            let is_news = news.statement.incarnation > known && news.statement.scope == scope;
+            // Only an operator's own signature voids its answers, or one cheater could void them all.
+            if is_news && news.verify(roster) {
+                self.0.retain(|earlier| earlier.signer != news.signer);
+                self.0.push(news.clone());
+            }
+        }
+    }
+
+    /// The announcement that ends this incarnation, if there is one.
+    pub fn end_of(
+        &self,
+        operator: OperatorId,
+        incarnation: Incarnation,
+    ) -> Option<&Signed<NewIncarnation>> {
+        self.of(operator)
+            .filter(|latest| latest.statement.incarnation > incarnation)
+    }
+
+    fn of(&self, operator: OperatorId) -> Option<&Signed<NewIncarnation>> {
+        self.0.iter().find(|it| it.signer == operator)
+    }
 }
 
 /// The latest incarnation that a control node's disk has announced, and every nonce under which it

@@ -9,7 +9,7 @@
 //! earlier incarnation.
 
 use crate::{
-    incarnation::{Incarnation, NewIncarnation, Scope},
+    incarnation::{Incarnation, KnownIncarnations, NewIncarnation, Scope},
     sheet::SheetId,
 };
 use bulkhead_primitives::{
@@ -113,8 +113,7 @@ impl Receipt {
 #[derive(Debug, Clone, Default)]
 pub struct ReceiptTally {
     promised: BTreeMap<OperatorId, Promised>,
-    /// The latest incarnation of each operator that any of the receipts has shown.
-    latest: BTreeMap<OperatorId, Incarnation>,
+    latest: KnownIncarnations,
 }
 
 /// What one signer's promise rests on.
@@ -137,27 +136,21 @@ impl ReceiptTally {
             self.promised
                 .insert(promise.signer, Promised::InBook(*incarnation));
         }
-        let scope = Scope::of(*shard);
-        for news in seen.iter().take(roster.committee().size()) {
-            let is_news = news.statement.incarnation > self.latest_incarnation(news.signer);
-            // Only an operator's own signature voids its receipt, or one cheater could void them
-            // all.
-            if is_news && news.statement.scope == scope && news.verify(roster) {
-                self.latest.insert(news.signer, news.statement.incarnation);
-            }
-        }
+        self.latest.hear(seen, Scope::of(*shard), roster);
     }
 
     /// Whether this operator's receipt stands. If it does not, ask again.
     pub fn counts(&self, operator: OperatorId) -> bool {
-        match self.promised.get(&operator) {
-            None => false,
+        self.promised.contains_key(&operator) && self.voided_by(operator).is_none()
+    }
+
+    /// The announcement that voids this operator's receipt.
+    pub fn voided_by(&self, operator: OperatorId) -> Option<&Signed<NewIncarnation>> {
+        match self.promised.get(&operator)? {
             // The log has fixed the set, so no restart can undo this.
-            Some(Promised::InAgreedSet) => true,
+            Promised::InAgreedSet => None,
             // A signer that has restarted since may have lost the sheet.
-            Some(Promised::InBook(incarnation)) => {
-                *incarnation >= self.latest_incarnation(operator)
-            }
+            Promised::InBook(incarnation) => self.latest.end_of(operator, *incarnation),
         }
     }
 
@@ -170,9 +163,5 @@ impl ReceiptTally {
 
     pub fn is_saved(&self, roster: &Roster) -> bool {
         self.count() >= roster.committee().quorum()
-    }
-
-    fn latest_incarnation(&self, operator: OperatorId) -> Incarnation {
-        self.latest.get(&operator).copied().unwrap_or(0)
     }
 }

@@ -15,7 +15,7 @@
 //! its way it has its range [confirmed](Confirming).
 
 use crate::{
-    incarnation::{Incarnation, NewIncarnation, Scope},
+    incarnation::{Incarnation, KnownIncarnations, NewIncarnation, Scope},
     ledger::Ledger,
 };
 use bulkhead_primitives::{
@@ -151,28 +151,16 @@ impl Grants {
     }
 }
 
-/// The latest incarnation of each operator that any answer has shown.
-#[derive(Default)]
-struct Latest(BTreeMap<OperatorId, Incarnation>);
-
-impl Latest {
-    fn hear(&mut self, answer: &Reserved, scope: Scope, roster: &Roster) {
-        for news in answer.seen.iter().take(roster.committee().size()) {
-            let is_news = Some(&news.statement.incarnation) > self.0.get(&news.signer);
-            if is_news && news.statement.scope == scope && news.verify(roster) {
-                self.0.insert(news.signer, news.statement.incarnation);
-            }
-        }
-    }
-
-    /// How many of these incarnations are not known to have ended. A worker that has been replaced
-    /// does not know what its successor has granted.
-    fn count_standing(&self, answered: &BTreeMap<OperatorId, Incarnation>) -> usize {
-        let standing = answered
-            .iter()
-            .filter(|(operator, incarnation)| Some(*incarnation) >= self.0.get(operator));
-        standing.count()
-    }
+/// How many of these incarnations are not known to have ended. A worker that has been replaced does
+/// not know what its successor has granted.
+fn count_standing(
+    answered: &BTreeMap<OperatorId, Incarnation>,
+    latest: &KnownIncarnations,
+) -> usize {
+    let standing = answered
+        .iter()
+        .filter(|(operator, incarnation)| latest.end_of(**operator, **incarnation).is_none());
+    standing.count()
 }
 
 /// A bidder's attempt to get a reservation.
@@ -188,7 +176,7 @@ pub struct Reserving<'a> {
     /// Each number that we have asked for, and who has granted it in which incarnation. Grants of
     /// the earlier ones still count, or cheaters could keep us asking anew for ever.
     asked: BTreeMap<u64, BTreeMap<OperatorId, Incarnation>>,
-    latest: Latest,
+    latest: KnownIncarnations,
 }
 
 impl<'a> Reserving<'a> {
@@ -202,13 +190,17 @@ impl<'a> Reserving<'a> {
             heights: BTreeMap::new(),
             taken: 0,
             asked: BTreeMap::new(),
-            latest: Latest::default(),
+            latest: KnownIncarnations::default(),
         }
+    }
+
+    pub fn incarnations(&self) -> &KnownIncarnations {
+        &self.latest
     }
 
     pub fn hear(&mut self, operator: OperatorId, answer: &Reserved) {
         self.heights.insert(operator, (answer.since, answer.height));
-        self.latest.hear(answer, self.scope, self.roster);
+        self.latest.hear(&answer.seen, self.scope, self.roster);
         let Some(granted) = &answer.granted else {
             return;
         };
@@ -257,7 +249,7 @@ impl<'a> Reserving<'a> {
     /// Once a quorum has granted a reservation: the version after which the [`RANGE`] begins.
     pub fn floor(&self) -> Option<u64> {
         for (number, grants) in &self.asked {
-            if self.latest.count_standing(grants) >= self.roster.committee().quorum() {
+            if count_standing(grants, &self.latest) >= self.roster.committee().quorum() {
                 return Some(floor_of(*number));
             }
         }
@@ -278,7 +270,7 @@ pub struct Confirming<'a> {
     answered: BTreeMap<OperatorId, Incarnation>,
     /// Those among them that can have granted no higher range, in any incarnation.
     confirmed: BTreeMap<OperatorId, Incarnation>,
-    latest: Latest,
+    latest: KnownIncarnations,
 }
 
 impl<'a> Confirming<'a> {
@@ -289,12 +281,16 @@ impl<'a> Confirming<'a> {
             floor,
             answered: BTreeMap::new(),
             confirmed: BTreeMap::new(),
-            latest: Latest::default(),
+            latest: KnownIncarnations::default(),
         }
     }
 
+    pub fn incarnations(&self) -> &KnownIncarnations {
+        &self.latest
+    }
+
     pub fn hear(&mut self, operator: OperatorId, answer: &Reserved) {
-        self.latest.hear(answer, self.scope, self.roster);
+        self.latest.hear(&answer.seen, self.scope, self.roster);
         self.answered.insert(operator, answer.incarnation);
         // A worker has forgotten what it granted below its start.
         let remembers = answer.since <= self.floor >> (COUNT_BITS + RANGE_BITS);
@@ -306,11 +302,11 @@ impl<'a> Confirming<'a> {
 
     /// Whether an honest worker has answered from every quorum that has granted a range.
     pub fn is_answered(&self) -> bool {
-        self.latest.count_standing(&self.answered) >= self.roster.committee().quorum()
+        count_standing(&self.answered, &self.latest) >= self.roster.committee().quorum()
     }
 
     pub fn is_confirmed(&self) -> bool {
-        self.latest.count_standing(&self.confirmed) >= self.roster.committee().quorum()
+        count_standing(&self.confirmed, &self.latest) >= self.roster.committee().quorum()
     }
 
     /// Whether so many cannot confirm the range that no quorum ever will.
