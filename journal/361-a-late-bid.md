@@ -48,3 +48,6 @@ It found [419](419-sightings-asked-for-once.md), a timely bid that was refused, 
 No saved sheet was lost and no honest book went without acks in `every_saved_sheet_is_agreed_by_five_who_go_on_from_current_disks`, which joins sightings with kills, handovers and two cheaters who die at the close.
 By reading, nothing was found in the checks of sightings that are passed on, or in the order of the journal's records. A worker that is stuck in recovery still lets the limit on a book grow,
 but a cheater can fill it only with sighted sheets.
+
+A second attack tried short gaps and one-way cuts at the close, and cheaters who choose their round trips or send heartbeats early. It found [438](438-sightings-lost-at-the-close.md), [439](439-proposals-set-at-odds.md)
+and [440](440-overtime-used-up-early.md), in each of which timely bids were refused. None lost a saved sheet. [Other leads](302-leads-intake.md) came to nothing.

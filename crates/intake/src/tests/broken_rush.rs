@@ -1,0 +1,218 @@
+//! Faults in the rush that move no close, and cheaters who try to keep one from moving it.
+
+use super::{
+    slow_clock::{CLOSE, LEAD, close_has_moved, scheduled_bench},
+    *,
+};
+use bulkhead_protocol::close::{Cause, MoveClose, OutageReport};
+use std::ops::Range;
+
+const CHEATERS: [usize; 2] = [5, 6];
+const SECOND: Duration = Duration::from_secs(1);
+
+fn set_time(bench: &mut Bench, elapsed: Duration) {
+    for Node { intake, .. } in &mut bench.nodes {
+        let clock = CLOSE - LEAD + elapsed;
+        intake.set_time(Instant::default() + elapsed, clock, &bench.ledger);
+        intake.set_ready(&bench.ledger);
+    }
+}
+
+/// One tick, in which the `deaf` hear nothing, although they are heard.
+fn tick(bench: &mut Bench, deaf: Range<usize>) {
+    for operator in 0..7 {
+        bench.nodes[operator].intake.tick(&bench.ledger);
+        bench.drive(operator);
+    }
+    while !bench.in_flight.is_empty() {
+        for (from, to, message) in mem::take(&mut bench.in_flight) {
+            if !deaf.contains(&to.index()) {
+                let intake = &mut bench.nodes[to.index()].intake;
+                intake.receive(from, message, &bench.ledger, &mut bench.random);
+                bench.drive(to.index());
+            }
+        }
+    }
+}
+
+/// The sheet reaches all seven a second before the close. From then on their links lose everything,
+/// but not for so long that it is an outage.
+#[test]
+fn a_timely_sheet_counts_although_its_sightings_are_lost_until_the_close() {
+    let sent = LEAD - SECOND;
+    for gap_ms in [900, 1_000, 1_100, 1_500] {
+        let mut bench = scheduled_bench();
+        let sheet = bench.sheet(0, 1);
+        let gap = sent..sent + Duration::from_millis(gap_ms);
+        let mut elapsed = Duration::ZERO;
+        while elapsed < LEAD + 3 * SECOND {
+            elapsed += timing::INTAKE_TICK;
+            set_time(&mut bench, elapsed);
+            if elapsed == sent {
+                bench.send(&sheet, 0..7);
+            }
+            tick(&mut bench, if gap.contains(&elapsed) { 0..7 } else { 0..0 });
+        }
+        assert!(!close_has_moved(&bench));
+        assert_eq!(bench.refusals, [].into(), "a timely sheet is refused");
+        assert!(bench.is_saved(&sheet));
+        assert_eq!(bench.agreed(), [bench.id(&sheet)].into());
+    }
+}
+
+/// Four honest operators are heard, but hear nobody until after the close. The fifth is in touch, and
+/// with the cheaters it refutes the outage. They take no sheet, and keep its seal out of the log.
+#[test]
+fn so_does_one_whose_sightings_only_one_honest_operator_could_hear() {
+    let mut bench = scheduled_bench();
+    bench.log_takes_from = Vec::new();
+    let sheet = bench.sheet(0, 1);
+    let cut = LEAD - 10 * SECOND..LEAD + 5 * SECOND;
+    let mut elapsed = Duration::ZERO;
+    let mut certified = BTreeMap::new();
+    while elapsed < cut.end + 5 * SECOND {
+        elapsed += timing::INTAKE_TICK;
+        set_time(&mut bench, elapsed);
+        if elapsed == LEAD - 5 * SECOND {
+            bench.send(&sheet, 0..5);
+        }
+        tick(&mut bench, if cut.contains(&elapsed) { 0..4 } else { 0..0 });
+    }
+    assert!(!close_has_moved(&bench));
+    for operator in 0..7 {
+        let others = |signer: OperatorId| signer.index() != 4;
+        let intake = &bench.nodes[operator].intake;
+        for seal in intake.lacking_seals(others, &bench.ledger).unwrap() {
+            certified.insert(seal.seal.signer, seal);
+        }
+    }
+    for seal in certified.into_values().rev() {
+        bench.log(&Entry::Seal(seal));
+    }
+    bench.agreed();
+    assert_eq!(bench.refusals, [].into(), "a timely sheet is refused");
+    assert!(bench.is_saved(&sheet));
+}
+
+/// A party gives its sheet to one operator alone, so that it is pending for good.
+#[test]
+fn a_sheet_that_is_never_sighted_puts_off_a_seal_only_after_a_gap_and_by_a_second() {
+    for (gap, delay) in [(Duration::ZERO, Duration::ZERO), (SECOND, SECOND)] {
+        let mut bench = scheduled_bench();
+        bench.log_takes_from = vec![0];
+        bench.send(&bench.sheet(0, 1), [0]);
+        let mut elapsed = Duration::ZERO;
+        while bench.ledger.seals(SHARD).is_empty() {
+            elapsed += timing::INTAKE_TICK;
+            assert!(elapsed <= LEAD + delay + 2 * timing::INTAKE_TICK * gap.as_secs() as u32);
+            set_time(&mut bench, elapsed);
+            let is_gap = (LEAD - gap..LEAD).contains(&elapsed);
+            tick(&mut bench, if is_gap { 0..7 } else { 0..0 });
+        }
+    }
+}
+
+/// All lose power before the close. Operators 0 to 2 are back at once, and the other honest ones a
+/// minute later. Operator 0's clock is 2 s fast, which is well within what is allowed. The cheaters
+/// deny the outage, and answer operator 0's heartbeats so late that it allows the log 4 s more.
+#[test]
+fn two_cheaters_cannot_deny_an_outage_by_seeming_far_away_to_one_witness() {
+    for is_answered in [true, false] {
+        let mut bench = scheduled_bench();
+        let mut elapsed = Duration::ZERO;
+        while elapsed < 70 * SECOND && !close_has_moved(&bench) {
+            elapsed += timing::INTAKE_TICK;
+            let now = Instant::default() + elapsed;
+            for operator in 0..7 {
+                let node = &mut bench.nodes[operator];
+                node.is_up = operator < 3 || (operator < 5 && elapsed >= 60 * SECOND);
+                if !node.is_up {
+                    continue;
+                }
+                let lead = if operator == 0 { 2 } else { 0 } * SECOND;
+                node.intake
+                    .set_time(now, CLOSE + elapsed + lead, &bench.ledger);
+                node.intake.set_ready(&bench.ledger);
+                // Then it does not see that everybody has had their say.
+                let outage_status = if operator == 0 && !is_answered {
+                    OutageStatus::Unconfirmed
+                } else {
+                    OutageStatus::NoOutage
+                };
+                let heartbeat = Heartbeat {
+                    clock: CLOSE + elapsed,
+                    sent: now,
+                    echo: Instant::default() + elapsed.saturating_sub(lead),
+                    close: CLOSE,
+                    outage_status,
+                };
+                // The others hear of no cheater until operator 0 has measured its round trips.
+                for cheater in CHEATERS.map(|it| OperatorId(it as u8)) {
+                    let message = Message::Heartbeat(heartbeat.clone());
+                    if operator == 0 || elapsed > 3 * SECOND {
+                        node.intake
+                            .receive(cheater, message, &bench.ledger, &mut bench.random);
+                    }
+                }
+                node.intake.tick(&bench.ledger);
+                bench.drive(operator);
+            }
+            bench.deliver();
+            let is_closed = bench.nodes.iter().any(|node| node.intake.is_closed());
+            assert!(!is_closed, "a witness has given up");
+        }
+        assert!(close_has_moved(&bench));
+    }
+}
+
+/// Has the log put the close off by five minutes, as a long outage in an earlier round does.
+fn put_off_by_five_minutes(bench: &mut Bench) -> Time {
+    let report = OutageReport {
+        shard: SHARD,
+        close: CLOSE,
+        moves: 1,
+        proposed: CLOSE + 300 * SECOND,
+        cause: Cause::Outage,
+    };
+    let sign = |signer| fixtures::sign(&bench.ledger, OperatorId(signer), report);
+    let reports = (0..3).map(sign).collect();
+    bench.log(&Entry::MoveClose(MoveClose {
+        shard: SHARD,
+        reports,
+    }));
+    assert!(close_has_moved(bench));
+    report.proposed
+}
+
+/// A cheater's heartbeat makes everybody send theirs, long before the rush.
+#[test]
+fn an_early_heartbeat_does_not_use_up_the_overtime_of_a_close_that_is_far_off() {
+    let mut bench = scheduled_bench();
+    let close = put_off_by_five_minutes(&mut bench);
+    let heartbeat = Heartbeat {
+        clock: CLOSE,
+        sent: Instant::default(),
+        echo: Instant::default(),
+        close,
+        outage_status: OutageStatus::NoOutage,
+    };
+    let early = (OperatorId(6), OperatorId(0), Message::Heartbeat(heartbeat));
+    bench.in_flight.push(early);
+    let end = LEAD + close.since(CLOSE);
+    let outage = end - 10 * SECOND..end;
+    let mut elapsed = Duration::ZERO;
+    while elapsed < end + 5 * SECOND {
+        elapsed += timing::INTAKE_TICK;
+        set_time(&mut bench, elapsed);
+        tick(
+            &mut bench,
+            if outage.contains(&elapsed) {
+                0..7
+            } else {
+                0..0
+            },
+        );
+    }
+    let moved = bench.ledger.deployment(0).unwrap().close_of(SHARD);
+    assert!(moved > close, "the outage moved nothing");
+}
