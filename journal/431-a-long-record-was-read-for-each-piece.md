@@ -10,7 +10,7 @@ or until anybody asks about another. So the asker could pay for the whole record
 
 ## The mend
 All pieces but the last are equally long, so the place of each in the record's journal is known. `worker::shard::piece_reader` reads only that piece, checks the checksums of its pages,
-and charges only for it. It has its own queue, so no piece waits for the reading of a whole record.
+and charges only for it. It has its own queue, so no piece waits for the reading of another record.
 A bad page, or a first piece that opens no certified record, makes the worker fetch the record again.
 
 ## The tests

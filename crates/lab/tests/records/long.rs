@@ -121,3 +121,32 @@ fn a_new_disk_on_a_slow_link_gets_a_long_record() {
         assert_rebuilt_within(cluster, patience, Some(SLOW_BYTES_A_SECOND)).await;
     });
 }
+
+/// A journal can be open only once, and a worker stops if it cannot open one.
+#[test]
+fn a_record_can_be_fetched_while_it_is_read_for_its_results() {
+    after_a_long_record(async |cluster| {
+        let reader = client(cluster, "reader", 0).await;
+        let auditor = client(cluster, "auditor", 1).await;
+        let ledger = ledger(cluster).await;
+        let audits = async {
+            loop {
+                auditor.record(Window::first(0).shard(0), &ledger).await;
+            }
+        };
+        let readings = async {
+            for round in [0, 1].repeat(3) {
+                let window = Window {
+                    round,
+                    ..Window::first(0)
+                };
+                reader.results(window, &Focus::OWN).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = audits => {}
+            () = readings => {}
+        }
+    });
+}
