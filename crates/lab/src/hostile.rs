@@ -54,7 +54,7 @@ struct Fill {
     bids: u64,
     #[arg(long)]
     sheets: u64,
-    /// Send each sheet to only three operators, so that a worker holds as many quotas as it can be made to
+    /// Send each sheet to only three operators, so that a worker holds 7/3 quotas
     #[arg(long)]
     split: bool,
 }
