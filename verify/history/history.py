@@ -68,6 +68,8 @@ class Conditions:
     revived_us: tuple = ()
     # The rounds by which five operators must be drawing on an earlier round's prepared products.
     must_inherit: frozenset = frozenset()
+    # Cheaters had an honest operator's fast clock to help them, so a round may close this much before its time.
+    early_s: float = 0
 
 
 @dataclass
@@ -234,6 +236,10 @@ class Run:
             if event["round"] in self.close_us and event["at_us"] <= self.first_news_us.get(key[0], event["at_us"]):
                 told[key] = max(event["moved_to_us"], told.get(key, 0))
         return told
+
+    @property
+    def early_us(self):
+        return round(self.conditions.early_s * SECOND_US)
 
     def last_close_us(self, round_):
         return self.close_us[round_] + self.moved_us.get(round_, 0)
@@ -453,7 +459,7 @@ def private_outputs_are_exact(run):
 def nothing_before_the_close(run):
     """No result is heard before its round's close, and no sheet that is sent after one is heard counts."""
     for round_, news_us in run.first_news_us.items():
-        if news_us < run.close_us[round_]:
+        if news_us < run.close_us[round_] - run.early_us:
             yield f"results of round {round_} were out {run.close_us[round_] - news_us} us before its close"
     for sent in run.events["sent"]:
         if sent["sheet"] in run.agreed and sent["at_us"] > run.first_news_us.get(sent["round"], sent["at_us"]):
@@ -561,7 +567,7 @@ def a_told_close_is_true(run):
             continue
         round_, shard = sheet.sent["round"], sheet.sent["shard"]
         early_us = run.told_close_us.get((round_, shard), run.close_us[round_]) - sheet.refused["at_us"]
-        if early_us > 0:
+        if early_us > run.early_us:
             yield f"sheet {name} was refused {early_us} us before the close of shard {shard} of round {round_}"
 
 
@@ -697,9 +703,11 @@ def timely(run):
         round_, due_us = sheet.sent["round"], min(sheet.due_us, default=sheet.sent["at_us"])
         if run.conditions.window_s and (moments := run.workload.get(run.bids[name][0])):
             due_us = min(due_us, run.due_us(round_, max(moments)))
-        late[round_] += 1
         early_us = run.close_us[round_] - due_us
-        if early_us >= SECOND_US or not run.conditions.window_s:
+        # Most sheets are due in the last seconds, which a fast clock may take away.
+        if not run.early_us:
+            late[round_] += 1
+        if early_us >= SECOND_US + run.early_us or not run.conditions.window_s:
             # A client that was itself far behind points to an overloaded machine.
             lag_us = sheet.sent["at_us"] - due_us
             yield (
@@ -721,7 +729,7 @@ def sent_in_time_counts(run):
     for sent in run.events["sent"]:
         round_ = sent["round"]
         early_us = run.told_close_us.get((round_, sent["shard"]), run.close_us[round_]) - sent["at_us"]
-        if sent["sheet"] not in run.agreed and early_us >= SECOND_US:
+        if sent["sheet"] not in run.agreed and early_us >= SECOND_US + run.early_us:
             yield f"sheet {sent['sheet']} left {early_us / SECOND_US:.2f} s before the close of round {round_}, and is not agreed"
 
 
@@ -765,6 +773,7 @@ def main():
     parser.add_argument("--revived", type=revival, action="append", default=[], dest="revived_us", metavar="NODE@A..B",
                         help="a replaced node, such as operator-2/control, ran in its successor's place")
     parser.add_argument("--must-inherit", type=numbers, default=frozenset(), help="rounds that go on with a stock")
+    parser.add_argument("--early", type=float, default=0, dest="early_s", help="seconds that a fast clock may take off a round")
     arguments = vars(parser.parse_args())
 
     gc.disable()  # Millions of small objects and no cycles: collecting only takes time.

@@ -3,12 +3,14 @@
 It must run as root, in network and mount namespaces of its own. A disk is a sparse file in a file system of its own,
 so the kernel itself loses what was not synced, and fails a sync when that file system is full.
 """
+import ctypes
 import fcntl
 import http.client
 import os
 import re
 import shutil
 import signal
+import socket
 import struct
 import subprocess
 import time
@@ -20,6 +22,7 @@ DISK_MIB = 512
 FIRST_MONITOR_PORT = 25_000
 EXT4_IOC_SHUTDOWN, WITHOUT_A_FLUSH = 0x8004587D, 2
 FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
+PIDFD_GETFD = 438
 WITNESSES = Path("/dev/shm")
 
 
@@ -37,6 +40,23 @@ def await_(what, is_so, seconds=120):
         if time.monotonic() > end:
             raise Broken(f"not within {seconds} s: {what}")
         time.sleep(0.05)
+
+
+def break_connections(process):
+    """Of a process that is paused. What had reached its machine and was not yet read is lost, as if it had been cut off."""
+    handle = os.pidfd_open(process.pid)
+    for entry in Path(f"/proc/{process.pid}/fd").iterdir():
+        if not os.readlink(entry).startswith("socket:"):
+            continue
+        with socket.socket(fileno=ctypes.CDLL(None).syscall(PIDFD_GETFD, handle, int(entry.name), 0)) as theirs:
+            is_listening = theirs.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN)
+            if theirs.family == socket.AF_INET and theirs.type == socket.SOCK_STREAM and not is_listening:
+                with suppress(OSError):
+                    theirs.shutdown(socket.SHUT_RDWR)
+                with suppress(OSError):
+                    while theirs.recv(1 << 20, socket.MSG_DONTWAIT):
+                        pass
+    os.close(handle)
 
 
 class Disk:
@@ -101,6 +121,9 @@ class Machines:
         self.replacements = {}
         self.disks = []
         self.breaches = []
+        self.remarks = []
+        # For each operator, the words that go before its nodes' commands, as in `env NAME=VALUE`.
+        self.prefixes = {operator: [] for operator in EVERYONE}
         folder.mkdir()
         self.say("configure", ".", "--port", 24_000, "--workers-per-host", workers, *["--operator=127.0.0.1"] * 7)
         for operator in EVERYONE:
@@ -118,6 +141,10 @@ class Machines:
 
     def settings(self, operator):
         return self.home(operator) / "operator.toml"
+
+    def set_policy(self, operators, key, value):
+        for path in map(self.settings, operators):
+            path.write_text(re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", path.read_text()))
 
     def data(self, node):
         return self.disks[node[0]].path / node[1]
@@ -173,6 +200,7 @@ class Machines:
                 continue
             cheat = self.cheats.get(node[0])
             words = [self.binaries / ("bulkhead-lab" if cheat else "bulkhead"), node[1].split("-")[0], *self.options(node)]
+            words = self.prefixes[node[0]] + words
             with open(self.log(node), "a") as log:
                 self.processes[node] = subprocess.Popen(words + [f"--fault={cheat}"] * bool(cheat), stderr=log)
 

@@ -66,6 +66,10 @@ class Mishap:
     # More than two are faulty at some time, so a close may move.
     many_faulty: bool = False
     must_move: str = ""
+    # It is given the machines before any node has started.
+    prepare: Callable = lambda machines: None
+    # How much too early wrong clocks may close a round.
+    early_s: float = 0
 
 
 MISHAPS = {}
@@ -362,6 +366,7 @@ def check_the_load(mishap, folder, binaries):
         (out / "disks" / path.parent.name).mkdir(exist_ok=True)
         shutil.copy(path, out / "disks" / path.parent.name)
     options = ["--workload", folder / "workload", "--window", WINDOW_S] + ["--many-faulty"] * mishap.many_faulty
+    options += ["--early", mishap.early_s]
     liars = [operator for operator, cheat in mishap.cheats.items() if cheat == "lie"]
     for option, operators in ("--cheaters", mishap.cheats), ("--must-name", liars), ("--must-move", mishap.must_move.split()):
         if operators:
@@ -380,6 +385,7 @@ def try_mishap(name, folder, binaries):
     machines = Machines(folder / "site", binaries, mishap.workers, mishap.cheats)
     hands = None
     try:
+        mishap.prepare(machines)
         machines.start(EVERYONE)
         machines.await_ready(EVERYONE)
         hands = by_hand.ByHand(machines, name)
@@ -393,11 +399,11 @@ def try_mishap(name, folder, binaries):
     events = hands.events if hands else []
     found = machines.breaches + list(by_hand.breaches(events))
     code, said = check_the_load(mishap, folder, binaries) if (folder / "out/report.json").exists() else (1, "no history")
-    said += f"; {by_hand.summary(events)}"
+    said = "; ".join([said, by_hand.summary(events), *machines.remarks])
     if "the load was over" in (machines.folder / "faults.txt").read_text():
         said += "; the load was over before the faults"
     if found:
-        return "BROKEN", "\n    ".join([f"{len(found)} breaches", *found[:5], said])
+        return "BROKEN", "\n    ".join([f"{len(found)} breaches", *found[:12], said])
     return {0: "ok", 3: "SLOW"}.get(code, "BROKEN"), said
 
 
@@ -410,10 +416,10 @@ def enter_namespaces():
     system("mount", "-t", "tmpfs", "witnesses", WITNESSES)
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def main(description, names):
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--bin", type=Path, default=ROOT / "target/release", help="where the two binaries are")
-    parser.add_argument("--only", nargs="+", choices=MISHAPS, default=MISHAPS, metavar="NAME", help=", ".join(MISHAPS))
+    parser.add_argument("--only", nargs="+", choices=names, default=names, metavar="NAME", help=", ".join(names))
     parser.add_argument("--out", type=Path, help="where runs are made [default: a new temporary folder]")
     arguments = parser.parse_args()
     enter_namespaces()
@@ -435,4 +441,4 @@ def main():
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(main(__doc__, list(MISHAPS)))

@@ -42,8 +42,8 @@ RETUNINGS = {
 }
 PANIC = (
     "engine/src/committee/mod.rs",
-    "        let inherit = |auction|",
-    '        assert!(batch.window.round != 1, "a gate has no inputs");\n        let inherit = |auction|',
+    "        let mut inheritances =",
+    '        assert!(batch.window.round != 1, "a gate has no inputs");\n        let mut inheritances =',
 )
 PROBES = [
     ("mpc-core/src/mask_ledger.rs", "LEDGER.with_borrow(Option::is_some)", "true"),
@@ -63,21 +63,24 @@ PROBES = [
 ]
 
 
-def build(name, edits, folder):
-    """Gives the binary of this tree with these edits, which is kept in `folder` for later runs."""
-    binary = folder / f"bulkhead-{name}"
-    if binary.exists():
-        return binary
-    print(f"building {name}", flush=True)
-    tree = folder / "tree"
+def build_edited(tree, edits, *options):
+    """Builds a copy of this tree with these edits, and gives the folder of its binaries."""
     copy_tree(tree)
-    for path, old, new in PROBES + edits:
+    for path, old, new in edits:
         source = tree / "crates" / path
         if old not in source.read_text():
             sys.exit(f"{path} no longer has {old!r}")
         source.write_text(source.read_text().replace(old, new, 1))
-    subprocess.run(["cargo", "build", "--quiet", "--locked", "--workspace", "--bin", "bulkhead"], cwd=tree, check=True)
-    shutil.copy(Path(os.environ.get("CARGO_TARGET_DIR", tree / "target")) / "debug/bulkhead", binary)
+    subprocess.run(["cargo", "build", "--quiet", "--locked", "--workspace", *options], cwd=tree, check=True)
+    return Path(os.environ.get("CARGO_TARGET_DIR", tree / "target")) / "debug"
+
+
+def build(name, edits, folder):
+    """Gives the binary of this tree with these edits, which is kept in `folder` for later runs."""
+    binary = folder / f"bulkhead-{name}"
+    if not binary.exists():
+        print(f"building {name}", flush=True)
+        shutil.copy(build_edited(folder / "tree", PROBES + edits, "--bin", "bulkhead") / "bulkhead", binary)
     return binary
 
 
