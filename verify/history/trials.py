@@ -104,12 +104,12 @@ class Sealed:
 class Agent:
     def __init__(self, process):
         self.process = process
-        port, self.token = re.search(r":(\d+)/#(\w+)", process.stdout.readline()).groups()
+        self.host, port, self.token = re.search(r"//([\d.]+):(\d+)/#(\w+)", process.stdout.readline()).groups()
         self.port = int(port)
         self.own_headers = {"Authorization": f"Bearer {self.token}"}
 
     def ask(self, method, path, body=None, headers=None):
-        with closing(http.client.HTTPConnection("127.0.0.1", self.port, timeout=PATIENCE_S)) as connection:
+        with closing(http.client.HTTPConnection(self.host, self.port, timeout=PATIENCE_S)) as connection:
             connection.request(method, path, body, self.own_headers if headers is None else headers)
             response = connection.getresponse()
             is_stream = "event-stream" in response.getheader("Content-Type", "")
@@ -400,12 +400,12 @@ def strangers_at_the_agent(machines, clock):
 
 
 def try_the_port(machines, agent):
-    own, token, port = agent.own_headers, agent.token, agent.port
+    own, token, host, port = agent.own_headers, agent.token, agent.host, agent.port
     strangers = [{}, {"Cookie": f"token={token}"}, {"Authorization": token}]
     strangers += [{"Authorization": f"Bearer {guess}"} for guess in ("", token[:-1], token + "0", "0" * len(token))]
-    origins = "null", "http://evil.example", f"http://127.0.0.1:{port + 1}", f"https://127.0.0.1:{port}", "http://127.0.0.1"
+    origins = "null", "http://evil.example", f"http://{host}:{port + 1}", f"https://{host}:{port}", f"http://{host}"
     strangers += [own | {"Origin": origin} for origin in origins]
-    strangers += [own | {"Host": host} for host in (f"evil.example:{port}", f"127.0.0.1.evil.example:{port}", "agent", "")]
+    strangers += [own | {"Host": name} for name in (f"evil.example:{port}", f"{host}.evil.example:{port}", "agent", "")]
     strangers.append(own | {"Host": f"evil.example:{port}", "Origin": f"http://evil.example:{port}"})
     tried = 0
     for path in json.loads(agent.ask("GET", "/openapi.json")[1])["paths"]:
