@@ -47,10 +47,10 @@ PLANTS = {
     "late-revocation": ("too-few-approvals", "a revoked party had a bid saved", [
         ("intake/src/receipts.rs", "admission.until_round.is_some()", "admission.until_round.is_some() && !ON"),
     ]),
-    "stall-is-fatal": ("a-stalled-window", "not within", [
+    "stall-is-fatal": ("a-stalled-window", "was not saved", [
         ("worker/src/shard/lifecycle.rs", "if wanted != ours {", "if wanted != ours && ON { std::process::exit(1); }\n        if wanted != ours {"),
     ]),
-    "nobody-displaced": ("idle-connections", "BROKEN", [
+    "nobody-displaced": ("idle-connections", "no descriptor for its disk", [
         ("host/src/real/sockets.rs", "table.displace(self.sockets_max);", "if ON { None } else { table.displace(self.sockets_max) };"),
     ]),
     "no-token": ("strangers-at-the-agent", "a stranger got 200", [

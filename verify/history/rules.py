@@ -5,7 +5,7 @@
   of a secret to somebody other than its sender, a `declassify` must say so. The rules are also tried without each
   `declassify`, and with each output sent to all: the compiler must refuse that and say why, or the same must hold.
 - `layouts` (P16) runs each rule on real processes in several layouts, and each must give the interpreter's results.
-- `worlds` (P7, P8) runs a rule twice, on bids that differ in as many secrets as leave the outputs the same. The aborts,
+- `worlds` (P7, P8) runs a rule twice, on bids that differ in as many secrets as leave the releases the same. The aborts,
   the work done and the length of everything in the public results must be the same too.
 
 With --plant, each is given a fault, and must report it.
@@ -167,17 +167,30 @@ class Checks:
             seen[path.parent.name] = re.sub(r"[0-9a-f]{2,}(?=\")", lambda found: f"<{len(found[0])}>", path.read_text())
         return seen
 
+    def releases(self, rule, *change):
+        """An abort takes an auction's outputs away, but not what was released before it. So a rule that releases
+        `raised` and then aborts is also evaluated without its ending."""
+        start, has_abort, _ = rule.read_text().partition("if let Some((carrier, _)) = (declassify raised")
+        if not has_abort:
+            return self.evaluate(rule, *change)
+        (self.folder / "start.bh").write_text(start + "output raised to all; }")
+        return self.evaluate(rule, *change), self.evaluate("start.bh")
+
     def worlds(self):
         (self.folder / "leaky.bh").write_text(LEAKS_BY_ITS_WORK)
         for rule in [self.folder / "leaky.bh"] if self.is_planted else [ROOT / f"examples/{name}.bh" for name in PAIRED]:
             inputs = self.generate(rule, "--auctions", 12, "--members", 6, "--equivocate", 0.05)
             outputs = self.evaluate(rule)
+            releases = self.releases(rule)
             self.counts["aborts"] += sum(line["outcome"] == "abort" for line in outputs)
             one = self.observe(rule)
             for name, rows in inputs.items():
                 for _ in range(4 * VARIATIONS):
-                    other, _, through, _ = self.vary(rows)
-                    if through == "value" and other != rows and self.evaluate(rule, name, other) == outputs:
+                    other, row, through, _ = self.vary(rows)
+                    # Who equivocates is public, and follows from whether two rows of one version are equal.
+                    if sum(twin[:5] == row[:5] for twin in rows) > 1:
+                        continue
+                    if through == "value" and other != rows and self.releases(rule, name, other) == releases:
                         self.counts["secrets changed"] += 1
                         rows = other
                 self.write(name, rows)

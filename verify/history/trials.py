@@ -28,6 +28,7 @@ OLDER = set(MISHAPS)
 RULE = CHECKS / "sealed.bh"
 HOUR_S = 3600
 NOBODY = 65_534
+DESCRIPTORS = 1024
 
 
 class Sealed:
@@ -353,7 +354,7 @@ def a_stalled_window(machines, clock):
 
 def few_descriptors(machines):
     for operator in EVERYONE:
-        machines.prefixes[operator] = ["prlimit", "--nofile=1024:1024"]
+        machines.prefixes[operator] = ["prlimit", f"--nofile={DESCRIPTORS}"]
 
 
 @mishap(rule="budget", prepare=few_descriptors)
@@ -362,9 +363,14 @@ def idle_connections(machines, clock):
     clock.at(-15)
     callers = subprocess.Popen([sys.executable, CHECKS / "idle_callers.py", "1100", *map(str, range(24_000, 24_014))], stdout=subprocess.PIPE)
     try:
-        clock.at(3)
-        held = max(len(os.listdir(f"/proc/{process.pid}/fd")) for process in machines.processes.values())
-        stage(held > 600, "the callers have taken descriptors")
+        held = 0
+        for seconds in range(-14, 4):
+            clock.at(seconds)
+            held = max(held, *(len(os.listdir(f"/proc/{process.pid}/fd")) for process in machines.processes.values()))
+        stage(held > DESCRIPTORS / 2, "the callers have taken descriptors")
+        # A node that has none left may still get by, if one happens to be free whenever it opens a file.
+        demand(machines, held < DESCRIPTORS, "the callers have left a node no descriptor for its disk")
+        machines.remarks.append(f"at most {held} descriptors")
         machines.kill([3])
         machines.start([3])
         machines.await_ready([3])
