@@ -43,4 +43,6 @@ It found that voters refused a leader that had restarted ([117](417-a-restarted-
 in each round trip ([118](418-one-block-at-a-time.md)). Both are mended. On real processes, two `stuff` cheaters beside two power cuts of all control nodes, and so beside wary voting,
 did no harm: the log was back within 6 s each time, the rounds were cleared, and an honest control node held 208 KiB. By reading, no honest entry that the judge drops is one that the log
 would have taken at that point, and a cheater gets one `Continuation` only for each shard of the first open window. Two control nodes that were killed and started
-twice a second, 36 times, changed no result either. Cheaters that spin epochs or empty blocks until their purses are empty, and lower true certificates, were not tried.
+twice a second, 36 times, changed no result either.
+
+A second attack found that lower true certificates filled a laggard's memory ([142](442-a-laggard-held-the-whole-log.md)). Spinning epochs, empty blocks and floods of continuations [held](302-leads-log.md).

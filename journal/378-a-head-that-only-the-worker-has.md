@@ -11,3 +11,5 @@ reports its result again, and the node signs the same head as before. It is aske
 **Test.** `five_operators_go_on_after_one_has_replaced_its_control_nodes_disk` in `lab/tests/forgotten_head.rs`.
 
 **Cost.** One small message from a control node to its own worker, for each shard and heartbeat while a window is computed.
+
+**An independent attack** also restarted the worker, so that the result was only on its disk, and had the new control node put the shard on a sibling of the worker that had the record. Five operators went on in both cases, which are now tests.

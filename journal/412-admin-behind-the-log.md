@@ -13,3 +13,5 @@ true but may be old, and a node that is cut off cannot tell.
 
 **Cost.** Two messages between control nodes, and one request. Each command but `close` takes one more round trip between operators. With fewer than five up, a separate
 administrator can no longer leave an approval for later, nor look at the quotas.
+
+**An independent attack** found that an administrator could be told of a change before five operators had it, so that the next one still read a stale log ([143](443-told-before-five-had-seen-it.md)).

@@ -6,6 +6,7 @@ mod long_lot;
 mod outrun;
 mod party_audit;
 mod renewal;
+mod replayed_motion;
 mod split_founding;
 mod stale_admin;
 mod stuffed;

@@ -14,7 +14,7 @@ use bulkhead_protocol::{
     results::{Head, ShardResult},
     seal::{AvailabilityAck, BookPrefix, Seal},
     sheet::Sheet,
-    sighting::SightedSheet,
+    sighting::{CheckedSighting, SIGHTING_SHEETS_MAX, SightedSheet},
 };
 use bulkhead_worker::wire::Note;
 use bytes::Bytes;
@@ -276,6 +276,21 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
         .encode(),
     ];
     frames.extend(copies(&message, NOTES_A_VOLLEY / 2));
+    // The two cheapest kinds share their windows with the sightings.
+    if kind == 0 {
+        // It is true, and of sheets that nobody has, so each copy is checked.
+        let ids: Vec<_> = (0..SIGHTING_SHEETS_MAX)
+            .map(|it| Digest([it as u8; 32]))
+            .collect();
+        let signer = (ledger.roster(), insider.me, &insider.identity.key);
+        let group = CheckedSighting::sign(&ids, shard, signer).to_group();
+        frames.extend(copies(&note(Intake::Sighting(group)), NOTES_A_VOLLEY / 2));
+    } else if kind == 5 {
+        let sheets = seen.sheets.iter().rev().cycle().take(SHEETS_KEPT);
+        let ids = sheets.map(|sheet| sheet.id(ledger.roster().genesis()));
+        let request = note(Intake::WantSightings(ids.collect()));
+        frames.extend(copies(&request, NOTES_A_VOLLEY / 2));
+    }
     Some(frames)
 }
 
