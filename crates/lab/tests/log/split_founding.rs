@@ -59,11 +59,13 @@ impl Meddler for Delay {
         }
         let is_from_the_wiped = line.peer == Peer::Operator(WIPED);
         match it {
-            Message::Control(Control::Locked(_)) if is_from_the_wiped && plot.locked.len() >= 4 => {
+            Message::Control(Control::Locked(_) | Control::Founded(_))
+                if is_from_the_wiped && plot.locked.len() >= 4 =>
+            {
                 plot.reached.insert(insider.me);
                 plot.late.clone().into_iter().collect()
             }
-            Message::Control(Control::Locked(_)) => Vec::new(),
+            Message::Control(Control::Locked(_) | Control::Founded(_)) => Vec::new(),
             Message::Control(Control::Founding(mut part)) if is_from_the_wiped => {
                 part.signature = None;
                 vec![Message::Control(Control::Founding(part))]
