@@ -2,6 +2,7 @@
 
 use crate::{CHEATERS, lane};
 use bulkhead_consensus::Message as Log;
+use bulkhead_control::message::Message as Control;
 use bulkhead_lab::{
     cheaters::Cheat,
     intercept::{Insider, Meddler, Message, TappedLink},
@@ -35,7 +36,11 @@ impl Meddler for Replay {
         if insider.me != CHEATERS[0] {
             return vec![it];
         }
-        if matches!(it, Message::Log(Log::Entry { .. })) {
+        // With approvals it would submit stale motions of its own, more than voters allow it.
+        if matches!(
+            it,
+            Message::Log(Log::Entry { .. }) | Message::Control(Control::Approvals(_))
+        ) {
             return Vec::new();
         }
         if matches!(it, Message::Log(Log::Heartbeat(_)))
