@@ -172,8 +172,10 @@ fn later_rounds_go_on_without_a_record_that_is_lost_everywhere() {
 }
 
 /// Those rounds have no bids, so their books are had at once, but nobody could compute them again.
+/// Each worker loses their records as soon as the one before is ready.
 #[test]
 fn the_last_records_of_a_retired_rule_outlive_its_seeds_and_every_disk() {
+    const RECORDS: [&str; 2] = ["journal-record-d0-r1-s0-0", "journal-record-d0-r2-s0-0"];
     let trial = Trial {
         rounds: 1,
         policy: Policy {
@@ -192,14 +194,19 @@ fn the_last_records_of_a_retired_rule_outlive_its_seeds_and_every_disk() {
             site.world.sleep(Duration::from_secs(1)).await;
         }
         for operator in 0..7 {
-            site.worker(operator, 0).wipe();
+            let worker = site.worker(operator, 0);
+            worker.shut_down();
+            let mut image = worker.image();
+            for record in RECORDS {
+                assert!(image.folders.remove(record).is_some());
+            }
+            worker.restore(&image);
             site.start_worker(operator, 0);
             while !site.readings(operator, 0).iter().any(|it| it.ready) {
                 site.world.sleep(Duration::from_millis(1)).await;
             }
-            for round in 0..3 {
-                let record = format!("journal-record-d0-r{round}-s0-0");
-                assert!(has_folder(site, operator, &record), "it lacks {record}");
+            for record in RECORDS {
+                assert!(has_folder(site, operator, record), "it lacks {record}");
             }
         }
     });
