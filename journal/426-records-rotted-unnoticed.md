@@ -7,7 +7,7 @@ all seven copies could go one by one, or the last good one with a disk that is r
 
 **Mend.** The task that reads a shard's records also checks one every 20 s, in turn, from a random start. A damaged one is fetched again, and the worker is not ready until then.
 To check all of them at each start would make a restart take hours after some years, and would not help a worker that runs on.
-The tasks that open one record now take turns. By a reading, a piece that was asked for during a whole read of over 5 s would have found the file locked, and stopped the worker. That has no test.
+The tasks that open one record now take turns. That also mends [finding 158](458-one-record-was-opened-twice.md).
 
 **Test.** `a_record_whose_copies_rot_in_turn_is_not_lost` in `worker`.
 
