@@ -1,4 +1,5 @@
-//! A worker that is fed another operator's seeds stops with an error, and does not panic.
+//! A worker that is fed another operator's seeds, or another cluster's ledger, stops with an
+//! error, and does not panic.
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 use bulkhead_devnet::local::Node;
@@ -6,8 +7,8 @@ use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Member, Scenario, stage},
 };
-use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::feed::Feed;
+use bulkhead_primitives::{OperatorId, SecretKey, codec};
+use bulkhead_protocol::{feed::Feed, ledger::Ledger};
 use bulkhead_workload::Arbitrary;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,6 +16,10 @@ use std::{sync::Arc, time::Duration};
 
 const LANE: &str = include_str!("../../../examples/lane.bh");
 const VICTIM: OperatorId = OperatorId(1);
+const WORKER: Member = Member::Node(Node {
+    operator: VICTIM,
+    worker: Some(0),
+});
 
 /// Once it has seen operator 0's seeds, it gives the victim's worker those in place of its own.
 #[derive(Clone, Default)]
@@ -34,7 +39,7 @@ impl Meddler for MixUp {
     }
 }
 
-fn scenario(mix_up: MixUp) -> Scenario {
+fn scenario(meddler: impl Fn() -> Box<dyn Meddler> + Send + Sync + 'static) -> Scenario {
     let workload = Arbitrary {
         rounds: 1,
         auctions: 2,
@@ -46,7 +51,6 @@ fn scenario(mix_up: MixUp) -> Scenario {
         .unwrap();
     scenario.cheats = [(VICTIM, Vec::new())].into();
     scenario.may_stop = Some(VICTIM);
-    let meddler = move || Box::new(mix_up.clone()) as Box<dyn Meddler>;
     scenario.meddlers.push(Box::new(meddler));
     scenario
 }
@@ -54,17 +58,42 @@ fn scenario(mix_up: MixUp) -> Scenario {
 #[test]
 fn a_worker_stops_on_another_operators_seeds() {
     let mix_up = MixUp::default();
-    let staged = stage(0, scenario(mix_up.clone()), async |cluster| {
+    let shared = mix_up.clone();
+    let scenario = scenario(move || Box::new(shared.clone()));
+    let staged = stage(0, scenario, async |cluster| {
         while mix_up.0.lock().is_none() {
             cluster.world.sleep(Duration::from_millis(10)).await;
         }
-        let worker = Member::Node(Node {
-            operator: VICTIM,
-            worker: Some(0),
-        });
-        cluster.boot(&worker);
+        cluster.boot(&WORKER);
         cluster.world.sleep(Duration::from_secs(10)).await;
-        assert!(!cluster.machine(&worker).is_up(), "it has taken them");
+        assert!(!cluster.machine(&WORKER).is_up(), "it has taken them");
+    });
+    staged.unwrap();
+}
+
+/// Puts a stranger's key in the victim's place, in the ledger that its worker starts from.
+struct Unseat;
+
+impl Meddler for Unseat {
+    fn outgoing(&mut self, insider: &mut Insider, _: &TappedLink, mut it: Message) -> Vec<Message> {
+        if let (VICTIM, Message::Feed(_, Feed::Start { ledger, .. })) = (insider.me, &mut it) {
+            let true_ledger = Ledger::restore((**ledger).clone()).unwrap();
+            let own = codec::encode(true_ledger.roster().key(VICTIM).unwrap());
+            let stranger = codec::encode(SecretKey::generate(&mut insider.random).public());
+            let mut bytes = codec::encode(ledger).to_vec();
+            let start = bytes.windows(own.len()).position(|it| *it == own).unwrap();
+            bytes[start..][..own.len()].copy_from_slice(&stranger);
+            *ledger = codec::decode(&bytes).unwrap();
+        }
+        vec![it]
+    }
+}
+
+#[test]
+fn so_does_it_on_a_ledger_that_lacks_its_key() {
+    let staged = stage(0, scenario(|| Box::new(Unseat)), async |cluster| {
+        cluster.world.sleep(Duration::from_secs(10)).await;
+        assert!(!cluster.machine(&WORKER).is_up(), "it has taken it");
     });
     staged.unwrap();
 }
