@@ -30,3 +30,7 @@ A seed has 64 bytes in place of 32, on disk and in messages, and there is a new 
 In `crates/client/tests/bidder/away.rs`, `a_party_reads_an_output_from_before_its_admission_after_the_erasure` and
 `also_if_it_is_admitted_only_after_two_erasures_and_the_loss_of_every_control_disk` fail without the mend. `two_liars_that_answer_first_do_not_spoil_such_an_output` guards the fetching.
 In `mpc-core`, `the_lasting_part_of_a_seed_changes_its_commitment_and_no_pad_key` shows that what is kept gives no key to a bid.
+
+## An independent attack
+It found nothing. Two operators were away while [the other five renewed the seeds](445-one-operator-stopped-the-renewal.md) twice, and one of them lost its control node's disk. After an erasure, a party read its output with
+those two among only five that answered (`also_from_operators_that_were_away_for_two_renewals`). By a reading, the lasting part feeds only the commitment and the early output keys, and each seed has an honest maker in any ceremony, so cheaters cannot change it.

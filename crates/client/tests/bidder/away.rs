@@ -11,6 +11,7 @@ use bulkhead_protocol::{
     motion::{Bidder, Change},
     operator::Policy,
 };
+use bulkhead_simulator::Simulation;
 use parking_lot::Mutex;
 use serde_json::json;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -237,6 +238,37 @@ fn also_if_it_is_admitted_only_after_two_erasures_and_the_loss_of_every_control_
         erase(&exchange, 2, 3).await;
         admit(&exchange, LATECOMER).await;
         assert_reads_its_grant(&exchange, LATECOMER).await;
+    });
+}
+
+/// Each key then has to come from three holders, of whom two may have taken no part in a ceremony.
+#[test]
+fn also_from_operators_that_were_away_for_two_renewals() {
+    // Five renew the seeds only after they have waited ten minutes for the others.
+    let simulation = Simulation::new(1).time_limit(Duration::from_secs(1_800));
+    simulation.run(|world| async move {
+        let mut exchange = Exchange::set_up(world, grant()).await;
+        let party = admit_a_latecomer(&exchange).await;
+        for (operator, number) in [0, 1].into_iter().flat_map(|it| [0, 1, 2].map(|n| (it, n))) {
+            exchange.node(operator, number).kill();
+        }
+        exchange.node(0, 0).wipe();
+        let admin = &exchange.admin;
+        for epoch in [1, 2] {
+            let renew = Request::Renew { epoch };
+            admin.survey(&renew, 5, Duration::from_secs(5)).await;
+            admin
+                .until(5, |status| (status.epoch == epoch).then_some(()))
+                .await;
+        }
+        exchange.restart();
+        exchange
+            .admin
+            .until(7, |status| (status.phase == Phase::Ready).then_some(()))
+            .await;
+        erase(&exchange, 3, 1).await;
+        let without_two: Lie = Arc::new(|operator, reply| (operator.0 < 5).then_some(reply));
+        assert_grant_is_read(&exchange.client_hearing(party, without_two).await).await;
     });
 }
 
