@@ -70,10 +70,7 @@ impl Rivals {
                     .end_of(operator, answer.incarnation);
                 show_to_its_signer(end, rpc);
             }
-            // The connection has shown this answer to the ranges already.
-            if self.ranges.has_rival(shard, floor, roster, key) {
-                return Finding::HigherRange;
-            }
+            // Cheaters may show a higher range all the same, which a dead process has only asked for.
             if confirming.is_confirmed() {
                 return Finding::NoRival;
             }
@@ -85,15 +82,19 @@ impl Rivals {
                 self.ranges.give_up(shard.index, floor);
                 break;
             }
-            // This wait only keeps two cheaters from making us read our sheets for every bid.
+            // This wait only keeps two cheaters from raising a doubt about every bid.
             stragglers_due = stragglers_due.min(host.now() + rpc.timeout(timing::RETRY));
         }
         drop(inquiry);
+        // The connection has shown each answer to the ranges.
+        if self.ranges.has_rival(shard, floor, roster, key) {
+            return Finding::HigherRange;
+        }
         self.read_sheets(shard).await
     }
 
     /// For sheets of an earlier process on this folder, whose range has been outbid as a matter of
-    /// course, and for workers that have forgotten their grants.
+    /// course, for versions beyond any range, and for workers that may have forgotten their grants.
     pub async fn read_sheets(&self, shard: Shard) -> Finding {
         tracing::info!(path = "range-unconfirmed", %shard, "looking for another process's bids");
         Finding::Sheets(self.own_sheets.at_operators(shard, BTreeSet::new()).await)

@@ -7,7 +7,7 @@
 //! with a number. A worker grants only rising numbers, and two quorums share an honest worker, so a
 //! later process gets a higher range. This is the first phase of Paxos (Lamport, 1998).
 //!
-//! Workers keep reservations in memory only. A number therefore begins with a height of the log,
+//! A worker's disk may be old or empty too. A number therefore begins with a height of the log,
 //! and a worker grants only heights from its own start to its present one. Its start is an entry of
 //! the log, and so above every height that it granted before it restarted.
 //!
@@ -81,7 +81,7 @@ pub(crate) fn reservation_digest(
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reserved {
     pub scope: Scope,
-    /// The last that this incarnation has granted to the party.
+    /// The last that this incarnation has granted to the party, but see [`Grants::last`].
     pub granted: Option<Reservation>,
     /// The lowest height that the worker grants.
     pub since: u64,
@@ -99,6 +99,8 @@ pub struct Grants {
     incarnation: Incarnation,
     since: u64,
     granted: BTreeMap<Party, Reservation>,
+    /// What the disk has of earlier incarnations' grants.
+    recalled: BTreeMap<Party, Reservation>,
 }
 
 impl Grants {
@@ -116,7 +118,22 @@ impl Grants {
             incarnation,
             since: ledger.height(),
             granted: BTreeMap::new(),
+            recalled: BTreeMap::new(),
         }
+    }
+
+    pub fn recall(&mut self, earlier: BTreeMap<Party, Reservation>) {
+        self.recalled = earlier;
+    }
+
+    /// The answer for [`Confirming`], which may show an earlier incarnation's grant. [`Reserving`]
+    /// must not hear that, or a grant that a replaced worker made would count again.
+    pub fn last(&mut self, party: Party, ledger: &Ledger) -> Option<Reserved> {
+        let mut answer = self.answer(party, None, ledger)?;
+        if answer.granted.is_none() {
+            answer.granted = self.recalled.get(&party).cloned();
+        }
+        Some(answer)
     }
 
     /// Grants what is wanted if it can. `None` once the incarnation has ended.
@@ -292,7 +309,7 @@ impl<'a> Confirming<'a> {
     pub fn hear(&mut self, operator: OperatorId, answer: &Reserved) {
         self.latest.hear(&answer.seen, self.scope, self.roster);
         self.answered.insert(operator, answer.incarnation);
-        // A worker has forgotten what it granted below its start.
+        // A worker may have forgotten what it granted below its start.
         let remembers = answer.since <= self.floor >> (COUNT_BITS + RANGE_BITS);
         let granted = answer.granted.as_ref().map(Reservation::floor);
         if remembers && granted <= Some(self.floor) {

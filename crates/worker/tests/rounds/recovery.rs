@@ -119,6 +119,7 @@ fn an_empty_disk_gets_every_record_back_and_is_then_relied_on() {
         let records = (0..8).map(|round| format!("record-d0-r{round}-s0-0"));
         let open = [
             "folder",
+            "grants-d0-0-a",
             "intake-d0-r8-s0-0",
             "intake-d0-r9-s0-0",
             "mark-d0-0",
