@@ -1,24 +1,29 @@
 // Talking to the agent.
 
-// The token comes in the address's fragment. It moves to storage that no other port can read, and out of sight.
-function takeToken() {
-  if (location.hash.length > 1) {
-    sessionStorage.setItem("token", location.hash.slice(1));
-    history.replaceState(null, "", location.pathname);
-  }
-  return sessionStorage.getItem("token") ?? "";
+// The secrets come in the address's fragment. They move out of sight, to where no other page can read them.
+function takeFragment() {
+  if (location.hash.length > 1) history.replaceState(location.hash.slice(1), "", location.href.split("#")[0]);
+  return history.state ?? "";
 }
 
 // All that the page shows came from one agent, so it speaks to no other.
-const token = takeToken();
+const fragment = takeFragment();
 
-// The next agent on this port has an address that differs only in its fragment, so the browser loads nothing anew.
+// The next agent's address may differ only in its fragment, so the browser loads nothing anew.
 addEventListener("hashchange", () => {
-  if (takeToken() !== token) location.reload();
+  if (takeFragment() !== fragment) location.reload();
 });
 
-// What the agent first answered the token with. Whoever takes the agent's port afterwards cannot know it.
-let firstCountersign = null;
+// The page in the bidder's folder is told where the agent is, and how to know it. Whoever takes the agent's port
+// afterwards cannot know the countersign. A page that the agent served goes by the first that it hears.
+function readFragment() {
+  if (location.protocol !== "file:") return { agent: "", token: fragment.split(".")[0] };
+  const [, agent, token, countersign] = /^(http:\/\/127\.[\d.]+:\d+)\/(?:#|%23)\w+\.(\w+)\.(\w+)$/.exec(fragment) ?? [];
+  return { agent, token, countersign };
+}
+
+const { agent, token, countersign: toldCountersign } = readFragment();
+let firstCountersign = toldCountersign;
 
 function isGenuine(countersign) {
   firstCountersign ??= countersign;
@@ -45,11 +50,12 @@ export function stringify(value) {
 
 // Throws the agent's problem with its `status`, which is 0 if the agent did not answer.
 export async function call(path, { method, body, type = "application/json", patienceMs = 90_000 } = {}) {
+  if (agent === undefined) throw { status: 401, error: "this page has not been told where the agent is" };
   if (method) await checkAgent();
   const headers = { Authorization: `Bearer ${token}`, "Content-Type": type };
   let response, answer;
   try {
-    response = await fetch(`/v1/${path}`, { method, body, headers, signal: AbortSignal.timeout(patienceMs) });
+    response = await fetch(`${agent}/v1/${path}`, { method, body, headers, signal: AbortSignal.timeout(patienceMs) });
     answer = parse(await response.text());
   } catch {
     throw { status: 0, error: "the agent did not answer, so it is not known whether anything was sent" };

@@ -11,11 +11,14 @@
 //! Once the agent has gone, another user may take its port. So each answer to the token carries a
 //! *countersign*, which no request ever does, and the page sends a bid only where it has just heard
 //! that.
+//!
+//! The page in the bidder's folder has the origin `null`, which any site can take too. So that origin is
+//! refused unless it shows a token of its own. That page is given the countersign in its address.
 
 use crate::problem::Problem;
 use axum::{
     extract::{Request, State},
-    http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header},
+    http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -35,10 +38,23 @@ const ON_EVERY_RESPONSE: [(HeaderName, &str); 4] = [
     ),
 ];
 
+/// What a browser wants to be told before it lets the page in the folder ask, or read an answer.
+const FOR_THE_FILE: [(HeaderName, &str); 5] = [
+    (header::ACCESS_CONTROL_ALLOW_ORIGIN, "null"),
+    (header::ACCESS_CONTROL_ALLOW_METHODS, "POST, PUT, DELETE"),
+    (
+        header::ACCESS_CONTROL_ALLOW_HEADERS,
+        "authorization, content-type",
+    ),
+    (header::ACCESS_CONTROL_EXPOSE_HEADERS, "countersign"),
+    (header::ACCESS_CONTROL_MAX_AGE, "600"),
+];
+
 pub struct Guard {
     address: SocketAddr,
     token: String,
-    countersign: HeaderValue,
+    token_of_the_file: String,
+    countersign: String,
 }
 
 impl Guard {
@@ -47,7 +63,8 @@ impl Guard {
         Self {
             address,
             token: secret(),
-            countersign: secret().try_into().expect("hex digits fit in a header"),
+            token_of_the_file: secret(),
+            countersign: secret(),
         }
     }
 
@@ -59,7 +76,12 @@ impl Guard {
         &self.token
     }
 
-    fn is_local(&self, headers: &HeaderMap) -> bool {
+    pub fn secrets_for_the_file(&self) -> String {
+        format!("{}.{}", self.token_of_the_file, self.countersign)
+    }
+
+    fn is_local(&self, request: &Request) -> bool {
+        let headers = request.headers();
         let Some(host) = headers
             .get(header::HOST)
             .and_then(|host| host.to_str().ok())
@@ -74,6 +96,9 @@ impl Guard {
         if !is_ours || port.parse() != Ok(self.address.port()) {
             return false;
         }
+        if is_from_a_file(headers) {
+            return is_preflight(request) || self.has_token(headers);
+        }
         // A browser names the page that asks. A program sends no origin at all.
         let own_origin = format!("http://{host}");
         let mut origins = headers.get_all(header::ORIGIN).iter();
@@ -84,9 +109,26 @@ impl Guard {
         let shown = headers
             .get(header::AUTHORIZATION)
             .and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
+        let token = if is_from_a_file(headers) {
+            &self.token_of_the_file
+        } else {
+            &self.token
+        };
         // These hashes are compared in constant time.
-        shown.is_some_and(|shown| blake3::hash(shown) == blake3::hash(self.token.as_bytes()))
+        shown.is_some_and(|shown| blake3::hash(shown) == blake3::hash(token.as_bytes()))
     }
+}
+
+fn is_from_a_file(headers: &HeaderMap) -> bool {
+    headers.get_all(header::ORIGIN).iter().eq(["null"])
+}
+
+/// A browser's request for leave to ask. It carries no token, and is answered by the guard alone.
+fn is_preflight(request: &Request) -> bool {
+    request.method() == Method::OPTIONS
+        && request
+            .headers()
+            .contains_key(header::ACCESS_CONTROL_REQUEST_METHOD)
 }
 
 /// For every request.
@@ -95,11 +137,15 @@ pub async fn refuse_strangers(
     request: Request,
     next: Next,
 ) -> Response {
-    let mut response = if guard.is_local(request.headers()) {
-        next.run(request).await
-    } else {
+    let mut response = if !guard.is_local(&request) {
         let reason = "the agent serves no other host or page";
         Problem::new(StatusCode::FORBIDDEN, reason).into_response()
+    } else if !is_from_a_file(request.headers()) {
+        next.run(request).await
+    } else if is_preflight(&request) {
+        (FOR_THE_FILE, StatusCode::NO_CONTENT).into_response()
+    } else {
+        (FOR_THE_FILE, next.run(request).await).into_response()
     };
     for (name, text) in ON_EVERY_RESPONSE {
         response

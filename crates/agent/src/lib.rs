@@ -32,9 +32,13 @@ use bulkhead_host::{Host, PlainListener};
 use guard::Guard;
 use std::{
     convert::Infallible,
-    fs, io,
+    fs,
+    io::{self, Write},
     net::Ipv4Addr,
-    os::{fd::AsRawFd, unix::fs::PermissionsExt},
+    os::{
+        fd::AsRawFd,
+        unix::{ffi::OsStrExt, fs::PermissionsExt},
+    },
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -43,6 +47,8 @@ use tokio::net::{TcpListener, UnixListener};
 /// In the bidder's folder while the agent runs. It is all that programs are told of: unlike a port, no other
 /// user can take it over when the agent has gone.
 const SOCKET_FILE: &str = "agent.sock";
+/// In the bidder's folder. It has no address and no secret in it.
+const PAGE_FILE: &str = "page.html";
 /// On the port, which other users of the machine can reach. The socket has no limit.
 const CONNECTIONS_MAX: usize = 512;
 
@@ -82,6 +88,19 @@ impl Agent {
     /// The token is in the fragment, which a browser sends to nobody.
     pub fn page_address(&self) -> String {
         format!("{}/#{}", self.guard.url(), self.guard.token())
+    }
+
+    /// Puts the page into the bidder's folder, and gives its address there. That ends in one that serves as a
+    /// [`Self::page_address`], for a browser that cannot read the folder.
+    pub fn write_page(&self) -> Result<String> {
+        let home = self.notice.0.canonicalize()?;
+        let file = home.join(PAGE_FILE);
+        let mut draft = tempfile::NamedTempFile::new_in(&home)?;
+        draft.write_all(page::as_one_file().as_bytes())?;
+        draft.persist(&file)?;
+        let path = page::escaped(file.as_os_str().as_bytes());
+        let (address, secrets) = (self.page_address(), self.guard.secrets_for_the_file());
+        Ok(format!("file://{path}#{address}.{secrets}"))
     }
 
     /// Ends once the running agent has been welcomed by the operators.

@@ -1,7 +1,11 @@
 //! The web page. It is plain files, the same for every program and party, which learn the rest from
 //! the API.
+//!
+//! A browser loads a page anew from whoever holds its port by then. So the page is also put into the
+//! bidder's folder, where no other user can replace it.
 
 use axum::{Router, http::header, routing::get};
+use std::collections::BTreeMap;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -36,4 +40,48 @@ pub fn routes() -> Router {
         routes = routes.route(path, get(serve));
     }
     routes
+}
+
+/// The page as one file. A browser lets a file load no modules from beside it, so they are all inside.
+pub fn as_one_file() -> String {
+    let mut page = FILES[0].2.to_owned();
+    let mut modules = BTreeMap::new();
+    for (path, kind, text) in &FILES[1..] {
+        let name = &path[1..];
+        if *kind == SCRIPT {
+            // Nothing is relative to a `data:` address, so modules are imported by their bare names.
+            let text = text.replace("from \"./", "from \"");
+            modules.insert(name, data_address(kind, &text));
+        } else {
+            let address = data_address(kind, text);
+            page = page.replace(&format!("\"{name}\""), &format!("\"{address}\""));
+        }
+    }
+    let nonce = hex::encode(rand::random::<[u8; 16]>());
+    let policy = format!(
+        "default-src 'none'; script-src 'nonce-{nonce}'; style-src data:; img-src data:; \
+         connect-src http:; base-uri 'none'; form-action 'none'"
+    );
+    let imports = serde_json::json!({ "imports": modules });
+    let scripts = format!(
+        r#"<meta http-equiv="Content-Security-Policy" content="{policy}">
+  <script type="importmap" nonce="{nonce}">{imports}</script>
+  <script type="module" nonce="{nonce}">import "main.js";</script>"#
+    );
+    page.replace(r#"<script type="module" src="main.js"></script>"#, &scripts)
+}
+
+fn data_address(kind: &str, text: &str) -> String {
+    let kind = kind.replace(' ', "");
+    format!("data:{kind},{}", escaped(text.as_bytes()))
+}
+
+/// For the path of an address.
+pub fn escaped(bytes: &[u8]) -> String {
+    let escape = |&byte: &u8| match byte {
+        b'/' | b'.' | b'-' | b'_' => char::from(byte).to_string(),
+        _ if byte.is_ascii_alphanumeric() => char::from(byte).to_string(),
+        _ => format!("%{byte:02X}"),
+    };
+    bytes.iter().map(escape).collect()
 }

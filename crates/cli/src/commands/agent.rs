@@ -1,5 +1,5 @@
 use crate::home;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bulkhead_agent::Agent;
 use bulkhead_client::Focus;
 use bulkhead_devnet::local;
@@ -30,7 +30,9 @@ pub fn run(Arguments { home, port, all }: Arguments) -> Result<()> {
     runtime.block_on(async {
         let interruption = local::interruption()?;
         let agent = Agent::open(runtime.host(&home), config, &home, port.unwrap_or(0)).await?;
-        crate::print_line(format!("Open {}", agent.page_address()))?;
+        let address = agent.write_page();
+        let address = address.context("cannot put the page into the bidder's folder")?;
+        crate::print_line(format!("Open {address}"))?;
         let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
         tokio::select! {
             biased;
