@@ -1,13 +1,15 @@
-# Finding 100: some fuzz seeds pass their limit on memory
+# Finding 100: some fuzz seeds passed their limit on memory
 
-**This is open.**
+**How it showed.** Seeds 26, 113, 115 and 120 of the fuzz tests took more than the 256 MiB that they allow a whole simulated cluster, also when nothing was garbled.
+Seed 26 took 347 MiB.
 
-**How it showed.** Seeds 26, 113, 115 and 120 of the fuzz tests take more than the 256 MiB that they allow a whole simulated cluster, also when nothing is garbled.
+**Cause.** They draw `market` or `capacity` on seven operators. With few bids on wide gates, `key_reaching` tries up to 31 values of a digit in each step, and it built a whole
+network of counters for each value. A gate takes memory however few its lanes are, so each stream held about 24 MiB, and the cluster has fourteen streams.
 
-**Cause.** They draw `market` or `capacity` on seven operators. One step of `key_reaching` on wide gates builds about 24 MiB of gates however few its bids are, and all
-fourteen streams of the cluster hold theirs at once. No input is believed, and each stream stays within `PENDING_GATES`.
+**Mend.** The sums of a step are stacked as lanes, and go through one network. A stack has at most 524,288 rows, since its routes take memory too, and longer lists go
+on as before. The digits, the layers and the results are the same. The limit is untouched.
 
-**Why it is not mended.** Relieving the circuit within a step does nothing, since that bound is not reached. A lower bound, or narrower digits, would add exchanges to every
-round of those rules. Holding each garbled run against its own calm peak would change the test's limit, and leave the memory as it is. Neither was tried.
+**Test.** `the_cluster_of_seed_26_stays_within_memory_when_nothing_is_garbled`, in the lab's `fuzz`. All six fuzz tests pass with each of the four seeds.
 
-**Test.** `the_cluster_of_seed_26_stays_within_memory_when_nothing_is_garbled`, in the lab's `fuzz`, is expected to fail.
+**Cost.** No exchange. The circuits have a new hash. `explain` estimates half of the 23 MB that a stream of `capacity` takes for 50,000 bids at 60 ms, since it
+does not count a stack's routes.

@@ -4,7 +4,8 @@
 //! Each step finds one digit of the key, from the highest. For every value of the digit but zero it
 //! adds up the amounts of the candidates below that value, and sees whether that falls short of
 //! what is still wanted. Wider digits mean fewer steps and more sums, so their width follows from
-//! the circuit's shape and the public sizes.
+//! the circuit's shape and the public sizes. A gate takes memory however few its lanes are, so short
+//! lists are stacked, and the sums of a step go through the same gates.
 //!
 //! **Invariant.** The width cannot change the result. Sums never wrap, and a digit is wider than
 //! one bit only if no amount can be negative. Then the sums rise with the value, and trying them
@@ -12,15 +13,19 @@
 
 use super::{Machine, counters::Counters, frame::Frame};
 use crate::{Error, column::Column, segments::Segments};
-use bulkhead_circuit::{Circuit, CostModel, Number, Wire, constant, resize, significant_bits};
+use bulkhead_circuit::{
+    Circuit, CostModel, Number, Route, Wire, constant, resize, significant_bits,
+};
 use bulkhead_language::ir::Var;
 use bulkhead_mpc_core::MpcBackend;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The number of gates doubles with each bit.
 const WIDEST_DIGIT: usize = 5;
 /// Bounds a step's memory: the bits that a row gives to all its sums together.
 const BITS_A_ROW_MAX: usize = 256;
+/// Bounds the memory of the routes through a stack of sums.
+const STACKED_ROWS_MAX: usize = 1 << 19;
 
 impl<J: MpcBackend> Machine<'_, J> {
     pub(super) async fn reach(
@@ -64,7 +69,10 @@ impl<J: MpcBackend> Machine<'_, J> {
 struct Search<'a> {
     lists: &'a Segments,
     digit_bits: usize,
-    counters: Counters,
+    /// How many layers the counters have.
+    depth: u32,
+    /// By how many sums they take at once.
+    counters: BTreeMap<usize, Counters>,
     /// As wide as the balance.
     amounts: Number,
     /// For each row, whether its key starts with the digits that have been found.
@@ -107,11 +115,11 @@ impl<'a> Search<'a> {
             let narrowing = shape.keeping(1, row_bits, lists.rows());
             masking + counting(sums) + deciding + choosing + narrowing
         });
-        let depth = counting((1 << digit_bits) - 1).layers;
         Self {
             lists,
             digit_bits,
-            counters: Counters::new(lists.runs().collect(), lists.rows(), depth),
+            depth: counting((1 << digit_bits) - 1).layers,
+            counters: BTreeMap::new(),
             amounts,
             is_candidate: Wire::ONE,
             balance: circuit.subtract(&constant(0, width), &wanted_bits),
@@ -138,9 +146,9 @@ impl<'a> Search<'a> {
 
     /// For each value of the digit from 1, the balance with the amounts of the candidates below
     /// that value.
-    fn balances_below_each_value(&self, circuit: &mut Circuit, digits: &[Wire]) -> Vec<Number> {
+    fn balances_below_each_value(&mut self, circuit: &mut Circuit, digits: &[Wire]) -> Vec<Number> {
         let has_value = circuit.one_hot(digits);
-        let mut compressed = Vec::new();
+        let mut amounts_below = Vec::new();
         let mut is_below = Wire::ZERO;
         for has_previous in &has_value[..has_value.len() - 1] {
             is_below = circuit.xor(&is_below, has_previous);
@@ -152,8 +160,57 @@ impl<'a> Search<'a> {
                 let amounts = circuit.keep(&self.is_candidate, &self.amounts);
                 circuit.keep(&is_below, &amounts)
             };
-            compressed.push(self.counters.compress(circuit, &self.balance, &amounts));
+            amounts_below.push(amounts);
         }
-        circuit.add_each(&compressed)
+        self.add_to_balance(circuit, &amounts_below)
     }
+
+    /// For each of these columns, the balances with its rows added.
+    fn add_to_balance(&mut self, circuit: &mut Circuit, columns: &[Number]) -> Vec<Number> {
+        let lanes = self.lists.lanes();
+        let rows = self.lists.rows();
+        let at_once = (STACKED_ROWS_MAX / rows.max(lanes).max(1)).max(1);
+        let mut running = Vec::new();
+        let mut last = Vec::new();
+        for columns in columns.chunks(at_once) {
+            let counters = self.counters.entry(columns.len()).or_insert_with(|| {
+                let lists = Segments::new(columns.iter().flat_map(|_| self.lists.lengths()));
+                Counters::new(lists.runs().collect(), lists.rows(), self.depth)
+            });
+            let starts = vec![(self.balance.clone(), lanes); columns.len()];
+            let starts = stack(circuit, &starts);
+            let amounts: Vec<_> = columns.iter().map(|it| (it.clone(), rows)).collect();
+            let amounts = stack(circuit, &amounts);
+            let [own_running, own_last] = counters.compress(circuit, &starts, &amounts);
+            running.push((own_running, columns.len() * lanes));
+            last.push((own_last, columns.len() * lanes));
+        }
+
+        // One adder takes them all, so that it knows of all its lanes when it weighs depth against
+        // size.
+        let running = stack(circuit, &running);
+        let last = stack(circuit, &last);
+        let all = circuit.add(&running, &last);
+        let mut balances = Vec::new();
+        for place in 0..columns.len() {
+            let own = (place * lanes..(place + 1) * lanes).map(|lane| lane as u32);
+            let own = Route::new(columns.len() * lanes, own.collect());
+            balances.push(all.iter().map(|bit| circuit.take(bit, &own)).collect());
+        }
+        balances
+    }
+}
+
+/// Numbers of one width, end to end. Each comes with its number of lanes.
+fn stack(circuit: &mut Circuit, numbers: &[(Number, usize)]) -> Number {
+    let width = numbers.first().map_or(0, |(number, _)| number.len());
+    let mut stacked = Number::new();
+    for bit in 0..width {
+        let parts: Vec<_> = numbers
+            .iter()
+            .map(|(number, lanes)| (number[bit].clone(), *lanes))
+            .collect();
+        stacked.push(circuit.concatenate(&parts));
+    }
+    stacked
 }

@@ -208,10 +208,9 @@ fn garbled_frames_within_an_operator_may_stop_it_and_harm_nobody_else() {
         .for_each(|seed| garble_frames(seed, true));
 }
 
-/// Finding 100, which is open. Seed 26 draws `market` on seven operators with two streams. Each stream's circuit takes over
-/// 20 MiB however few bids it has, so the limit is passed with no garbled frame at all.
+/// Seed 26 draws `market` on seven operators with two streams. Each stream's circuit once took over
+/// 20 MiB however few bids it had, so the limit was passed with no garbled frame at all.
 #[test]
-#[should_panic(expected = "seed 26 took")]
 fn the_cluster_of_seed_26_stays_within_memory_when_nothing_is_garbled() {
     survive(26, scenario(26), async |_| ());
 }
