@@ -34,5 +34,5 @@ pub use cost_model::{Cost, CostModel};
 pub use gadgets::{Number, constant, resize, significant_bits};
 pub use route::Route;
 pub use rows::{public_values, share_values};
-pub use schedule::PENDING_GATES;
+pub use schedule::{EXCHANGE_BITS, PENDING_ANDS, PENDING_GATES};
 pub use wire::Wire;

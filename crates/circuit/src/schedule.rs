@@ -14,11 +14,11 @@ use bulkhead_mpc_core::{Layer, MpcBackend, Shares};
 use std::sync::{Arc, Weak};
 
 /// A layer is cut after the gate that takes it past so many opened bits, which bounds its buffers.
-const EXCHANGE_BITS: usize = 1 << 25;
+pub const EXCHANGE_BITS: usize = 1 << 25;
 /// Bounds the memory of gates that have not run.
 pub const PENDING_GATES: usize = 1 << 18;
 /// Bounds the memory of wires, should all pending ANDs fall in one layer.
-const PENDING_ANDS: u64 = 1 << 28;
+pub const PENDING_ANDS: u64 = 1 << 28;
 
 /// A node, and the gate that was taken out of it to be run.
 type Job = (Arc<Node>, Gate);

@@ -30,6 +30,10 @@ pub fn operators(body: &Block) -> Option<Vec<Binary>> {
     Some(operators)
 }
 
+pub fn only_adds(body: &Block) -> bool {
+    operators(body) == Some(vec![Binary::Add; body.yields.len()])
+}
+
 /// The sum of each list. `None` if a tree of adders would cost less, as it does for very short
 /// lists.
 pub fn totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column]) -> Option<Vec<Column>> {

@@ -9,7 +9,7 @@ use crate::{
     segments::{Pairing, Segments},
 };
 use bulkhead_circuit::Route;
-use bulkhead_language::{ir::Var, scalar::Binary};
+use bulkhead_language::ir::Var;
 use bulkhead_mpc_core::MpcBackend;
 use std::sync::Arc;
 
@@ -169,8 +169,7 @@ impl<J: MpcBackend> Machine<'_, J> {
 }
 
 fn only_adds_secrets(Body(block, _): Body<'_>, rows: &[Column]) -> bool {
-    rows.iter().all(Column::is_shared)
-        && sums::operators(block) == Some(vec![Binary::Add; rows.len()])
+    rows.iter().all(Column::is_shared) && sums::only_adds(block)
 }
 
 /// A frame with a lane for each of some rows.
