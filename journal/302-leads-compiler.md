@@ -11,3 +11,7 @@ The mends of 37, 57, 91 to 93, 113 and 114 were attacked by someone who had not 
   `{ price: adjusted, ..offer }` still goes by `sender` first, as a replaced field keeps its place. The reference says so.
 - **A keyword as the name of a field, after a long comment (113).** The parser refuses it. Prose can still read as a statement that lacks its `;`, such as `output price to all`, which no
   accepted program has.
+- **Another quick fix that names a reader (57).** 21 slips were put to the language server. None in a label or among recipients got a fix. A misspelt role after `from`, or a
+  variable that a label names later, still gets one, as any name does: the label itself stays as it was written.
+- **Another file that `fmt` spoils (93).** Of 300 examples with their indentation gone, comments near column 80, CRLF or a size near the limit, none was accepted before `fmt` and
+  refused after it.
