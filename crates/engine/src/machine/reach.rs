@@ -18,7 +18,7 @@ use bulkhead_circuit::{
 };
 use bulkhead_language::ir::Var;
 use bulkhead_mpc_core::MpcBackend;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// The number of gates doubles with each bit.
 const WIDEST_DIGIT: usize = 5;
@@ -26,6 +26,13 @@ const WIDEST_DIGIT: usize = 5;
 const BITS_A_ROW_MAX: usize = 256;
 /// Bounds the memory of the routes through a stack of sums.
 const STACKED_ROWS_MAX: usize = 1 << 19;
+const ROUTE_BYTES_A_ROW: f64 = 24.0;
+
+/// About the most memory that the routes of a search among so many rows take.
+pub fn stack_bytes(rows: f64) -> f64 {
+    let sums = f64::from((1 << WIDEST_DIGIT) - 1);
+    (sums * rows).min(STACKED_ROWS_MAX as f64) * ROUTE_BYTES_A_ROW
+}
 
 impl<J: MpcBackend> Machine<'_, J> {
     pub(super) async fn reach(
@@ -128,12 +135,8 @@ impl<'a> Search<'a> {
 
     /// Finds the next digit for each list, given that digit of each row's key.
     fn step(&mut self, circuit: &mut Circuit, digits: &[Wire]) -> Number {
-        let mut trials = Vec::new();
-        for balance in self.balances_below_each_value(circuit, digits) {
-            let falls_short = balance[balance.len() - 1].clone();
-            trials.push((falls_short, balance));
-        }
-        let found = circuit.take_last_that_holds(&mut self.balance, &trials);
+        let balances = self.balances_below_each_value(circuit, digits);
+        let found = self.take_last_that_falls_short(circuit, balances, digits.len());
 
         let mut misses = vec![!&self.is_candidate];
         for (own, found) in digits.iter().zip(&found) {
@@ -144,60 +147,100 @@ impl<'a> Search<'a> {
         found
     }
 
-    /// For each value of the digit from 1, the balance with the amounts of the candidates below
-    /// that value.
-    fn balances_below_each_value(&mut self, circuit: &mut Circuit, digits: &[Wire]) -> Vec<Number> {
+    /// For each value of the digit from 1, the balances with the amounts of the candidates below
+    /// that value. They are stacked by rising value.
+    fn balances_below_each_value(&mut self, circuit: &mut Circuit, digits: &[Wire]) -> Number {
         let has_value = circuit.one_hot(digits);
-        let mut amounts_below = Vec::new();
+        let mut below_each = Vec::new();
         let mut is_below = Wire::ZERO;
         for has_previous in &has_value[..has_value.len() - 1] {
             is_below = circuit.xor(&is_below, has_previous);
-            let amounts = if has_value.len() <= significant_bits(&self.amounts) {
-                let counts = circuit.and(&self.is_candidate, &is_below);
-                circuit.keep(&counts, &self.amounts)
-            } else {
-                // All values share these gates, which are then fewer than one for each value.
-                let amounts = circuit.keep(&self.is_candidate, &self.amounts);
-                circuit.keep(&is_below, &amounts)
-            };
-            amounts_below.push(amounts);
+            below_each.push(is_below.clone());
         }
-        self.add_to_balance(circuit, &amounts_below)
-    }
 
-    /// For each of these columns, the balances with its rows added.
-    fn add_to_balance(&mut self, circuit: &mut Circuit, columns: &[Number]) -> Vec<Number> {
         let lanes = self.lists.lanes();
-        let rows = self.lists.rows();
-        let at_once = (STACKED_ROWS_MAX / rows.max(lanes).max(1)).max(1);
+        let at_once = (STACKED_ROWS_MAX / self.lists.rows().max(lanes).max(1)).max(1);
         let mut running = Vec::new();
         let mut last = Vec::new();
-        for columns in columns.chunks(at_once) {
-            let counters = self.counters.entry(columns.len()).or_insert_with(|| {
-                let lists = Segments::new(columns.iter().flat_map(|_| self.lists.lengths()));
+        for flags in below_each.chunks(at_once) {
+            let amounts = self.amounts_below(circuit, flags, has_value.len());
+            let starts = stack(circuit, &vec![(self.balance.clone(), lanes); flags.len()]);
+            let counters = self.counters.entry(flags.len()).or_insert_with(|| {
+                let lists = Segments::new(flags.iter().flat_map(|_| self.lists.lengths()));
                 Counters::new(lists.runs().collect(), lists.rows(), self.depth)
             });
-            let starts = vec![(self.balance.clone(), lanes); columns.len()];
-            let starts = stack(circuit, &starts);
-            let amounts: Vec<_> = columns.iter().map(|it| (it.clone(), rows)).collect();
-            let amounts = stack(circuit, &amounts);
             let [own_running, own_last] = counters.compress(circuit, &starts, &amounts);
-            running.push((own_running, columns.len() * lanes));
-            last.push((own_last, columns.len() * lanes));
+            running.push((own_running, flags.len() * lanes));
+            last.push((own_last, flags.len() * lanes));
         }
-
         // One adder takes them all, so that it knows of all its lanes when it weighs depth against
         // size.
         let running = stack(circuit, &running);
         let last = stack(circuit, &last);
-        let all = circuit.add(&running, &last);
-        let mut balances = Vec::new();
-        for place in 0..columns.len() {
-            let own = (place * lanes..(place + 1) * lanes).map(|lane| lane as u32);
-            let own = Route::new(columns.len() * lanes, own.collect());
-            balances.push(all.iter().map(|bit| circuit.take(bit, &own)).collect());
+        circuit.add(&running, &last)
+    }
+
+    /// For each flag, the amounts of the candidates that have it, stacked. The digit has so many
+    /// `values`.
+    fn amounts_below(&self, circuit: &mut Circuit, flags: &[Wire], values: usize) -> Number {
+        let rows = self.lists.rows();
+        if values <= significant_bits(&self.amounts) {
+            let mut each = Vec::new();
+            for is_below in flags {
+                let counts = circuit.and(&self.is_candidate, is_below);
+                each.push((circuit.keep(&counts, &self.amounts), rows));
+            }
+            return stack(circuit, &each);
         }
-        balances
+        // All values share these gates, which are then fewer than one for each value.
+        let amounts = circuit.keep(&self.is_candidate, &self.amounts);
+        let amounts = stack(circuit, &vec![(amounts, rows); flags.len()]);
+        let flags: Vec<_> = flags.iter().map(|flag| (flag.clone(), rows)).collect();
+        let is_below = circuit.concatenate(&flags);
+        circuit.keep(&is_below, &amounts)
+    }
+
+    /// Replaces each list's balance by the last of its stacked `trials` that is negative, and returns
+    /// how many are. Those that are come first.
+    fn take_last_that_falls_short(
+        &mut self,
+        circuit: &mut Circuit,
+        trials: Number,
+        digit_bits: usize,
+    ) -> Number {
+        let lanes = self.lists.lanes();
+        let count = (1 << digit_bits) - 1;
+        let part = |circuit: &mut Circuit, number: &[Wire], of: usize, places: Range<usize>| {
+            let own = (places.start * lanes..places.end * lanes).map(|lane| lane as u32);
+            let own = Route::new(of * lanes, own.collect());
+            let bits = number.iter().map(|bit| circuit.take(bit, &own));
+            bits.collect::<Number>()
+        };
+        let falls_short = &trials[trials.len() - 1..];
+
+        let mut found = vec![Wire::ZERO; digit_bits];
+        for place in 1..=count {
+            let holds = part(circuit, falls_short, count, place - 1..place);
+            // Counting from one place to the next flips these bits.
+            for bit in &mut found[..=place.trailing_zeros() as usize] {
+                *bit = circuit.xor(bit, &holds[0]);
+            }
+        }
+
+        // The new balance is the XOR of the old one and of each step up to a trial that falls short.
+        let old = (self.balance.clone(), lanes);
+        let earlier = part(circuit, &trials, count, 0..count - 1);
+        let previous = stack(circuit, &[old.clone(), (earlier, (count - 1) * lanes)]);
+        let steps = circuit.bitwise(&previous, &trials, Circuit::xor);
+        let steps = circuit.keep(&falls_short[0], &steps);
+        let mut terms = stack(circuit, &[old, (steps, count * lanes)]);
+        for half in (0..digit_bits).rev().map(|bit| 1 << bit) {
+            let front = part(circuit, &terms, 2 * half, 0..half);
+            let back = part(circuit, &terms, 2 * half, half..2 * half);
+            terms = circuit.bitwise(&front, &back, Circuit::xor);
+        }
+        self.balance = terms;
+        found
     }
 }
 
