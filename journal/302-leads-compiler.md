@@ -15,3 +15,5 @@ The mends of 37, 57, 91 to 93, 113 and 114 were attacked by someone who had not 
   variable that a label names later, still gets one, as any name does: the label itself stays as it was written.
 - **Another file that `fmt` spoils (93).** Of 300 examples with their indentation gone, comments near column 80, CRLF or a size near the limit, none was accepted before `fmt` and
   refused after it.
+- **`Footprint::result_bytes` a few bytes too low.** It held for the outputs and carries of 2,894 random programs, stage by stage and in all. By reading, it leaves out a carry's key
+  and lengths, and counts state once for all stages. Each auction is priced 8 KiB higher than that, and 512 bytes for each parameter, and no record is refused by it.
