@@ -282,6 +282,9 @@ def main():
     parser.add_argument("--only", nargs="+", choices=names, default=names, metavar="NAME", help=", ".join(names))
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time; each wants some 16 cores in its rush")
     parser.add_argument("--out", type=Path, help="where runs are made [default: a new temporary folder]")
+    # --small gains a run that fits CI. It is off because the promises are made at full load. Turn it on for a quick
+    # check. --crowded keeps a busy machine from failing a run, and is off because it judges less. Turn it on where the
+    # cores are shared, as in CI. Neither gain was measured (journal 88 describes the check).
     parser.add_argument("--small", action="store_true", help="1,200 bids a round instead of 400,000")
     parser.add_argument("--crowded", action="store_true", help="the machine is shared: judge less of what depends on speed")
     arguments = parser.parse_args()

@@ -765,6 +765,8 @@ def main():
     parser.add_argument("--cheaters", type=numbers, default=frozenset(), help="operators that cheated, as in 2,5")
     parser.add_argument("--must-name", type=numbers, default=frozenset(), help="those that did so provably")
     parser.add_argument("--many-faulty", action="store_true", help="more than two were faulty at some time")
+    # --crowded keeps a busy machine from failing a run; that gain was not measured. It is off because it judges less.
+    # Turn it on where the cores are shared (journal 88 describes the check).
     parser.add_argument("--crowded", action="store_true", help="the machine is shared: judge less of what depends on speed")
     parser.add_argument("--outage", type=interval, dest="outage_us", metavar="A..B", help="no quorum, in Unix us")
     parser.add_argument("--partitioned", action="store_true", help="in the outage, bidders still reached everyone")

@@ -214,6 +214,8 @@ def main():
     parser.add_argument("--bin", type=Path, default=ROOT / "target/release", help="where the two binaries are")
     parser.add_argument("--only", nargs="+", choices=SCHEDULES, default=SCHEDULES, metavar="NAME", help=", ".join(SCHEDULES))
     parser.add_argument("--out", type=Path, help="where runs are made and kept [default: a temporary folder]")
+    # --small gains a quick run; by how much was not measured. It is off because the promises are made at full load.
+    # Turn it on while working on this script (journal 88 describes the check).
     parser.add_argument("--small", action="store_true", help="2,000 bids a stage instead of 200,000")
     arguments = parser.parse_args()
     base = arguments.out or Path(tempfile.mkdtemp(prefix="bulkhead-stages-"))

@@ -63,6 +63,9 @@ pub fn start_logging() {
         .with_env_filter(filter)
         .with_writer(io::stderr)
         .with_ansi(io::IsTerminal::is_terminal(&io::stderr()));
+    // JSON gains lines that a log collector can parse. It is off because people read plain lines
+    // more easily. Turn it on under a collector. Nothing was measured, and no journal entry is
+    // about it.
     if std::env::var("BULKHEAD_LOG_FORMAT").is_ok_and(|format| format == "json") {
         logs.json().init();
     } else {

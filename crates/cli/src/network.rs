@@ -29,6 +29,9 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Debug, Clone, Copy, clap::Args)]
 pub struct Check {
     /// Accept a declared network that is far from what the operators measure
+    // It lets a rule be deployed for a network that the operators do not have now. That gain was
+    // not measured. It is off because a wrong figure is dear: `lane` took 92 exchanges in place of
+    // 22. Turn it on if the measurement misleads, as before operators move (journal 186).
     #[arg(long)]
     any_network: bool,
 }

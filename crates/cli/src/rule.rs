@@ -10,6 +10,9 @@ use std::{io::IsTerminal, path::Path};
 #[derive(Debug, Clone, clap::Args)]
 pub struct Selection {
     /// Secret-share everything that can be, as a baseline for the compiler's choice of mechanisms
+    // It gains a baseline, and no speed. It is off because a round of `lane` then takes 12 times as
+    // long, with 8 times the bytes and 7 times the CPU. Turn it on to measure what the choice of
+    // mechanisms is worth (journal 51).
     #[arg(long)]
     pub naive: bool,
     /// The round trip between operators to compile for

@@ -43,6 +43,9 @@ use serde::{Deserialize, Serialize};
 #[serde(default)]
 pub struct Options {
     /// Share everything that can be shared: the baseline against which selection is measured.
+    // It gains a baseline, and no speed. It is off because a round of `lane` then takes 12 times as
+    // long, with 8 times the bytes and 7 times the CPU. Turn it on to measure what the choice of
+    // mechanisms is worth (journal 51).
     pub naive: bool,
     /// The links for which mechanisms are priced.
     pub network: Network,

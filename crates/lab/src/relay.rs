@@ -52,6 +52,8 @@ struct Path {
     #[arg(long, value_name = "N", default_value_t = 50)]
     queue_ms: u64,
     /// Drop all UDP without a word, as a firewall would
+    // It tests the way back to TCP, on which a round took 2.2 and 3.0 s for QUIC's 1.5 and 1.8. It
+    // is off because most paths pass UDP. Turn it on to rehearse a firewall (journal 187).
     #[arg(long)]
     block_udp: bool,
 }

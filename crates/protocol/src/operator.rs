@@ -34,6 +34,9 @@ pub struct Process {
     /// Where it keeps its data.
     pub folder: PathBuf,
     /// Where it serves `/metrics`, `/health` and `/ready` over plain HTTP, if anywhere.
+    // It lets a supervisor see whether the node is ready, and how it is doing. Neither gain nor
+    // cost was measured. It is off unless an address is given, since whoever reaches that port can
+    // read it. Turn it on in production, on a private address (journals 206 and 395).
     pub monitor: Option<String>,
 }
 
@@ -42,11 +45,19 @@ pub struct Process {
 pub struct Policy {
     /// Whether a restarted node may go on with a disk that nothing vouches for, when the others
     /// cannot move without it.
+    // It gains availability: a node that reboots while others are away goes on after `grace_ms`,
+    // and waits for no peer or `bulkhead vouch`. The time saved was not measured. It is off because
+    // a timer then trusts what may be an old backup, which can lose a saved bid or fork the log.
+    // Turn it on only where no disk can ever be put back to an older state (journal 336).
     pub grace: bool,
     /// How long it waits before it does. A restarted control node waits as long to be named, whatever
     /// it does next.
     pub grace_ms: u64,
     /// Makes no triples before the close.
+    // It saves the work and memory of preparing: 90 CPU-ms for each operator and 50M ANDs, or 320
+    // to 450 with two dead. The memory was not measured. It is off because that work then follows
+    // the close: about 300 CPU-ms there instead of 230. Turn it on to measure or test a round whose
+    // triples have run out (journal 33).
     pub cold: bool,
     /// How long the log's leader may take, on top of the round trips that are measured.
     pub leader_slack_ms: u64,

@@ -20,6 +20,8 @@ pub fn install(executor: &Arc<Executor>, paths: Paths) -> DefaultGuard {
     let counter = paths.with_filter(filter_fn(|site| {
         *site.level() <= Level::INFO && site.fields().field("path").is_some()
     }));
+    // `BULKHEAD_LOG` shows what the simulated nodes log. It is off because a run logs a great deal;
+    // the cost was not measured. Turn it on to read a failing seed (journal 71).
     let printer = std::env::var("BULKHEAD_LOG")
         .ok()
         .and_then(|targets| targets.parse::<Targets>().ok())

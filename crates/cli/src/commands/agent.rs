@@ -20,6 +20,9 @@ pub struct Arguments {
     #[arg(long)]
     port: Option<u16>,
     /// Fetch the public results of every auction, and not only of those that concern this party
+    // It gains the results of auctions in which the party had no part. What that costs was not
+    // measured. It is off because most parties need only their own, and operators send each party
+    // what it asks for. Turn it on to watch the whole market (journal 135).
     #[arg(long)]
     all: bool,
 }

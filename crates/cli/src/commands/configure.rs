@@ -31,6 +31,9 @@ pub struct Arguments {
     #[arg(long = "admin", value_name = "KEY")]
     admins: Vec<PublicKey>,
     /// Precompute nothing before a close
+    // Sets `Policy::cold`. It saves the preparing, 90 CPU-ms for each operator and 50M ANDs, and is
+    // off because that work then follows the close. Turn it on to measure or test a round whose
+    // triples have run out (journal 33).
     #[arg(long)]
     cold: bool,
     /// The memory that each worker has, as in 512MiB or 8GiB

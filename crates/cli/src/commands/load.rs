@@ -67,6 +67,9 @@ pub struct Arguments {
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Sign and send every bid as a sheet of its own
+    // It gains the hardest load for the intake: 22,000 sheets a second at `--window 200`. It is off
+    // because bidders send their bids together, and receipts then took 2.2 to 3.3 s in a test with
+    // a pause of 2 s. Turn it on to stress the intake (journal 63).
     #[arg(long)]
     singly: bool,
     /// Give up when any one step is overdue by this much

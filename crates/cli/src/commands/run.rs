@@ -56,9 +56,15 @@ pub struct Options {
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub workers: u16,
     /// Whether the local cluster's links use QUIC. Only the lab asks for that.
+    // It gains a local test of the transport that real clusters use, which with 1% lost took 2.0 s
+    // for TCP's 12.0. It is off because loopback loses nothing, and a worker's round then takes 9
+    // to 14 s of CPU instead of 7 to 12. Turn it on to test links (journal 195).
     #[arg(skip)]
     pub quic: bool,
     /// Sign and send every bid as a sheet of its own
+    // It gains the hardest load for the intake: 22,000 sheets a second at `--window 200`. It is off
+    // because bidders send their bids together, and receipts then took 2.2 to 3.3 s in a test with
+    // a pause of 2 s. Turn it on to stress the intake (journal 63).
     #[arg(long)]
     pub singly: bool,
     /// Use the running cluster that this cluster.toml describes
@@ -67,6 +73,9 @@ pub struct Options {
     #[command(flatten)]
     pub admins: access::AdminKeys,
     /// Precompute nothing before the close
+    // Sets `Policy::cold`. It saves the preparing, 90 CPU-ms for each operator and 50M ANDs, and is
+    // off because that work then follows the close. Turn it on to measure or test a round whose
+    // triples have run out (journal 33).
     #[arg(long, conflicts_with = "cluster")]
     pub cold: bool,
     /// Give up when any one step is overdue by this much

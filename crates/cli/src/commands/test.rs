@@ -38,6 +38,9 @@ pub struct Arguments {
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Run each case on a cluster of real processes too, which is started on this machine
+    // It tests the compiled protocol as well as the rule's meaning. Neither gain nor cost was
+    // measured, and no journal entry is about it (see docs/testing.md). It is off because each case
+    // starts a cluster. Turn it on before a rule is deployed.
     #[arg(long)]
     on_cluster: bool,
     #[command(flatten)]

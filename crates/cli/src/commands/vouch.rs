@@ -20,6 +20,9 @@ pub struct Arguments {
     code: u32,
     /// Say instead that the disks which several operators' workers have lost are gone for good.
     /// Bids that only those disks had are then lost
+    // It lets a shard go on that would wait for ever. There is no gain to measure. It is off
+    // because it gives up saved bids that only the lost disks had. Turn it on only when those disks
+    // cannot be brought back (journals 336 and 410).
     #[arg(long)]
     lost: bool,
     #[command(flatten)]

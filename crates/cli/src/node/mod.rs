@@ -31,6 +31,8 @@ pub fn read_operator(path: &Path) -> Result<(Operator, SecretKey)> {
 #[derive(Debug, Clone, Copy, clap::Args)]
 pub struct FormerOptions {
     /// It has no effect, since no node makes a folder.
+    // It gains nothing, and there is no reason to turn it on. It is accepted so that older service
+    // files still start (journal 335).
     #[arg(long, hide = true)]
     no_new_folder: bool,
 }

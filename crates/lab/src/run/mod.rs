@@ -38,6 +38,9 @@ pub struct Arguments {
     #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = clap::value_parser!(u32).range(1..))]
     mbit: Option<u32>,
     /// Have links use QUIC, as those between machines do
+    // It gains a local test of the transport that real clusters use, which with 1% lost took 2.0 s
+    // for TCP's 12.0. It is off because loopback loses nothing, and a worker's round then takes 9
+    // to 14 s of CPU instead of 7 to 12. Turn it on to test links (journal 195).
     #[arg(long, conflicts_with = "cluster")]
     quic: bool,
     /// Have the operators compute with these kernels: portable, avx2 or avx512 [default: the best

@@ -25,13 +25,20 @@ pub struct Arguments {
     #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
     seeds: Range<u64>,
     /// Has all of Tidewater's 640 bidders take part, each with a machine of its own.
+    // It finds bugs that need busy links, as five of 104 such seeds did. It is off because a seed
+    // then takes minutes. Turn it on for some seeds after a change to links or intake (journal 71).
     #[arg(long)]
     all_bidders: bool,
     /// Turns the grace period off in every seed, and has administrators vouch for whole disks
     /// after reboots.
+    // It tests the policy that operators get. What more it finds was not measured. It is off so
+    // that old seeds keep their scenarios. Turn it on in every search of new seeds (journal 336).
     #[arg(long)]
     default_policy: bool,
     /// Runs each seed twice, and fails unless both runs are the same in every step and byte.
+    // It finds what would keep a failing seed from being replayed. That gain was not measured. It
+    // is off because it doubles the work. Turn it on after adding a thread, a hash map or a source
+    // of randomness to a node (journal 70).
     #[arg(long)]
     twice: bool,
     /// Prints a hash of every step and byte of each seed, with which two builds can be compared.

@@ -111,6 +111,9 @@ impl Vectors {
     pub fn check(self, crate_folder: &str) {
         let path = Path::new(crate_folder).join("golden.txt");
         let lines = [vec![HEADING.to_owned()], self.vectors, self.orders].concat();
+        // Pinning saves editing the file by hand. It is off because the test then passes whatever
+        // has changed. Turn it on, by `make golden`, after a change that is meant to alter a
+        // format. There is nothing to measure, and no journal entry is about it.
         if env::var_os("PIN_GOLDEN").is_some() {
             fs::write(&path, lines.join("\n") + "\n").expect("golden.txt can be written");
             return;
