@@ -16,7 +16,7 @@ With a factor of 4, the dearest example took 0.6 of its price on a network of 5 
 
 We did not cap the scratch file. If three honest operators have run ahead with two cheaters, who then stop, the other two can finish the window only from what those three have kept.
 
-A disk that is smaller than its operator states still fills up, which is [an open bug](461-a-disk-smaller-than-stated.md). The worker then [stops at once](451-a-full-disk.md).
+A disk that was smaller than its operator stated still filled up, which was [finding 161](461-a-disk-smaller-than-stated.md). On a full disk, a worker [stops at once](451-a-full-disk.md).
 
 ## The tests
 - `verify/scenarios/74-scratch-fills-the-disk.sh`, in which the operators now state their 20 MiB.

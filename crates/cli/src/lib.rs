@@ -9,6 +9,7 @@ mod access;
 pub mod commands;
 mod cost;
 mod deployment;
+mod disk_room;
 pub mod files;
 pub mod home;
 mod links;

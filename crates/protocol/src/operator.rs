@@ -74,6 +74,8 @@ pub struct Policy {
     /// The disk that a worker has for unfinished rounds, besides the records that it keeps for good.
     /// The operator approves no capacity that needs more.
     pub disk_mib: u64,
+    /// Whether a worker needs a disk that really has `disk_mib`. Only a trial should do without.
+    pub check_disk: bool,
 }
 
 impl Default for Policy {
@@ -89,6 +91,7 @@ impl Default for Policy {
             old_seeds_s: 60 * 60,
             memory_mib: 8 << 10,
             disk_mib: 4 << 20,
+            check_disk: true,
         }
     }
 }

@@ -39,7 +39,9 @@ pub struct Arguments {
     /// The memory that each worker has, as in 512MiB or 8GiB
     #[arg(long, value_name = "SIZE", default_value = "8GiB", value_parser = crate::values::size)]
     memory: u64,
-    /// The disk that each worker has for unfinished rounds, as in 100GiB
+    /// The disk that each worker has for unfinished rounds, as in 100GiB. No worker gets a folder
+    /// on a smaller one, except in a trial: one whose keys are made here, or whose hosts are all
+    /// this machine's loopback
     #[arg(long, value_name = "SIZE", default_value = "4TiB", value_parser = crate::values::size)]
     disk: u64,
     /// Whether a rebooted node may trust its own disk, unasked, when the others cannot move without it
@@ -156,14 +158,27 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Some(format!("0.0.0.0:{port}"))
         }
     };
+    let mut hosts = operators.iter().flat_map(|hosts| hosts.split(','));
+    let is_trial = keys.is_empty() || hosts.all(is_loopback);
     let policy = Policy {
         cold,
         memory_mib: memory >> 20,
         disk_mib: disk >> 20,
+        check_disk: !is_trial,
         grace: grace == Grace::On,
         ..Policy::default()
     };
     layout.write(&sites, policy, listen)?;
+    if is_trial {
+        eprintln!(
+            "note: this is a trial, so `check_disk` is off, and bids may be admitted that the disks cannot hold."
+        );
+    }
     eprintln!("note: {}", grace.risk());
     crate::print_line(commands.join("\n"))
+}
+
+fn is_loopback(host: &str) -> bool {
+    let address = host.trim_matches(['[', ']']).parse::<std::net::IpAddr>();
+    host == "localhost" || address.is_ok_and(|address| address.is_loopback())
 }

@@ -1,4 +1,4 @@
-use crate::files;
+use crate::{disk_room, files};
 use anyhow::{Context, Result};
 use bulkhead_folder::{Error, Record};
 use bulkhead_host::{Host, Runtime, Threads};
@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 /// Make a node's data folder, and say which one it replaces
 ///
-/// No node starts without one. Mount the disk first.
+/// No node starts without one. Mount the disk first. A worker's must have `disk_mib` free.
 ///
 /// The log counts the folders of each node, and `status` shows the numbers. Once a node has started
 /// on a new folder, the one that it replaces is retired: a node that runs on that stops with exit
@@ -44,7 +44,11 @@ pub fn run(
     files::create_private_folder(&process.folder)?;
     let _lock = files::lock(&process.folder)?;
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
-    let outcome = runtime.block_on(admit(&runtime.host(&process.folder), replaces))?;
+    let host = runtime.host(&process.folder);
+    if index.is_some() && matches!(runtime.block_on(bulkhead_folder::read(&host)), Ok(None)) {
+        disk_room::check_for_a_new_folder(&operator, &process.folder)?;
+    }
+    let outcome = runtime.block_on(admit(&host, replaces))?;
     crate::print_line(format!("{} {outcome}", process.folder.display()))
 }
 

@@ -134,6 +134,11 @@ impl LocalCluster {
                 workers: ports[1..].iter().map(address_of).collect(),
             });
         }
+        // All the workers share this machine's disk.
+        let policy = Policy {
+            check_disk: false,
+            ..policy
+        };
         let cluster = layout.write(&sites, policy, |_| None)?;
         Self::launch(layout, cluster, launcher, ports)
     }
