@@ -308,7 +308,7 @@ impl AdminSession {
         check
             .settle(&self.host, &self.admin, selection, IfUndeclared::Refuse)
             .await?;
-        self.fill_in_sizes(&mut compilation).await;
+        self.fill_in_sizes(&mut compilation).await?;
         let default_time = sizing::default_auction_time(clock.period);
         let time = *compilation.auction_time.get_or_insert(default_time);
 

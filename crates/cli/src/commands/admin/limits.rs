@@ -8,15 +8,18 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_deployment::{disk, sizing};
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{Party, PublicKey};
+use bulkhead_primitives::{OperatorId, Party, PublicKey};
 use bulkhead_protocol::{
-    admin::Request,
+    admin::{Request, Status},
     ledger::Deployment,
     limits::{Capacity, Quota},
     motion::{Bidder, Change},
     operator::Policy,
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// What is left out stays as it is, or at the default.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::Args)]
@@ -52,7 +55,7 @@ struct Plan {
 impl AdminSession {
     /// Gives `deploy` the `--memory` and `--disk` that were left out. Separate administrators cannot
     /// see each other's workers, and must arrive at one motion, so they assume the defaults.
-    pub(super) async fn fill_in_sizes(&self, compilation: &mut Compilation) {
+    pub(super) async fn fill_in_sizes(&self, compilation: &mut Compilation) -> Result<()> {
         let mut memory_bytes = Policy::default().memory_bytes();
         let mut disk_bytes = Policy::default().disk_bytes();
         if self.is_alone && (compilation.memory.is_none() || compilation.disk.is_none()) {
@@ -61,10 +64,12 @@ impl AdminSession {
                 .admin
                 .survey(&Request::Status, quorum, Duration::MAX)
                 .await;
-            let memories = statuses.values().map(|status| status.worker_memory_bytes);
-            memory_bytes = memories.min().unwrap_or(memory_bytes);
-            let disks = statuses.values().map(|status| status.worker_disk_bytes);
-            disk_bytes = disks.min().unwrap_or(disk_bytes);
+            if compilation.memory.is_none() {
+                memory_bytes = common_size(&statuses, "--memory", |it| it.worker_memory_bytes)?;
+            }
+            if compilation.disk.is_none() {
+                disk_bytes = common_size(&statuses, "--disk", |it| it.worker_disk_bytes)?;
+            }
         }
         let cluster = self.admin.cluster();
         let shards = compilation.shards_for(access::most_workers(cluster));
@@ -76,6 +81,7 @@ impl AdminSession {
         let part_of = |bytes| sizing::part_for_a_shard(bytes, fewest_workers.unwrap_or(1), shards);
         compilation.memory.get_or_insert(part_of(memory_bytes));
         compilation.disk.get_or_insert(part_of(disk_bytes));
+        Ok(())
     }
 
     pub(super) async fn admit(
@@ -204,6 +210,26 @@ impl AdminSession {
         );
         Ok(show(&deployment, &interface))
     }
+}
+
+/// The size that all these operators state. The least could be a cheater's, and any other could be
+/// too much for an honest one, so where they differ the administrator must choose.
+fn common_size(
+    statuses: &BTreeMap<OperatorId, Status>,
+    option: &str,
+    size_bytes: impl Fn(&Status) -> u64,
+) -> Result<u64> {
+    let sizes: BTreeSet<_> = statuses.values().map(&size_bytes).collect();
+    if let (Some(size), 1) = (sizes.first(), sizes.len()) {
+        return Ok(*size);
+    }
+    let stated = statuses
+        .iter()
+        .map(|(operator, status)| format!("{operator} has {} MiB", size_bytes(status) >> 20));
+    bail!(
+        "the operators' workers differ: {}; say with {option} what each shard may take",
+        Vec::from_iter(stated).join(", ")
+    )
 }
 
 /// The capacity for another size of memory or of disk.
