@@ -109,10 +109,32 @@ impl Room<'_> {
 
     /// The most that any worker could be asked for, whether or not these changes are enacted.
     fn fullest_worker(&self, changes: &[&Change]) -> Demand {
+        // A change that frees room may never be enacted, so no other may count on it. A limit can do
+        // either, and can undo another, so each is also tried alone.
+        let mut additions = Vec::new();
+        let mut limits = Vec::new();
+        for &change in changes {
+            match change {
+                Change::Deploy { .. } | Change::Admit { .. } | Change::List { .. } => {
+                    additions.push(change);
+                }
+                Change::Limit { .. } => limits.push(change),
+                _ => {}
+            }
+        }
+        let mut limited = BTreeMap::<DeploymentId, Demand>::new();
+        for enacted in limits.chunks(1).chain([limits.as_slice()]) {
+            let outcome = additions.iter().chain(enacted).copied();
+            for deployment in self.ledger.deployments_after(outcome) {
+                let most = limited.entry(deployment.id).or_default();
+                *most = most.max(Demand::of(&deployment));
+            }
+        }
+
         let mut of_homes = BTreeMap::<&str, Demand>::new();
         let mut of_any = Demand::default();
-        for changed in self.ledger.deployments_after(changes.iter().copied()) {
-            let mut demand = Demand::of(&changed);
+        for changed in self.ledger.deployments_after(additions) {
+            let mut demand = Demand::of(&changed).max(limited[&changed.id]);
             if let Some(unchanged) = self.ledger.deployment(changed.id) {
                 if (self.is_finished)(unchanged) {
                     continue;
@@ -143,6 +165,7 @@ mod tests {
     use super::*;
     use bulkhead_protocol::{
         fixtures::{self, CAPACITY, QUOTA, bidder_key, party},
+        limits::Quota,
         motion::{Bidder, Program, Schedule},
     };
 
@@ -150,6 +173,11 @@ mod tests {
     const WORKER: Demand = Demand {
         memory_bytes: 8 * GIB,
         disk_bytes: 100 * GIB,
+    };
+    const LEAST: Quota = Quota {
+        bids: 1,
+        sheets: 1,
+        ..QUOTA
     };
 
     /// Deployment 0 is finished, and takes nothing.
@@ -215,6 +243,44 @@ mod tests {
             assert_eq!(check(&ledger, &admit(2, 4), &[]), Err(said));
             enact(&mut ledger, admit(2, 1));
         }
+    }
+
+    /// The pending limit may never be enacted, or be enacted first.
+    #[test]
+    fn a_pending_limit_that_lowers_quotas_makes_no_room() {
+        let mut ledger = fixtures::ledger(1);
+        for _ in 0..2 {
+            let change = deploy(&ledger, 1, WORKER.memory_bytes, GIB);
+            enact(&mut ledger, change);
+        }
+        enact(&mut ledger, admit(1, 4));
+        enact(&mut ledger, admit(2, 1));
+        let limit = |times| {
+            let quota = Quota {
+                bids: times * QUOTA.bids,
+                sheets: times * QUOTA.sheets,
+                ..QUOTA
+            };
+            Change::Limit {
+                deployment: 2,
+                capacity: None,
+                quotas: vec![(party(0), quota)],
+            }
+        };
+        let said = check(&ledger, &limit(4), &[]).unwrap_err();
+        assert_eq!(check(&ledger, &limit(4), &[&limit(1)]), Err(said));
+
+        let lowering = Change::Limit {
+            deployment: 1,
+            capacity: None,
+            quotas: Vec::from_iter((0..4).map(|number| (party(number), LEAST))),
+        };
+        let mut newcomers = admit(1, 6);
+        if let Change::Admit { bidders, .. } = &mut newcomers {
+            bidders.drain(..4);
+        }
+        let said = check(&ledger, &newcomers, &[]).unwrap_err();
+        assert_eq!(check(&ledger, &newcomers, &[&lowering]), Err(said));
     }
 
     #[test]
