@@ -45,6 +45,8 @@ program judge(donor: Member) {
 pub struct Cluster {
     pub world: World,
     pub policy: Policy,
+    /// Of the operators that have another, from their next boot on.
+    pub own_policies: Mutex<BTreeMap<u8, Policy>>,
     statuses: Mutex<BTreeMap<u8, watch::Receiver<Status>>>,
     told: Mutex<BTreeMap<String, Arc<Mutex<Told>>>>,
     pub failures: Arc<Mutex<Vec<Error>>>,
@@ -88,6 +90,7 @@ impl Cluster {
         Self {
             world,
             policy,
+            own_policies: Mutex::default(),
             statuses,
             told,
             failures,
@@ -157,7 +160,11 @@ impl Cluster {
             listen: format!("{}:1", machine.name()),
             admin: admin_key().public().clone(),
             workers: vec![worker_address(operator, 0)],
-            policy: self.policy,
+            policy: *self
+                .own_policies
+                .lock()
+                .get(&operator)
+                .unwrap_or(&self.policy),
         };
         let (host, (publish, status), failures) = (
             machine.boot(),

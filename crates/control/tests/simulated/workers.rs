@@ -4,7 +4,13 @@ use crate::{
 };
 use bulkhead_control::message::{DeploymentProgress, Greeting, LIMITS, Message};
 use bulkhead_primitives::{OperatorId, Window, codec};
-use bulkhead_protocol::{admin::Request, fixtures::operator_key};
+use bulkhead_protocol::{
+    admin::Request,
+    fixtures::{CAPACITY, operator_key},
+    limits::Capacity,
+    motion::{Change, Motion, Program},
+    operator::Policy,
+};
 use std::time::Duration;
 
 fn loads(cluster: &Cluster, operator: u8) -> [usize; 2] {
@@ -48,6 +54,108 @@ fn a_worker_is_added_drained_and_lost_and_peers_learn_each_route() {
             .await;
         cluster.until(|| loads(cluster, 3)[0] == 2).await;
         cluster.clear(&ALL, 1).await;
+    });
+}
+
+const GIB: u64 = 1 << 30;
+/// They are enough to enact a motion, and have the default disks.
+const LARGE: [u8; 5] = [0, 1, 2, 3, 4];
+
+fn state_disk(cluster: &Cluster, operator: u8, disk_bytes: u64) {
+    let policy = Policy {
+        disk_mib: disk_bytes >> 20,
+        ..cluster.policy
+    };
+    cluster.own_policies.lock().insert(operator, policy);
+}
+
+fn for_disk(disk_bytes: u64) -> Capacity {
+    Capacity {
+        memory_bytes: GIB,
+        disk_bytes,
+        ..CAPACITY
+    }
+}
+
+/// Operators 5 and 6 have 100 GiB. Both shards of the deployment are on each operator's one worker.
+async fn deploy_over_two_small_disks(cluster: &Cluster, disk_bytes: u64) {
+    for operator in [5, 6] {
+        state_disk(cluster, operator, 100 * GIB);
+    }
+    for operator in ALL {
+        cluster.boot(operator);
+        cluster.boot_worker(operator, 0);
+    }
+    cluster.ready(&ALL).await;
+    let program = Program {
+        capacity: for_disk(disk_bytes),
+        ..program()
+    };
+    cluster.enact(&LARGE, deploy(program)).await;
+    cluster.pass(5).await;
+}
+
+async fn resize(cluster: &Cluster, disk_bytes: u64) {
+    let change = Change::Limit {
+        deployment: 0,
+        capacity: Some(for_disk(disk_bytes)),
+        quotas: Vec::new(),
+    };
+    cluster.enact(&LARGE, Motion { serial: 0, change }).await;
+    cluster.pass(5).await;
+}
+
+fn shards_given(cluster: &Cluster) -> [usize; 7] {
+    ALL.map(|operator| cluster.told(operator, 0, |told| told.shards.len()))
+}
+
+async fn restart(cluster: &Cluster, operator: u8) {
+    cluster.control(operator).crash();
+    cluster.worker(operator, 0).crash();
+    cluster.boot(operator);
+    cluster.boot_worker(operator, 0);
+    cluster.ready(&ALL).await;
+    cluster.pass(5).await;
+}
+
+#[test]
+fn an_outvoted_operator_takes_a_new_deployment_only_once_it_has_the_room() {
+    simulate(1, async |cluster| {
+        deploy_over_two_small_disks(cluster, 1024 * GIB).await;
+        assert_eq!(shards_given(cluster), [2, 2, 2, 2, 2, 0, 0]);
+        cluster.clear(&LARGE, 0).await;
+
+        restart(cluster, 6).await;
+        state_disk(cluster, 5, 2048 * GIB);
+        restart(cluster, 5).await;
+        assert_eq!(shards_given(cluster), [2, 2, 2, 2, 2, 2, 0]);
+
+        resize(cluster, 50 * GIB).await;
+        assert_eq!(shards_given(cluster), [2; 7]);
+    });
+}
+
+/// Its worker may hold saved bids.
+#[test]
+fn an_operator_that_states_less_than_before_keeps_the_shards_that_it_has_served() {
+    simulate(1, async |cluster| {
+        deploy_over_two_small_disks(cluster, 50 * GIB).await;
+        state_disk(cluster, 6, GIB);
+        restart(cluster, 6).await;
+        assert_eq!(shards_given(cluster), [2; 7]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a worker serves a capacity that its operator has no room for")]
+fn an_outvoted_operator_does_not_serve_a_capacity_that_is_raised_beyond_its_room() {
+    simulate(1, async |cluster| {
+        deploy_over_two_small_disks(cluster, 50 * GIB).await;
+        resize(cluster, 1024 * GIB).await;
+        assert!(
+            shards_given(cluster)[6] == 0,
+            "a worker serves a capacity that its operator has no room for"
+        );
     });
 }
 
