@@ -8,7 +8,7 @@
 | lingering connections at a bidder | [mended](449-a-bidders-lingering-connections.md) |
 | the batch of 75 MiB | [mended](450-the-smallest-batch.md) |
 | a full disk | [mended](451-a-full-disk.md) |
-| cheaters' QUIC connections | [mended in part, and open](452-two-cheaters-quic-connections.md) |
+| cheaters' QUIC connections | [mended](452-two-cheaters-quic-connections.md) |
 
 ## The runs
 These are cases of `verify/history/memory.py`, with release builds on a busy machine. Every party uses up its quota in two rounds. The peaks are those of the worst worker.
