@@ -17,6 +17,7 @@ These are cases of `verify/history/memory.py`, with release builds on a busy mac
 | --- | --- | --- | --- | --- |
 | `two-rules`: `market` twice, 100 auctions each | 11,184,640 bids | 629 of 1,024 MiB | 5,368 MiB | 386 s |
 | `backlog`: `market`, 100 auctions, both rounds closed at once | 5,592,320 bids | 398 of 512 MiB | 4,083 MiB | 171 s |
+| `moved`: `market`, 20 auctions; one operator drains its worker while both rounds are full | 5,592,320 bids | 297 of 512 MiB | 1,551 MiB | 387 s |
 | `netting`, with all 2,000 auctions full, and the default `disk_mib` | 1,999,680 bids | 326 of 512 MiB | 8,393 MiB | 1,035 s |
 
 No worker was killed, and all seven stored both rounds. This is the first time that [the largest round of `netting`](199-what-a-round-can-take.md#the-largest-rounds) has been run to its end.

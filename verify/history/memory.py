@@ -23,6 +23,7 @@ ROOT = Path(__file__).resolve().parents[2]
 OPERATORS = range(7)
 DEAF_PARTIES = 30
 DEAF_OPERATOR = 3
+MOVING_OPERATOR = 0
 # On a full disk workers stop, which says nothing of their memory.
 FREE_DISK_BYTES_MIN = 4 << 30
 
@@ -44,6 +45,8 @@ class Case:
     deployments: int = 1
     # Whether the second round is closed while the first is still being cleared.
     backlog: bool = False
+    # Whether one operator drains its worker while both rounds are full, so that a new one has to clear them.
+    moves: bool = False
 
 
 CASES = [
@@ -55,6 +58,7 @@ CASES = [
     Case("one-auction", "examples/market.bh", {"carrier": 64, "shipper": 64}, 1, split=True),
     Case("two-rules", "examples/market.bh", {"carrier": 64, "shipper": 64}, 100, split=True, deployments=2),
     Case("backlog", "examples/market.bh", {"carrier": 64, "shipper": 64}, 100, split=True, backlog=True),
+    Case("moved", "examples/market.bh", {"carrier": 64, "shipper": 64}, 20, split=True, moves=True),
 ]
 
 
@@ -67,7 +71,9 @@ class Site:
         self.options = options
         self.environment = dict(os.environ, BULKHEAD_CLUSTER=str(folder / "cluster.toml"))
         self.controls = []
+        # By operator and index.
         self.workers = {}
+        self.drained = set()
         self.peak_mib = 0
         self.peak_disk_mib = 0
         self.kills = 0
@@ -81,9 +87,10 @@ class Site:
             raise RuntimeError(f"bulkhead {' '.join(command[1:4])}: {done.stderr}")
         return done.stdout.strip()
 
-    def start(self, operator, kind):
+    def start(self, operator, kind, index=0):
         with open(self.folder / f"operator-{operator}/{kind}.log", "a") as log:
             command = [self.options.bin / "bulkhead", kind, "--config", f"operator-{operator}/operator.toml"]
+            command += ["--index", str(index)] * (kind == "worker")
             return subprocess.Popen(command, cwd=self.folder, stderr=log)
 
     def hostile(self, parties, *words):
@@ -101,7 +108,22 @@ class Site:
             for node in [[], ["--index", 0]]:
                 self.bulkhead("folder", "--config", f"operator-{operator}/operator.toml", *node)
             self.controls.append(self.start(operator, "control"))
-            self.workers[operator] = self.start(operator, "worker")
+            self.workers[operator, 0] = self.start(operator, "worker")
+
+    def move(self, operator, deadline):
+        """Gives an operator a second worker, and drains the first, which stays watched."""
+        config = f"operator-{operator}/operator.toml"
+        old, new = [f"127.0.0.1:{self.options.port + offset}" for offset in (2 * operator + 1, 2 * len(OPERATORS))]
+        with open(self.folder / config, "a") as file:
+            file.write(f'\n[[workers]]\naddress = "{new}"\nfolder = "worker-1"\n')
+        self.bulkhead("folder", "--config", config, "--index", 1)
+        self.workers[operator, 1] = self.start(operator, "worker", 1)
+        self.bulkhead("drain", "--admin-key", f"{operator}=admin.key", old)
+        self.drained.add((operator, 0))
+        while not re.search(f"{new}.*serving 1 of 1", self.bulkhead("status")):
+            if time.monotonic() > deadline or self.kills > 20:
+                raise RuntimeError("the shard did not move")
+            time.sleep(0.5)
 
     def admit(self, rule, parties):
         keys = []
@@ -113,20 +135,20 @@ class Site:
     def watch(self):
         # The kernel's high-water mark misses no peak, however seldom it is read.
         while not self.ended.wait(0.05):
-            for operator, worker in self.workers.items():
+            for (operator, index), worker in list(self.workers.items()):
                 found = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{worker.pid}/status").read_text())
                 mib = int(found[1]) >> 10 if found else 0
                 self.peak_mib = max(self.peak_mib, mib)
                 if mib > self.memory_mib or not found:
                     end(worker)
                     self.kills += 1
-                    self.workers[operator] = self.start(operator, "worker")
+                    self.workers[operator, index] = self.start(operator, "worker", index)
 
     def measure_disks(self):
         """Scratch files have no name, so only a process's descriptors show them."""
-        for operator, worker in list(self.workers.items()):
+        for (operator, index), worker in list(self.workers.items()):
             sizes = {}
-            for path in [*Path(f"/proc/{worker.pid}/fd").glob("*"), *(self.folder / f"operator-{operator}").glob("worker-0/*/*")]:
+            for path in [*Path(f"/proc/{worker.pid}/fd").glob("*"), *(self.folder / f"operator-{operator}").glob(f"worker-{index}/*/*")]:
                 with contextlib.suppress(OSError):
                     status = path.stat()
                     sizes[status.st_dev, status.st_ino] = status.st_blocks * 512
@@ -134,8 +156,8 @@ class Site:
 
     def stored(self, round_):
         """Whether every worker has the round's record, and has let go of its sheets."""
-        for operator in self.workers:
-            journals = [path.name for path in (self.folder / f"operator-{operator}").glob(f"**/journal-*-r{round_}-*")]
+        for operator, index in self.workers.keys() - self.drained:
+            journals = [path.name for path in (self.folder / f"operator-{operator}/worker-{index}").glob(f"**/journal-*-r{round_}-*")]
             if not journals or not all(name.startswith("journal-record") for name in journals):
                 return False
         return True
@@ -175,7 +197,7 @@ def play(case, site, patience_s):
     rules = [f"rule-{number}" for number in range(case.deployments)]
     crowds = [crowd for rule in rules for crowd in deploy(case, site, rule)]
     for operator in case.dead:
-        end(site.workers.pop(operator))
+        end(site.workers.pop((operator, 0)))
     site.watcher.start()
 
     for round_ in (0, 1):
@@ -186,6 +208,8 @@ def play(case, site, patience_s):
     deaf = site.hostile(crowds[0][0][:DEAF_PARTIES], "deaf", DEAF_OPERATOR)
     try:
         deadline = time.monotonic() + patience_s
+        if case.moves:
+            site.move(MOVING_OPERATOR, deadline)
         for round_ in (0, 1):
             for rule in rules:
                 site.bulkhead("admin", "close", rule, "--round", round_)
