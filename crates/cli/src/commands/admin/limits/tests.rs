@@ -202,6 +202,52 @@ fn quotas_that_could_overrun_the_window_get_a_warning() {
     );
 }
 
+#[test]
+#[should_panic(expected = "the default quotas admit a round that overruns its window")]
+fn no_round_within_the_default_quotas_overruns_its_window() {
+    let (mut ledger, rule) =
+        deployed_far(include_str!("../../../../../../examples/market.bh"), 600);
+    let workload = Tidewater::default().generate(rule.interface()).unwrap();
+    let parties = Vec::from_iter(workload.parties());
+    admit(&mut ledger, &parties, QuotaOptions::default());
+    if let Some(reason) = crate::cost::overrun(&rule.engine, &ledger.deployments()[1]) {
+        panic!("the default quotas admit a round that overruns its window: {reason}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "on the slower network, an auction can pass its budget")]
+fn an_auction_stays_within_its_time_after_a_move_to_a_slower_network() {
+    let (mut ledger, rule) = deployed_far(
+        include_str!("../../../../../engine/tests/loops/pairs.bh"),
+        600,
+    );
+    let most_bids = ledger.deployments()[1].program.max_auction_bids.unwrap();
+    let all_slots = QuotaOptions {
+        slots: Some(most_bids as u16),
+        ..QuotaOptions::default()
+    };
+    admit(&mut ledger, &first_carriers(1), all_slots);
+    let before = ledger.deployments()[1].circuits();
+    let mut network = before.network;
+    network.round_trip_micros = 300_000;
+    let change = Change::MoveCircuits {
+        deployment: 1,
+        circuits: before.next(before.hash, network),
+    };
+    // To refuse the move would do as well.
+    ledger.replay(&fixtures::motion(&ledger, change)).ok();
+
+    let deployment = &ledger.deployments()[1];
+    let engine = bulkhead_deployment::tuned(&rule.engine, &deployment.circuits());
+    let round = deployment.first_future_round();
+    let time = engine.auction_time(deployment.load(round, &[]).largest_auction);
+    assert!(
+        time <= Duration::from_secs(600),
+        "on the slower network, an auction can pass its budget: {time:?}"
+    );
+}
+
 /// A round of `netting` can send far more than its memory holds, and all of that is kept for
 /// laggards.
 #[test]
