@@ -45,7 +45,8 @@ pub struct Order {
     pub slot: u8,
     /// `None` takes a version above any that this party can have used, which is always safe. A
     /// caller that gives versions answers for them: the same order again is a resend, and another
-    /// under the same version is equivocation.
+    /// under the same version is equivocation. One above [`versions::RANGE`] may outrank whatever
+    /// another process of the party chooses, so the client first reserves, which tells that process.
     pub version: Option<u64>,
     /// `None` withdraws.
     pub value: Option<Json>,
@@ -75,8 +76,11 @@ pub(crate) struct Register {
     random: Rng,
     /// Each version in each slot, with its sheet and its row there.
     signed: BTreeMap<SlotId, Vec<(Arc<SheetWithValues>, usize)>>,
-    /// The shards whose sheets have been taken back from the operators.
-    recovered: BTreeSet<Shard>,
+    /// The shards whose sheets have been taken back from the operators, each with the floor that
+    /// our range had by then.
+    recovered: BTreeMap<Shard, u64>,
+    /// The floor of our first range, by the index of the shard.
+    first_floors: BTreeMap<u16, u64>,
 }
 
 /// An order that is ready for a sheet.
@@ -135,7 +139,13 @@ impl Client {
             self.secure_ranges(&shards),
         )
         .await;
-        join_all(shards.into_iter().map(|shard| self.recover(shard))).await;
+        join_all(shards.iter().map(|shard| self.recover(*shard))).await;
+        // A sheet that was taken back may have cost us a range.
+        for shard in shards {
+            if !self.0.ranges.is_reserved(shard) {
+                self.secure_range(shard).await;
+            }
+        }
     }
 
     /// Runs this party's own program on the orders, and encrypts and signs them in as few sheets as
@@ -144,8 +154,10 @@ impl Client {
         let mut auctions: Vec<_> = orders.iter().map(|order| order.auction).collect();
         auctions.sort_unstable();
         auctions.dedup();
-        let unversioned = orders.iter().filter(|order| order.version.is_none());
-        let shards: BTreeSet<Shard> = unversioned
+        let needs_range = |order: &&Order| order.version.is_none_or(|it| it > versions::RANGE);
+        let shards: BTreeSet<Shard> = orders
+            .iter()
+            .filter(needs_range)
             .map(|order| window.shard(self.program().shard_of(order.auction)))
             .collect();
         let fetching = async {
@@ -165,9 +177,15 @@ impl Client {
         // Most of the work needs no register, so calls may overlap in it.
         let drafts = setting.draft_all(orders).await?;
 
-        join_all(shards.into_iter().map(|shard| self.recover(shard))).await;
+        join_all(shards.iter().map(|shard| self.recover(*shard))).await;
 
         let mut register = self.0.register.clone().lock_owned().await;
+        // A sheet that was taken back may have cost us a range.
+        while !shards.iter().all(|shard| self.0.ranges.is_reserved(*shard)) {
+            drop(register);
+            self.secure_ranges(&shards).await;
+            register = self.0.register.clone().lock_owned().await;
+        }
         let sign = move || {
             let signing = setting.sign(drafts, &mut register)?;
             Ok(setting.client.post(window.round, signing, &mut register))
@@ -226,40 +244,68 @@ impl Client {
     /// No process can know that its disk is current, so before it first chooses a version in a
     /// shard it takes back the sheets that the operators hold under its own signature. Every saved
     /// sheet is with one of any quorum. So it can show them, and knows of versions that a caller
-    /// gave.
-    ///
-    /// A round that opened after this process started has no sheet of an earlier one, so there it
-    /// need not ask.
+    /// gave. It does so again after another process has reserved.
     async fn recover(&self, shard: Shard) {
-        if self.0.register.lock().await.recovered.contains(&shard) {
+        let floor = self.0.ranges.floor(shard.index);
+        let mut register = self.0.register.lock().await;
+        if floor > 0 {
+            register.first_floors.entry(shard.index).or_insert(floor);
+        }
+        if self.has_all_sheets(shard, &register) {
             return;
         }
+        let held = register.sheet_ids(shard.window);
         // The register is not held meanwhile, or a slow operator would hold up bids that need none
         // of this.
-        let mut fresh = Vec::new();
-        if !self.0.subscription.opened_after_start(shard.window.round) {
-            let held = self.0.register.lock().await.sheet_ids(shard.window);
-            fresh = self.0.own_sheets.at_operators(shard, held).await;
+        drop(register);
+        self.take_back(shard, held).await;
+        self.0.register.lock().await.recovered.insert(shard, floor);
+    }
+
+    /// Whether no other process is known to have been able to sign since we last asked.
+    fn has_all_sheets(&self, shard: Shard, register: &Register) -> bool {
+        let mut floor = register.recovered.get(&shard);
+        // A round that opened after this process started has no sheet of an earlier one.
+        if floor.is_none() && self.0.subscription.opened_after_start(shard.window.round) {
+            floor = register.first_floors.get(&shard.index);
+        }
+        floor.is_some_and(|floor| !self.is_outbid(shard, *floor))
+    }
+
+    /// Journals and follows the sheets that the operators hold, other than those that are `known`.
+    ///
+    /// If one has a version above our range, we give that range up. The next is above all that had
+    /// been reserved by now, so a version that is above that one too belongs to no range.
+    async fn take_back(&self, shard: Shard, known: BTreeSet<SheetId>) {
+        let mut fresh = self.0.own_sheets.at_operators(shard, known).await;
+        if fresh.is_empty() {
+            return;
+        }
+        let ranges = &self.0.ranges;
+        let bids = fresh.iter().flat_map(|it| &it.sheet.header.bids);
+        let highest = bids.map(|bid| bid.version).max().unwrap_or(0);
+        let is_above = |floor| highest.saturating_sub(floor) > versions::RANGE;
+        if is_above(ranges.floor(shard.index)) {
+            // One that is under way may be older than these sheets.
+            ranges.finish_reserving(shard.index).await;
         }
 
         let mut register = self.0.register.lock().await;
-        if register.recovered.contains(&shard) {
-            return;
+        let floor = ranges.floor(shard.index);
+        if is_above(floor) {
+            ranges.give_up(shard.index, floor);
         }
-        if !fresh.is_empty() {
-            let held = register.sheet_ids(shard.window);
-            // Some may have been signed by this very process, while it was asking.
-            fresh.retain(|sheet| !held.contains(&sheet.id));
-            for _ in &fresh {
-                tracing::info!(path = "sheet-recovered", %shard, "took back a sheet that the disk lacked");
-            }
-            let recovered = Signing {
-                fresh,
-                orders_by_sheet: BTreeMap::new(),
-            };
-            self.post(shard.window.round, recovered, &mut register);
+        let held = register.sheet_ids(shard.window);
+        // Some may have been signed by this very process, while it was asking.
+        fresh.retain(|sheet| !held.contains(&sheet.id));
+        for _ in &fresh {
+            tracing::info!(path = "sheet-recovered", %shard, "took back a sheet that the disk lacked");
         }
-        register.recovered.insert(shard);
+        let recovered = Signing {
+            fresh,
+            orders_by_sheet: BTreeMap::new(),
+        };
+        self.post(shard.window.round, recovered, &mut register);
     }
 }
 
@@ -467,8 +513,9 @@ impl Setting {
             Ordering::Less => highest.checked_add(1),
             // What follows is the range of the next process.
             Ordering::Equal => None,
-            // A caller gave this version, and no range covers it. An earlier process may have gone
-            // on from it too, in a sheet that a cheater hides, and the jump keeps us off that one.
+            // A caller gave this version, and no range covers it: see `take_back`. An earlier
+            // process may have gone on from it too, in a sheet that a cheater hides, and the jump
+            // keeps us off that one.
             Ordering::Greater => {
                 highest.checked_add(self.client.0.host.rng().random_range(1..=JUMP_MAX))
             }
@@ -555,7 +602,8 @@ impl Register {
         Self {
             random,
             signed: BTreeMap::new(),
-            recovered: BTreeSet::new(),
+            recovered: BTreeMap::new(),
+            first_floors: BTreeMap::new(),
         }
     }
 

@@ -86,6 +86,22 @@ impl Ranges {
         });
     }
 
+    /// The version after which our latest range begins, or 0 before we have had one.
+    pub fn floor(&self, index: u16) -> u64 {
+        self.with(index, |range| range.floor)
+    }
+
+    /// Whether we have reserved for the shard's window, and have not given that up.
+    pub fn is_reserved(&self, shard: Shard) -> bool {
+        self.with(shard.index, |range| range.windows.contains(&shard.window))
+    }
+
+    /// Any reservation that ends after this call has begun after it.
+    pub async fn finish_reserving(&self, index: u16) {
+        let turn = self.with(index, |range| range.turn.clone());
+        drop(turn.lock().await);
+    }
+
     pub fn forget_before(&self, window: Window) {
         for range in self.ranges.lock().values_mut() {
             range.windows = range.windows.split_off(&window);
@@ -121,9 +137,13 @@ impl Client {
         let floor = ranges.with(shard.index, |range| {
             range.windows.contains(&shard.window).then_some(range.floor)
         });
-        floor.is_some_and(|floor| {
-            !ranges.has_rival(shard, floor, self.roster(), self.0.key.public())
-        })
+        floor.is_some_and(|floor| !self.is_outbid(shard, floor))
+    }
+
+    /// Whether another process is known to have asked for a range above ours with this floor.
+    pub(crate) fn is_outbid(&self, shard: Shard, floor: u64) -> bool {
+        let ranges = &self.0.ranges;
+        ranges.has_rival(shard, floor, self.roster(), self.0.key.public())
     }
 
     async fn reserve(&self, index: u16) -> u64 {
