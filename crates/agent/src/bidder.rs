@@ -1,7 +1,9 @@
 //! The agent's side of the cluster: getting admitted, following the calendar, and knowing what is
 //! listed.
 
-use crate::{archive::Archive, problem::Problem, program::Description, results};
+use crate::{
+    archive::Archive, arrivals::Arrivals, problem::Problem, program::Description, results,
+};
 use anyhow::Result;
 use axum::http::StatusCode;
 use bulkhead_client::{Client, Config, Error, Event, Focus, Listing};
@@ -36,6 +38,7 @@ pub struct AgentContext {
     pub is_unknown: AtomicBool,
     /// Counts whatever changes a bid's status.
     pub bids_revision: Arc<AtomicU64>,
+    pub arrivals: Arrivals,
     pub bidder: watch::Sender<Option<Arc<Bidder>>>,
 }
 
@@ -61,6 +64,7 @@ impl AgentContext {
             started,
             is_unknown: AtomicBool::new(false),
             bids_revision: Arc::default(),
+            arrivals: Arrivals::default(),
             bidder: watch::Sender::new(None),
         }
     }

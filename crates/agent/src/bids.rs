@@ -1,6 +1,7 @@
 //! Sending bids, and saying what has become of them.
 
 use crate::{
+    arrivals::Arrival,
     bidder::{Bidder, TIMEOUT},
     orders::{self, Rows},
     problem::{Complaint, Problem},
@@ -107,11 +108,15 @@ impl Bidder {
     /// Sends all the rows or none, and then waits so long for them to be saved.
     pub async fn send(
         &self,
+        arrival: Arrival,
         round: u64,
         input: u8,
         rows: Rows,
         wait: Duration,
     ) -> Result<Sent, Problem> {
+        let bids = rows.iter().filter_map(|(_, bid)| bid.as_ref().ok());
+        let slots = bids.map(|bid| (round, input, bid.auction, bid.slot));
+        arrival.set_slots(slots.collect());
         let stage = self.interface().inputs[usize::from(input)].stage;
         let window = self.window(round, stage);
         self.check_open(window).await?;
@@ -127,7 +132,10 @@ impl Bidder {
             .timeout(TIMEOUT, self.client.take_stock(window))
             .await
             .ok_or_else(Problem::unreachable)?;
-        let tickets = match self.client.submit(window, orders).await {
+        arrival.turn().await;
+        let outcome = self.client.submit(window, orders).await;
+        drop(arrival);
+        let tickets = match outcome {
             Ok(tickets) => tickets,
             Err(Error::Orders(wrong)) => {
                 let mut complaints = Vec::new();

@@ -9,6 +9,7 @@
 //! are shown.
 
 mod archive;
+mod arrivals;
 mod bidder;
 mod bids;
 mod guard;

@@ -194,11 +194,12 @@ async fn send(
     Wait { wait_ms }: Wait,
     read: impl FnOnce(&Shape) -> Result<Rows, Problem>,
 ) -> Result<Response, Problem> {
+    let arrival = context.arrivals.add();
     let bidder = context.bidder().await?;
     let input = bidder.input(&input)?;
     let rows = read(&bidder.interface().inputs[usize::from(input)].shape)?;
     let wait = wait_ms.map_or(TIMEOUT, |millis| Duration::from_millis(millis.into()));
-    let sent = bidder.send(round, input, rows, wait).await?;
+    let sent = bidder.send(arrival, round, input, rows, wait).await?;
     let status = match sent.status {
         BidStatus::Saved => StatusCode::OK,
         BidStatus::Pending => StatusCode::ACCEPTED,

@@ -5,6 +5,7 @@
 mod exchange;
 
 use crate::{
+    arrivals::Arrivals,
     bidder::{AgentContext, Bidder, TIMEOUT},
     bids::BidStatus,
     orders,
@@ -12,6 +13,7 @@ use crate::{
 use bulkhead_client::{Client, Fate, Focus};
 use bulkhead_simulator::Simulation;
 use exchange::{CARRIER, Exchange, SHIPPER, WINDOW, send, terms};
+use futures::future::join3;
 use serde_json::json;
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -30,7 +32,9 @@ async fn start(exchange: &Exchange, home: &Path) -> Arc<Bidder> {
 async fn offer(agent: &Bidder, wait: Duration) -> BidStatus {
     let body = br#"[{"auction": 0, "value": {"linehaul": 400, "fuel": 0, "transit": 1}}]"#;
     let rows = orders::from_json(body).ok().unwrap();
-    agent.send(0, 1, rows, wait).await.ok().unwrap().status
+    let arrival = Arrivals::default().add();
+    let sent = agent.send(arrival, 0, 1, rows, wait).await;
+    sent.ok().unwrap().status
 }
 
 #[test]
@@ -101,5 +105,43 @@ fn a_bid_that_another_process_outranks_is_not_shown_as_saved() {
             let bids = json!(agent.latest_bids(&agent.client.sheets(0).await.unwrap()));
             assert_eq!(bids[0]["status"], "contested");
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+        });
+}
+
+/// Finding 178. The first request must ask the operators about an auction, and the others need not.
+#[test]
+fn a_request_that_waits_is_overtaken_only_in_other_slots() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let exchange = Exchange::open(world).await;
+            let agent = start(&exchange, home.path()).await;
+            assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+            exchange.world.sleep(TIMEOUT).await;
+            let new = exchange::AUCTIONS as u32;
+            let auctions = vec![vec![SHIPPER.to_word(), 100]];
+            exchange.admin.list(0, 0, new, auctions).await.unwrap();
+            exchange.world.sleep(TIMEOUT).await;
+
+            let arrivals = Arrivals::default();
+            let request = async |body: serde_json::Value| {
+                let rows = orders::from_json(body.to_string().as_bytes()).ok().unwrap();
+                let sent = agent.send(arrivals.add(), 0, 1, rows, Duration::ZERO).await;
+                assert!(sent.is_ok());
+                exchange.world.now()
+            };
+            let value = json!({"linehaul": 400, "fuel": 0, "transit": 1});
+            let bid = |auction| json!({"auction": auction, "value": value});
+            let (first_done, _, third_done) = join3(
+                request(json!([bid(0), bid(new)])),
+                request(json!([{"auction": 0, "withdraw": true}])),
+                request(json!([bid(1)])),
+            )
+            .await;
+
+            let bids = json!(agent.latest_bids(&agent.client.sheets(0).await.unwrap()));
+            assert_eq!(bids[0]["withdrawn"], true, "the earlier request stands");
+            assert!(third_done < first_done, "another slot was held up");
         });
 }
