@@ -10,7 +10,7 @@ use crate::{
     placement::{Layout, ShardKey},
 };
 use bulkhead_host::Host;
-use bulkhead_primitives::{OperatorId, SeedEpoch, codec};
+use bulkhead_primitives::{OperatorId, SeedEpoch, Time, codec};
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
     genesis::{FORMAT, Genesis, Unanimous},
@@ -33,6 +33,8 @@ pub(crate) struct Contents {
     /// For an epoch that the log has not fixed yet, those of the ceremony that we last signed with
     /// each set of participants.
     pub signed_seeds: BTreeMap<(SeedEpoch, Vec<OperatorId>), HeldSeeds>,
+    /// The latest epoch that this disk has seen in the log, and when it first did.
+    pub epoch_seen: Option<(SeedEpoch, Time)>,
     /// The seeds of these epochs are gone, and are never fetched again.
     pub erased: ErasedEpochs,
     /// How long bidders have had to fetch their keys since a window last needed each of the epochs

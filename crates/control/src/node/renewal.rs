@@ -29,7 +29,7 @@ use std::{collections::BTreeMap, time::Duration};
 const WAIT_FOR_ALL: Duration = Duration::from_secs(600);
 
 pub(super) struct Renewal {
-    /// When we first saw the log's epoch.
+    /// When this process first saw the log's epoch.
     began: Instant,
     /// The epoch that has been called for.
     called: Option<SeedEpoch>,
@@ -95,6 +95,30 @@ impl Node {
         self.renewal.began = self.context.host.now();
         self.renewal.due_since = None;
         self.renewal.attempts.clear();
+        self.note_epoch_seen();
+    }
+
+    /// This needs no save of its own. Every start saves the vault as it announces itself, so only one
+    /// restart can put a renewal off.
+    pub(super) fn note_epoch_seen(&mut self) {
+        let epoch = self.ledger.epoch();
+        let seen = &mut self.vault.contents.epoch_seen;
+        if seen.is_none_or(|(earlier, _)| earlier < epoch) {
+            *seen = Some((epoch, self.context.host.wall_clock()));
+        }
+    }
+
+    /// Only the wall clock outlasts a restart, and only the other one is never set back. To renew too
+    /// early does no harm.
+    fn age_of_seeds(&self) -> Duration {
+        let host = &self.context.host;
+        let in_this_process = host.now().since(self.renewal.began);
+        match self.vault.contents.epoch_seen {
+            Some((epoch, seen)) if epoch == self.ledger.epoch() => {
+                in_this_process.max(host.wall_clock().since(seen))
+            }
+            _ => in_this_process,
+        }
     }
 
     pub(super) fn call_for_epoch(&mut self, epoch: SeedEpoch) {
@@ -121,12 +145,13 @@ impl Node {
         let committee = self.context.committee;
         let now = self.context.host.now();
         let next = self.ledger.epoch() + 1;
+        let age = self.age_of_seeds();
         let renewal = &mut self.renewal;
         let lifetime = Duration::from_secs(self.context.config.policy.epoch_s);
         let among_all = name_of_attempt(&self.ledger, &Vec::from_iter(committee.operators()));
         let callers = renewal.callers.values().filter(|it| **it == among_all);
         // One of t + 1 callers is honest, so cheaters alone cannot start a ceremony.
-        if now.since(renewal.began) >= lifetime || callers.count() >= committee.one_honest() {
+        if age >= lifetime || callers.count() >= committee.one_honest() {
             renewal.called = Some(next);
         }
         if renewal.called != Some(next) {
