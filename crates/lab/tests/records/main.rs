@@ -11,6 +11,7 @@ mod long_carry;
 mod old_rounds;
 mod recut;
 mod slow_audit;
+mod slow_sibling;
 mod swollen;
 
 use bulkhead_devnet::local::Node;

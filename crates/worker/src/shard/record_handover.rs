@@ -5,7 +5,8 @@
 //! worker offers those of a shard that is no longer its own, until the new owner serves it.
 //!
 //! The old worker calls, and the new owner keeps the link for when it needs a record. It asks for
-//! one piece at a time, and checks the whole as it would any peer's.
+//! one piece at a time, and checks the whole as it would any peer's. A piece that has not come
+//! in time gets twice as long when it is next asked for, so a slow link costs only time.
 
 use super::{
     ShardServer,
@@ -18,7 +19,7 @@ use crate::{
     wire::{Greeting, SIBLING_LIMITS},
     worker::Worker,
 };
-use bulkhead_host::{DiskError, Link};
+use bulkhead_host::{DiskError, Link, Sender};
 use bulkhead_primitives::{DeploymentId, Shard, Window, codec};
 use bulkhead_protocol::timing;
 use bytes::Bytes;
@@ -29,6 +30,7 @@ use std::{
     convert::Infallible,
     ops::ControlFlow,
     sync::Arc,
+    time::Duration,
 };
 
 /// From the new owner.
@@ -39,6 +41,8 @@ pub(super) enum Want {
     Record(Window),
     /// Of the record that it asked for last.
     Piece(u32),
+    /// Repeated for as long as a piece is awaited.
+    Waiting,
 }
 
 /// From the old worker.
@@ -56,7 +60,25 @@ pub(super) enum Answer {
 pub struct Offers {
     idle: Mutex<VecDeque<Link>>,
     /// One record comes at a time, so that no window finds every link taken by others.
-    turn: tokio::sync::Mutex<()>,
+    turn: tokio::sync::Mutex<Patience>,
+}
+
+/// How long a piece is waited for.
+struct Patience(Duration);
+
+impl Patience {
+    /// A sibling that has stopped keeps the others waiting for so long.
+    const MAX: Duration = Duration::from_secs(320);
+
+    fn double(&mut self) {
+        self.0 = Self::MAX.min(2 * self.0);
+    }
+}
+
+impl Default for Patience {
+    fn default() -> Self {
+        Self(timing::STEP_TIMEOUT)
+    }
 }
 
 /// Offers this disk's records of a shard, until its new home needs none.
@@ -119,12 +141,13 @@ async fn answer(
         let answer = match receive(worker, &mut link).await {
             None => return Ok(ControlFlow::Continue(())),
             Some(Want::Nothing) => return Ok(ControlFlow::Break(())),
+            Some(Want::Waiting) => continue,
             Some(Want::Record(window)) => {
                 drop(record.take());
                 let read = tokio::select! {
                     biased;
                     read = read(worker, window.shard(index), windows) => read?,
-                    never = keep_alive(worker, &link) => match never {},
+                    never = keep_alive(worker, &link.sender, Answer::Reading) => match never {},
                 };
                 Answer::Pieces(record.insert(read).pieces.len() as u32)
             }
@@ -158,10 +181,11 @@ async fn read(
     Ok(record)
 }
 
-async fn keep_alive(worker: &Worker, link: &Link) -> Infallible {
+async fn keep_alive(worker: &Worker, link: &Sender, sign: impl Serialize) -> Infallible {
+    let sign = codec::encode(&sign);
     loop {
         worker.host.sleep(timing::HEARTBEAT).await;
-        link.sender.send(codec::encode(&Answer::Reading));
+        link.send(sign.clone());
     }
 }
 
@@ -192,12 +216,13 @@ impl ShardServer {
 /// Fetches and announces a window's record, if a sibling offers it now.
 pub async fn fetch(server: &Arc<ShardServer>, window: Window) -> Option<EncodedRecord> {
     let offers = &server.record_offers;
-    let _turn = offers.turn.lock().await;
+    let mut patience = offers.turn.lock().await;
     let siblings = offers.idle.lock().len();
     for _ in 0..siblings {
         let mut link = offers.idle.lock().pop_front()?;
         // A link that fails is dropped, and its sibling calls again.
-        let Some(record) = download(&server.worker, server.shard(window), &mut link).await else {
+        let shard = server.shard(window);
+        let Some(record) = download(&server.worker, shard, &mut link, &mut patience).await else {
             continue;
         };
         offers.idle.lock().push_back(link);
@@ -221,7 +246,12 @@ pub async fn fetch_when_offered(server: &Arc<ShardServer>, window: Window) -> En
     }
 }
 
-async fn download(worker: &Worker, shard: Shard, link: &mut Link) -> Option<EncodedRecord> {
+async fn download(
+    worker: &Worker,
+    shard: Shard,
+    link: &mut Link,
+    patience: &mut Patience,
+) -> Option<EncodedRecord> {
     link.sender.send(codec::encode(&Want::Record(shard.window)));
     let pieces = loop {
         match receive(worker, link).await? {
@@ -233,7 +263,16 @@ async fn download(worker: &Worker, shard: Shard, link: &mut Link) -> Option<Enco
     let mut record = EncodedRecord::new(shard, worker.spool());
     for number in 0..pieces {
         link.sender.send(codec::encode(&Want::Piece(number)));
-        let Answer::Piece(piece) = receive(worker, link).await? else {
+        let frame = tokio::select! {
+            biased;
+            frame = worker.host.timeout(patience.0, link.receiver.recv()) => frame,
+            never = keep_alive(worker, &link.sender, Want::Waiting) => match never {},
+        };
+        let Some(frame) = frame else {
+            patience.double();
+            return None;
+        };
+        let Answer::Piece(piece) = codec::decode(&frame?).ok()? else {
             return None;
         };
         record.push(piece);
