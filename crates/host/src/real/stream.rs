@@ -29,7 +29,7 @@ use tokio::{
 };
 
 const LENGTH_BYTES: usize = 4;
-/// In place of a length, the last thing on TCP: all later frames come over QUIC. No frame is that
+/// In place of a length, the last thing in TLS: all later frames come over QUIC. No frame is that
 /// long.
 const MOVE_MARK: [u8; LENGTH_BYTES] = [0xff; LENGTH_BYTES];
 /// How much is read or written with one system call.
@@ -216,9 +216,16 @@ impl Inward {
             );
             return Poll::Ready(Ok(()));
         }
-        // All that can still come on TCP is its end.
-        ready!(self.socket.poll_read(context, &mut ReadBuf::new(&mut [0])))?;
-        Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()))
+        // All that can still come on TCP is its end, and filler that we have asked for.
+        let bytes = ready!(CIPHERTEXT.with_borrow_mut(|scratch| {
+            let mut filler = ReadBuf::new(scratch);
+            let read = self.socket.poll_read(context, &mut filler);
+            read.map_ok(|()| filler.filled().len())
+        }))?;
+        if bytes == 0 || !self.upgrade.take_filler(bytes) {
+            return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+        }
+        Poll::Ready(Ok(()))
     }
 
     fn poll_piece(

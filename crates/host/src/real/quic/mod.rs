@@ -7,7 +7,7 @@
 //!
 //! A path may pass the handshake and fail later. An end moves only once it has had a `pulse` from
 //! the other. If the connection then stalls, the link ends, and the next ones stay on TCP for a
-//! while (`room`).
+//! while (`room`). So they do if it creeps, and TCP proves far faster (`trial`).
 //!
 //! The TCP connection stays open, and the link ends when either connection does. So a killed peer's
 //! kernel still tells us at once, and the limits on callers' sockets also limit their QUIC
@@ -25,6 +25,7 @@ mod port;
 mod pulse;
 mod room;
 mod transfer;
+mod trial;
 
 pub use endpoints::{Dialler, Listener, ticket};
 pub use port::Ticket;
@@ -45,6 +46,7 @@ use tokio::{
     task::JoinSet,
 };
 use transfer::Receiving;
+use trial::Filler;
 
 /// A link is busy once it has carried this much in a burst, which is more than TCP sends in its
 /// first round trip.
@@ -163,6 +165,7 @@ pub struct Upgrade {
     burst: Mutex<(f64, Instant)>,
     got_busy: Arc<Notify>,
     connection: Arc<OnceLock<Connection>>,
+    filler: Arc<Filler>,
     task: Mutex<JoinSet<()>>,
 }
 
@@ -179,6 +182,7 @@ impl Upgrade {
             burst: Mutex::new((0.0, Instant::now())),
             got_busy: Arc::default(),
             connection: Arc::default(),
+            filler: Arc::default(),
             task: Mutex::default(),
         };
         (Arc::new(upgrade), sending, stretches)
@@ -194,6 +198,11 @@ impl Upgrade {
         if *burst_bytes > BURST_BYTES {
             self.got_busy.notify_one();
         }
+    }
+
+    /// Counts bytes that came on TCP after the peer's mark. Returns whether we have asked for them.
+    pub fn take_filler(&self, bytes: usize) -> bool {
+        self.filler.take(bytes)
     }
 
     /// Ends when a link of this profile should try to move.
@@ -217,6 +226,7 @@ impl Upgrade {
         };
         let socket = self.socket.clone();
         let established = self.connection.clone();
+        let filler = self.filler.clone();
         self.task.lock().spawn(async move {
             let Some(accepted) = handshake.await else {
                 return;
@@ -228,7 +238,8 @@ impl Upgrade {
                 let sending = Sending::open(connection.clone())?;
                 let written_bytes = sending.written_bytes();
                 let watchdog = pulse::Watchdog::new(penalty);
-                let mut receiving = Receiving::new(connection, accepted.window_bytes, watchdog);
+                let mut receiving =
+                    Receiving::new(connection, accepted.window_bytes, watchdog, &filler);
                 let receive = async {
                     receiving.first_datagram().await?;
                     established.get_or_init(|| connection.clone());
@@ -237,7 +248,8 @@ impl Upgrade {
                 };
                 tokio::select! {
                     biased;
-                    never = pulse::send(connection, &written_bytes) => match never {},
+                    never = pulse::send(connection, &written_bytes, &filler) => match never {},
+                    never = filler.supply(&socket, &written_bytes) => match never {},
                     ended = receive => ended,
                 }
             });

@@ -4,8 +4,7 @@
 //! for ever. So each end sends a *pulse*, a datagram that says how much it has written. The path
 //! works while the stream advances, or while pulses say that nothing more is on its way.
 
-use super::room::Penalty;
-use bytes::Bytes;
+use super::{room::Penalty, trial::Filler};
 use quinn::Connection;
 use std::{
     convert::Infallible,
@@ -13,7 +12,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// No pulse is sent again, so many must be lost in a row before a link is.
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -22,19 +21,34 @@ const STALL_MAX: Duration = Duration::from_secs(5);
 /// New links stay on TCP sooner, since whoever uses this one may give it up first and dial again.
 const PENALTY_AFTER: Duration = Duration::from_millis(2500);
 
-pub async fn send(connection: &Connection, written_bytes: &AtomicU64) -> Infallible {
+#[derive(Clone, Copy)]
+pub struct Pulse {
+    pub written_bytes: u64,
+    /// What its sender has wanted in all its [trials](super::trial).
+    pub filler_bytes: u64,
+}
+
+pub async fn send(
+    connection: &Connection,
+    written_bytes: &AtomicU64,
+    filler: &Filler,
+) -> Infallible {
+    let mut wanted = filler.wanted.subscribe();
     loop {
-        let pulse = written_bytes.load(Relaxed).to_le_bytes();
-        connection
-            .send_datagram(Bytes::copy_from_slice(&pulse))
-            .ok();
-        sleep(INTERVAL).await;
+        let numbers = [written_bytes.load(Relaxed), *wanted.borrow_and_update()];
+        let pulse = numbers.map(u64::to_le_bytes).concat();
+        connection.send_datagram(pulse.into()).ok();
+        timeout(INTERVAL, wanted.changed()).await.ok();
     }
 }
 
-/// How much the peer has written, if this datagram is a pulse. Parity is far longer.
-pub fn decode(datagram: &[u8]) -> Option<u64> {
-    datagram.try_into().ok().map(u64::from_le_bytes)
+/// `None` unless this datagram is a pulse. Parity is far longer.
+pub fn decode(datagram: &[u8]) -> Option<Pulse> {
+    let (written, filler) = datagram.split_first_chunk()?;
+    Some(Pulse {
+        written_bytes: u64::from_le_bytes(*written),
+        filler_bytes: u64::from_le_bytes(filler.try_into().ok()?),
+    })
 }
 
 /// Waits for signs that the path works.
@@ -53,6 +67,12 @@ impl Watchdog {
 
     pub fn note_sign(&mut self) {
         self.latest_sign = Instant::now();
+    }
+
+    /// For a path that works, but far worse than TCP.
+    pub fn give_up(&self) -> io::Error {
+        self.penalty.impose();
+        io::Error::new(io::ErrorKind::TimedOut, "the path is far faster for TCP")
     }
 
     /// Ends once the path has stalled. Cancelling this loses nothing.

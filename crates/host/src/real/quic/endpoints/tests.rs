@@ -1,6 +1,6 @@
 use super::*;
 use crate::real::quic::Sending;
-use crate::real::quic::{pulse::Watchdog, transfer::Receiving};
+use crate::real::quic::{pulse::Watchdog, transfer::Receiving, trial::Filler};
 use bulkhead_primitives::SecretKey;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -126,7 +126,8 @@ async fn datagrams_do_not_pile_up_before_the_stream_begins_or_while_nobody_reads
         let (near, far) = call(&listener, address, 1, [1; 16]).await;
         let (to_reader, _unread) = mpsc::channel(1);
         let watchdog = Watchdog::new(listener.penalty(SecretKey::from_seed(&[1; 32]).public()));
-        let receiving = Receiving::new(&far.connection, far.window_bytes, watchdog);
+        let filler = Filler::default();
+        let receiving = Receiving::new(&far.connection, far.window_bytes, watchdog, &filler);
         let attack = async {
             let mut stream = near.connection.open_uni().await.unwrap();
             for _ in 0..4 {
