@@ -9,6 +9,7 @@ use bulkhead_primitives::codec;
 use bulkhead_protocol::{
     admin::Reply,
     log::{Answer, Question},
+    timing,
 };
 use std::time::Duration;
 
@@ -18,6 +19,11 @@ const ADMIN_READERS_MAX: usize = 8;
 const REST_FACTOR: u32 = 15;
 /// It waits at least this long, since each question also costs a handshake.
 const REST_MIN: Duration = Duration::from_millis(25);
+/// A read that calls for more has waited for a disk that hung, or in a process that was paused. No
+/// party is the cause of that.
+const REST_MAX: Duration = Duration::from_secs(5);
+// A question that waits out one rest is still answered.
+const _: () = assert!(2 * REST_MAX.as_secs() <= timing::LOG_ANSWER_TIMEOUT.as_secs());
 
 impl Node {
     pub(super) fn read_log_for_admin(&mut self, question: Question, admin: Sender) {
@@ -41,7 +47,8 @@ impl Node {
             let start = host.now();
             asked.answer.send(codec::encode(&answer.await)).ok();
             let took = host.now().since(start);
-            host.sleep(REST_MIN.max(took * REST_FACTOR)).await;
+            host.sleep((took * REST_FACTOR).clamp(REST_MIN, REST_MAX))
+                .await;
             drop(asked.turn);
         }));
     }

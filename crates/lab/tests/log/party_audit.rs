@@ -291,3 +291,54 @@ fn a_flood_of_640_parties_gets_40_answers_a_second_and_an_audit_gets_its_turns()
         assert!((20.0..=41.0).contains(&rate), "{rate} answers a second");
     });
 }
+
+/// A control node rests in proportion to how long a read took, and one may take very long.
+#[test]
+fn a_disk_that_hung_during_an_audit_holds_up_no_later_one() {
+    let mut scenario = with_period(200);
+    rewrite(&mut scenario, &CHEATERS, |_| None);
+    run(scenario, async |cluster| {
+        let client = party(cluster).await;
+        let control = |number| {
+            cluster.machine(&Member::Node(Node {
+                operator: OperatorId(number),
+                worker: None,
+            }))
+        };
+        let victim = control(3);
+        cluster.world.sleep(Duration::from_secs(5)).await;
+        // The read will wait behind the writing of a block that the victim has missed.
+        let peers = [0, 1, 2, 4, 5, 6].map(control);
+        for peer in &peers {
+            cluster.world.cut(peer, &victim);
+        }
+        let bidders = vec![Bidder {
+            party: Party {
+                number: 1000,
+                ..client.party()
+            },
+            key: SecretKey::generate(&mut cluster.world.rng())
+                .public()
+                .clone(),
+            quota: Quota::UNLIMITED,
+        }];
+        let admit = cluster.admin.change(Change::Admit {
+            deployment: 0,
+            bidders,
+        });
+        cluster
+            .world
+            .host()
+            .timeout(Duration::from_secs(2), admit)
+            .await;
+        victim.set_disk_hanging(true);
+        for peer in &peers {
+            cluster.world.mend(peer, &victim);
+        }
+        cluster.world.sleep(Duration::from_secs(5)).await;
+        assert!(audit_as_party(&client, PATIENCE / 4).await.is_err());
+        victim.set_disk_hanging(false);
+        let findings = audit_as_party(&client, PATIENCE).await;
+        assert!(findings.unwrap().windows >= 1);
+    });
+}
