@@ -262,8 +262,13 @@ impl Meddler for VoidedSeals {
 #[test]
 fn a_leaders_rubbish_has_no_effect_and_what_it_leaves_out_gets_in() {
     let staged = withstands(Cheat::BadLeader, &["cheated: proposed rubbish"]);
-    let is_rubbish = |rejection| !matches!(rejection, Some((Entry::Seal(_), Rejection::Repeated)));
+    let is_rubbish = |rejection| !matches!(rejection, Some((_, Rejection::Repeated)));
     assert!(rejections(&staged).into_iter().any(is_rubbish));
+    let is_replay = |rejection| matches!(rejection, Some((Entry::Motion(_), Rejection::Repeated)));
+    assert!(
+        rejections(&staged).into_iter().any(is_replay),
+        "no motion was replayed"
+    );
 }
 
 #[test]

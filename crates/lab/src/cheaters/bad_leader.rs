@@ -2,11 +2,16 @@
 //! entries.
 //!
 //! Its node proposes what it has been sent, so it is enough to change that. The blocks are properly
-//! voted for, and become final.
+//! voted for, and become final. A motion costs a third of what its voters allow it. So it spends
+//! nothing until the first seal comes, and then begins with a motion that has been enacted.
 
 use crate::intercept::{Insider, Meddler, Message, TappedLink};
 use bulkhead_consensus::Message as Log;
-use bulkhead_protocol::feed::Report;
+use bulkhead_primitives::codec;
+use bulkhead_protocol::{
+    feed::{Feed, Report},
+    ledger::Entry,
+};
 use bytes::Bytes;
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -15,6 +20,18 @@ const ENTRIES_KEPT: usize = 256;
 #[derive(Default)]
 pub struct BadLeader {
     seen: Vec<Bytes>,
+    /// Those that were enacted before the first seal.
+    motions: Vec<Bytes>,
+    has_seen_a_seal: bool,
+}
+
+impl BadLeader {
+    /// Its first number is padded, by which its node tells it from a stale motion of its own.
+    fn motion_to_replay(&mut self, insider: &mut Insider) -> Option<Bytes> {
+        let motions = std::mem::take(&mut self.motions);
+        let motion = motions.choose(&mut insider.random)?;
+        Some([&[motion[0] | 0x80, 0], &motion[1..]].concat().into())
+    }
 }
 
 impl Meddler for BadLeader {
@@ -33,6 +50,9 @@ impl Meddler for BadLeader {
         if self.seen.contains(&entry) {
             return vec![];
         }
+        let is_first_seal =
+            !self.has_seen_a_seal && matches!(codec::decode(&entry), Ok(Entry::Seal(_)));
+        self.has_seen_a_seal |= is_first_seal;
         let mut mangled = entry.to_vec();
         // An index just past the end leaves the entry whole.
         let index = insider.random.random_range(0..=entry.len());
@@ -42,7 +62,15 @@ impl Meddler for BadLeader {
         let old = self.seen.choose(&mut insider.random).cloned();
         self.seen.insert(0, entry);
         self.seen.truncate(ENTRIES_KEPT);
-        let entries = old.into_iter().chain([mangled.into()]);
+        if !self.has_seen_a_seal {
+            return vec![];
+        }
+        let motion = if is_first_seal {
+            self.motion_to_replay(insider)
+        } else {
+            None
+        };
+        let entries = motion.into_iter().chain([mangled.into()]).chain(old);
         entries
             .map(|entry| {
                 Message::Log(Log::Entry {
@@ -59,6 +87,11 @@ impl Meddler for BadLeader {
         _: &TappedLink,
         message: Message,
     ) -> Vec<Message> {
+        if let Message::Feed(_, Feed::Entry(motion @ Entry::Motion(_))) = &message
+            && !self.has_seen_a_seal
+        {
+            self.motions.push(codec::encode(motion));
+        }
         if let Message::Log(Log::Block(block)) = &message
             && block.entries.iter().any(|entry| !self.seen.contains(entry))
         {

@@ -5,8 +5,8 @@ use super::Cheat;
 use crate::intercept::Meddler;
 use bulkhead_consensus::{Block, Credulous, Effect, Final, Judge, Trial};
 use bulkhead_control::WrapJudge;
-use bulkhead_primitives::Digest;
-use bulkhead_protocol::ledger::price_bytes;
+use bulkhead_primitives::{Digest, codec};
+use bulkhead_protocol::ledger::{Entry, price_bytes};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -25,8 +25,30 @@ enum Degree {
     Honest,
     /// It proposes entries that were void when they came, but so few that its blocks get votes.
     Thrifty,
+    /// The same, and it spares no expense for a motion that its meddler has padded. Its node's own
+    /// stale motions would empty the purse first.
+    ThriftyButForMotions,
     /// It proposes anything, whatever its allowance.
     Reckless,
+}
+
+impl Degree {
+    fn is_thrifty(self) -> bool {
+        matches!(self, Self::Thrifty | Self::ThriftyButForMotions)
+    }
+
+    /// What a void entry takes of [`THRIFTY_BYTES`].
+    fn cost_bytes(self, entry: &[u8]) -> usize {
+        let is_padded = entry.first().is_some_and(|first| first & 0x80 != 0);
+        if self == Self::ThriftyButForMotions && is_padded && is_motion(entry) {
+            return 0;
+        }
+        entry.len() + price_bytes(entry)
+    }
+}
+
+fn is_motion(entry: &[u8]) -> bool {
+    matches!(codec::decode(entry), Ok(Entry::Motion(_)))
 }
 
 /// How credulous one control node is. Clones share that.
@@ -39,7 +61,8 @@ impl Credulity {
         use Cheat::*;
         let degree = |cheat: &Cheat| match cheat {
             AnyEntries | Outrun | Overload | Stuff => Degree::Reckless,
-            BadLeader | EarlySeal | Flood | Forge | LateSeal | Replay | Slander => Degree::Thrifty,
+            BadLeader => Degree::ThriftyButForMotions,
+            EarlySeal | Flood | Forge | LateSeal | Replay | Slander => Degree::Thrifty,
             _ => Degree::Honest,
         };
         *self.0.lock() = cheats.iter().map(degree).max().unwrap_or_default();
@@ -69,10 +92,6 @@ impl Wrapped {
     }
 }
 
-fn cost_bytes(entry: &[u8]) -> usize {
-    entry.len() + price_bytes(entry)
-}
-
 fn digest(entry: &[u8]) -> Digest {
     Digest::of("void entry", &entry.to_vec())
 }
@@ -83,11 +102,12 @@ impl Judge for Wrapped {
     }
 
     fn effect(&self, entry: &[u8]) -> Effect {
-        if self.degree() == Degree::Reckless {
+        let degree = self.degree();
+        if degree == Degree::Reckless {
             return Credulous.effect(entry);
         }
         let effect = self.honest.effect(entry);
-        let is_wanted = self.degree() == Degree::Thrifty && cost_bytes(entry) <= THRIFTY_BYTES;
+        let is_wanted = degree.is_thrifty() && degree.cost_bytes(entry) <= THRIFTY_BYTES;
         if effect == Effect::Void && is_wanted {
             self.came_void.lock().insert(digest(entry));
             return Effect::Joint;
@@ -98,21 +118,22 @@ impl Judge for Wrapped {
     fn still_counts(&self, entry: &[u8]) -> bool {
         match self.degree() {
             Degree::Reckless => Credulous.still_counts(entry),
-            Degree::Thrifty if self.came_void.lock().contains(&digest(entry)) => true,
+            degree if degree.is_thrifty() && self.came_void.lock().contains(&digest(entry)) => true,
             _ => self.honest.still_counts(entry),
         }
     }
 
     fn try_after(&self, ancestors: &[&Block]) -> Trial {
-        let mut left_bytes = match self.degree() {
+        let degree = self.degree();
+        let mut left_bytes = match degree {
             Degree::Honest => return self.honest.try_after(ancestors),
-            Degree::Thrifty => THRIFTY_BYTES,
+            Degree::Thrifty | Degree::ThriftyButForMotions => THRIFTY_BYTES,
             Degree::Reckless => return Credulous.try_after(ancestors),
         };
         let mut honest = self.honest.try_after(ancestors);
         Box::new(move |entry| match honest(entry) {
-            Effect::Void if cost_bytes(entry) <= left_bytes => {
-                left_bytes -= cost_bytes(entry);
+            Effect::Void if degree.cost_bytes(entry) <= left_bytes => {
+                left_bytes -= degree.cost_bytes(entry);
                 Effect::Joint
             }
             effect => effect,
