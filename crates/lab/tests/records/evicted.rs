@@ -26,9 +26,8 @@ program tables(base: u64) {
 const AUCTIONS: u32 = 3_072;
 const PATIENCE: Duration = Duration::from_secs(12);
 
-/// Finding 157, which is open. Each page has the record read again, at the cost of the bidder that waits.
+/// No page may have the whole record read again, at the cost of the bidder that waits.
 #[test]
-#[should_panic(expected = "another bidder's questions hold up the results")]
 fn questions_about_other_rounds_do_not_hold_up_long_results() {
     let workload = |interface: &Interface| {
         let plan = Arbitrary {

@@ -123,6 +123,7 @@ struct ArchiveState {
     /// Windows too old to be live, whose records have to come from a peer.
     missing: BTreeSet<Window>,
     watchers: BTreeMap<Window, BTreeMap<Party, Watcher>>,
+    rewrites: u64,
 }
 
 impl ArchiveState {
@@ -182,6 +183,12 @@ impl Archive {
 
     pub fn is_stored(&self, window: Window) -> bool {
         self.state.read(|state| state.stored.contains(&window))
+    }
+
+    /// Grows whenever a record may have been written in the place of another. The two may differ in
+    /// who has signed them, and so in where their results lie.
+    pub fn rewrites(&self) -> u64 {
+        self.state.read(|state| state.rewrites)
     }
 
     /// Notes that a window's record should be here.
@@ -389,6 +396,11 @@ impl Archive {
         let shard = record.shard;
         let name = record_journal(shard);
         let _turn = self.take_turn(shard.window).await;
+        self.state.update(|state| {
+            if state.missing.contains(&shard.window) || state.stored.contains(&shard.window) {
+                state.rewrites += 1;
+            }
+        });
         self.host.destroy_journal(&name).await?;
         let (journal, _) = self.host.open_journal(&name).await?;
         record.write_to(&self.host, journal).await?;

@@ -71,7 +71,7 @@ pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
 }
 
 /// If the journal turns out to be damaged, the window is missing again.
-async fn read(
+pub async fn read(
     server: &ShardServer,
     window: Window,
     number: u32,

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
@@ -185,6 +186,10 @@ impl Results {
         self.tree.root()
     }
 
+    pub fn tree(&self) -> &merkle::Tree {
+        &self.tree
+    }
+
     fn contents(&self, party: Party, indexes: &[u32]) -> Vec<(AuctionId, u64)> {
         let results = indexes.iter().map(|index| &self.auctions[*index as usize]);
         results
@@ -193,16 +198,13 @@ impl Results {
     }
 
     /// `None` if the auctions are not one page of this shard, or if the page has no such piece.
-    fn piece(&self, attestation: &Attestation, party: Party, name: &PieceName) -> Option<Bytes> {
-        if !name.auctions.is_sorted_by(|earlier, later| earlier < later) {
-            return None;
-        }
-        let indexes: Option<Vec<u32>> = name
-            .auctions
-            .iter()
-            .map(|auction| self.place_of(*auction))
-            .collect();
-        let indexes = indexes?;
+    pub fn piece(
+        &self,
+        attestation: &Attestation,
+        party: Party,
+        name: &PieceName,
+    ) -> Option<Bytes> {
+        let indexes = places_in_page(name, |auction| self.place_of(auction))?;
         let size_bytes = self
             .contents(party, &indexes)
             .iter()
@@ -222,8 +224,7 @@ impl Results {
             .entry(indexes[0])
             .or_insert_with(encode)
             .clone();
-        let boundary = |number: u64| (whole.len() as u64 * number / pieces) as usize;
-        Some(whole.slice(boundary(name.number)..boundary(name.number + 1)))
+        Some(whole.slice(piece_range(whole.len(), name.number, pieces)?))
     }
 
     fn place_of(&self, auction: AuctionId) -> Option<u32> {
@@ -244,6 +245,23 @@ impl Results {
             proof: self.tree.prove(indexes.iter().copied()),
         }
     }
+}
+
+/// `None` unless the page's auctions rise, and each has a place.
+pub fn places_in_page(
+    name: &PieceName,
+    place_of: impl Fn(AuctionId) -> Option<u32>,
+) -> Option<Vec<u32>> {
+    if !name.auctions.is_sorted_by(|earlier, later| earlier < later) {
+        return None;
+    }
+    name.auctions.iter().copied().map(place_of).collect()
+}
+
+/// Where a piece lies in its encoded page. `None` if there is no such piece.
+pub fn piece_range(page_bytes: usize, number: u64, pieces: u64) -> Option<Range<usize>> {
+    let boundary = |number: u64| (page_bytes as u64 * number / pieces) as usize;
+    (number < pieces).then(|| boundary(number)..boundary(number + 1))
 }
 
 #[cfg(test)]
