@@ -39,6 +39,8 @@ class Case:
     others: tuple = ()
     # Whether each sheet goes to only three operators, so that a worker holds 7/3 quotas of every party.
     split: bool = False
+    # With `split`, the operator that gets a quota of its own as well, and so holds three.
+    aim: int | None = None
     # With operators dead, prepared products need proofs, which are kept for laggards too.
     dead: tuple = ()
     # So many copies of the rule share the workers, each with an equal part. Each takes --memory more.
@@ -53,8 +55,9 @@ CASES = [
     Case("market", "examples/market.bh", {"carrier": 64, "shipper": 64}, 2000, dead=(5, 6)),
     Case("netting", "examples/business/netting.bh", {"member": 64}, 2000, others=("bank-0",)),
     Case("loops", "examples/business/dock_slots.bh", {"carrier": 64}, 2000),
-    # Few auctions keep these two quick. Most of their bids are amendments.
+    # Few auctions keep these quick. Most of their bids are amendments.
     Case("split", "examples/market.bh", {"carrier": 64, "shipper": 64}, 20, split=True),
+    Case("aimed", "examples/market.bh", {"carrier": 64, "shipper": 64}, 20, split=True, aim=DEAF_OPERATOR),
     Case("one-auction", "examples/market.bh", {"carrier": 64, "shipper": 64}, 1, split=True),
     Case("two-rules", "examples/market.bh", {"carrier": 64, "shipper": 64}, 100, split=True, deployments=2),
     Case("backlog", "examples/market.bh", {"carrier": 64, "shipper": 64}, 100, split=True, backlog=True),
@@ -203,6 +206,8 @@ def play(case, site, patience_s):
     for round_ in (0, 1):
         for parties, bids, sheets, slots in crowds:
             words = [f"--round={round_}", f"--auctions={case.auctions}", f"--bids={bids}", f"--sheets={sheets}"]
+            if case.aim is not None:
+                words.append(f"--aim={case.aim}")
             if site.hostile(parties, "fill", *words, f"--slots={slots}", *["--split"] * case.split).wait() != 0:
                 raise RuntimeError("a party could not use up its quota")
     deaf = site.hostile(crowds[0][0][:DEAF_PARTIES], "deaf", DEAF_OPERATOR)

@@ -54,9 +54,13 @@ struct Fill {
     bids: u64,
     #[arg(long)]
     sheets: u64,
-    /// Send each sheet to only three operators, so that a worker holds 7/3 quotas
+    /// Send each sheet to only three operators, so that every worker holds 7/3 quotas
     #[arg(long)]
     split: bool,
+    /// Give this operator a quota that no other gets, and split among the rest. Its worker then holds
+    /// three quotas, which is the most that a party can bring about before the close without an operator's help
+    #[arg(long, value_name = "OPERATOR", requires = "split")]
+    aim: Option<usize>,
 }
 
 pub fn run(Arguments { folders, abuse }: Arguments) -> Result<()> {
@@ -126,7 +130,9 @@ impl Fill {
             Committee::of_size(operators.len()).context("a cluster of no known size")?;
         let to_operator = async |(index, operator): (usize, &Contact)| {
             let sheets = self.sheets_for(index, committee);
-            self.send(host, config, operator, &sheets).await
+            let gets_receipts = self.aim != Some(index);
+            self.send(host, config, operator, &sheets, gets_receipts)
+                .await
         };
         try_join_all(operators.iter().enumerate().map(to_operator))
             .await
@@ -147,6 +153,14 @@ impl Fill {
         // since each waits for receipts that need the others.
         let (size, takers) = (committee.size(), committee.one_honest());
         let part_bids = self.bids / bids_a_sheet / takers as u64 * bids_a_sheet;
+        let (operator, size) = match self.aim {
+            Some(victim) if victim == operator => {
+                let start = size as u64 * part_bids;
+                return cut(start..start + self.bids).collect();
+            }
+            Some(victim) => (operator - usize::from(operator > victim), size - 1),
+            None => (operator, size),
+        };
         let parts = (0..size).filter(|part| (operator + size - part) % size < takers);
         parts
             .flat_map(|part| cut(part as u64 * part_bids..(part as u64 + 1) * part_bids))
@@ -160,6 +174,7 @@ impl Fill {
         config: &Config,
         operator: &Contact,
         numbers: &[Range<u64>],
+        gets_receipts: bool,
     ) -> Result<()> {
         let Ok((mut link, welcome)) = dial(host, config, operator).await else {
             return Ok(());
@@ -172,12 +187,17 @@ impl Fill {
             }
             link.sender.send(codec::encode(&Request::Submit(sheets)));
             let mut unanswered = numbers.len();
+            if !gets_receipts {
+                // The answer shows that the gateway has read the sheets.
+                link.sender.send(codec::encode(&Request::Links));
+            }
             while unanswered > 0 {
                 let frame = link.receiver.recv().await.context("the gateway hung up")?;
                 match codec::decode(&frame)? {
                     Reply::Receipt(receipt) => {
                         unanswered = unanswered.saturating_sub(receipt.sheets.len())
                     }
+                    Reply::Links(_) => unanswered = 0,
                     Reply::Refused { reason, .. } => bail!("refused within its quota: {reason}"),
                     _ => {}
                 }
@@ -227,5 +247,42 @@ impl Fill {
             &welcome.genesis.id(),
             &config.key,
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeMap;
+
+    /// An operator holds what it was sent, and what three others have sighted.
+    fn bids_held_by(holder: usize, aim: Option<usize>) -> usize {
+        let fill = Fill {
+            round: 0,
+            auctions: 1,
+            slots: 1,
+            bids: 60,
+            sheets: 30,
+            split: true,
+            aim,
+        };
+        let mut takers = BTreeMap::<u64, Vec<usize>>::new();
+        for operator in 0..7 {
+            let sheets = fill.sheets_for(operator, Committee::Seven);
+            assert_eq!(sheets.len() as u64, fill.sheets);
+            for bid in sheets.into_iter().flatten() {
+                takers.entry(bid).or_default().push(operator);
+            }
+        }
+        let is_held = |takers: &&Vec<usize>| takers.len() >= 3 || takers.contains(&holder);
+        takers.values().filter(is_held).count()
+    }
+
+    #[test]
+    fn a_split_fills_every_operators_quota_and_makes_its_victim_hold_three() {
+        for operator in 0..7 {
+            assert_eq!(bids_held_by(operator, None), 60 * 7 / 3);
+            assert_eq!(bids_held_by(operator, Some(operator)), 60 * 3);
+        }
     }
 }
