@@ -50,6 +50,14 @@ impl Pipe {
         self.flow.lock().end.get_or_insert(moment);
         self.reader.wake();
     }
+
+    /// The same, even if the reader was to learn of the end only later.
+    fn end_by(&self, moment: Duration) {
+        let mut flow = self.flow.lock();
+        flow.end = Some(flow.end.map_or(moment, |end| end.min(moment)));
+        drop(flow);
+        self.reader.wake();
+    }
 }
 
 pub fn pair(
@@ -175,7 +183,11 @@ impl Outward {
         {
             drop(flow);
             self.pipe.end_at(arrival);
-            self.back.end_at(arrival);
+            if is_disowned {
+                self.back.end_by(arrival);
+            } else {
+                self.back.end_at(arrival);
+            }
             return Err(ErrorKind::ConnectionReset.into());
         }
         if lost || flow.unread_for_ever {

@@ -189,6 +189,30 @@ fn a_mesh_outlasts_a_cut_a_pause_and_a_crash() {
     });
 }
 
+/// A crash alone goes unnoticed on half of the links, for up to 5 s.
+#[test]
+fn a_machine_that_is_back_resets_an_old_link_for_its_reader_too() {
+    Simulation::new(0).run(|world| async move {
+        let host = world.host();
+        let server = world.machine("server");
+        let mut listener = server.boot().listen("server:1", &key(0)).await.unwrap();
+        let server_key = key(0);
+        for _ in 0..20 {
+            let link = host.connect("server:1", &server_key, server_key.public(), LIMITS);
+            let (link, incoming) = futures::join!(link, listener.accept());
+            let mut link = link.unwrap();
+            let far = incoming.admit(LIMITS);
+            world.sleep(SECOND).await;
+            server.crash();
+            drop((far, listener));
+            listener = server.boot().listen("server:1", &key(0)).await.unwrap();
+            link.sender.send("anybody there?".into());
+            let end = host.timeout(SECOND / 10, link.receiver.recv()).await;
+            assert_eq!(end, Some(None), "the reader has not heard of the reset");
+        }
+    });
+}
+
 #[test]
 fn a_peer_that_does_not_read_fills_only_its_own_queue() {
     Simulation::new(0).run(|world| async move {
