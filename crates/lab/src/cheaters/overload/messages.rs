@@ -285,7 +285,10 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
         let signer = (ledger.roster(), insider.me, &insider.identity.key);
         let group = CheckedSighting::sign(&ids, shard, signer).to_group();
         frames.extend(copies(&note(Intake::Sighting(group)), NOTES_A_VOLLEY / 2));
-    } else if kind == 5 {
+    }
+    // In a simulated run of every kind, nothing of the second window's flood reached its peers. So
+    // this goes in the last window too.
+    if kind == 0 || kind == 5 {
         let sheets = seen.sheets.iter().rev().cycle().take(SHEETS_KEPT);
         let ids = sheets.map(|sheet| sheet.id(ledger.roster().genesis()));
         let request = note(Intake::WantSightings(ids.collect()));
