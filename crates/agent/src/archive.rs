@@ -4,6 +4,7 @@
 //! None is ever removed.
 
 use anyhow::{Context, Result};
+use bulkhead_client::Focus;
 use bulkhead_primitives::{DeploymentId, Window};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
@@ -17,12 +18,20 @@ use std::{
 
 pub struct Archive {
     folder: PathBuf,
+    /// How the names of the files of results begin. Those of an agent that fetched fewer auctions,
+    /// or more, are not ours.
+    results_prefix: &'static str,
     /// Those whose results are here.
     windows: Mutex<BTreeSet<Window>>,
 }
 
 impl Archive {
-    pub fn open(folder: PathBuf, deployment: DeploymentId) -> Result<Self> {
+    pub fn open(folder: PathBuf, deployment: DeploymentId, focus: &Focus) -> Result<Self> {
+        let results_prefix = if *focus == Focus::EVERYTHING {
+            "all-results-"
+        } else {
+            "results-"
+        };
         let list = || {
             fs::DirBuilder::new()
                 .recursive(true)
@@ -34,10 +43,14 @@ impl Archive {
         let files = list().with_context(|| format!("cannot use {}", folder.display()))?;
         let windows = files
             .iter()
-            .filter_map(|file| window_of_file(deployment, file.file_name().to_str()?))
+            .filter_map(|file| {
+                let name = file.file_name().into_string().ok()?;
+                window_of_file(deployment, name.strip_prefix(results_prefix)?)
+            })
             .collect();
         Ok(Self {
             folder,
+            results_prefix,
             windows: Mutex::new(windows),
         })
     }
@@ -65,7 +78,8 @@ impl Archive {
     }
 
     fn results_file(&self, Window { round, stage, .. }: Window) -> PathBuf {
-        self.folder.join(format!("results-{round}-{stage}.json"))
+        let prefix = self.results_prefix;
+        self.folder.join(format!("{prefix}{round}-{stage}.json"))
     }
 
     fn bids_file(&self, round: u64) -> PathBuf {
@@ -73,9 +87,9 @@ impl Archive {
     }
 }
 
-/// `None` for a file that holds no results.
+/// Takes what follows the prefix in a file's name.
 fn window_of_file(deployment: DeploymentId, name: &str) -> Option<Window> {
-    let numbers = name.strip_prefix("results-")?.strip_suffix(".json")?;
+    let numbers = name.strip_suffix(".json")?;
     let (round, stage) = numbers.split_once('-')?;
     Some(Window {
         deployment,
@@ -109,4 +123,19 @@ async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
         fs::File::open(folder)?.sync_all()
     };
     tokio::task::spawn_blocking(write).await?.context(failure)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn one_partys_results_do_not_pass_for_everybodys() {
+        let home = tempfile::tempdir().unwrap();
+        let open = |focus| Archive::open(home.path().join("archive"), 0, &focus).unwrap();
+        let window = Window::first(0);
+        open(Focus::OWN).keep_results(window, &()).await.unwrap();
+        assert!(open(Focus::OWN).has(window));
+        assert!(!open(Focus::EVERYTHING).has(window));
+    }
 }

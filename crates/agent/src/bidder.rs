@@ -93,6 +93,7 @@ impl AgentContext {
         let archive = Archive::open(
             home.join(format!("archive-{}-d{deployment}", &cluster[..16])),
             deployment,
+            &focus,
         )?;
         let host = self.host.clone();
         let subject = client.clone();

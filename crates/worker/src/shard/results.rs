@@ -2,6 +2,7 @@
 
 use super::ShardServer;
 use crate::gateway::Account;
+use bulkhead_engine::Engine;
 use bulkhead_primitives::{
     AuctionId, Committee, Digest, OperatorId, Outcome, Party, codec, merkle,
 };
@@ -34,7 +35,10 @@ pub struct ResultIndex {
 }
 
 impl ResultIndex {
-    pub fn new(server: &ShardServer, results: Arc<Results>, bidders: Audience) -> Self {
+    pub fn new(server: &ShardServer, results: Arc<Results>, mut bidders: Audience) -> Self {
+        if server.program.form.state_key.is_some() {
+            bidders.add_remembered(&results, &server.engine);
+        }
         Self {
             audience: bidders.with(&results, &server.program.form),
             results,
@@ -109,7 +113,8 @@ pub struct Results {
     long_pages: Mutex<BTreeMap<u32, Bytes>>,
 }
 
-/// For each party, the auctions in which it has a bid, is a parameter or gets an output.
+/// For each party, the auctions in which it has a bid, is a parameter or gets an output. With
+/// persistent state, also those whose public outcome names it.
 ///
 /// Bids choose the recipients, who need not even be admitted. So its size follows the number of
 /// such pairs, which the capacity pays for, and never the number of parties times that of auctions.
@@ -131,6 +136,20 @@ impl Audience {
             if indexes.last() != Some(&index) {
                 indexes.push(index);
             }
+        }
+    }
+
+    /// Persistent state can make a winner, or a guilty party, of one that last bid in an earlier round.
+    fn add_remembered(&mut self, results: &Results, engine: &Engine) {
+        for (index, result) in (0..).zip(&results.auctions) {
+            let mut parties = match &result.outcome {
+                Outcome::Result { public, .. } => engine.public_parties(public).unwrap_or_default(),
+                Outcome::Abort { guilty } => vec![*guilty],
+            };
+            parties.sort_unstable();
+            parties.dedup();
+            self.named
+                .extend(parties.into_iter().map(|party| (party, index)));
         }
     }
 

@@ -1,0 +1,113 @@
+//! Finding 174. A party is told how an auction ends, even if it has no bid in that window.
+
+use crate::{exchange::*, test_with};
+use bulkhead_client::{Client, Ending, Fate, Focus, Order};
+use bulkhead_primitives::Window;
+use serde_json::{Value as Json, json};
+
+const STAGES: &str = "
+committee 7 tolerating 2;
+family Carrier;
+family Shipper;
+
+program stages() {
+    stage opening;
+    input openings: [u32] once from Carrier {read: sender, trust: sender};
+    let openings = endorse openings to {trust: all};
+    output first to all = declassify openings.min() to {read: all};
+
+    stage middle;
+    input seconds: [u32] once from Carrier {read: sender, trust: sender};
+    let seconds = endorse seconds to {trust: all};
+    output second to all = declassify seconds.min() to {read: all};
+
+    stage closing;
+    input finals: [u32] once from Carrier {read: sender, trust: sender};
+    let finals = endorse finals to {trust: all};
+    output price to all = declassify openings.concat(finals).map(|bid| bid.value).min() to {read: all};
+}";
+
+fn first_input(auction: u32, value: Json) -> Order {
+    Order {
+        input: 0,
+        value: Some(value),
+        ..offer(auction, 0)
+    }
+}
+
+async fn told(client: &Client, window: Window) -> Vec<(u32, Json)> {
+    let published = client.results(window, &Focus::OWN).await.unwrap();
+    let mut told = Vec::new();
+    for result in published.results {
+        let Ending::Result { public, .. } = &result.ending else {
+            panic!("it was aborted")
+        };
+        told.push((
+            result.auction,
+            json!(client.engine().public(public).unwrap()),
+        ));
+    }
+    told
+}
+
+#[test]
+fn a_bidder_of_the_first_stage_is_told_of_every_later_one() {
+    let setup = Setup {
+        source: STAGES,
+        auctions: vec![Vec::new(); AUCTIONS],
+        shards: 2,
+        ..Setup::default()
+    };
+    test_with(setup, |exchange| async move {
+        let carrier = exchange.client(CARRIER).await;
+        assert_eq!(send(&carrier, first_input(2, json!(5))).await, Fate::Saved);
+        let windows = [0, 1, 2].map(|stage| Window { stage, ..WINDOW });
+        for window in windows {
+            exchange.admin.close(window).await;
+            assert_eq!(told(&carrier, window).await.len(), 1, "in {window}");
+        }
+
+        exchange.machine(CARRIER).wipe();
+        let carrier = exchange.client(CARRIER).await;
+        assert_eq!(told(&carrier, windows[2]).await, [(2, json!({"price": 5}))]);
+    });
+}
+
+const STANDING: &str = "
+committee 7 tolerating 2;
+family Carrier;
+family Shipper;
+
+program standing(lane: u32) {
+    state per lane;
+    state holder: party? {read: all, trust: all} = None;
+
+    input offers: [u32] once from Carrier {read: sender, trust: sender};
+    let offers = endorse offers to {trust: all};
+    let best = declassify offers.min_by(|offer| offer.value).map(|best| best.sender) to {read: all};
+    if let Some(best) = best {
+        holder = Some(best);
+    }
+    output winner to all = holder;
+}";
+
+#[test]
+fn a_winner_from_an_earlier_round_is_told_that_it_has_won_again() {
+    let lanes = vec![vec![7], vec![8]];
+    let setup = Setup {
+        source: STANDING,
+        auctions: lanes.clone(),
+        ..Setup::default()
+    };
+    test_with(setup, |exchange| async move {
+        let carrier = exchange.client(CARRIER).await;
+        assert_eq!(send(&carrier, first_input(1, json!(5))).await, Fate::Saved);
+        exchange.admin.list(0, 1, 0, lanes).await.unwrap();
+        for round in 0..2 {
+            let window = Window { round, ..WINDOW };
+            exchange.admin.close(window).await;
+            let won = (1, json!({"winner": "carrier-0"}));
+            assert_eq!(told(&carrier, window).await, [won], "in round {round}");
+        }
+    });
+}
