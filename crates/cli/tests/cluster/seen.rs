@@ -62,3 +62,29 @@ fn a_bid_that_names_no_round_and_follows_no_listing_is_refused() {
     }
     assert_eq!(carrier("--round 1 sheets").succeeds(), "");
 }
+
+/// Finding 179.
+#[test]
+fn auctions_tells_the_close_of_the_stage_that_is_open() {
+    let _turn = Turn::take();
+    let dir = TempDir::new().unwrap();
+    let dir = dir.path();
+    let cluster = dir.join("cluster.toml");
+    let _up = Running::up(bulkhead("up {} {}", &[&dir, &example("best_and_final")]));
+    let admin = |words: &str| bulkhead(&format!("admin --cluster {{}} {words}"), &[&cluster]);
+    let home = dir.join("bidders/carrier-0");
+    let carrier = |words: &str| bulkhead(&format!("bidder {{}} {words}"), &[&home]);
+    let first_auction = |words| lines::<Json>(&carrier(words).succeeds()).remove(0);
+
+    admin("schedule best_and_final --period 3600").succeeds();
+    let auction = first_auction("auctions");
+    // A bidder may hear of the schedule a moment later, and until then no close is told.
+    let seconds = auction["closes_in_s"].as_u64();
+    assert!(seconds <= Some(3600), "{auction}");
+    assert_eq!(auction["stage"], "opening");
+
+    carrier(r#"bid openings 0 {"price":5}"#).succeeds();
+    admin("close best_and_final").succeeds();
+    carrier("results").succeeds();
+    assert_eq!(first_auction("auctions")["stage"], "closing");
+}
