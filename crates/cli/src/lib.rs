@@ -86,17 +86,31 @@ fn print_line(line: impl std::fmt::Display) -> anyhow::Result<()> {
     print(format_args!("{line}\n"))
 }
 
+/// For a command whose exit code depends on what it does or finds after this line. It goes on even
+/// if nobody is reading, or [`exit_code`] would tell of a success that there may never be.
+fn print_line_and_go_on(line: impl std::fmt::Display) -> anyhow::Result<()> {
+    match print_line(line) {
+        Err(error) if is_unread(&error) => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// Whether this is the error of a reader that has gone away.
+fn is_unread(error: &anyhow::Error) -> bool {
+    let outermost = error
+        .chain()
+        .next()
+        .and_then(|error| error.downcast_ref::<io::Error>());
+    outermost.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}
+
 /// Says what went wrong, if anything did. A reader that has gone away, as `head` does, is not
 /// wrong.
 pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
     let Err(error) = outcome else {
         return ExitCode::SUCCESS;
     };
-    let outermost = error
-        .chain()
-        .next()
-        .and_then(|error| error.downcast_ref::<io::Error>());
-    if outermost.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+    if is_unread(&error) {
         return ExitCode::SUCCESS;
     }
     let reason = format!("{error:#}");

@@ -21,7 +21,7 @@ pub fn run(Arguments { file, json }: Arguments) -> Result<()> {
             Ok(split) => (Vec::new(), split.warnings()),
             Err(errors) => (errors, Vec::new()),
         };
-        crate::print_line(serde_json::json!({
+        crate::print_line_and_go_on(serde_json::json!({
             "accepted": errors.is_empty(),
             "errors": errors,
             "warnings": warnings,

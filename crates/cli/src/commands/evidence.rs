@@ -1,4 +1,4 @@
-use crate::{access::Access, files, print_line};
+use crate::{access::Access, files, print_line, print_line_and_go_on};
 use anyhow::{Context, Result, ensure};
 use bulkhead_audit::PublicRecord;
 use bulkhead_mpc_core::Evidence;
@@ -99,9 +99,11 @@ fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
         );
         let shard = piece.shard();
         if json {
-            print_line(serde_json::json!({"operator": accused, "shard": shard.to_string()}))?;
+            print_line_and_go_on(
+                serde_json::json!({"operator": accused, "shard": shard.to_string()}),
+            )?;
         } else {
-            print_line(format!(
+            print_line_and_go_on(format!(
                 "{accused} cheated in shard {shard}, under its own signature"
             ))?;
         }

@@ -5,11 +5,7 @@ use bulkhead_protocol::{
     admin::{DeploymentStatus, Hindrance, PeerStatus, Phase, Request, Status, WorkerStatus},
     circuits::{Circuits, Stall},
 };
-use std::{
-    fmt::Display,
-    io::{self, Write},
-    time::Duration,
-};
+use std::{fmt::Display, time::Duration};
 
 /// Show how operators are doing: peers, rounds, workers, triples and blamed cheaters
 ///
@@ -27,17 +23,14 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let statuses = arguments.operators.ask(&Request::Status)?;
     let now = Time::default() + std::time::UNIX_EPOCH.elapsed()?;
-    let mut out = io::stdout().lock();
     for (operator, status) in &statuses {
-        match status {
-            Some(status) if arguments.json => writeln!(out, "{}", serde_json::to_string(status)?)?,
-            Some(status) => writeln!(out, "{operator}: {}", describe(status, now).join("\n  "))?,
-            None if arguments.json => {}
-            None => writeln!(
-                out,
-                "{operator}: no answer; it is down, or has another administrator"
-            )?,
-        }
+        let text = match status {
+            Some(status) if arguments.json => serde_json::to_string(status)?,
+            Some(status) => format!("{operator}: {}", describe(status, now).join("\n  ")),
+            None if arguments.json => continue,
+            None => format!("{operator}: no answer; it is down, or has another administrator"),
+        };
+        crate::print_line_and_go_on(text)?;
     }
     let mut unready = Vec::new();
     for (operator, status) in &statuses {
