@@ -134,6 +134,7 @@ pub async fn run_judged(
     context.host.call_witness(key, "control", watches).await?;
     let mut vault = vault::Vault::open(&context.host).await?;
     let founded = founding::found(&context, &mut folder, &mut vault, &mut endpoint).await?;
+    context.host.note_start().await?;
     let _watching = context
         .host
         .spawn(watch_disk(context.host.clone(), context.status.clone()));

@@ -13,16 +13,25 @@
 //! process has opened. That they were withdrawn is noted as well, since such a disk is worse than
 //! one of which nothing is known.
 //!
+//! A disk may also have been in use under another witness, as on another machine, and have lost
+//! something there. Its journals would then only be longer than this witness knows them. So each
+//! start leaves a journal under a new name, which every other witness finds unknown.
+//!
 //! No witness is no evidence: a node without one knows only what its own process has seen.
 
 use crate::{DiskError, Host, backend::WitnessFile};
 use bulkhead_primitives::SecretKey;
+use bytes::Bytes;
 use parking_lot::Mutex;
+use rand::RngExt;
 use std::{collections::BTreeMap, io};
 
 /// Each entry has a slot of its own in the file. No slot spans two pages, so a process that is
 /// killed has written all of it or none.
 const SLOT_BYTES: usize = 128;
+
+/// Of the journal that names the latest start. It is always watched.
+const START_PREFIX: &str = "start-";
 
 /// The records of a journal so far, as the witness knows them.
 #[derive(Clone, Default)]
@@ -127,19 +136,23 @@ impl Host {
         let disk = &self.backends().disk;
         let found = disk.witness_file(name.finalize().into()).await;
         let mut journals = self.journals().await?;
-        journals.retain(|journal| watches(journal));
+        journals.retain(|journal| is_watched(watches, journal));
+        self.shared.witness.take_up(found, watches, &journals)
+    }
 
-        let mut state = self.shared.witness.0.lock();
-        state.watches = Some(watches);
-        match found {
-            Ok((file, slots)) => state.load(file, &slots),
-            Err(error) => tracing::warn!(
-                path = "witness-unavailable",
-                %error,
-                "this node has no witness for its disk, so its next start will count as a reboot"
-            ),
+    /// Leaves the journal by which other witnesses know that they have missed this process. It must
+    /// come after [`Self::call_witness`], and before the node promises anything.
+    pub async fn note_start(&self) -> Result<(), DiskError> {
+        let journals = self.journals().await?;
+        let start = format!("{START_PREFIX}{:032x}", self.rng().random::<u128>());
+        let (mut journal, _) = self.open_journal(&start).await?;
+        // A journal without records would not be missed.
+        journal.append(Bytes::from_static(b"started"));
+        journal.sync().await?;
+        for earlier in journals.iter().filter(|it| it.starts_with(START_PREFIX)) {
+            self.destroy_journal(earlier).await?;
         }
-        state.compare_list(&journals).map_err(failure)
+        Ok(())
     }
 
     /// Says that the disk lacks nothing of `subject`, from this number on. What the numbers count
@@ -181,11 +194,37 @@ fn failure(error: io::Error) -> DiskError {
     }
 }
 
+fn is_watched(watches: fn(&str) -> bool, journal: &str) -> bool {
+    journal.starts_with(START_PREFIX) || watches(journal)
+}
+
 impl Witness {
+    fn take_up(
+        &self,
+        found: io::Result<(Box<dyn WitnessFile>, Vec<u8>)>,
+        watches: fn(&str) -> bool,
+        journals: &[String],
+    ) -> Result<(), DiskError> {
+        let mut state = self.0.lock();
+        state.watches = Some(watches);
+        match found {
+            Ok((file, slots)) => state.load(file, &slots),
+            Err(error) => tracing::warn!(
+                path = "witness-unavailable",
+                %error,
+                "this node has no witness for its disk, so its next start will count as a reboot"
+            ),
+        }
+        state.compare_list(journals).map_err(failure)
+    }
+
     /// `None` if the journal is not watched.
     pub fn opening(&self, journal: &str) -> Result<Option<Box<Comparison>>, DiskError> {
         let mut state = self.0.lock();
-        if !state.watches.is_some_and(|watches| watches(journal)) {
+        if !state
+            .watches
+            .is_some_and(|watches| is_watched(watches, journal))
+        {
             return Ok(None);
         }
         let key = key(Kind::Journal, journal);

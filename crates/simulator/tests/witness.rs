@@ -9,6 +9,7 @@ async fn start(machine: &Machine) -> Host {
     let host = machine.boot();
     let key = SecretKey::from_seed(&[1; 32]);
     host.call_witness(&key, "node", |_| true).await.unwrap();
+    host.note_start().await.unwrap();
     host
 }
 
@@ -119,4 +120,25 @@ fn a_sync_that_failed_is_not_counted() {
         machine.restore_without_reboot(&before);
     });
     assert!(is_kept);
+}
+
+/// The disk may have lost anything that was written there.
+#[test]
+fn it_does_not_outlast_a_start_on_another_machine() {
+    Simulation::new(0).run(async |world| {
+        let [first, second] = ["a", "b"].map(|name| world.machine(name));
+        let host = start(&first).await;
+        append(&host, "bids", "first").await;
+        host.attest("all", 7);
+        first.kill();
+
+        second.restore(&first.image());
+        let host = start(&second).await;
+        append(&host, "bids", "second").await;
+        let backup = second.image();
+        append(&host, "bids", "third").await;
+
+        first.restore_without_reboot(&backup);
+        assert!(!is_attested(&first).await);
+    });
 }

@@ -127,7 +127,10 @@ fn an_empty_disk_gets_every_record_back_and_is_then_relied_on() {
         .map(String::from);
         assert_eq!(
             site.journals(2, 0).await,
-            open.into_iter().chain(records).collect::<Vec<_>>()
+            open.into_iter()
+                .chain(records)
+                .chain(["start".into()])
+                .collect::<Vec<_>>()
         );
     });
     assert_eq!(

@@ -8,6 +8,7 @@ use bulkhead_host::Host;
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Digest, OperatorId, SecretKey, Time, Window};
 use bulkhead_protocol::{
+    admin::{Request, Waiting},
     fixtures::operator_key,
     genesis::{Cluster, Contact},
     motion::Program,
@@ -320,12 +321,29 @@ impl Site {
         }
     }
 
+    /// Waits until an operator asks for its administrator's word, and gives it.
+    pub async fn vouch_for_a_worker(&self, operator: u8) {
+        let timeout = Duration::from_millis(100);
+        loop {
+            let statuses = self.admin.statuses(timeout).await;
+            let status = statuses.get(&OperatorId(operator));
+            if let Some(&Waiting { start, word, .. }) = status.and_then(|it| it.waiting.first()) {
+                let request = Request::Vouch { start, word };
+                self.admin.survey(&request, 1, timeout).await;
+                return;
+            }
+            self.world.sleep(timeout).await;
+        }
+    }
+
     /// The names of a worker's journals. This crashes it.
     pub async fn journals(&self, operator: u8, index: u8) -> Vec<String> {
-        self.worker(operator, index)
-            .boot()
-            .journals()
-            .await
-            .unwrap()
+        let host = self.worker(operator, index).boot();
+        let mut names = host.journals().await.unwrap();
+        // The rest of that name is random.
+        for name in names.iter_mut().filter(|name| name.starts_with("start-")) {
+            *name = "start".into();
+        }
+        names
     }
 }
