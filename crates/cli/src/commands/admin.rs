@@ -357,11 +357,20 @@ impl AdminSession {
 
     async fn reschedule(&self, name: &str, clock: &Clock, round: Option<u64>) -> Result<String> {
         let (before, _) = self.find(name).await?;
-        let mut schedule = self.schedule(clock, round.unwrap_or(before.first_open().round))?;
-        // Rounds may have closed since the others gave the same command.
+        let open = before.first_open().round;
+        let mut schedule = self.schedule(clock, round.unwrap_or(open))?;
         let is_same_clock =
             schedule.close == before.schedule.close && schedule.period == before.schedule.period;
         if round.is_none() && is_same_clock {
+            // Rounds may have closed on time since the others gave the same command. In any other
+            // case, the time may as well be meant for the round that is open now.
+            let anchor = before.schedule.round;
+            let has_passed = anchor < open && schedule.close <= self.host.wall_clock();
+            ensure!(
+                anchor == open || has_passed || clock.period.is_none(),
+                "`{name}` has this time as the close of round {anchor}, and the earliest open round \
+                 is {open}. Give --round, to say which you mean"
+            );
             schedule = before.schedule;
         }
         // An administrator who comes after the others have set it must not start another motion.
