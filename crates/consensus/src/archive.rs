@@ -23,6 +23,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 const PREFIX: &str = "log-final-";
 const PIECE_PREFIX: &str = "log-piece-";
 const VOLUME_BYTES: usize = 1 << 20;
+/// Between two checks of a volume.
+const SCRUB_PERIOD: Duration = Duration::from_secs(60);
 
 pub(crate) enum Job {
     Append(Final),
@@ -175,7 +177,20 @@ impl Archive {
         durable: watch::Sender<View>,
     ) -> Result<(), Error> {
         let mut batch = Vec::new();
-        while jobs.recv_many(&mut batch, 64).await > 0 {
+        let mut scrubbed = 0;
+        let mut next_scrub = self.host.now() + SCRUB_PERIOD;
+        loop {
+            tokio::select! {
+                biased;
+                () = self.host.sleep_until(next_scrub) => {
+                    next_scrub = self.host.now() + SCRUB_PERIOD;
+                    scrubbed = (scrubbed + 1) % self.volumes.len();
+                    batch.push(Job::Read(self.scrub(scrubbed)));
+                }
+                count = jobs.recv_many(&mut batch, 64) => if count == 0 {
+                    return Ok(());
+                },
+            }
             for job in batch.drain(..) {
                 match job {
                     Job::Append(next) => self.append(next).await?,
@@ -187,7 +202,16 @@ impl Archive {
                 durable.send_replace(self.tip);
             }
         }
-        Ok(())
+    }
+
+    /// Asks for the volume with this index, only to have it checked. Otherwise the copies of nodes
+    /// that run on could rot one by one, and stop them all together when an empty disk asks.
+    fn scrub(&self, index: usize) -> Query {
+        Query {
+            after: self.volumes[index],
+            wanted: Wanted::Lots(Box::new(drop)),
+            took: oneshot::channel().0,
+        }
     }
 
     async fn append(&mut self, mut next: Final) -> Result<(), Error> {
@@ -353,6 +377,28 @@ mod tests {
                 archive.append(lot(view..=view, 128 << 10)).await.unwrap();
                 assert!(archive.last_volume.len() <= 8);
             }
+        });
+    }
+
+    #[test]
+    fn an_old_volume_that_rots_is_noticed_unasked() {
+        Simulation::new(0).run(async |world| {
+            let machine = world.machine("a");
+            let host = machine.boot();
+            let (mut archive, _) = reopen(&host).await;
+            for view in 1..=40 {
+                archive.append(lot(view..=view, 128 << 10)).await.unwrap();
+            }
+            let old_volume = name(archive.volumes[1]);
+            let (_asker, jobs) = mpsc::channel(1);
+            let (to_reads, reads) = mpsc::unbounded_channel();
+            let _running = host.spawn(archive.run(jobs, to_reads, watch::channel(0).0));
+            let mut serving = std::pin::pin!(serve(host.clone(), reads));
+            let a_while = 10 * SCRUB_PERIOD;
+            assert!(host.timeout(a_while, &mut serving).await.is_none());
+            assert!(machine.rot(&old_volume));
+            let ending = host.timeout(a_while, serving).await;
+            assert!(matches!(ending, Some(Err(_))), "the damage is unnoticed");
         });
     }
 

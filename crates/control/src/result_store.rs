@@ -2,6 +2,9 @@
 //! each.
 //!
 //! They are kept in order, in volumes of a fixed number of windows. Only the last is in memory.
+//!
+//! An old volume is seldom asked for, so its copies could rot one by one unnoticed. All are read at
+//! the start, and then in turn. They prove themselves, so a damaged one is fetched from the peers.
 
 use crate::{Error, message::Published};
 use bulkhead_host::{Host, Journal};
@@ -18,6 +21,10 @@ pub(crate) struct ResultStore {
     deployment: DeploymentId,
     /// The last volume, which is never empty, with its number.
     last: Option<(u64, Journal, Vec<Published>)>,
+    /// The old volumes that are damaged, each with the windows that peers have given of it so far.
+    damaged: BTreeMap<u64, Vec<Published>>,
+    /// The volume that was last checked.
+    scrubbed: u64,
 }
 
 fn name(deployment: DeploymentId, volume: u64) -> String {
@@ -45,6 +52,8 @@ impl ResultStore {
             host: host.clone(),
             deployment,
             last: None,
+            damaged: BTreeMap::new(),
+            scrubbed: 0,
         }
     }
 
@@ -71,6 +80,11 @@ impl ResultStore {
                 if !windows.is_empty() {
                     result_store.last = Some((volume, journal, windows));
                 }
+            }
+        }
+        for result_store in all.values_mut() {
+            for volume in 0..result_store.old_volumes() {
+                result_store.read_old(volume).await?;
             }
         }
         Ok(all)
@@ -106,19 +120,80 @@ impl ResultStore {
     }
 
     /// Up to `count` windows, from the one that has `skipped` before it, within one volume.
-    pub async fn read(&self, skipped: u64, count: usize) -> Result<Vec<Published>, Error> {
+    pub async fn read(&mut self, skipped: u64, count: usize) -> Result<Vec<Published>, Error> {
         let wanted = skipped / VOLUME_WINDOWS;
         let index = (skipped % VOLUME_WINDOWS) as usize;
         let pick =
             |windows: &[Published]| windows.iter().skip(index).take(count).cloned().collect();
         Ok(match &self.last {
             Some((volume, _, windows)) if wanted == *volume => pick(windows),
-            Some((volume, ..)) if wanted < *volume => {
-                let name = name(self.deployment, wanted);
-                pick(&decode(&self.host.read_finished_journal(&name).await?)?)
-            }
+            Some((volume, ..)) if wanted < *volume => pick(&self.read_old(wanted).await?),
             _ => Vec::new(),
         })
+    }
+
+    fn old_volumes(&self) -> u64 {
+        self.last.as_ref().map_or(0, |(volume, ..)| *volume)
+    }
+
+    /// Gives nothing of a volume that is damaged, and notes that.
+    async fn read_old(&mut self, volume: u64) -> Result<Vec<Published>, Error> {
+        if self.damaged.contains_key(&volume) {
+            return Ok(Vec::new());
+        }
+        let name = name(self.deployment, volume);
+        let windows = match self.host.read_finished_journal(&name).await {
+            Ok(records) => decode(&records).unwrap_or_default(),
+            Err(error) if error.is_damage => Vec::new(),
+            Err(error) => return Err(error.into()),
+        };
+        // A crash while it was written anew leaves it short.
+        if windows.len() as u64 == VOLUME_WINDOWS {
+            return Ok(windows);
+        }
+        tracing::warn!(
+            path = "results-damaged",
+            journal = name,
+            "old results are damaged, and will be fetched again"
+        );
+        self.damaged.insert(volume, Vec::new());
+        Ok(Vec::new())
+    }
+
+    /// Checks the old volume whose turn it is.
+    pub async fn scrub(&mut self) -> Result<(), Error> {
+        if let Some(volume) = (self.scrubbed + 1).checked_rem(self.old_volumes()) {
+            self.scrubbed = volume;
+            self.read_old(volume).await?;
+        }
+        Ok(())
+    }
+
+    /// For each damaged volume, how many windows come before the next that it needs.
+    pub fn wanted(&self) -> impl Iterator<Item = u64> {
+        let damaged = self.damaged.iter();
+        damaged.map(|(volume, fetched)| volume * VOLUME_WINDOWS + fetched.len() as u64)
+    }
+
+    /// Takes a window that is [wanted](Self::wanted), and has been checked.
+    pub async fn repair(&mut self, skipped: u64, published: Published) -> Result<(), Error> {
+        let volume = skipped / VOLUME_WINDOWS;
+        let Some(fetched) = self.damaged.get_mut(&volume) else {
+            return Ok(());
+        };
+        fetched.push(published);
+        if (fetched.len() as u64) < VOLUME_WINDOWS {
+            return Ok(());
+        }
+        let name = name(self.deployment, volume);
+        self.host.set_journal_aside(&name).await?;
+        let (mut journal, _) = self.host.open_journal(&name).await?;
+        for published in fetched {
+            journal.append(codec::encode(published));
+        }
+        journal.sync().await?;
+        self.damaged.remove(&volume);
+        Ok(())
     }
 }
 

@@ -129,6 +129,20 @@ impl Drive {
         }
     }
 
+    /// Flips a bit in the second page of a folder's file, and says whether there was one.
+    pub fn rot(&self, folder: &str) -> bool {
+        const OFFSET: usize = 4096;
+        let folders = self.folders.lock();
+        let mut files = folders.get(folder).into_iter().flat_map(BTreeMap::values);
+        let Some(file) = files.find(|file| file.lock().durable.len() > OFFSET) else {
+            return false;
+        };
+        let mut content = file.lock();
+        content.visible[OFFSET] ^= 1;
+        content.durable[OFFSET] ^= 1;
+        true
+    }
+
     pub fn forget_witnesses(&self) {
         self.witnesses.lock().clear();
     }

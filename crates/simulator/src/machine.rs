@@ -186,6 +186,11 @@ impl Machine {
         self.0.drive.restore(image);
     }
 
+    /// Flips a bit in a journal's first record while the process runs on. Says whether it has one.
+    pub fn rot(&self, journal: &str) -> bool {
+        self.0.drive.rot(&format!("journal-{journal}"))
+    }
+
     /// The disk has room for journals, and none for a scratch file.
     pub fn set_scratch_full(&self, full: bool) {
         self.0.drive.set_scratch_full(full);

@@ -16,7 +16,7 @@ use crate::{
     message::{LIMITS, Message, Published},
     result_store::{ResultStore, tree},
 };
-use bulkhead_primitives::{Certificate, DeploymentId, OperatorId, Shard, Signed, Window};
+use bulkhead_primitives::{Certificate, DeploymentId, Instant, OperatorId, Shard, Signed, Window};
 use bulkhead_protocol::{
     feed::Feed,
     ledger::{Deployment, Ledger, REMEMBERED_ROUNDS, WindowState},
@@ -33,6 +33,8 @@ const WINDOWS_AT_ONCE_MAX: usize = 16;
 pub(super) const READING_PERIOD: Duration = Duration::from_secs(1);
 /// How long we read for one peer in such a period.
 const READING_MICROS_MAX: usize = 50_000;
+/// Between two checks of a deployment's old volumes.
+const SCRUB_PERIOD: Duration = Duration::from_secs(60);
 /// Each takes up to 128 bytes. No deployment may have more.
 pub(super) const SHARDS_IN_A_FRAME: usize = LIMITS.frame_bytes / 256;
 
@@ -113,6 +115,21 @@ impl Series {
             })
         })
     }
+}
+
+/// How far the care of old results has come.
+#[derive(Default)]
+pub(super) struct Upkeep {
+    next_scrub: Instant,
+    /// How often a peer has been asked for a damaged volume.
+    asked: usize,
+}
+
+/// How many of the deployment's windows come before this one.
+fn windows_before(deployment: &Deployment, window: Window) -> u64 {
+    let stages = deployment.program.form.stages.into();
+    let earlier_rounds = window.round.saturating_mul(stages);
+    earlier_rounds.saturating_add(window.stage.into())
 }
 
 impl Node {
@@ -352,24 +369,59 @@ impl Node {
         self.series.values().any(|series| !series.votes.is_empty())
     }
 
-    async fn read_published(&self, from: Window) -> Result<Vec<Published>, Error> {
+    /// The next window that each damaged volume needs.
+    pub(super) fn damaged_results(&self) -> Vec<Window> {
+        let mut windows = Vec::new();
+        for deployment in self.ledger.deployments() {
+            let stages = u64::from(deployment.program.form.stages);
+            let series = self.series.get(&deployment.id).into_iter();
+            for skipped in series.flat_map(|series| series.result_store.wanted()) {
+                windows.push(Window {
+                    deployment: deployment.id,
+                    round: skipped / stages,
+                    stage: (skipped % stages) as u8,
+                });
+            }
+        }
+        windows
+    }
+
+    pub(super) async fn keep_up_results(&mut self) -> Result<(), Error> {
+        let now = self.context.host.now();
+        if now >= self.upkeep.next_scrub {
+            self.upkeep.next_scrub = now + SCRUB_PERIOD;
+            for series in self.series.values_mut() {
+                series.result_store.scrub().await?;
+            }
+        }
+
+        // Each peer is asked for each volume in turn, since any may lack it too.
+        let wanted = self.damaged_results();
+        let peers: Vec<_> = self.context.committee.peers(self.context.me).collect();
+        let asked = self.upkeep.asked;
+        if let Some(index) = (asked / peers.len()).checked_rem(wanted.len()) {
+            let question = Message::WantPublished(wanted[index]);
+            self.endpoint.send(peers[asked % peers.len()], &question);
+            self.upkeep.asked += 1;
+        }
+        Ok(())
+    }
+
+    async fn read_published(&mut self, from: Window) -> Result<Vec<Published>, Error> {
         let Some(deployment) = self.ledger.deployment(from.deployment) else {
             return Ok(Vec::new());
         };
-        let Some(series) = self.series.get(&from.deployment) else {
+        let Some(series) = self.series.get_mut(&from.deployment) else {
             return Ok(Vec::new());
         };
-        let skipped = from
-            .round
-            .saturating_mul(deployment.program.form.stages.into())
-            .saturating_add(from.stage.into());
+        let skipped = windows_before(deployment, from);
         let count = (SHARDS_IN_A_FRAME / usize::from(deployment.program.shards))
             .clamp(1, WINDOWS_AT_ONCE_MAX);
         series.result_store.read(skipped, count).await
     }
 
     pub(super) async fn publications(
-        &self,
+        &mut self,
         from: Window,
         index: u16,
     ) -> Result<Vec<Publication>, Error> {
@@ -414,14 +466,19 @@ impl Node {
             let Head { window, shards, .. } = published.head.statement;
             let is_next = self
                 .due(window.deployment)
-                .is_some_and(|(deployment, due)| {
-                    due == window
-                        && published.shards.len() == usize::from(deployment.program.shards)
-                });
+                .is_some_and(|(_, due)| due == window);
+            let Some(deployment) = self.ledger.deployment(window.deployment) else {
+                continue;
+            };
             let Some(series) = self.series.get_mut(&window.deployment) else {
                 continue;
             };
-            if !is_next || series.forgers.contains(&from) {
+            let skipped = windows_before(deployment, window);
+            let is_repair = series.result_store.wanted().any(|it| it == skipped);
+            if !(is_next || is_repair)
+                || published.shards.len() != usize::from(deployment.program.shards)
+                || series.forgers.contains(&from)
+            {
                 continue;
             }
             // The signatures cover only the root, so the shards' results must be checked against
@@ -431,6 +488,10 @@ impl Node {
             {
                 tracing::warn!(path = "certificate-forged", %from, "a peer has passed on a false certificate");
                 series.forgers.insert(from);
+                continue;
+            }
+            if is_repair {
+                series.result_store.repair(skipped, published).await?;
                 continue;
             }
             self.record(published).await?;

@@ -29,6 +29,40 @@ fn an_empty_disk_gets_everything_back_and_is_then_needed() {
     });
 }
 
+/// Each operator's copy of the first volume rots, while it is stopped or while it runs.
+#[test]
+fn old_results_whose_copies_rot_in_turn_are_not_lost() {
+    for is_running in [false, true] {
+        simulate(1, async |cluster| {
+            cluster.start().await;
+            for round in (4..70).step_by(5) {
+                cluster.clear(&ALL, round).await;
+            }
+            for &operator in &ALL[..6] {
+                let machine = cluster.control(operator);
+                let volume = "published-0-000000000000";
+                if is_running {
+                    assert!(machine.rot(volume));
+                    cluster.pass(65).await;
+                } else {
+                    assert!(machine.flip_a_bit(volume, &mut cluster.world.rng()));
+                    cluster.boot(operator);
+                }
+                cluster.ready(&[operator]).await;
+            }
+
+            cluster.control(6).wipe();
+            cluster.boot(6);
+            cluster.boot_worker(6, 0);
+            cluster.pass(30).await;
+            let failure = cluster.failures.lock().pop();
+            assert!(failure.is_none(), "{failure:?}");
+            cluster.clear(&ALL, 70).await;
+            assert_eq!(cluster.took("results-damaged"), 6);
+        });
+    }
+}
+
 #[test]
 fn a_full_disk_stops_the_node_with_an_error_and_it_comes_back() {
     simulate(3, async |cluster| {
