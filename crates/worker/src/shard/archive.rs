@@ -211,12 +211,8 @@ impl Archive {
         turn.lock_owned().await
     }
 
-    /// Goes round the stored windows as `turn` grows. `None` if there are none.
-    pub fn stored_in_turn(&self, turn: usize) -> Option<Window> {
-        self.state.read(|state| {
-            let index = turn.checked_rem(state.stored.len())?;
-            state.stored.iter().nth(index).copied()
-        })
+    pub fn stored_in_turn(&self, rota: &mut Rota) -> Option<Window> {
+        self.state.read(|state| rota.next(&state.stored))
     }
 
     /// Notes that a stored record cannot be read.
@@ -415,9 +411,48 @@ impl Archive {
     }
 }
 
+/// Goes round a set of windows that grows. It goes backwards, so that new ones cannot keep it from
+/// the old.
+pub enum Rota {
+    /// It will begin at this index, modulo their number.
+    From(u32),
+    At(Window),
+}
+
+impl Rota {
+    fn next(&mut self, windows: &BTreeSet<Window>) -> Option<Window> {
+        let next = match *self {
+            Self::From(index) => {
+                let index = (index as usize).checked_rem(windows.len())?;
+                windows.iter().nth(index)
+            }
+            Self::At(last) => windows.range(..last).next_back().or(windows.last()),
+        };
+        let next = *next?;
+        *self = Self::At(next);
+        Some(next)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_window_has_its_turn_while_more_are_stored() {
+        let window = |round| Window {
+            round,
+            ..Window::first(0)
+        };
+        let mut stored: BTreeSet<_> = (0..60).map(window).collect();
+        let mut waiting = stored.clone();
+        let mut rota = Rota::From(0x9e37_79b9);
+        for turn in 0..90 {
+            stored.insert(window(60 + turn / 3));
+            waiting.remove(&rota.next(&stored).unwrap());
+        }
+        assert_eq!(waiting, BTreeSet::new());
+    }
 
     #[test]
     fn a_journals_name_says_which_shard_it_records() {
