@@ -9,6 +9,7 @@ use bulkhead_primitives::AuctionId;
 use csv::StringRecord;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value as Json};
+use std::collections::BTreeMap;
 
 /// Each row's line, and what could be made of it.
 pub type Rows<T> = Vec<(usize, Result<T, String>)>;
@@ -54,12 +55,15 @@ pub fn bids(text: &[u8], shape: &Shape) -> Result<Rows<Bid>, String> {
 }
 
 /// The columns are the program's parameters, and perhaps `round` and `auction`. Without those the
-/// auctions are for the given round, and count from 0.
+/// auctions are for the given round, and count from 0 in each round.
 pub fn auctions(text: &[u8], interface: &Interface, round: u64) -> Result<Rows<Listing>, String> {
-    let (keys, shape, mut places) = (["round", "auction"], interface.parameter_shape(), 0..);
+    let keys = ["round", "auction"];
+    let shape = interface.parameter_shape();
+    let mut places = BTreeMap::new();
     Table::new(text)?.by_name(&header(&keys, &interface.parameters), &keys, |mut cells| {
         let round = take(&mut cells, "round", "a round's number")?.unwrap_or(round);
-        let auction = take(&mut cells, "auction", "an auction's number")?.or(places.next());
+        let place = places.entry(round).or_insert(0..).next();
+        let auction = take(&mut cells, "auction", "an auction's number")?.or(place);
         let auction = auction
             .filter(|number| *number < AuctionId::MAX)
             .ok_or("auctions count from 0")?;
