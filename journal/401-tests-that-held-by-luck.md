@@ -32,5 +32,25 @@ so every other run has the old deadline. Past the 180 s, some bidder must also g
 Our first replacement added the least times of *all* windows to the 180 s, whether or not they were held up. That was looser than it had to be, and is gone.
 We also tried the old deadline again: the seed failed under 3 of 40 schedules, and the one that we read had only its last window left.
 
+An independent review agreed that the old deadline was wrong, and found the new one looser than it need be: that seed gains up to 29 s. It proposed to count the promised time from the real end of the faults.
+We tried that, and it failed under the seventh of 13 schedules with nothing amiss. There the faults ended at 265.5 s, and the last result came at 441.4 s. Each stage's least time begins only once the stage before has been cleared,
+on lossy links, and that bound leaves no time for clearing. So the deadline above stays.
+
+## Other tests that had to change
+The same review went through every test that the later mends had changed. It found seven weaker than they had to be, and those are now as follows.
+
+| test | why it changed | how it is as strict |
+| --- | --- | --- |
+| `workers_with_little_memory_get_the_same_results` | Since [124](424-old-disks-vouched-for-each-other.md), two that reboot while a third is away wait | Both lose power, as at first, and one is vouched for |
+| `three_operators_that_cheat_or_are_on_copies_lose_no_saved_sheet` | The same | One sound signer returns, as at first. The second returns only where two copies must wait for it |
+| `six_that_are_back_from_a_power_cut_go_on_once_five_have_been_vouched_for` | The same | It has its first seed and its assertion on the grace period |
+| four tests in the intake's `sightings` | Since [121](421-a-close-by-hand-that-was-missed.md), a sighting may wait for a roll call | Each runs with a clock and without |
+| `long_lot` | The run could end within the 10 s that the script allows for reading the log | It has a fourth round, and every other wait must still end with the third |
+| `no_random_source_rule_takes_more_exchanges_than_its_price` | Since [130](430-a-recipient-was-sent-dropped-bids.md), few of its rules leave a recipient any work | Each rule runs as it was, and again with such work |
+| the planted bug `wary-with-a-bare-quorum` | Its line changed | It plants the one bug that it did |
+
+`a_reboot_while_two_are_away_waits_for_a_word_that_is_good_for_one_start` and scenario 120 now end by bringing back all seven, which is 124's cost too. The control tests' stand-in for a worker reports on every second tick,
+and not on ticks that are even-numbered frames, which may be none. `a_recipient_that_finishes_a_whole_table` switches off the check into which 130 merged its own.
+
 ## A wrong guess
 We took the first test to fail because the leader proposed before all seven entries had come. It failed as often when every message took the same time.

@@ -16,4 +16,4 @@ up to two may say that their disks are lost. No message has changed.
 now wait, as [five do](420-five-back-wait-for-a-person.md), and one silent cheater can make a power cut need the administrators. No rule could spare them that: to the six, their past looks exactly like the one above.
 Kills need nobody, as before, and neither does a power cut from which all come back. With `grace = true` the six go on after `grace_ms`, and not after one second.
 
-Two tests required six to go on unaided. They now require that six wait and go on at their administrators' word, and that seven go on unaided.
+Two tests required six to go on unaided. They now require that six wait and go on at their administrators' word, and that seven go on unaided. [Four more](401-tests-that-held-by-luck.md#other-tests-that-had-to-change) had relied on it in passing.

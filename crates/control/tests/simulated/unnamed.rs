@@ -251,7 +251,7 @@ fn nor_if_all_come_back_and_two_have_lost_their_disks() {
 
 #[test]
 fn six_that_are_back_from_a_power_cut_go_on_once_five_have_been_vouched_for() {
-    simulate(3, async |cluster| {
+    simulate(6, async |cluster| {
         cluster.start().await;
         cluster.world.set_weather(LinkConditions::STORMY);
         cluster.control(0).crash();
@@ -267,5 +267,6 @@ fn six_that_are_back_from_a_power_cut_go_on_once_five_have_been_vouched_for() {
             }
             cluster.clear(&ALL[1..], round).await;
         }
+        assert_eq!(cluster.took("control-grace"), 0);
     });
 }

@@ -51,8 +51,16 @@ fn three_operators_that_cheat_or_are_on_copies_lose_no_saved_sheet() {
                 .iter()
                 .all(|node| node.intake.is_recovering())
         );
-        connect(&mut bench, 3..SIGNERS, true);
+        connect(&mut bench, 3..4, true);
         bench.wait(200);
+        // One copy has five peers that claim to have caught up. More must wait for the seventh.
+        for node in &bench.nodes[cheaters..3] {
+            assert_eq!(node.intake.is_recovering(), cheaters < 2);
+        }
+        if cheaters < 2 {
+            connect(&mut bench, 4..SIGNERS, true);
+            bench.wait(200);
+        }
         assert!(
             agreed_without(&mut bench, 3..SIGNERS).contains(&sheet),
             "{cheaters} cheaters"

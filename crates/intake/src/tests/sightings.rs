@@ -12,6 +12,24 @@ fn receipts(bench: &Bench, sheet: &Sheet) -> usize {
     tally.map_or(0, ReceiptTally::count)
 }
 
+/// With a clock, and without one, where each sighting waits for a roll call.
+fn both_benches() -> [Bench; 2] {
+    [scheduled_bench(), Bench::new(0)]
+}
+
+/// Delivers roll calls and their answers, and nothing else.
+fn take_roll_calls(bench: &mut Bench) {
+    let is_of_roll_call = |(_, _, message): &(_, _, Message)| {
+        matches!(message, Message::WantOpen(_) | Message::Open(_))
+    };
+    while let Some(index) = bench.in_flight.iter().position(is_of_roll_call) {
+        let (from, to, message) = bench.in_flight.remove(index);
+        let intake = &mut bench.nodes[to.index()].intake;
+        intake.receive(from, message, &bench.ledger, &mut bench.random);
+        bench.drive(to.index());
+    }
+}
+
 #[test]
 fn a_sheet_gets_receipts_once_three_operators_have_it_and_waits_for_no_timer() {
     let mut bench = Bench::new(0);
@@ -26,16 +44,17 @@ fn a_sheet_gets_receipts_once_three_operators_have_it_and_waits_for_no_timer() {
 
 #[test]
 fn sightings_that_were_lost_are_asked_for() {
-    let mut bench = scheduled_bench();
-    let sheet = bench.sheet(0, 1);
-    bench.send(&sheet, 0..5);
-    bench.loss = 1.0;
-    bench.wait(20);
-    bench.loss = 0.0;
-    assert_eq!(receipts(&bench, &sheet), 0);
-    bench.send(&sheet, 0..5);
-    bench.wait(RETRY_TICKS as usize);
-    assert!(bench.is_saved(&sheet));
+    for mut bench in both_benches() {
+        let sheet = bench.sheet(0, 1);
+        bench.send(&sheet, 0..5);
+        bench.loss = 1.0;
+        bench.wait(20);
+        bench.loss = 0.0;
+        assert_eq!(receipts(&bench, &sheet), 0);
+        bench.send(&sheet, 0..5);
+        bench.wait(RETRY_TICKS as usize);
+        assert!(bench.is_saved(&sheet));
+    }
 }
 
 #[test]
@@ -69,10 +88,11 @@ fn pending_sheets_count_against_the_quota() {
 /// seals are all needed, and only operator 2's own disk has the evidence for its book.
 #[test]
 fn an_honest_book_is_acked_although_nobody_else_ever_heard_of_its_sheet() {
-    for is_moved in [false, true] {
-        let mut bench = scheduled_bench();
+    let cases = [false, true].map(|is_moved| both_benches().map(|bench| (bench, is_moved)));
+    for (mut bench, is_moved) in cases.into_iter().flatten() {
         let sheet = bench.sheet(0, 1);
         bench.send(&sheet, 0..3);
+        take_roll_calls(&mut bench);
         bench.in_flight.retain(|(_, to, _)| to.index() == 2);
         bench.deliver();
         assert_eq!(receipts(&bench, &sheet), 1);
@@ -97,25 +117,27 @@ fn an_honest_book_is_acked_although_nobody_else_ever_heard_of_its_sheet() {
 
 #[test]
 fn a_cheaters_sightings_of_phantoms_push_out_only_its_own() {
-    let mut bench = scheduled_bench();
-    let sheet = bench.sheet(0, 1);
-    bench.send(&sheet, 1..3);
-    bench.deliver();
-    let cheater = OperatorId(6);
-    for group in 0..1000 {
-        let phantom = |number| Digest::of("phantom", &(group, number));
-        let ids: Vec<_> = (0..SIGHTING_SHEETS_MAX).map(phantom).collect();
-        let group = fixtures::sighting(&bench.ledger, SHARD, cheater, &ids).to_group();
-        let intake = &mut bench.nodes[0].intake;
-        intake.receive(
-            cheater,
-            Message::Sighting(group),
-            &bench.ledger,
-            &mut bench.random,
-        );
+    for mut bench in both_benches() {
+        let sheet = bench.sheet(0, 1);
+        bench.send(&sheet, 1..3);
+        bench.deliver();
+        let cheater = OperatorId(6);
+        for group in 0..1000 {
+            let phantom = |number| Digest::of("phantom", &(group, number));
+            let ids: Vec<_> = (0..SIGHTING_SHEETS_MAX).map(phantom).collect();
+            let group = fixtures::sighting(&bench.ledger, SHARD, cheater, &ids).to_group();
+            let intake = &mut bench.nodes[0].intake;
+            intake.receive(
+                cheater,
+                Message::Sighting(group),
+                &bench.ledger,
+                &mut bench.random,
+            );
+        }
+        bench.send(&sheet, [0]);
+        take_roll_calls(&mut bench);
+        assert_eq!(receipts(&bench, &sheet), 1);
     }
-    bench.send(&sheet, [0]);
-    assert_eq!(receipts(&bench, &sheet), 1);
 }
 
 /// Were operator 0 to keep it, no peer would take the sheet from it, or ack its book.
@@ -239,21 +261,22 @@ fn a_timely_sheet_is_saved_although_its_sightings_and_the_first_requests_for_the
 /// Operator 0 alone is given a flood, which therefore stays pending.
 #[test]
 fn one_partys_pending_sheets_do_not_put_off_the_request_for_anothers_sightings() {
-    let mut bench = scheduled_bench();
-    let genesis = bench.ledger.roster().genesis();
-    // A real quota can be this large, but the fixture's is not.
-    for version in 0..2 * ASKED_SHEETS_MAX as u64 {
-        let sheet = CheckedSheet::from_own_disk(bench.sheet(1, version), genesis);
-        let intake = &mut bench.nodes[0].intake;
-        let index = intake.keep(sheet);
-        intake.add_pending(index);
-    }
+    for mut bench in both_benches() {
+        let genesis = bench.ledger.roster().genesis();
+        // A real quota can be this large, but the fixture's is not.
+        for version in 0..2 * ASKED_SHEETS_MAX as u64 {
+            let sheet = CheckedSheet::from_own_disk(bench.sheet(1, version), genesis);
+            let intake = &mut bench.nodes[0].intake;
+            let index = intake.keep(sheet);
+            intake.add_pending(index);
+        }
 
-    let sheet = bench.sheet(0, 1);
-    bench.send(&sheet, 0..3);
-    bench.in_flight.clear();
-    bench.wait(RETRY_TICKS as usize);
-    assert_eq!(receipts(&bench, &sheet), 3);
+        let sheet = bench.sheet(0, 1);
+        bench.send(&sheet, 0..3);
+        bench.in_flight.clear();
+        bench.wait(RETRY_TICKS as usize);
+        assert_eq!(receipts(&bench, &sheet), 3);
+    }
 }
 
 /// Two cheaters sign for every sheet, give receipts, keep nothing, and are dead at the close. The

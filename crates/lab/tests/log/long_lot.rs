@@ -83,7 +83,7 @@ fn control(operator: OperatorId) -> Member {
 }
 
 fn scenario(plot: &Arc<Mutex<Plot>>, cheats: Vec<Cheat>) -> Scenario {
-    // A script may wait for the third close to make a block, and the run must outlast it.
+    // The run must outlast a reading of the log that begins as the third round ends.
     let mut scenario = rounds_of_lane(4);
     Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(20);
     scenario.cheats = CHEATERS.map(|it| (it, cheats.clone())).into();
@@ -91,6 +91,25 @@ fn scenario(plot: &Arc<Mutex<Plot>>, cheats: Vec<Cheat>) -> Scenario {
     let cheater = move || Box::new(Cheater(plot.clone())) as Box<dyn Meddler>;
     scenario.meddlers.push(Box::new(cheater));
     scenario
+}
+
+/// The third close may make the block that a script waits for, but nothing later may be needed.
+async fn within_three_rounds<T>(cluster: &Cluster, step: impl Future<Output = T>) -> T {
+    let has_third_result = || {
+        let facts = cluster.history.facts();
+        facts.results.keys().any(|(window, _)| window.round >= 2)
+    };
+    let overdue = async {
+        while !has_third_result() {
+            cluster.world.sleep(Duration::from_millis(100)).await;
+        }
+        cluster.world.sleep(Duration::from_secs(2)).await;
+    };
+    tokio::select! {
+        biased;
+        outcome = step => outcome,
+        () = overdue => panic!("the script has outlasted the third round"),
+    }
 }
 
 /// The cheaters propose 70 MiB of rubbish. Every `bulkhead admin` command but `deploy` begins by
@@ -119,7 +138,7 @@ fn the_log_can_be_read_afterwards(do_they_withhold: bool) {
         plot.lock().withholds_votes = false;
         let last_view = *plot.lock().proposed.keys().last().unwrap();
         let is_level = |status: &Status| (status.log_tip >= last_view).then_some(());
-        cluster.admin.until(6, is_level).await;
+        within_three_rounds(cluster, cluster.admin.until(6, is_level)).await;
         println!("one was down for {:?}", cluster.world.elapsed() - start);
 
         // The cheaters leave, so that only honest operators answer from here on.
@@ -127,7 +146,7 @@ fn the_log_can_be_read_afterwards(do_they_withhold: bool) {
             cluster.machine(&control(cheater)).kill();
         }
         cluster.boot(&control(ABSENT));
-        cluster.admin.until(5, is_level).await;
+        within_three_rounds(cluster, cluster.admin.until(5, is_level)).await;
         println!("five are level after {:?}", cluster.world.elapsed() - start);
 
         let reading = PublicRecord::fetch_log(&cluster.admin, 0);
@@ -194,7 +213,8 @@ fn a_lot_of_large_motions_is_stored_and_read_in_pieces() {
             cluster.machine(&control(cheater)).kill();
         }
         cluster.boot(&control(ABSENT));
-        let record = PublicRecord::fetch_log(&cluster.admin, 0).await.unwrap();
+        let reading = PublicRecord::fetch_log(&cluster.admin, 0);
+        let record = within_three_rounds(cluster, reading).await.unwrap();
         assert_eq!(record.ledger().unwrap().deployments().len(), 1 + MOTIONS);
         let length = |lot: &Final| lot.entries().map(|entry| entry.len()).sum::<usize>();
         assert!(record.log.iter().map(length).max() > Some(BLOCK_BYTES_MAX));

@@ -51,8 +51,10 @@ fn workers_with_little_memory_get_the_same_results() {
         site.kill(5);
         site.start_control(5);
         site.start_worker_with(5, 0, 1 << 20);
-        site.worker(4, 0).kill();
+        site.worker(4, 0).crash();
         site.start_worker_with(4, 0, 1 << 20);
+        // Two have rebooted while a third is away.
+        site.vouch_for_a_worker(4).await;
     });
     assert!(findings.saved > 0.3);
 }
