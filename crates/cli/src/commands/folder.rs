@@ -58,6 +58,10 @@ async fn admit(host: &Host, replaces: Option<Generation>) -> Result<String> {
             let generation = number
                 .checked_add(1)
                 .context("no folder can come after that one")?;
+            // A control node finds that out from the folder's new id. A worker must be told.
+            if bulkhead_folder::read(host).await?.is_some() {
+                bulkhead_worker::mark_as_old(host).await?;
+            }
             bulkhead_folder::admit(host, Some(generation)).await?;
             Ok(format!("will replace folder {number} when its node starts"))
         }

@@ -98,7 +98,11 @@ impl Cluster {
     pub async fn admit(&self, node: Node, generation: Option<Generation>) {
         let machine = self.machine(&Member::Node(node));
         let host = machine.boot();
-        if let Err(error) = bulkhead_folder::admit(&host, generation).await {
+        let admitting = async {
+            bulkhead_worker::mark_as_old(&host).await?;
+            anyhow::Ok(bulkhead_folder::admit(&host, generation).await?)
+        };
+        if let Err(error) = admitting.await {
             self.history
                 .accuse(format!("{node} cannot make its folder: {error}"));
         }

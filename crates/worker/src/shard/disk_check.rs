@@ -9,6 +9,16 @@ use super::{
 use crate::Error;
 use bulkhead_host::{Condition, Host};
 
+/// Makes a stopped worker's disk count as old in every shard. Its sheets and records stay.
+pub async fn mark_as_old(host: &Host) -> Result<(), Error> {
+    for name in host.journals().await? {
+        if let Some((deployment, index)) = history_named(&name) {
+            forget_history(host, deployment, index).await?;
+        }
+    }
+    Ok(())
+}
+
 pub async fn check_disk(host: &Host) -> Result<(), Error> {
     for name in host.journals().await? {
         let intake = shard_named(&name, "intake");
