@@ -134,16 +134,20 @@ impl Client {
     pub async fn take_stock(&self, window: Window) {
         let shards = (0..self.program().shards).map(|index| window.shard(index));
         let shards = shards.collect();
-        join(
+        let (_, secured) = join(
             self.get_ready(window.round, &[]),
             self.secure_ranges(&shards),
         )
         .await;
+        // The disk has failed, which the next bid will tell.
+        if secured.is_err() {
+            return;
+        }
         join_all(shards.iter().map(|shard| self.recover(*shard))).await;
         // A sheet that was taken back may have cost us a range.
         for shard in shards {
             if !self.0.ranges.is_reserved(shard) {
-                self.secure_range(shard).await;
+                self.secure_range(shard).await.ok();
             }
         }
     }
@@ -164,7 +168,9 @@ impl Client {
             let (epoch, listing) = self.listing(window.round, &auctions).await;
             (epoch, listing, self.pad_keys(epoch).await)
         };
-        let ((epoch, listing, pad_keys), ()) = join(fetching, self.secure_ranges(&shards)).await;
+        let ((epoch, listing, pad_keys), secured) =
+            join(fetching, self.secure_ranges(&shards)).await;
+        secured?;
         let pad_keys = pad_keys.ok_or(Error::Expired(window))?;
         let setting = Arc::new(Setting {
             client: self.clone(),
@@ -183,7 +189,7 @@ impl Client {
         // A sheet that was taken back may have cost us a range.
         while !shards.iter().all(|shard| self.0.ranges.is_reserved(*shard)) {
             drop(register);
-            self.secure_ranges(&shards).await;
+            self.secure_ranges(&shards).await?;
             register = self.0.register.clone().lock_owned().await;
         }
         let sign = move || {
@@ -197,8 +203,9 @@ impl Client {
         }
     }
 
-    async fn secure_ranges(&self, shards: &BTreeSet<Shard>) {
-        join_all(shards.iter().map(|shard| self.secure_range(*shard))).await;
+    async fn secure_ranges(&self, shards: &BTreeSet<Shard>) -> Result<(), Error> {
+        let outcomes = join_all(shards.iter().map(|shard| self.secure_range(*shard))).await;
+        outcomes.into_iter().collect()
     }
 
     /// Writes the sheets down, and has them sent once they are durable.
@@ -588,10 +595,11 @@ impl Setting {
         self.pad_keys.encrypt(&header.digest(genesis), &mut secret);
         let sheet = Sheet::sign(header, secret.into(), genesis, &self.client.0.key);
         let floor = rows.iter().find_map(|row| row.floor);
+        let range = floor.map(|floor| self.client.0.ranges.ours(floor));
         SheetWithValues {
             id: sheet.id(genesis),
             sheet,
-            origin: floor.map_or(Origin::Given, |floor| Origin::Chosen { floor }),
+            origin: range.map_or(Origin::Given, Origin::Chosen),
             values: rows.iter_mut().map(|row| row.value.take()).collect(),
         }
     }

@@ -5,7 +5,7 @@
 //! that it can sign more while the operators are out of reach. Everything else can be had from the operators
 //! once more, and is synced with the next sheet or a little later.
 
-use crate::submitter::Fate;
+use crate::{rivals::Rivalry, submitter::Fate};
 use bulkhead_host::{DiskError, Host, Journal};
 use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{DeploymentId, Digest, Party, SeedEpoch, codec};
@@ -13,6 +13,7 @@ use bulkhead_protocol::{
     receipt::Receipt,
     results::Head,
     sheet::{Refusal, Sheet, SheetId},
+    versions::VersionRange,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -38,6 +39,8 @@ pub(crate) enum JournalRecord {
     Read(Head),
     /// The bidder has begun to wait for this round's results, though it may have no sheet there.
     Awaited,
+    /// What the workers showed a later process than the sheet's signer, before that one reserved.
+    Rivalry(SheetId, Rivalry),
 }
 
 /// A sheet, and what it says.
@@ -57,11 +60,8 @@ pub struct SheetWithValues {
 /// Who chose the versions in a sheet.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
-    /// A process on this folder chose some or all of them.
-    Chosen {
-        /// The version after which that process's range began.
-        floor: u64,
-    },
+    /// A process on this folder chose some or all of them, under this range.
+    Chosen(VersionRange),
     /// A caller on this folder gave them all, and answers for them.
     Given,
     /// The sheet was taken back from the operators, since this folder lacked it.

@@ -1,8 +1,12 @@
-//! Whether another process of the party outranks a sheet: rule V5 of `docs/protocol.md`.
+//! Whether another process of the party outranks a sheet: rules V5 and V6 of `docs/protocol.md`.
 //!
 //! A process signs under its range without asking anybody, so that it can take bids while the
 //! operators are out of reach. It may then have missed that another process has reserved a higher
 //! one. So while a sheet is on its way, it asks what the workers have granted since.
+//!
+//! If it ends before the sheet has a fate, the next process on its folder asks in its place. That one
+//! journals what it is shown before it reserves anything, since its own range would look like a
+//! rival's from then on.
 //!
 //! A sheet that may be outranked is never signed again under a higher range. Nothing shows whether
 //! the other's bid was given before or after ours, and if after, that would overturn an amendment
@@ -10,7 +14,7 @@
 
 use crate::{
     journal::SheetWithValues, own_sheets::OwnSheets, submitter::show_to_its_signer,
-    versions::Ranges,
+    subscription::Subscription, versions::Ranges,
 };
 use bulkhead_primitives::{AuctionId, Instant, Shard};
 use bulkhead_protocol::{
@@ -18,9 +22,10 @@ use bulkhead_protocol::{
     incarnation::Scope,
     sheet::{Bid, SheetId},
     timing,
-    versions::Confirming,
+    versions::{Confirming, VersionRange},
 };
 use rand::RngExt;
+use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -29,6 +34,16 @@ use std::{
 pub(crate) struct Rivals {
     pub own_sheets: Arc<OwnSheets>,
     pub ranges: Arc<Ranges>,
+    pub subscription: Arc<Subscription>,
+}
+
+/// Whether the workers show that another process has reserved above a sheet's range.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Rivalry {
+    RuledOut,
+    Shown,
+    /// They show none, but have started since the range was granted.
+    Unknown,
 }
 
 /// What the operators show of the party's other processes.
@@ -37,13 +52,14 @@ pub(crate) enum Finding {
     NoRival,
     /// One has. It may have signed anything, in a sheet that cheaters hide.
     HigherRange,
-    /// The workers cannot tell, but these are all the party's saved sheets, and perhaps others.
+    /// The grants do not settle it, but these are all the party's saved sheets, and perhaps others.
     Sheets(Vec<Arc<SheetWithValues>>),
 }
 
 impl Rivals {
-    /// For sheets that this process has signed by now, under the range with this floor.
-    pub async fn check(&self, shard: Shard, floor: u64) -> Finding {
+    /// For sheets that have been signed by now under this range. No later process than its own may
+    /// have reserved from this folder.
+    pub async fn check(&self, shard: Shard, range: VersionRange) -> Rivalry {
         let OwnSheets {
             host,
             rpc,
@@ -54,8 +70,13 @@ impl Rivals {
         let scope = Scope::of(shard);
         let nonce = host.rng().random();
         let is_answer = move |reply: &Reply| matches!(reply, Reply::LastGrant { nonce: of, .. } if *of == nonce);
-        let mut inquiry = rpc.ask_all(&Request::LastGrant { scope, nonce }, is_answer);
-        let mut confirming = Confirming::new(roster, scope, floor);
+        let request = Request::LastGrant {
+            scope,
+            range,
+            nonce,
+        };
+        let mut inquiry = rpc.ask_all(&request, is_answer);
+        let mut confirming = Confirming::new(roster, scope, range);
         let mut stragglers_due = Instant::NEVER;
         loop {
             let (operator, reply) = tokio::select! {
@@ -72,30 +93,40 @@ impl Rivals {
             }
             // Cheaters may show a higher range all the same, which a dead process has only asked for.
             if confirming.is_confirmed() {
-                return Finding::NoRival;
+                return Rivalry::RuledOut;
             }
             // With fewer answers, cheaters could keep a rival from us.
             if !confirming.is_answered() {
                 continue;
             }
             if confirming.is_hopeless() {
-                self.ranges.give_up(shard.index, floor);
+                self.ranges.give_up(shard.index, range.floor);
                 break;
             }
             // This wait only keeps two cheaters from raising a doubt about every bid.
             stragglers_due = stragglers_due.min(host.now() + rpc.timeout(timing::RETRY));
         }
-        drop(inquiry);
-        // The connection has shown each answer to the ranges.
-        if self.ranges.has_rival(shard, floor, roster, key) {
-            return Finding::HigherRange;
+        if confirming.has_rival(key) || self.ranges.has_rival(shard, range, roster, key) {
+            return Rivalry::Shown;
         }
-        self.read_sheets(shard).await
+        Rivalry::Unknown
     }
 
-    /// For sheets of an earlier process on this folder, whose range has been outbid as a matter of
-    /// course, for versions beyond any range, and for workers that may have forgotten their grants.
-    pub async fn read_sheets(&self, shard: Shard) -> Finding {
+    /// A version beyond the range goes on from one that a caller gave, as another process's may too.
+    pub async fn conclude(&self, shard: Shard, rivalry: Rivalry, is_beyond_range: bool) -> Finding {
+        match rivalry {
+            Rivalry::RuledOut if !is_beyond_range => Finding::NoRival,
+            // Once the set is agreed, five operators show every sheet in it, and no other can count.
+            Rivalry::Shown if !self.is_agreed(shard).await => Finding::HigherRange,
+            _ => self.read_sheets(shard).await,
+        }
+    }
+
+    async fn is_agreed(&self, shard: Shard) -> bool {
+        self.subscription.until(|_| true).await.open > shard.window
+    }
+
+    async fn read_sheets(&self, shard: Shard) -> Finding {
         tracing::info!(path = "range-unconfirmed", %shard, "looking for another process's bids");
         Finding::Sheets(self.own_sheets.at_operators(shard, BTreeSet::new()).await)
     }

@@ -6,12 +6,12 @@
 //! case it was out of reach just then, it also reserves anew for each window, and `rivals` checks
 //! each sheet.
 
-use crate::{Client, submitter::show_to_its_signer};
+use crate::{Client, Error, submitter::show_to_its_signer};
 use bulkhead_primitives::{OperatorId, PublicKey, Roster, Shard, Window};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     incarnation::Scope,
-    versions::{Reservation, Reserved, Reserving},
+    versions::{Mark, Reservation, Reserved, Reserving, VersionRange},
 };
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -19,29 +19,32 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
+use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
 /// This process's ranges of versions, by the index of the shard.
 pub(crate) struct Ranges {
     /// All our nonces begin with this, which tells our reservations from those of other processes.
-    mark: [u8; 8],
-    ranges: Mutex<BTreeMap<u16, Range>>,
+    mark: Mark,
+    ranges: Mutex<BTreeMap<u16, InShard>>,
 }
 
 #[derive(Default)]
-struct Range {
-    /// The version after which it begins. This only rises.
+struct InShard {
+    /// The version after which our range begins. This only rises.
     floor: u64,
     /// The windows for which we have reserved.
     windows: BTreeSet<Window>,
     /// The last grant to another process that each operator has told of. It may be made up.
     overheard: BTreeMap<OperatorId, Reservation>,
-    /// Held while we reserve, since two attempts at once would outbid each other.
-    turn: Arc<tokio::sync::Mutex<()>>,
+    /// Held alone while we reserve, since two attempts at once would outbid each other.
+    turn: Arc<RwLock<()>>,
+    /// The journal may have records that must be durable before we reserve.
+    needs_sync: bool,
 }
 
 impl Ranges {
     /// The mark must be fresh.
-    pub fn new(mark: [u8; 8]) -> Self {
+    pub fn new(mark: Mark) -> Self {
         Self {
             mark,
             ranges: Mutex::default(),
@@ -51,11 +54,26 @@ impl Ranges {
     pub fn overhear(&self, operator: OperatorId, answer: &Reserved) {
         if let Scope::Shard { index, .. } = answer.scope
             && let Some(granted) = &answer.granted
-            && !granted.nonce().starts_with(&self.mark)
+            && granted.mark() != self.mark
             && let Some(range) = self.ranges.lock().get_mut(&index)
         {
             range.overheard.insert(operator, granted.clone());
         }
+    }
+
+    /// Our range that begins after this version.
+    pub fn ours(&self, floor: u64) -> VersionRange {
+        let mark = self.mark;
+        VersionRange { floor, mark }
+    }
+
+    /// Keeps this process from reserving in a shard until the guard is dropped, and all that was
+    /// journaled by then is durable. `None` if it is reserving already.
+    pub fn hold_back(&self, index: u16) -> Option<OwnedRwLockReadGuard<()>> {
+        self.with(index, |range| {
+            range.needs_sync = true;
+            range.turn.clone().try_read_owned().ok()
+        })
     }
 
     /// The version after which our latest range begins, by the index of the shard.
@@ -65,11 +83,17 @@ impl Ranges {
         floors.collect()
     }
 
-    /// Whether another process of the party is known to have asked for a range above this floor.
-    pub fn has_rival(&self, shard: Shard, floor: u64, roster: &Roster, key: &PublicKey) -> bool {
-        self.with(shard.index, |range| {
-            let overheard = range.overheard.values();
-            let mut higher = overheard.filter(|granted| granted.floor() > floor);
+    /// Whether another process of the party is known to have asked for a range above this one.
+    pub fn has_rival(
+        &self,
+        shard: Shard,
+        range: VersionRange,
+        roster: &Roster,
+        key: &PublicKey,
+    ) -> bool {
+        self.with(shard.index, |in_shard| {
+            let overheard = in_shard.overheard.values();
+            let mut higher = overheard.filter(|granted| granted.outranks(range));
             // If a forgery were believed, cheaters could send us back for a new range just before
             // the close.
             higher.any(|granted| granted.verify(roster, Scope::of(shard), key))
@@ -99,7 +123,7 @@ impl Ranges {
     /// Any reservation that ends after this call has begun after it.
     pub async fn finish_reserving(&self, index: u16) {
         let turn = self.with(index, |range| range.turn.clone());
-        drop(turn.lock().await);
+        drop(turn.write().await);
     }
 
     pub fn forget_before(&self, window: Window) {
@@ -108,28 +132,34 @@ impl Ranges {
         }
     }
 
-    fn with<T>(&self, index: u16, action: impl FnOnce(&mut Range) -> T) -> T {
+    fn with<T>(&self, index: u16, action: impl FnOnce(&mut InShard) -> T) -> T {
         action(self.ranges.lock().entry(index).or_default())
     }
 }
 
 impl Client {
     /// Sees to it that we have a range to use in this shard. If we have one, it asks no operator.
-    pub(crate) async fn secure_range(&self, shard: Shard) {
+    pub(crate) async fn secure_range(&self, shard: Shard) -> Result<(), Error> {
         if self.has_range(shard) {
-            return;
+            return Ok(());
         }
         let ranges = &self.0.ranges;
         let turn = ranges.with(shard.index, |range| range.turn.clone());
-        let _turn = turn.lock().await;
+        let _turn = turn.write().await;
         if self.has_range(shard) {
-            return;
+            return Ok(());
+        }
+        // Or the next process on this folder would take us for a rival to an earlier one's sheets.
+        if ranges.with(shard.index, |range| range.needs_sync) {
+            self.flush().await?;
+            ranges.with(shard.index, |range| range.needs_sync = false);
         }
         let floor = self.reserve(shard.index).await;
         ranges.with(shard.index, |range| {
             range.floor = range.floor.max(floor);
             range.windows.insert(shard.window);
         });
+        Ok(())
     }
 
     fn has_range(&self, shard: Shard) -> bool {
@@ -143,7 +173,12 @@ impl Client {
     /// Whether another process is known to have asked for a range above ours with this floor.
     pub(crate) fn is_outbid(&self, shard: Shard, floor: u64) -> bool {
         let ranges = &self.0.ranges;
-        ranges.has_rival(shard, floor, self.roster(), self.0.key.public())
+        ranges.has_rival(
+            shard,
+            ranges.ours(floor),
+            self.roster(),
+            self.0.key.public(),
+        )
     }
 
     async fn reserve(&self, index: u16) -> u64 {

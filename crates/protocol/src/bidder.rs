@@ -17,7 +17,7 @@ use crate::{
     record::Piece,
     results::{Attestation, ProvedResults, SignedHead},
     sheet::{Refusal, Sheet, SheetId},
-    versions::{Reservation, Reserved},
+    versions::{Reservation, Reserved, VersionRange},
 };
 use bulkhead_primitives::{
     AuctionId, DeploymentId, Digest, Party, SeedEpoch, Shard, Signed, Time, Window,
@@ -84,10 +84,11 @@ pub enum Request {
     SeedCommitments {
         epoch: SeedEpoch,
     },
-    /// The last range of versions that was granted to the party. The nonce tells the answer from
-    /// one that was given earlier.
+    /// The highest grant to any process of the party but the one that has this range. The nonce
+    /// tells the answer from one that was given earlier.
     LastGrant {
         scope: Scope,
+        range: VersionRange,
         nonce: [u8; 16],
     },
     /// "Your answer is void by this announcement of your own." It has no reply.

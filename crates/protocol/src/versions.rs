@@ -1,4 +1,4 @@
-//! How a bidder's process gets versions above all that its party has used: rules V1 to V5 of
+//! How a bidder's process gets versions above all that its party has used: rules V1 to V6 of
 //! `docs/protocol.md`.
 //!
 //! A process cannot know what earlier ones have signed. Its disk may be old or empty, and a cheater
@@ -30,6 +30,24 @@ const RANGE_BITS: u32 = 16;
 /// How many versions a process has for one slot of one window.
 pub const RANGE: u64 = (1 << RANGE_BITS) - 1;
 
+/// Random bytes with which all of one process's nonces begin.
+pub type Mark = [u8; 8];
+
+/// The versions that a quorum has granted to one process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VersionRange {
+    /// The version after which the [`RANGE`] begins.
+    pub floor: u64,
+    pub mark: Mark,
+}
+
+impl VersionRange {
+    /// Whether a worker that has this start can have granted nothing higher before it.
+    fn is_remembered_since(self, since: u64) -> bool {
+        since <= self.floor >> (COUNT_BITS + RANGE_BITS)
+    }
+}
+
 /// A range of versions in one shard of every window. The party signs it, so that no operator can
 /// make one up and use up the party's versions.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,9 +75,14 @@ impl Reservation {
         key.verify(&digest, &self.signature)
     }
 
-    /// What its asker gave to [`Reserving::new`].
-    pub fn nonce(&self) -> [u8; 16] {
-        self.nonce
+    /// That of the process which has asked for it.
+    pub fn mark(&self) -> Mark {
+        std::array::from_fn(|index| self.nonce[index])
+    }
+
+    /// Whether it is another process's, and higher. It may be made up.
+    pub fn outranks(&self, range: VersionRange) -> bool {
+        self.mark() != range.mark && self.floor() > range.floor
     }
 }
 
@@ -81,7 +104,7 @@ pub(crate) fn reservation_digest(
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reserved {
     pub scope: Scope,
-    /// The last that this incarnation has granted to the party, but see [`Grants::last`].
+    /// The last that this incarnation has granted to the party, but see [`Grants::rival`].
     pub granted: Option<Reservation>,
     /// The lowest height that the worker grants.
     pub since: u64,
@@ -92,15 +115,58 @@ pub struct Reserved {
     pub seen: Vec<Signed<NewIncarnation>>,
 }
 
+/// For each party, the highest grant, and the highest to any process but that one's.
+///
+/// That is enough to show each process its highest rival, whatever it has reserved itself since.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct HighestGrants(BTreeMap<Party, Vec<Reservation>>);
+
+impl HighestGrants {
+    const MARKS_MAX: usize = 2;
+
+    /// The highest comes first.
+    fn of(&self, party: Party) -> &[Reservation] {
+        self.0.get(&party).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether it would show some process a higher rival than these do.
+    pub fn is_news(&self, party: Party, grant: &Reservation) -> bool {
+        let kept = self.of(party).iter();
+        let mut as_high = kept.filter(|kept| kept.number >= grant.number);
+        as_high.clone().count() < Self::MARKS_MAX && as_high.all(|kept| kept.mark() != grant.mark())
+    }
+
+    /// False if it is no [news](Self::is_news).
+    pub fn add(&mut self, party: Party, grant: &Reservation) -> bool {
+        if !self.is_news(party, grant) {
+            return false;
+        }
+        let kept = self.0.entry(party).or_default();
+        kept.retain(|kept| kept.mark() != grant.mark());
+        let place = kept.partition_point(|kept| kept.number >= grant.number);
+        kept.insert(place, grant.clone());
+        kept.truncate(Self::MARKS_MAX);
+        true
+    }
+
+    pub fn parties(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Party, &Reservation)> {
+        self.0
+            .iter()
+            .flat_map(|(party, kept)| kept.iter().map(|grant| (*party, grant)))
+    }
+}
+
 /// What one incarnation of a worker has granted in one shard.
 pub struct Grants {
     scope: Scope,
     operator: OperatorId,
     incarnation: Incarnation,
     since: u64,
-    granted: BTreeMap<Party, Reservation>,
-    /// What the disk has of earlier incarnations' grants.
-    recalled: BTreeMap<Party, Reservation>,
+    granted: HighestGrants,
 }
 
 impl Grants {
@@ -117,22 +183,28 @@ impl Grants {
             operator,
             incarnation,
             since: ledger.height(),
-            granted: BTreeMap::new(),
-            recalled: BTreeMap::new(),
+            granted: HighestGrants::default(),
         }
     }
 
-    pub fn recall(&mut self, earlier: BTreeMap<Party, Reservation>) {
-        self.recalled = earlier;
-    }
-
-    /// The answer for [`Confirming`], which may show an earlier incarnation's grant. [`Reserving`]
-    /// must not hear that, or a grant that a replaced worker made would count again.
-    pub fn last(&mut self, party: Party, ledger: &Ledger) -> Option<Reserved> {
+    /// The answer for [`Confirming`], which shows the highest grant to any process but the range's.
+    /// It may be one of those that are `known` from before this incarnation. [`Reserving`] must not
+    /// hear that, or a grant that a replaced worker made would count again.
+    pub fn rival(
+        &mut self,
+        party: Party,
+        range: VersionRange,
+        known: &HighestGrants,
+        ledger: &Ledger,
+    ) -> Option<Reserved> {
         let mut answer = self.answer(party, None, ledger)?;
-        if answer.granted.is_none() {
-            answer.granted = self.recalled.get(&party).cloned();
-        }
+        let grants = if range.is_remembered_since(self.since) {
+            &self.granted
+        } else {
+            known
+        };
+        let mut grants = grants.of(party).iter();
+        answer.granted = grants.find(|grant| grant.mark() != range.mark).cloned();
         Some(answer)
     }
 
@@ -146,20 +218,20 @@ impl Grants {
         if ledger.incarnation(self.scope, self.operator) != self.incarnation {
             return None;
         }
-        let last = self.granted.get(&party).map(|granted| granted.number);
+        let last = self.granted.of(party).first().map(|last| last.number);
         // An earlier incarnation may have granted any height below ours, and the next one will
         // know nothing of heights above the log's.
         if let Some(wanted) = wanted
             && (self.since..=ledger.height()).contains(&wanted.height())
             && Some(wanted.number) > last
         {
-            self.granted.insert(party, wanted);
+            self.granted.add(party, &wanted);
         }
         let operators = ledger.roster().committee().operators();
         let seen = operators.filter_map(|operator| ledger.announcement(self.scope, operator));
         Some(Reserved {
             scope: self.scope,
-            granted: self.granted.get(&party).cloned(),
+            granted: self.granted.of(party).first().cloned(),
             since: self.since,
             height: ledger.height(),
             incarnation: self.incarnation,
@@ -197,7 +269,7 @@ pub struct Reserving<'a> {
 }
 
 impl<'a> Reserving<'a> {
-    /// The nonce must be fresh.
+    /// The nonce must be fresh, and begin with the process's [`Mark`].
     pub fn new(roster: &'a Roster, key: &'a SecretKey, scope: Scope, nonce: [u8; 16]) -> Self {
         Self {
             roster,
@@ -278,26 +350,29 @@ impl<'a> Reserving<'a> {
     }
 }
 
-/// A bidder's attempt to learn that no range above its own had been reserved when it signed a sheet.
-/// It must hear only answers that were given after that.
+/// A bidder's attempt to learn that no other process had reserved above a range when a sheet was signed
+/// under it. It must hear only answers that were given after that.
 pub struct Confirming<'a> {
     roster: &'a Roster,
     scope: Scope,
-    floor: u64,
+    range: VersionRange,
     answered: BTreeMap<OperatorId, Incarnation>,
     /// Those among them that can have granted no higher range, in any incarnation.
     confirmed: BTreeMap<OperatorId, Incarnation>,
+    /// The last that each has shown. It may be made up.
+    rivals: BTreeMap<OperatorId, Reservation>,
     latest: KnownIncarnations,
 }
 
 impl<'a> Confirming<'a> {
-    pub fn new(roster: &'a Roster, scope: Scope, floor: u64) -> Self {
+    pub fn new(roster: &'a Roster, scope: Scope, range: VersionRange) -> Self {
         Self {
             roster,
             scope,
-            floor,
+            range,
             answered: BTreeMap::new(),
             confirmed: BTreeMap::new(),
+            rivals: BTreeMap::new(),
             latest: KnownIncarnations::default(),
         }
     }
@@ -309,12 +384,22 @@ impl<'a> Confirming<'a> {
     pub fn hear(&mut self, operator: OperatorId, answer: &Reserved) {
         self.latest.hear(&answer.seen, self.scope, self.roster);
         self.answered.insert(operator, answer.incarnation);
+        if let Some(granted) = &answer.granted
+            && granted.outranks(self.range)
+        {
+            self.rivals.insert(operator, granted.clone());
+            return;
+        }
         // A worker may have forgotten what it granted below its start.
-        let remembers = answer.since <= self.floor >> (COUNT_BITS + RANGE_BITS);
-        let granted = answer.granted.as_ref().map(Reservation::floor);
-        if remembers && granted <= Some(self.floor) {
+        if self.range.is_remembered_since(answer.since) {
             self.confirmed.insert(operator, answer.incarnation);
         }
+    }
+
+    /// Whether another process of the party with this key has asked for a higher range.
+    pub fn has_rival(&self, key: &PublicKey) -> bool {
+        let mut rivals = self.rivals.values();
+        rivals.any(|rival| rival.verify(self.roster, self.scope, key))
     }
 
     /// Whether an honest worker has answered from every quorum that has granted a range.
@@ -337,6 +422,32 @@ mod tests {
     use super::*;
     use crate::fixtures::{bidder_key, ledger, party, restart};
     use bulkhead_primitives::Window;
+
+    #[test]
+    fn two_grants_show_every_process_its_highest_rival_in_any_order() {
+        let signature = bidder_key(party(0)).sign(&Digest::ZERO);
+        let grant = |choice: u32| Reservation {
+            number: (choice % 3).into(),
+            nonce: [(choice / 3 % 3) as u8; 16],
+            signature: signature.clone(),
+        };
+        let highest_rival = |grants: &[Reservation], mark: u8| {
+            let others = grants.iter().filter(|grant| grant.mark() != [mark; 8]);
+            others.map(|grant| grant.number).max()
+        };
+        for choices in 0..9_u32.pow(4) {
+            let all = [0, 1, 2, 3].map(|place| grant(choices / 9_u32.pow(place)));
+            let mut kept = HighestGrants::default();
+            for grant in &all {
+                kept.add(party(0), grant);
+            }
+            let kept = kept.of(party(0));
+            assert!(kept.len() <= 2 && kept.is_sorted_by(|a, b| a.number >= b.number));
+            for mark in 0..4 {
+                assert_eq!(highest_rival(kept, mark), highest_rival(&all, mark));
+            }
+        }
+    }
 
     #[test]
     fn a_grant_from_a_worker_that_has_been_replaced_does_not_count() {

@@ -1,4 +1,4 @@
-//! Keeping each party's last [grant](bulkhead_protocol::versions) on disk.
+//! Keeping each party's [highest grants](HighestGrants) on disk.
 //!
 //! A grant may be all that shows a bidder's process that another has taken higher versions. So none is
 //! told of before it is synced. The party has signed it, and nothing rests on its being the latest: an
@@ -9,7 +9,7 @@ use bulkhead_host::{Condition, DiskError, Host, Journal};
 use bulkhead_primitives::{DeploymentId, Party, codec};
 use bulkhead_protocol::{
     bidder::Reply,
-    versions::{Reservation, Reserved},
+    versions::{HighestGrants, Reservation, Reserved},
 };
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, mem, sync::Arc};
@@ -19,31 +19,53 @@ use tokio::sync::Notify;
 const RECORDS_A_PARTY: usize = 4;
 const SPARE_RECORDS: usize = 256;
 
-/// The answers to `Reserve` that wait for the disk. A party's later one replaces its earlier.
+/// The grants that a worker knows of in one shard, on their way to its disk or on it.
 #[derive(Default)]
-pub struct Answers {
-    waiting: Mutex<BTreeMap<Party, Answer>>,
+pub struct KnownGrants {
+    all: Mutex<HighestGrants>,
+    next: Mutex<Batch>,
     has_more: Notify,
 }
 
-type Answer = (Arc<Account>, Box<Reserved>);
+/// What one sync is for, and what waits for it.
+#[derive(Default)]
+struct Batch {
+    grants: HighestGrants,
+    /// To `Reserve`. A party's later one replaces its earlier.
+    answers: BTreeMap<Party, (Arc<Account>, Box<Reserved>)>,
+}
 
-impl Answers {
-    pub fn push(&self, account: Arc<Account>, answer: Box<Reserved>) {
-        self.waiting.lock().insert(account.party, (account, answer));
+impl KnownGrants {
+    pub fn recall(&self, journal: &GrantJournal) {
+        *self.all.lock() = journal.saved.clone();
+    }
+
+    pub fn read<R>(&self, read: impl FnOnce(&HighestGrants) -> R) -> R {
+        read(&self.all.lock())
+    }
+
+    fn add(&self, party: Party, grant: &Reservation) {
+        let mut all = self.all.lock();
+        if all.add(party, grant) {
+            self.next.lock().grants.add(party, grant);
+        }
+    }
+
+    pub fn answer_when_synced(&self, account: Arc<Account>, answer: Box<Reserved>) {
+        let party = account.party;
+        if let Some(granted) = &answer.granted {
+            self.add(party, granted);
+        }
+        self.next.lock().answers.insert(party, (account, answer));
         self.has_more.notify_one();
     }
 
-    pub async fn send_when_synced(self: Arc<Self>, mut journal: GrantJournal) -> Result<(), Error> {
+    pub async fn keep_syncing(self: Arc<Self>, mut journal: GrantJournal) -> Result<(), Error> {
         loop {
             self.has_more.notified().await;
-            let waiting = mem::take(&mut *self.waiting.lock());
-            let mut grants = Vec::new();
-            for (party, (_, answer)) in &waiting {
-                grants.extend(answer.granted.clone().map(|granted| (*party, granted)));
-            }
-            journal.save(grants).await?;
-            for (account, answer) in waiting.into_values() {
+            let batch = mem::take(&mut *self.next.lock());
+            journal.save(&batch.grants).await?;
+            for (account, answer) in batch.answers.into_values() {
                 account.tell(&Reply::Reserved(answer));
             }
         }
@@ -59,7 +81,7 @@ pub struct GrantJournal {
     journal: Option<Journal>,
     /// Under both names.
     records: usize,
-    saved: BTreeMap<Party, Reservation>,
+    saved: HighestGrants,
 }
 
 impl GrantJournal {
@@ -78,13 +100,12 @@ impl GrantJournal {
             }
             records.extend(host.open_journal(name).await?.1);
         }
-        let mut grants: Vec<(Party, Reservation)> = records
-            .iter()
-            .filter_map(|record| codec::decode(record).ok())
-            .collect();
-        grants.sort_by_key(|(_, granted)| granted.floor());
-        let mut saved = BTreeMap::new();
-        saved.extend(grants);
+        let mut saved = HighestGrants::default();
+        for record in &records {
+            if let Ok((party, grant)) = codec::decode(record) {
+                saved.add(party, &grant);
+            }
+        }
         Ok(Self {
             host: host.clone(),
             names,
@@ -94,34 +115,31 @@ impl GrantJournal {
         })
     }
 
-    pub fn saved(&self) -> &BTreeMap<Party, Reservation> {
-        &self.saved
-    }
-
-    async fn save(&mut self, mut grants: Vec<(Party, Reservation)>) -> Result<(), DiskError> {
-        grants.retain(|(party, granted)| self.saved.get(party) != Some(granted));
-        if grants.is_empty() {
-            return Ok(());
+    async fn save(&mut self, grants: &HighestGrants) -> Result<(), DiskError> {
+        for (party, grant) in grants.iter() {
+            self.saved.add(party, grant);
+            self.records += 1;
         }
-        self.saved.extend(grants.iter().cloned());
-        self.records += grants.len();
-        if self.records <= RECORDS_A_PARTY * self.saved.len() + SPARE_RECORDS {
+        if self.records <= RECORDS_A_PARTY * self.saved.parties() + SPARE_RECORDS {
             return self.append(grants).await;
         }
         self.journal = None;
         self.names.swap(0, 1);
-        self.append(Vec::from_iter(self.saved.clone())).await?;
-        self.records = self.saved.len();
+        self.append(&self.saved.clone()).await?;
+        self.records = self.saved.iter().count();
         self.host.destroy_journal(&self.names[1]).await
     }
 
-    async fn append(&mut self, grants: Vec<(Party, Reservation)>) -> Result<(), DiskError> {
+    async fn append(&mut self, grants: &HighestGrants) -> Result<(), DiskError> {
+        if grants.parties() == 0 {
+            return Ok(());
+        }
         let journal = match &mut self.journal {
             Some(journal) => journal,
             closed => closed.insert(self.host.open_journal(&self.names[0]).await?.0),
         };
-        for grant in &grants {
-            journal.append(codec::encode(grant));
+        for grant in grants.iter() {
+            journal.append(codec::encode(&grant));
         }
         journal.sync().await
     }
@@ -133,24 +151,31 @@ mod tests {
     use bulkhead_primitives::{Digest, SecretKey};
     use bulkhead_simulator::Simulation;
 
-    fn grant(number: u64) -> Reservation {
+    /// Each is a party, the mark of its process, and a number.
+    fn grants(list: &[(Party, u8, u64)]) -> HighestGrants {
         let signature = SecretKey::from_seed(&[0; 32]).sign(&Digest::ZERO);
-        codec::decode(&codec::encode(&(number, [0_u8; 16], signature))).unwrap()
+        let mut grants = HighestGrants::default();
+        for (party, mark, number) in list {
+            let encoded = codec::encode(&(number, [*mark; 16], &signature));
+            grants.add(*party, &codec::decode(&encoded).unwrap());
+        }
+        grants
     }
 
     #[test]
-    fn it_keeps_each_partys_last_grant_through_crashes_and_stays_short() {
+    fn it_keeps_each_partys_highest_grants_through_crashes_and_stays_short() {
         Simulation::new(0).run(|world| async move {
             let machine = world.machine("worker");
             let [idle, busy] = [0, 1].map(|number| Party { role: 0, number });
             let mut journal = GrantJournal::open(&machine.boot(), 0, 0).await.unwrap();
-            journal.save(vec![(idle, grant(1))]).await.unwrap();
+            let first = [(idle, 0, 1), (busy, 1, 0)];
+            journal.save(&grants(&first)).await.unwrap();
             for number in 1..=1_200 {
-                journal.save(vec![(busy, grant(number))]).await.unwrap();
+                let latest = (busy, 0, number);
+                journal.save(&grants(&[latest])).await.unwrap();
                 if number % 100 == 0 {
                     journal = GrantJournal::open(&machine.boot(), 0, 0).await.unwrap();
-                    let expected = [(idle, grant(1)), (busy, grant(number))];
-                    assert_eq!(*journal.saved(), expected.into());
+                    assert_eq!(journal.saved, grants(&[first[0], first[1], latest]));
                     assert!(journal.records <= 2 * SPARE_RECORDS, "{}", journal.records);
                 }
             }
