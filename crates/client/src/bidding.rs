@@ -134,6 +134,8 @@ impl Client {
     pub async fn take_stock(&self, window: Window) {
         let shards = (0..self.program().shards).map(|index| window.shard(index));
         let shards = shards.collect();
+        // This waits for the round to open.
+        self.listing(window.round, &[]).await;
         let (_, secured) = join(
             self.get_ready(window.round, &[]),
             self.secure_ranges(&shards),
@@ -164,12 +166,8 @@ impl Client {
             .filter(needs_range)
             .map(|order| window.shard(self.program().shard_of(order.auction)))
             .collect();
-        let fetching = async {
-            let (epoch, listing) = self.listing(window.round, &auctions).await;
-            (epoch, listing, self.pad_keys(epoch).await)
-        };
-        let ((epoch, listing, pad_keys), secured) =
-            join(fetching, self.secure_ranges(&shards)).await;
+        let (epoch, listing) = self.listing(window.round, &auctions).await;
+        let (pad_keys, secured) = join(self.pad_keys(epoch), self.secure_ranges(&shards)).await;
         secured?;
         let pad_keys = pad_keys.ok_or(Error::Expired(window))?;
         let setting = Arc::new(Setting {
@@ -253,7 +251,7 @@ impl Client {
     /// sheet is with one of any quorum. So it can show them, and knows of versions that a caller
     /// gave. It does so again after another process has reserved.
     async fn recover(&self, shard: Shard) {
-        let floor = self.0.ranges.floor(shard.index);
+        let floor = self.0.ranges.floor(shard);
         let mut register = self.0.register.lock().await;
         if floor > 0 {
             register.first_floors.entry(shard.index).or_insert(floor);
@@ -292,13 +290,13 @@ impl Client {
         let bids = fresh.iter().flat_map(|it| &it.sheet.header.bids);
         let highest = bids.map(|bid| bid.version).max().unwrap_or(0);
         let is_above = |floor| highest.saturating_sub(floor) > versions::RANGE;
-        if is_above(ranges.floor(shard.index)) {
+        if is_above(ranges.floor(shard)) {
             // One that is under way may be older than these sheets.
             ranges.finish_reserving(shard.index).await;
         }
 
         let mut register = self.0.register.lock().await;
-        let floor = ranges.floor(shard.index);
+        let floor = ranges.floor(shard);
         if is_above(floor) {
             ranges.give_up(shard.index, floor);
         }
@@ -397,7 +395,7 @@ impl Setting {
     fn sign(&self, mut drafts: Vec<Draft>, register: &mut Register) -> Result<Signing, Error> {
         let mut signing = Signing::default();
         // Read while we hold the register, so that nothing in it comes from a later range of ours.
-        let floors = self.client.0.ranges.floors();
+        let floors = self.client.0.ranges.floors(self.window.round);
         let slot_of = |draft: &Draft| {
             let bid = &draft.row.bid;
             (bid.auction, bid.input, bid.slot)

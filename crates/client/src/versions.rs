@@ -30,8 +30,8 @@ pub(crate) struct Ranges {
 
 #[derive(Default)]
 struct InShard {
-    /// The version after which our range begins. This only rises.
-    floor: u64,
+    /// The floor of the last range that we have reserved for each round.
+    floors: BTreeMap<u64, u64>,
     /// The windows for which we have reserved.
     windows: BTreeSet<Window>,
     /// The last grant to another process that each operator has told of. It may be made up.
@@ -40,6 +40,15 @@ struct InShard {
     turn: Arc<RwLock<()>>,
     /// The journal may have records that must be durable before we reserve.
     needs_sync: bool,
+}
+
+impl InShard {
+    /// This only rises. A range also serves the rounds before its own, but no later one: a worker
+    /// recovers no grants for a round that opened after its start.
+    fn floor(&self, round: u64) -> u64 {
+        let floors = self.floors.range(round..).map(|(_, floor)| *floor);
+        floors.max().unwrap_or_default()
+    }
 }
 
 impl Ranges {
@@ -76,10 +85,12 @@ impl Ranges {
         })
     }
 
-    /// The version after which our latest range begins, by the index of the shard.
-    pub fn floors(&self) -> BTreeMap<u16, u64> {
+    /// The version after which our latest range for a round begins, by the index of the shard.
+    pub fn floors(&self, round: u64) -> BTreeMap<u16, u64> {
         let ranges = self.ranges.lock();
-        let floors = ranges.iter().map(|(index, range)| (*index, range.floor));
+        let floors = ranges
+            .iter()
+            .map(|(index, range)| (*index, range.floor(round)));
         floors.collect()
     }
 
@@ -104,15 +115,15 @@ impl Ranges {
     /// reserved already.
     pub fn give_up(&self, index: u16, floor: u64) {
         self.with(index, |range| {
-            if range.floor <= floor {
-                range.windows.clear();
-            }
+            let mut windows = std::mem::take(&mut range.windows);
+            windows.retain(|window| range.floor(window.round) > floor);
+            range.windows = windows;
         });
     }
 
-    /// The version after which our latest range begins, or 0 before we have had one.
-    pub fn floor(&self, index: u16) -> u64 {
-        self.with(index, |range| range.floor)
+    /// The version after which our latest range for a shard begins, or 0 before we have had one.
+    pub fn floor(&self, shard: Shard) -> u64 {
+        self.with(shard.index, |range| range.floor(shard.window.round))
     }
 
     /// Whether we have reserved for the shard's window, and have not given that up.
@@ -129,6 +140,7 @@ impl Ranges {
     pub fn forget_before(&self, window: Window) {
         for range in self.ranges.lock().values_mut() {
             range.windows = range.windows.split_off(&window);
+            range.floors = range.floors.split_off(&window.round);
         }
     }
 
@@ -139,6 +151,7 @@ impl Ranges {
 
 impl Client {
     /// Sees to it that we have a range to use in this shard. If we have one, it asks no operator.
+    /// The round must be known to have opened, or the wait for that would hold up earlier ones.
     pub(crate) async fn secure_range(&self, shard: Shard) -> Result<(), Error> {
         if self.has_range(shard) {
             return Ok(());
@@ -154,9 +167,10 @@ impl Client {
             self.flush().await?;
             ranges.with(shard.index, |range| range.needs_sync = false);
         }
-        let floor = self.reserve(shard.index).await;
+        let floor = self.reserve(shard).await;
         ranges.with(shard.index, |range| {
-            range.floor = range.floor.max(floor);
+            let last = range.floors.entry(shard.window.round).or_default();
+            *last = floor.max(*last);
             range.windows.insert(shard.window);
         });
         Ok(())
@@ -165,7 +179,8 @@ impl Client {
     fn has_range(&self, shard: Shard) -> bool {
         let ranges = &self.0.ranges;
         let floor = ranges.with(shard.index, |range| {
-            range.windows.contains(&shard.window).then_some(range.floor)
+            let is_reserved = range.windows.contains(&shard.window);
+            is_reserved.then(|| range.floor(shard.window.round))
         });
         floor.is_some_and(|floor| !self.is_outbid(shard, floor))
     }
@@ -181,7 +196,9 @@ impl Client {
         )
     }
 
-    async fn reserve(&self, index: u16) -> u64 {
+    async fn reserve(&self, shard: Shard) -> u64 {
+        let index = shard.index;
+        let round = shard.window.round;
         let scope = Scope::Shard {
             deployment: self.0.welcome.deployment,
             index,
@@ -195,7 +212,11 @@ impl Client {
         for granted in overheard.values() {
             reserving.outbid(granted);
         }
-        let request = |wanted| Request::Reserve { scope, wanted };
+        let request = |wanted| Request::Reserve {
+            scope,
+            round,
+            wanted,
+        };
         let is_answer =
             move |reply: &Reply| matches!(reply, Reply::Reserved(answer) if answer.scope == scope);
         let mut inquiry = self.0.rpc.ask_all(&request(None), is_answer);

@@ -78,6 +78,8 @@ pub enum Request {
     /// stand.
     Reserve {
         scope: Scope,
+        /// The latest round in which the range will be used. There is no answer before it opens.
+        round: u64,
         wanted: Option<Reservation>,
     },
     /// The log's commitments to an epoch's seeds, from which the party derives its output keys.

@@ -22,7 +22,7 @@ use bulkhead_primitives::{
     Digest, OperatorId, Party, PublicKey, Roster, SecretKey, Signature, Signed,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Bound};
 
 /// A version has 32 bits for a height, these for a count at that height, and [`RANGE_BITS`].
 const COUNT_BITS: u32 = 16;
@@ -157,6 +157,47 @@ impl HighestGrants {
         self.0
             .iter()
             .flat_map(|(party, kept)| kept.iter().map(|grant| (*party, grant)))
+    }
+
+    /// Those of the parties that follow this one, or of the first.
+    pub fn page(&self, after: Option<Party>) -> GrantPage {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut page = GrantPage::default();
+        for (party, kept) in self.0.range((start, Bound::Unbounded)) {
+            if page.grants.len() + kept.len() > GrantPage::GRANTS_MAX {
+                page.next_after = page.grants.last().map(|(party, _)| *party);
+                break;
+            }
+            let grants = kept.iter().map(|grant| (*party, grant.clone()));
+            page.grants.extend(grants);
+        }
+        page
+    }
+}
+
+/// Some of a worker's [`HighestGrants`], for one that has restarted. They may be made up.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantPage {
+    pub grants: Vec<(Party, Reservation)>,
+    /// `None` on the last page.
+    pub next_after: Option<Party>,
+}
+
+impl GrantPage {
+    pub const GRANTS_MAX: usize = 2048;
+
+    /// Those that their parties have signed. Two forgeries would take the place of a party's true
+    /// grants. A party that the ledger lacks was admitted after every incarnation that it shows.
+    pub fn verified(mut self, scope: Scope, ledger: &Ledger) -> Vec<(Party, Reservation)> {
+        let Scope::Shard { deployment, .. } = scope else {
+            return Vec::new();
+        };
+        let deployment = ledger.deployment(deployment);
+        self.grants.retain(|(party, grant)| {
+            let admission = deployment.and_then(|it| it.admission(*party));
+            admission.is_some_and(|it| grant.verify(ledger.roster(), scope, &it.key))
+        });
+        self.grants
     }
 }
 
@@ -429,7 +470,7 @@ mod tests {
         let grant = |choice: u32| Reservation {
             number: (choice % 3).into(),
             nonce: [(choice / 3 % 3) as u8; 16],
-            signature: signature.clone(),
+            signature,
         };
         let highest_rival = |grants: &[Reservation], mark: u8| {
             let others = grants.iter().filter(|grant| grant.mark() != [mark; 8]);
@@ -447,6 +488,62 @@ mod tests {
                 assert_eq!(highest_rival(kept, mark), highest_rival(&all, mark));
             }
         }
+    }
+
+    #[test]
+    fn pages_are_bounded_and_leave_out_no_grant() {
+        let signature = bidder_key(party(0)).sign(&Digest::ZERO);
+        let mut all = HighestGrants::default();
+        for number in 0..3_000 {
+            // The first party has one, so that a page would end between two of another's.
+            for mark in 0..if number == 0 { 1 } else { 2 } {
+                let grant = Reservation {
+                    number: 1,
+                    nonce: [mark; 16],
+                    signature,
+                };
+                all.add(Party { role: 0, number }, &grant);
+            }
+        }
+        let mut copy = HighestGrants::default();
+        let mut after = None;
+        loop {
+            let page = all.page(after);
+            assert!(page.grants.len() <= GrantPage::GRANTS_MAX);
+            for (party, grant) in &page.grants {
+                assert!(copy.add(*party, grant));
+            }
+            after = page.next_after;
+            if after.is_none() {
+                break;
+            }
+        }
+        assert_eq!(copy, all);
+    }
+
+    #[test]
+    fn only_what_the_party_has_signed_for_this_shard_is_taken_from_a_page() {
+        let ledger = ledger(1);
+        let [here, elsewhere] = [0, 1].map(|index| Scope::of(Window::first(0).shard(index)));
+        let grant = |signer, scope| {
+            let digest = reservation_digest(ledger.roster().genesis(), scope, 1, [0; 16]);
+            Reservation {
+                number: 1,
+                nonce: [0; 16],
+                signature: bidder_key(party(signer)).sign(&digest),
+            }
+        };
+        let grants = vec![
+            (party(0), grant(9, here)),
+            (party(0), grant(0, elsewhere)),
+            (party(9), grant(9, here)),
+            (party(0), grant(0, here)),
+        ];
+        let page = GrantPage {
+            grants,
+            next_after: None,
+        };
+        assert_eq!(page.verified(here, &ledger), [(party(0), grant(0, here))]);
     }
 
     #[test]

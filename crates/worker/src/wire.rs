@@ -4,7 +4,7 @@ use bulkhead_host::{Limits, LinkKind};
 use bulkhead_primitives::{DeploymentId, Party, Shard, Signed, Window, codec};
 use bulkhead_protocol::{
     bidder::REQUEST_BYTES_MAX, circuits::CircuitsSerial, incarnation::Incarnation, record::Piece,
-    results::ShardResult,
+    results::ShardResult, versions::GrantPage,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -82,6 +82,16 @@ pub enum Note {
     /// Asks which of the sender's incarnations the receiver has seen in the log.
     WantMyIncarnation,
     YourIncarnation(Incarnation),
+    /// Only this incarnation of the receiver answers.
+    WantGrants {
+        incarnation: Incarnation,
+        nonce: u64,
+        after: Option<Party>,
+    },
+    Grants {
+        nonce: u64,
+        page: GrantPage,
+    },
 }
 
 /// A bidder's request on its way to the worker that serves its shard, or a reply on its way back.

@@ -200,6 +200,11 @@ impl Exchange {
         boot(&self.world, self.admin.cluster(), operator, self.policy);
     }
 
+    pub fn restart_worker(&self, operator: OperatorId, worker: &Machine) {
+        let control = &self.admin.cluster().operators[operator.index()].control;
+        boot_worker(worker, control, operator, self.policy);
+    }
+
     /// Number 0 is the control node, and the rest are workers.
     pub fn node(&self, operator: u8, number: usize) -> Machine {
         self.world
@@ -234,7 +239,11 @@ impl Exchange {
     }
 
     pub async fn client_flooded(&self, party: Party, lie: Flood) -> Client {
-        let backends = self.machine(party).boot().backends().clone();
+        self.client_on(&self.machine(party), party, lie).await
+    }
+
+    pub async fn client_on(&self, machine: &Machine, party: Party, lie: Flood) -> Client {
+        let backends = machine.boot().backends().clone();
         let network = Arc::new(Lying {
             network: backends.network.clone(),
             lie,
@@ -281,25 +290,8 @@ fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) 
         control, gateways, ..
     } = cluster.operators[operator.index()].clone();
     let key = operator_key(operator);
-    for address in gateways.clone() {
-        let (host, listen, control) = (
-            world.machine(&address).boot(),
-            address.clone(),
-            control.clone(),
-        );
-        let config = bulkhead_worker::Config {
-            control,
-            listen,
-            address,
-            cold: false,
-            grace: policy.grace(),
-            memory_bytes: policy.memory_bytes(),
-            circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
-        };
-        start_on_a_folder(
-            &host,
-            bulkhead_worker::run(host.clone(), config, key.clone()),
-        );
+    for address in &gateways {
+        boot_worker(&world.machine(address), &control, operator, policy);
     }
     let host = world.machine(&control).boot();
     let cluster = cluster.clone();
@@ -312,6 +304,21 @@ fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) 
         policy,
     };
     start_on_a_folder(&host, bulkhead_control::run(host.clone(), config, key));
+}
+
+fn boot_worker(machine: &Machine, control: &str, operator: OperatorId, policy: Policy) {
+    let host = machine.boot();
+    let config = bulkhead_worker::Config {
+        control: control.into(),
+        listen: machine.name().into(),
+        address: machine.name().into(),
+        cold: false,
+        grace: policy.grace(),
+        memory_bytes: policy.memory_bytes(),
+        circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
+    };
+    let worker = bulkhead_worker::run(host.clone(), config, operator_key(operator));
+    start_on_a_folder(&host, worker);
 }
 
 /// Makes a folder first if the disk is empty, as the node's operator would.

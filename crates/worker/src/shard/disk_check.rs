@@ -4,6 +4,7 @@
 
 use super::{
     archive::shard_named,
+    grant_journal::grants_named,
     incarnation::{forget_history, history_named},
 };
 use crate::Error;
@@ -21,9 +22,10 @@ pub async fn mark_as_old(host: &Host) -> Result<(), Error> {
 
 pub async fn check_disk(host: &Host) -> Result<(), Error> {
     for name in host.journals().await? {
-        let intake = shard_named(&name, "intake");
+        let intake = shard_named(&name, "intake").map(|it| (it.window.deployment, it.index));
+        let promises = intake.or(grants_named(&name));
         let history = history_named(&name);
-        if intake.is_none() && history.is_none() && shard_named(&name, "attempts").is_none() {
+        if promises.is_none() && history.is_none() && shard_named(&name, "attempts").is_none() {
             continue;
         }
         match host.check_journal(&name).await? {
@@ -37,8 +39,8 @@ pub async fn check_disk(host: &Host) -> Result<(), Error> {
                     "a journal is damaged, and is set aside"
                 );
                 // The disk has forgotten promises, so it must count as old before it looks whole.
-                if let Some(shard) = intake {
-                    forget_history(host, shard.window.deployment, shard.index).await?;
+                if let Some((deployment, index)) = promises {
+                    forget_history(host, deployment, index).await?;
                 }
                 match history {
                     Some((deployment, index)) => forget_history(host, deployment, index).await?,

@@ -1,8 +1,7 @@
 //! Keeping each party's [highest grants](HighestGrants) on disk.
 //!
 //! A grant may be all that shows a bidder's process that another has taken higher versions. So none is
-//! told of before it is synced. The party has signed it, and nothing rests on its being the latest: an
-//! old or damaged disk only shows less.
+//! told of before it is synced. What an old or empty disk lacks comes back by `grant_recovery`.
 
 use crate::{Error, gateway::Account};
 use bulkhead_host::{Condition, DiskError, Host, Journal};
@@ -12,8 +11,12 @@ use bulkhead_protocol::{
     versions::{HighestGrants, Reservation, Reserved},
 };
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, mem, sync::Arc};
-use tokio::sync::Notify;
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{Arc, OnceLock},
+};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 /// The journal is written anew once it has this many records for each party, and [`SPARE_RECORDS`].
 const RECORDS_A_PARTY: usize = 4;
@@ -24,6 +27,8 @@ const SPARE_RECORDS: usize = 256;
 pub struct KnownGrants {
     all: Mutex<HighestGrants>,
     next: Mutex<Batch>,
+    /// To the task that syncs.
+    waiters: OnceLock<mpsc::UnboundedSender<oneshot::Sender<()>>>,
     has_more: Notify,
 }
 
@@ -36,15 +41,22 @@ struct Batch {
 }
 
 impl KnownGrants {
-    pub fn recall(&self, journal: &GrantJournal) {
+    /// Takes up what the journal has, and gives the task that writes to it. This is done once.
+    pub fn keep_in(
+        self: Arc<Self>,
+        journal: GrantJournal,
+    ) -> impl Future<Output = Result<(), Error>> {
         *self.all.lock() = journal.saved.clone();
+        let (sender, waiters) = mpsc::unbounded_channel();
+        self.waiters.set(sender).ok();
+        self.keep_syncing(journal, waiters)
     }
 
     pub fn read<R>(&self, read: impl FnOnce(&HighestGrants) -> R) -> R {
         read(&self.all.lock())
     }
 
-    fn add(&self, party: Party, grant: &Reservation) {
+    pub fn add(&self, party: Party, grant: &Reservation) {
         let mut all = self.all.lock();
         if all.add(party, grant) {
             self.next.lock().grants.add(party, grant);
@@ -60,16 +72,39 @@ impl KnownGrants {
         self.has_more.notify_one();
     }
 
-    pub async fn keep_syncing(self: Arc<Self>, mut journal: GrantJournal) -> Result<(), Error> {
+    /// Waits until all that has been added is durable. `None` if the shard is no longer served here.
+    pub async fn sync(&self) -> Option<()> {
+        let (waiter, synced) = oneshot::channel();
+        self.waiters.get()?.send(waiter).ok()?;
+        self.has_more.notify_one();
+        synced.await.ok()
+    }
+
+    async fn keep_syncing(
+        self: Arc<Self>,
+        mut journal: GrantJournal,
+        mut waiters: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
+    ) -> Result<(), Error> {
         loop {
             self.has_more.notified().await;
+            // These are taken first, so that the batch has all that they wait for.
+            let waiting: Vec<_> = std::iter::from_fn(|| waiters.try_recv().ok()).collect();
             let batch = mem::take(&mut *self.next.lock());
             journal.save(&batch.grants).await?;
             for (account, answer) in batch.answers.into_values() {
                 account.tell(&Reply::Reserved(answer));
             }
+            for waiter in waiting {
+                waiter.send(()).ok();
+            }
         }
     }
+}
+
+/// The deployment and the index of the shard whose grants a journal has.
+pub fn grants_named(journal: &str) -> Option<(DeploymentId, u16)> {
+    let mut parts = journal.strip_prefix("grants-d")?.split('-');
+    Some((parts.next()?.parse().ok()?, parts.next()?.parse().ok()?))
 }
 
 /// It moves between two names, so that one has every grant while the other is written anew.
@@ -93,12 +128,9 @@ impl GrantJournal {
         let names = ["a", "b"].map(|half| format!("grants-d{deployment}-{index}-{half}"));
         let mut records = Vec::new();
         for name in &names {
-            match host.check_journal(name).await? {
-                Condition::Absent => continue,
-                Condition::Whole => {}
-                Condition::Damaged => host.salvage_journal(name).await?,
+            if host.check_journal(name).await? != Condition::Absent {
+                records.extend(host.open_journal(name).await?.1);
             }
-            records.extend(host.open_journal(name).await?.1);
         }
         let mut saved = HighestGrants::default();
         for record in &records {
@@ -113,6 +145,10 @@ impl GrantJournal {
             records: records.len(),
             saved,
         })
+    }
+
+    pub fn saved(&self) -> &HighestGrants {
+        &self.saved
     }
 
     async fn save(&mut self, grants: &HighestGrants) -> Result<(), DiskError> {

@@ -17,11 +17,12 @@
 //! for the next once its intake is writing the last. Nothing limits how long a piece may take: the
 //! new owner repeats its question, which is its sign of life, and is told that the answer is sent.
 //!
-//! These are the journals of intake. The records of published windows go by `record_handover`.
+//! These are the journals of intake and of grants. The records of published windows go by `record_handover`.
 
 use super::{
     ShardServer,
     archive::{intake_journal, shard_named},
+    grant_journal::GrantJournal,
     incarnation::{DiskEvidence, DiskHistory, DiskHistoryJournal, Gap, IncarnationId},
     intake_driver::{self, IntakeEvent, Records},
     record_handover::{self, receive},
@@ -34,8 +35,12 @@ use crate::{
 };
 use bulkhead_host::{DiskError, Host, Link};
 use bulkhead_intake::Estate;
-use bulkhead_primitives::{DeploymentId, Window, codec};
-use bulkhead_protocol::{record::PIECE_BYTES, timing};
+use bulkhead_primitives::{DeploymentId, Party, Window, codec};
+use bulkhead_protocol::{
+    record::PIECE_BYTES,
+    timing,
+    versions::{GrantPage, HighestGrants},
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -71,8 +76,10 @@ pub(super) struct Question {
 enum Part {
     /// Some records of a window's intake, from this one on.
     Journal { window: Window, start: u64 },
-    /// This comes last, since the witness judges a journal as it is opened.
+    /// This is asked for last, since the witness judges a journal as it is opened.
     Standing,
+    /// The grants of some parties that follow this one.
+    Grants { after: Option<Party> },
 }
 
 /// From the old worker.
@@ -89,6 +96,7 @@ enum Content {
     /// None at the journal's end, or if the disk has no such journal.
     Records(Vec<Bytes>),
     Standing(Standing),
+    Grants(GrantPage),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -156,6 +164,7 @@ async fn offer_journals(
                 history: &mark.history,
                 opened: BTreeSet::new(),
                 latest: None,
+                grants: None,
             };
             if bequest.answer(link).await?.is_break() {
                 return Ok(());
@@ -189,6 +198,7 @@ struct Bequest<'a> {
     opened: BTreeSet<Window>,
     /// The journal that was asked for last. It waits in a spool.
     latest: Option<(Window, Records)>,
+    grants: Option<HighestGrants>,
 }
 
 impl Bequest<'_> {
@@ -211,6 +221,7 @@ impl Bequest<'_> {
                 Part::Journal { window, start } => {
                     Content::Records(self.read(window, start).await?)
                 }
+                Part::Grants { after } => Content::Grants(self.grants().await?.page(after)),
                 Part::Standing => {
                     let is_current = self.is_current(question.incarnation).await?;
                     // The new owner would take a disk that is known to be old for one that may be
@@ -237,6 +248,17 @@ impl Bequest<'_> {
         match &self.latest {
             Some((_, records)) => records.read_from(start as usize, PIECE_BYTES),
             None => Ok(Vec::new()),
+        }
+    }
+
+    async fn grants(&mut self) -> Result<&HighestGrants, DiskError> {
+        match &mut self.grants {
+            Some(grants) => Ok(grants),
+            unread => {
+                let host = &self.worker.host;
+                let journal = GrantJournal::open(host, self.deployment, self.index).await?;
+                Ok(unread.insert(journal.saved().clone()))
+            }
         }
     }
 
@@ -301,6 +323,20 @@ impl Heir<'_> {
                 Ok(read) => estate = read,
                 // An intake that has stopped rebuilding never starts again.
                 Err(_) => return Some(()),
+            }
+        }
+    }
+
+    async fn read_grants(&mut self, server: &ShardServer) -> Option<()> {
+        let mut after = None;
+        loop {
+            let Content::Grants(page) = self.ask(Part::Grants { after }).await? else {
+                return None;
+            };
+            after = page.next_after;
+            self.keeping_alive(server.adopt_grants(page)).await?;
+            if after.is_none() {
+                return Some(());
             }
         }
     }
@@ -392,6 +428,7 @@ impl ShardServer {
         for (window, mailbox) in self.live.read(Clone::clone) {
             heir.read_journal(window, &mailbox, &mut estates).await?;
         }
+        heir.read_grants(self).await?;
         let Content::Standing(standing) = heir.ask(Part::Standing).await? else {
             return None;
         };

@@ -51,7 +51,7 @@ fn a_crash_of_all_inside_the_removal_of_their_sheets_loses_no_record() {
 
 #[test]
 fn a_worker_keeps_a_damaged_journal_aside_and_rebuilds() {
-    for journal in ["intake-d0-r0-s0-0", "mark-d0-0"] {
+    for journal in ["intake-d0-r0-s0-0", "mark-d0-0", "grants-d0-0-a"] {
         let findings = Trial::default().run(2, async |site| {
             site.at(0, -500).await;
             let worker = site.worker(3, 0);
