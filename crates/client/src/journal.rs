@@ -21,7 +21,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 const LAZY_SYNC: Duration = Duration::from_secs(2);
 /// Sheets that come closer together than this share a sync, a frame to each operator, and often a
@@ -140,6 +140,7 @@ pub(crate) enum JournalCommand {
     Append(u64, JournalRecord),
     KeepPadKeys(SeedEpoch, Arc<PadKeys>),
     Sync(AfterSync),
+    Reread(u64, oneshot::Sender<Vec<JournalRecord>>),
     Close { before: u64, destroy_before: u64 },
 }
 
@@ -173,6 +174,13 @@ impl JournalHandle {
     /// Runs `action` once everything before it is durable, and never if the disk fails.
     pub fn after_sync(&self, action: impl FnOnce() + Send + 'static) {
         self.send(JournalCommand::Sync(Box::new(action)));
+    }
+
+    /// All that a round's journal holds by now. `None` if the disk has failed.
+    pub async fn reread(&self, round: u64) -> Option<Vec<JournalRecord>> {
+        let (answer, records) = oneshot::channel();
+        self.send(JournalCommand::Reread(round, answer));
+        records.await.ok()
     }
 
     /// Closes the journals of the rounds before `before`, and destroys those of them that are also
@@ -241,6 +249,9 @@ impl JournalWriter {
                         self.names.keep_pad_keys(epoch, &keys).await?
                     }
                     JournalCommand::Sync(on_durable) => waiting.push(on_durable),
+                    JournalCommand::Reread(round, answer) => {
+                        answer.send(self.reread(round).await?).ok();
+                    }
                     JournalCommand::Close {
                         before,
                         destroy_before,
@@ -297,6 +308,17 @@ impl JournalWriter {
             self.journal(round).await?.sync().await?;
         }
         Ok(())
+    }
+
+    async fn reread(&mut self, round: u64) -> Result<Vec<JournalRecord>, DiskError> {
+        self.sync().await?;
+        self.journals.remove(&round);
+        // Opening would make one.
+        if !self.names.rounds().await?.contains(&round) {
+            return Ok(Vec::new());
+        }
+        let (_, records) = self.names.open(round).await?;
+        Ok(records)
     }
 
     async fn close(&mut self, before: u64, destroy_before: u64) -> Result<(), DiskError> {
