@@ -9,6 +9,7 @@ use crate::{
 use anyhow::{Result, anyhow};
 use axum::http::StatusCode;
 use bulkhead_client::{Error, Fate, Progress, Ticket};
+use bulkhead_protocol::timing;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -80,8 +81,8 @@ impl Sent {
 }
 
 impl Bid {
-    /// For a bid that is archived, and so will not be looked at again.
-    pub fn give_up(&mut self) {
+    /// For a bid whose window is over.
+    fn give_up(&mut self) {
         if self.status == BidStatus::Pending {
             self.status = BidStatus::Unknown;
         }
@@ -176,14 +177,54 @@ impl Bidder {
         })
     }
 
-    pub async fn bids(&self, round: u64) -> Result<Vec<Bid>> {
-        // A round reaches the archive before the client forgets it, so in this order it is never
-        // missed.
-        let sheets = self.client.sheets(round).await?;
-        match self.archive.bids(round).await? {
-            Some(archived) => Ok(archived),
-            None => Ok(self.latest_bids(&sheets)),
+    /// The folder may be old, and another process may have bid, so the operators are asked first.
+    pub async fn bids(&self, round: u64) -> Result<Vec<Bid>, Problem> {
+        if let Some(archived) = self.archive.bids(round).await? {
+            return Ok(archived);
         }
+        if round < self.awaited.borrow().round {
+            let bids = self.archive_bids(round).await?;
+            return bids.ok_or_else(Problem::unreachable);
+        }
+        self.open_bids(round).await
+    }
+
+    /// The bids of a round that is not published yet.
+    pub async fn open_bids(&self, round: u64) -> Result<Vec<Bid>, Problem> {
+        let listing = async {
+            self.client.catch_up(round).await?;
+            anyhow::Ok(self.latest_bids(&self.client.sheets(round).await?))
+        };
+        let bids = self.host.timeout(TIMEOUT, listing).await;
+        Ok(bids.ok_or_else(Problem::unreachable)??)
+    }
+
+    /// The bids of a round that is published, or `None` if too few operators answer. They are
+    /// archived only if they can no longer change.
+    pub async fn archive_bids(&self, round: u64) -> Result<Option<Vec<Bid>>> {
+        let give_up = self.host.now() + TIMEOUT;
+        let catching_up = self.client.catch_up_thoroughly(round);
+        let Some(outcome) = self.host.timeout(TIMEOUT, catching_up).await else {
+            return Ok(None);
+        };
+        outcome?;
+
+        // A sheet that was on its way at the close learns its fate a moment after the results.
+        let is_unsettled = |sheets: &[Progress]| sheets.iter().any(|sheet| sheet.fate.is_none());
+        let mut sheets = self.client.sheets(round).await?;
+        while is_unsettled(&sheets) && self.host.now() < give_up {
+            self.host.sleep(timing::BACKOFF_MIN).await;
+            sheets = self.client.sheets(round).await?;
+        }
+        let mut bids = self.latest_bids(&sheets);
+        if is_unsettled(&sheets) {
+            for bid in &mut bids {
+                bid.give_up();
+            }
+        } else {
+            self.archive.keep_bids(round, &bids).await?;
+        }
+        Ok(Some(bids))
     }
 
     pub fn latest_bids(&self, sheets: &[Progress]) -> Vec<Bid> {

@@ -4,14 +4,10 @@
 //! that they are read. So a crash can only make the agent fetch a window again. Windows from before
 //! the agent's time are fetched when somebody asks for them.
 
-use crate::{
-    archive::Archive,
-    bidder::{Bidder, TIMEOUT},
-};
+use crate::{archive::Archive, bidder::Bidder};
 use anyhow::Result;
-use bulkhead_client::{Client, Ending, Opened, Progress, Published};
+use bulkhead_client::{Client, Ending, Opened, Published};
 use bulkhead_primitives::Window;
-use bulkhead_protocol::timing;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::convert::Infallible;
@@ -101,31 +97,13 @@ impl Bidder {
             let next = window.next(self.stages());
             self.awaited
                 .send_modify(|awaited| *awaited = next.max(*awaited));
-            if window.stage + 1 == self.stages() {
+            // Bids that are not archived now are when somebody asks for them.
+            if next.round > window.round && !self.client.sheets(window.round).await?.is_empty() {
                 self.archive_bids(window.round).await?;
             }
             self.client.mark_read(&published.head.statement).await?;
             window = next;
         }
-    }
-
-    /// A sheet that was on its way at the close learns its fate a moment after the results.
-    async fn archive_bids(&self, round: u64) -> Result<()> {
-        let is_unsettled = |sheets: &[Progress]| sheets.iter().any(|sheet| sheet.fate.is_none());
-        let give_up = self.host.now() + TIMEOUT;
-        let mut sheets = self.client.sheets(round).await?;
-        while is_unsettled(&sheets) && self.host.now() < give_up {
-            self.host.sleep(timing::BACKOFF_MIN).await;
-            sheets = self.client.sheets(round).await?;
-        }
-        if sheets.is_empty() {
-            return Ok(());
-        }
-        let mut bids = self.latest_bids(&sheets);
-        for bid in &mut bids {
-            bid.give_up();
-        }
-        self.archive.keep_bids(round, &bids).await
     }
 
     fn describe(

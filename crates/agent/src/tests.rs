@@ -145,3 +145,27 @@ fn a_request_that_waits_is_overtaken_only_in_other_slots() {
             assert!(third_done < first_done, "another slot was held up");
         });
 }
+
+/// Finding 176.
+#[test]
+fn the_list_of_bids_has_a_withdrawal_from_another_folder() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let exchange = Exchange::open(world).await;
+            let agent = start(&exchange, home.path()).await;
+            assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+
+            let spare = exchange.world.machine("spare").boot();
+            let other = Client::start(spare, exchange.config(CARRIER)).await;
+            let withdrawal = bulkhead_client::Order {
+                value: None,
+                ..exchange::offer(0, 0)
+            };
+            assert_eq!(send(&other.unwrap(), withdrawal).await, Fate::Saved);
+            // The archive is on a real disk, which the simulator cannot wait for.
+            let bids = json!(agent.open_bids(0).await.ok().unwrap());
+            assert_eq!(bids[0]["withdrawn"], true, "a withdrawn bid is listed");
+        });
+}

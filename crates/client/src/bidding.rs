@@ -14,6 +14,7 @@ use bulkhead_host::Rng;
 use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
+    ledger::OPEN_ROUNDS,
     sheet::{Bid, Header, SHEET_BYTES_MAX, Sheet, SheetId},
     versions,
 };
@@ -264,7 +265,54 @@ impl Client {
         // of this.
         drop(register);
         self.take_back(shard, held).await;
-        self.0.register.lock().await.recovered.insert(shard, floor);
+    }
+
+    /// Takes back what this folder lacks of a round, so that [`Self::sheets`] has the sheets of the
+    /// party's earlier and other processes too. It asks only where there is a sign that it must.
+    pub async fn catch_up(&self, round: u64) -> Result<(), Error> {
+        let mut shards = self.shards_so_far(round).await;
+        let register = self.0.register.lock().await;
+        shards.retain(|shard| !self.has_all_sheets(*shard, &register));
+        drop(register);
+        self.take_back_all(round, shards).await
+    }
+
+    /// The same, but it asks about every shard, since this process may have missed such a sign.
+    /// Once a round is published, that gives every sheet that has counted.
+    pub async fn catch_up_thoroughly(&self, round: u64) -> Result<(), Error> {
+        let shards = self.shards_so_far(round).await;
+        self.take_back_all(round, shards).await
+    }
+
+    /// Every shard of every stage. None if the round has never taken bids.
+    async fn shards_so_far(&self, round: u64) -> Vec<Shard> {
+        let calendar = self.0.subscription.until(|_| true).await;
+        let mut shards = Vec::new();
+        if round >= calendar.open.round + OPEN_ROUNDS || calendar.retired_before(round).is_some() {
+            return shards;
+        }
+        for stage in 0..self.program().form.stages {
+            let window = Window {
+                round,
+                stage,
+                ..calendar.open
+            };
+            shards.extend((0..self.program().shards).map(|index| window.shard(index)));
+        }
+        shards
+    }
+
+    async fn take_back_all(&self, round: u64, shards: Vec<Shard>) -> Result<(), Error> {
+        if shards.is_empty() {
+            return Ok(());
+        }
+        // The register has nothing of a round that is marked as read.
+        let sheets = self.sheets(round).await?;
+        let known: BTreeSet<_> = sheets.iter().map(|it| it.sheet.id).collect();
+        let take_back = |shard| self.take_back(shard, known.clone());
+        join_all(shards.into_iter().map(take_back)).await;
+        // They are followed only once they are durable.
+        self.flush().await
     }
 
     /// Whether no other process is known to have been able to sign since we last asked.
@@ -282,11 +330,10 @@ impl Client {
     /// If one has a version above our range, we give that range up. The next is above all that had
     /// been reserved by now, so a version that is above that one too belongs to no range.
     async fn take_back(&self, shard: Shard, known: BTreeSet<SheetId>) {
-        let mut fresh = self.0.own_sheets.at_operators(shard, known).await;
-        if fresh.is_empty() {
-            return;
-        }
         let ranges = &self.0.ranges;
+        // The first round is served by every range, so this is the floor of our latest.
+        let floor_before = ranges.floor(Window::first(shard.window.deployment).shard(shard.index));
+        let mut fresh = self.0.own_sheets.at_operators(shard, known).await;
         let bids = fresh.iter().flat_map(|it| &it.sheet.header.bids);
         let highest = bids.map(|bid| bid.version).max().unwrap_or(0);
         let is_above = |floor| highest.saturating_sub(floor) > versions::RANGE;
@@ -296,6 +343,10 @@ impl Client {
         }
 
         let mut register = self.0.register.lock().await;
+        register.recovered.insert(shard, floor_before);
+        if fresh.is_empty() {
+            return;
+        }
         let floor = ranges.floor(shard);
         if is_above(floor) {
             ranges.give_up(shard.index, floor);
