@@ -61,6 +61,11 @@ start() {
     cp -r "$site/$files/cluster.toml" "$site/$files/operator-$number" "$home"
     chmod 600 "$home/operator-$number/identity.key"
     local config=$home/operator-$number/operator.toml
+    # In an older release a node makes its own folder.
+    if "$site/bulkhead" folder --help &>/dev/null; then
+        "$site/bulkhead" folder --config "$config" >/dev/null
+        "$site/bulkhead" folder --config "$config" --index 0 >/dev/null
+    fi
     for part in control worker; do
         BULKHEAD_LOG=info,bulkhead_worker::shard=debug \
             "${unprivileged[@]}" "$program" $part --config "$config" "${misconduct[@]}" >"$out/$part-$number.log" 2>&1 </dev/null &
