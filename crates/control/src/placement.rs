@@ -85,8 +85,7 @@ impl Layout {
     }
 
     /// Gives a home to a shard that has none, if there is any worker. With nothing amiss the
-    /// outcome depends only on the configuration, so a control node that has lost its disk puts
-    /// shards back where they were.
+    /// outcome depends only on the configuration.
     pub fn settle(&mut self, shard: ShardKey, survey: &Survey) -> bool {
         if self.homes.contains_key(&shard) {
             return false;
@@ -96,6 +95,17 @@ impl Layout {
         };
         self.homes.insert(shard, home.into());
         true
+    }
+
+    /// The same for a shard whose home we may have forgotten, and that no worker says it serves. A
+    /// worker that is alive and has room comes first.
+    pub fn settle_again(&mut self, shard: ShardKey, survey: &Survey) {
+        let is_fit =
+            |worker: &str, health| health == Health::Alive && self.has_room(worker, shard, survey);
+        if let Some(home) = self.least_loaded(survey, is_fit) {
+            self.homes.entry(shard).or_insert_with(|| home.into());
+        }
+        self.settle(shard, survey);
     }
 
     /// Where a shard had better be, and whether it is out of service where it is.

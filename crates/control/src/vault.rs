@@ -10,7 +10,7 @@ use crate::{
     placement::{Layout, ShardKey},
 };
 use bulkhead_host::Host;
-use bulkhead_primitives::{OperatorId, SeedEpoch, Time, codec};
+use bulkhead_primitives::{OperatorId, SeedEpoch, Time, Window, codec};
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
     genesis::{FORMAT, Genesis, Unanimous},
@@ -50,6 +50,8 @@ pub(crate) struct Contents {
     /// The shards that a worker has said it serves, or may have served without this disk hearing of
     /// it.
     pub served: BTreeSet<ShardKey>,
+    /// Closed by the administrator, and not yet agreed.
+    pub closed: BTreeSet<Window>,
 }
 
 pub(crate) struct Vault {

@@ -199,7 +199,7 @@ pub enum Phase {
     Rejoining,
     /// The same, from a disk that it knows to be empty or old. No grace period applies.
     Rebuilding,
-    /// It votes, and is fetching results or seeds.
+    /// It votes, and is fetching results or seeds, or learning which worker has which shard.
     CatchingUp,
     Ready,
 }

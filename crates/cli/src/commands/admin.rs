@@ -448,7 +448,7 @@ impl AdminSession {
         }
 
         self.admin.close(window).await;
-        // Only control nodes have answered, and one that restarts forgets what it was asked.
+        // Only control nodes have answered, and one that loses its disk forgets what it was asked.
         if let Some(round) = round {
             return Ok(format!(
                 "asked to close round {round}, stage {stage}. Bids may count for as long as `bulkhead status` shows it open"
@@ -458,6 +458,7 @@ impl AdminSession {
         // no other.
         while self.find(name).await?.0.first_open() == window {
             self.host.sleep(POLL).await;
+            self.admin.close(window).await;
         }
         Ok(format!(
             "closed round {}, stage {}",

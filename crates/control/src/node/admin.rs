@@ -31,7 +31,7 @@ impl Node {
                 self.survey_heights(nonce, admin.clone());
                 None
             }
-            Request::Close(window) => self.close(window),
+            Request::Close(window) => self.close(window).await?,
             Request::Renew { epoch } => {
                 self.call_for_epoch(epoch);
                 Some(Reply::Status(self.status().into()))
@@ -47,15 +47,21 @@ impl Node {
         Ok(())
     }
 
-    fn close(&mut self, window: Window) -> Option<Reply> {
-        let deployment = self.ledger.deployment(window.deployment)?;
+    async fn close(&mut self, window: Window) -> Result<Option<Reply>, Error> {
+        let Some(deployment) = self.ledger.deployment(window.deployment) else {
+            return Ok(None);
+        };
         let exists = window.stage < deployment.program.form.stages;
         let is_near = window.round < deployment.first_future_round() + CLOSED_AHEAD_MAX;
         if !exists || !is_near {
-            return None;
+            return Ok(None);
         }
-        self.workers.feed_close(window);
-        Some(Reply::Closing(window))
+        if self.vault.contents.closed.insert(window) {
+            self.workers.feed_close(window);
+            // A worker that is down must still hear of it, even if we restart first.
+            self.vault.save().await?;
+        }
+        Ok(Some(Reply::Closing(window)))
     }
 
     async fn drain(&mut self, worker: String, drain: bool) -> Result<(), Error> {

@@ -47,6 +47,8 @@ pub struct Cluster {
     pub policy: Policy,
     /// Of the operators that have another, from their next boot on.
     pub own_policies: Mutex<BTreeMap<u8, Policy>>,
+    /// How many workers each operator's file names, from its next boot on.
+    pub configured_workers: Mutex<u8>,
     statuses: Mutex<BTreeMap<u8, watch::Receiver<Status>>>,
     told: Mutex<BTreeMap<String, Arc<Mutex<Told>>>>,
     pub failures: Arc<Mutex<Vec<Error>>>,
@@ -91,6 +93,7 @@ impl Cluster {
             world,
             policy,
             own_policies: Mutex::default(),
+            configured_workers: Mutex::new(1),
             statuses,
             told,
             failures,
@@ -159,7 +162,9 @@ impl Cluster {
             },
             listen: format!("{}:1", machine.name()),
             admin: admin_key().public().clone(),
-            workers: vec![worker_address(operator, 0)],
+            workers: (0..*self.configured_workers.lock())
+                .map(|worker| worker_address(operator, worker))
+                .collect(),
             policy: *self
                 .own_policies
                 .lock()

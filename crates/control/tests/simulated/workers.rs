@@ -57,6 +57,51 @@ fn a_worker_is_added_drained_and_lost_and_peers_learn_each_route() {
     });
 }
 
+/// Its configuration would put one shard on each worker.
+#[test]
+fn a_control_node_on_a_new_disk_leaves_each_shard_with_the_worker_that_serves_it() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.boot_worker(3, 1);
+        let worker = worker_address(3, 0);
+        let drain = true;
+        cluster.ask(3, Request::Drain { worker, drain }).await;
+        cluster.until(|| loads(cluster, 3) == [0, 2]).await;
+        cluster.worker(3, 0).crash();
+
+        *cluster.configured_workers.lock() = 2;
+        cluster.control(3).wipe();
+        cluster.boot(3);
+        for _ in 0..300 {
+            cluster.world.sleep(Duration::from_millis(100)).await;
+            assert_eq!(loads(cluster, 3)[1], 2, "a shard has left the live worker");
+        }
+        let status = cluster.status(3);
+        assert_eq!(status.workers.iter().map(|it| it.serving).sum::<u64>(), 2);
+    });
+}
+
+#[test]
+fn a_close_by_hand_reaches_workers_that_were_down_although_their_control_nodes_restart() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        for operator in ALL {
+            cluster.worker(operator, 0).crash();
+            cluster
+                .ask(operator, Request::Close(Window::first(0)))
+                .await;
+            cluster.boot(operator);
+            cluster.ready(&[operator]).await;
+        }
+        for operator in ALL {
+            cluster.boot_worker(operator, 0);
+        }
+        cluster.pass(10).await;
+        let published = cluster.status(0).deployments[0].published;
+        assert_eq!(published, Some(Window::first(0)), "the close is forgotten");
+    });
+}
+
 const GIB: u64 = 1 << 30;
 /// They are enough to enact a motion, and have the default disks.
 const LARGE: [u8; 5] = [0, 1, 2, 3, 4];
