@@ -228,6 +228,11 @@ impl Grants {
         }
     }
 
+    /// The lowest height that it grants.
+    pub fn start(&self) -> u64 {
+        self.since
+    }
+
     /// The answer for [`Confirming`], which shows the highest grant to any process but the range's.
     /// It may be one of those that are `known` from before this incarnation. [`Reserving`] must not
     /// hear that, or a grant that a replaced worker made would count again.

@@ -144,6 +144,8 @@ fn two_cheaters_cannot_deny_an_outage_by_seeming_far_away_to_one_witness() {
                     sent: now,
                     echo: Instant::default() + elapsed.saturating_sub(lead),
                     close: CLOSE,
+                    height: 0,
+                    unable_for: Some(Duration::ZERO),
                     outage_status,
                 };
                 // The others hear of no cheater until operator 0 has measured its round trips.
@@ -194,6 +196,8 @@ fn an_early_heartbeat_does_not_use_up_the_overtime_of_a_close_that_is_far_off() 
         sent: Instant::default(),
         echo: Instant::default(),
         close,
+        height: 0,
+        unable_for: Some(Duration::ZERO),
         outage_status: OutageStatus::NoOutage,
     };
     let early = (OperatorId(6), OperatorId(0), Message::Heartbeat(heartbeat));

@@ -36,6 +36,8 @@ fn run(deceived: &[usize]) -> Bench {
                     sent: now,
                     echo: now,
                     close: CLOSE,
+                    height: 0,
+                    unable_for: Some(Duration::ZERO),
                     outage_status: OutageStatus::NoOutage,
                 };
                 let (from, message) = (OperatorId(cheater as u8), Message::Heartbeat(heartbeat));

@@ -4,7 +4,7 @@
 use super::{
     exchange::Exchange,
     history::History,
-    scenario::{pick, some_millis},
+    scenario::{Scenario, pick, some_millis},
 };
 use bulkhead_client::{Client, Config, Error, Focus, Order, Published, Ticket};
 use bulkhead_host::{Host, Rng};
@@ -28,7 +28,7 @@ impl Bidder {
     pub fn draw_all(
         exchange: &Arc<Exchange>,
         schedule: Schedule,
-        punctual: bool,
+        scenario: &Scenario,
         random: &mut Rng,
     ) -> Vec<Self> {
         let workload = &exchange.workload;
@@ -43,7 +43,7 @@ impl Bidder {
                 Focus::OWN
             };
             let exchange = exchange.clone();
-            let forgetful = random.random_bool(0.3) && !punctual;
+            let forgetful = (random.random_bool(0.3) && !scenario.punctual) || scenario.all_reserve;
             bidders.insert(
                 party,
                 Self {
@@ -67,7 +67,7 @@ impl Bidder {
             };
             let moments = moments.entry((window, row.party)).or_insert_with(|| {
                 let close = schedule.close_of(window, stages);
-                if punctual {
+                if scenario.punctual {
                     [close - schedule.period / 2; 3]
                 } else {
                     [(); 3].map(|()| draw_moment(close, schedule, random))

@@ -239,12 +239,7 @@ async fn open(cluster: &Cluster) -> Result<Vec<Time>> {
                 .windows()
                 .map(|window| schedule.close_of(window, exchange.program.form.stages)),
         );
-        for mut bidder in Bidder::draw_all(
-            exchange,
-            schedule,
-            cluster.scenario.punctual,
-            &mut host.rng(),
-        ) {
+        for mut bidder in Bidder::draw_all(exchange, schedule, &cluster.scenario, &mut host.rng()) {
             if let Some(&trick) = cluster.scenario.rogues.get(&(exchange.id, bidder.party)) {
                 bidder.send_nothing();
                 host.spawn(

@@ -45,6 +45,8 @@ pub struct Scenario {
     /// Whether bidders send just the workload's versions, halfway through each window, and never
     /// race the close.
     pub punctual: bool,
+    /// Whether every bidder, even a punctual one, leaves versions to its client, which must reserve them.
+    pub all_reserve: bool,
     /// Each makes one more meddler for every process, for a test that wants to listen or to
     /// interfere.
     pub meddlers: Vec<Box<dyn Fn() -> Box<dyn Meddler>>>,
@@ -108,6 +110,7 @@ impl Scenario {
             troubled_founding: random.random_bool(0.25),
             rogues: BTreeMap::new(),
             punctual: false,
+            all_reserve: false,
             charges_for_work: false,
             meddlers: Vec::new(),
             may_stop: None,

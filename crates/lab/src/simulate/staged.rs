@@ -29,6 +29,7 @@ impl Scenario {
             cheats: Default::default(),
             rogues: Default::default(),
             punctual: true,
+            all_reserve: false,
             meddlers: Vec::new(),
             may_stop: None,
             has_administrators: false,

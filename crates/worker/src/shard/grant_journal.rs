@@ -5,7 +5,7 @@
 
 use crate::{Error, gateway::Account};
 use bulkhead_host::{Condition, DiskError, Host, Journal};
-use bulkhead_primitives::{DeploymentId, Party, codec};
+use bulkhead_primitives::{DeploymentId, Instant, Party, codec};
 use bulkhead_protocol::{
     bidder::Reply,
     versions::{HighestGrants, Reservation, Reserved},
@@ -30,6 +30,8 @@ pub struct KnownGrants {
     /// To the task that syncs.
     waiters: OnceLock<mpsc::UnboundedSender<oneshot::Sender<()>>>,
     has_more: Notify,
+    /// Of the sync that is under way.
+    pub sync_began: Mutex<Option<Instant>>,
 }
 
 /// What one sync is for, and what waits for it.
@@ -90,7 +92,9 @@ impl KnownGrants {
             // These are taken first, so that the batch has all that they wait for.
             let waiting: Vec<_> = std::iter::from_fn(|| waiters.try_recv().ok()).collect();
             let batch = mem::take(&mut *self.next.lock());
+            *self.sync_began.lock() = Some(journal.host.now());
             journal.save(&batch.grants).await?;
+            *self.sync_began.lock() = None;
             for (account, answer) in batch.answers.into_values() {
                 account.tell(&Reply::Reserved(answer));
             }
