@@ -48,7 +48,18 @@ pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
 /// After this long a silent link is given up, and a control node that hears no quorum takes itself
 /// for cut off.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+/// How often a worker asks its counterparts in each shard for a sign of life.
+pub const REACH_PROBE: Duration = Duration::from_secs(2);
+/// A worker that too few of them have answered for this long says that it does not serve the shard.
+pub const UNREACHABLE_AFTER: Duration = Duration::from_secs(10);
 
+const _: () = assert!(
+    is_less(
+        REACH_PROBE.saturating_mul(2).saturating_add(GIVE_UP_AFTER),
+        UNREACHABLE_AFTER
+    ),
+    "one question may be lost, and the next be answered slowly"
+);
 const _: () = assert!(
     is_less(HEARTBEAT.saturating_mul(2), SUSPECT_AFTER),
     "one lost heartbeat is no silence"

@@ -200,7 +200,7 @@ pub(super) async fn receive<T: DeserializeOwned>(worker: &Worker, link: &mut Lin
 impl ShardServer {
     /// Answers [`offer`].
     pub async fn take_offer_of_records(&self, mut link: Link) {
-        if self.is_serving() {
+        if self.has_caught_up() {
             link.sender.send(codec::encode(&Want::Nothing));
             // Closing the link first could cut that short.
             receive::<Answer>(&self.worker, &mut link).await;

@@ -73,3 +73,42 @@ fn a_worker_is_not_ready_while_its_control_node_hears_nobody() {
         }
     });
 }
+
+/// Its control node is well all along. No window closes meanwhile, so no sheet shows the fault.
+#[test]
+fn a_worker_neither_is_ready_nor_serves_while_too_few_counterparts_answer_it() {
+    let trial = Trial {
+        period: Duration::from_secs(180),
+        rounds: 1,
+        ..Trial::default()
+    };
+    trial.run(4, async |site| {
+        site.serving(0).await;
+        let ours = site.worker(0, 0);
+        let takes_part = async || {
+            site.world.sleep(Duration::from_secs(15)).await;
+            let host = site.world.host();
+            let serves = host.timeout(TWO_READINGS, site.serving(0)).await.is_some();
+            assert_eq!(site.readings(0, 0).pop().unwrap().ready, serves);
+            serves
+        };
+        for peer in [5, 6] {
+            site.world.cut(&ours, &site.worker(peer, 0));
+        }
+        assert!(takes_part().await, "four counterparts are enough");
+
+        let fourth = site.worker(4, 0);
+        for (from, to) in [(&ours, &fourth), (&fourth, &ours)] {
+            site.world.cut(from, to);
+            assert!(
+                !takes_part().await,
+                "a worker that can give no receipt was ready"
+            );
+            site.world.mend(from, to);
+            assert!(takes_part().await);
+        }
+        for peer in [5, 6] {
+            site.world.mend(&ours, &site.worker(peer, 0));
+        }
+    });
+}
