@@ -5,7 +5,7 @@ use bulkhead_client::{Admin, Client, Config, Ending, Fate, Focus, Order};
 use bulkhead_engine::Engine;
 use bulkhead_host::{
     Host, LinkKind,
-    backend::{Acceptor, Attempt, Backends, Connection, Network, Reader},
+    backend::{Acceptor, Attempt, Connection, Network, Reader},
 };
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Committee, OperatorId, Party, PublicKey, SecretKey, Window, codec};
@@ -243,20 +243,24 @@ impl Exchange {
     }
 
     pub async fn client_on(&self, machine: &Machine, party: Party, lie: Flood) -> Client {
-        let backends = machine.boot().backends().clone();
-        let network = Arc::new(Lying {
-            network: backends.network.clone(),
-            lie,
-        });
-        Client::start(
-            Host::new(Backends {
-                network,
-                ..backends
-            }),
-            self.config(party),
-        )
-        .await
-        .unwrap()
+        self.client_through(machine, party, vec![lie]).await
+    }
+
+    /// Each reply that one lie gives goes through the next, once the client reads it.
+    pub async fn client_through(
+        &self,
+        machine: &Machine,
+        party: Party,
+        lies: Vec<Flood>,
+    ) -> Client {
+        let mut backends = machine.boot().backends().clone();
+        for lie in lies {
+            let network = backends.network.clone();
+            backends.network = Arc::new(Lying { network, lie });
+        }
+        Client::start(Host::new(backends), self.config(party))
+            .await
+            .unwrap()
     }
 
     /// Closes the window, and gives each of the client's auctions with its public and private
