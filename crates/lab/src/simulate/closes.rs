@@ -65,10 +65,11 @@ impl CloseChecker {
         Self {
             history,
             cheaters: scenario.cheats.keys().copied().collect(),
-            are_clocks_right: !scenario
-                .faults
-                .iter()
-                .any(|fault| matches!(fault, Fault::Skew | Fault::ClockJump)),
+            are_clocks_right: !scenario.sets_clocks
+                && !scenario
+                    .faults
+                    .iter()
+                    .any(|fault| matches!(fault, Fault::Skew | Fault::ClockJump)),
             seen: Arc::default(),
         }
     }

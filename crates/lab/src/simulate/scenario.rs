@@ -47,6 +47,8 @@ pub struct Scenario {
     pub punctual: bool,
     /// Whether every bidder, even a punctual one, leaves versions to its client, which must reserve them.
     pub all_reserve: bool,
+    /// Whether a script sets clocks wrong, so that the checks must not go by them.
+    pub sets_clocks: bool,
     /// Each makes one more meddler for every process, for a test that wants to listen or to
     /// interfere.
     pub meddlers: Vec<Box<dyn Fn() -> Box<dyn Meddler>>>,
@@ -111,6 +113,7 @@ impl Scenario {
             rogues: BTreeMap::new(),
             punctual: false,
             all_reserve: false,
+            sets_clocks: false,
             charges_for_work: false,
             meddlers: Vec::new(),
             may_stop: None,

@@ -30,6 +30,7 @@ impl Scenario {
             rogues: Default::default(),
             punctual: true,
             all_reserve: false,
+            sets_clocks: false,
             meddlers: Vec::new(),
             may_stop: None,
             has_administrators: false,
