@@ -62,7 +62,7 @@ impl Engine {
                 self.open_commitments(&mut standing, batch, publics, mpc)
                     .await;
             }
-            inputs.push(self.columns(standing, circuit));
+            inputs.push(self.columns(standing, circuit, mpc).await);
         }
         Ok(inputs)
     }
@@ -150,7 +150,12 @@ impl Engine {
         standing.keep(&verdicts);
     }
 
-    fn columns(&self, standing: Standing, circuit: &mut Circuit) -> Vec<Data> {
+    async fn columns(
+        &self,
+        standing: Standing<'_>,
+        circuit: &mut Circuit,
+        mpc: &mut impl MpcBackend,
+    ) -> Vec<Data> {
         let Standing {
             input,
             bids,
@@ -194,6 +199,7 @@ impl Engine {
         for field in &mut fields {
             if field.scalar == Scalar::Party {
                 *field = super::parties::real_only(interface, circuit, field.clone());
+                circuit.relieve(mpc).await;
             }
         }
         let sole_sender = |auction: &&Auction| {

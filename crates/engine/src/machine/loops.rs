@@ -7,6 +7,10 @@ use bulkhead_language::ir::Var;
 use bulkhead_mpc_core::MpcBackend;
 use std::sync::Arc;
 
+/// The lanes that retire together have wires of their own, however few they are. So many such parts
+/// are joined into one.
+pub const RETIRED_PARTS_MAX: usize = 4;
+
 impl<J: MpcBackend> Machine<'_, J> {
     /// All lanes take each turn together. One whose list has run out retires, and costs nothing
     /// more.
@@ -30,9 +34,7 @@ impl<J: MpcBackend> Machine<'_, J> {
             let owners = active.clone();
             let inner = frame.inner(active.lanes(), move || owners);
             for turn in turn..shortest {
-                if self.loops_have_spent_enough() {
-                    self.circuit.set_shape(shape.narrowed());
-                }
+                self.narrow_if_loops_have_spent_enough();
                 let places = active
                     .indices()
                     .iter()
@@ -49,8 +51,12 @@ impl<J: MpcBackend> Machine<'_, J> {
             let leaving = Route::keeping(lanes.iter().map(|lane| length(lane) == turn));
             let staying = Route::keeping(lanes.iter().map(|lane| length(lane) != turn));
             let results = take_all(self.circuit, &carried, &leaving)?;
-            for (parts, part) in retired.iter_mut().zip(results) {
+            for ((parts, part), &var) in retired.iter_mut().zip(results).zip(initial) {
                 parts.push(part);
+                if parts.len() == RETIRED_PARTS_MAX {
+                    let ty = self.compiled.program[var].ty;
+                    *parts = vec![Data::concatenate(self.circuit, ty, parts)?];
+                }
             }
             retirement_order.extend(leaving.apply(active.indices()));
             carried = take_all(self.circuit, &carried, &staying)?;
@@ -75,11 +81,13 @@ impl<J: MpcBackend> Machine<'_, J> {
 
     /// Wide gates halve a turn's exchanges, but their whole groups can take tens of times its
     /// products. That pays for a short loop. A long one would drain any pool and fill the links, so
-    /// it goes on with narrow gates.
-    fn loops_have_spent_enough(&mut self) -> bool {
+    /// it goes on with narrow gates, even in the middle of a turn.
+    pub(super) fn narrow_if_loops_have_spent_enough(&mut self) {
         let so_far = self.circuit.wide_products();
         let before_loops = *self.products_before_loops.get_or_insert(so_far);
-        so_far - before_loops >= self.given.loop_products_max
+        if so_far - before_loops >= self.given.loop_products_max {
+            self.circuit.set_shape(self.circuit.shape().narrowed());
+        }
     }
 }
 

@@ -47,7 +47,7 @@ impl<J: MpcBackend> Machine<'_, J> {
         let key_bits = keys.wires(self.circuit);
         // Work in plaintext takes no exchange, so there are none to save.
         let is_secret = keys.is_shared() || amounts.is_shared() || wanted.is_shared();
-        let shape = if is_secret {
+        let mut shape = if is_secret {
             self.circuit.shape().thrifty()
         } else {
             CostModel::SMALL
@@ -67,7 +67,11 @@ impl<J: MpcBackend> Machine<'_, J> {
                 .circuit
                 .in_shape(shape, |circuit| search.step(circuit, digits));
             found.splice(..0, digit);
-            self.circuit.relieve(self.mpc).await;
+            self.end_step().await;
+            // A loop around the search may have gone over to narrow gates.
+            if !self.circuit.shape().is_wide() {
+                shape = shape.narrowed();
+            }
         }
         Ok(Column::from_wires(keys.scalar, frame.lanes, found))
     }

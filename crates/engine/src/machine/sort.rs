@@ -1,6 +1,6 @@
 //! Sorting and grouping. Plaintext keys only choose a route; shared ones take a sorting network.
 
-use super::{Machine, frame::Frame};
+use super::{BITS_AT_ONCE_MAX, Machine, frame::Frame};
 use crate::{Error, column::Column, data::Data, segments::Segments};
 use bulkhead_circuit::{Circuit, Number, Route, Wire};
 use bulkhead_language::ir::Var;
@@ -106,9 +106,8 @@ impl<J: MpcBackend> Machine<'_, J> {
         // Which rows are compared follows from the public lengths alone, so it reveals no order.
         for merge in 0..merges {
             for distance in (0..=merge).rev().map(|level| 1 << level) {
-                let [lows, highs] = comparators(segments, 1 << merge, distance);
-                wires = exchange(self.circuit, &wires, key_width, &lows, &highs);
-                self.circuit.relieve(self.mpc).await;
+                let ends = comparators(segments, 1 << merge, distance);
+                self.exchange(&mut wires, key_width, &ends).await;
             }
         }
         let mut wires = wires.into_iter().skip(key_width);
@@ -118,6 +117,20 @@ impl<J: MpcBackend> Machine<'_, J> {
             sorted.push(Column::from_wires(list.scalar, list.lanes, number));
         }
         sorted
+    }
+
+    /// Swaps the rows at the ends of each comparator where their keys, the first wires, are out of
+    /// order.
+    async fn exchange(&mut self, wires: &mut [Wire], key_width: usize, ends: &[Route; 2]) {
+        let [low, high] = at_ends(self.circuit, &wires[..key_width], ends);
+        let swap = self.circuit.less(&high, &low, &Wire::ZERO);
+        for part in wires.chunks_mut(BITS_AT_ONCE_MAX) {
+            let new = swapped(self.circuit, part, &swap, ends);
+            for (wire, new) in part.iter_mut().zip(new) {
+                *wire = new;
+            }
+            self.end_step().await;
+        }
     }
 }
 
@@ -137,29 +150,22 @@ fn comparators(segments: &Segments, half: u32, distance: u32) -> [Route; 2] {
     [lows, highs]
 }
 
-/// Swaps the rows at the ends of each comparator where their keys, the first wires, are out of
-/// order.
-fn exchange(
-    circuit: &mut Circuit,
-    wires: &[Wire],
-    key_width: usize,
-    lows: &Route,
-    highs: &Route,
-) -> Number {
-    let [low, high] = [lows, highs].map(|ends| {
-        wires
-            .iter()
-            .map(|wire| circuit.take(wire, ends))
-            .collect::<Number>()
-    });
-    let swap = circuit.less(&high[..key_width], &low[..key_width], &Wire::ZERO);
+/// The wires at the low ends of the comparators, and at their high ends.
+fn at_ends(circuit: &mut Circuit, wires: &[Wire], ends: &[Route; 2]) -> [Number; 2] {
+    ends.each_ref()
+        .map(|end| wires.iter().map(|wire| circuit.take(wire, end)).collect())
+}
+
+/// The wires, with the two ends of each comparator swapped where `swap` holds.
+fn swapped(circuit: &mut Circuit, wires: &[Wire], swap: &Wire, ends: &[Route; 2]) -> Number {
+    let [low, high] = at_ends(circuit, wires, ends);
     let differences = circuit.bitwise(&low, &high, Circuit::xor);
-    let changes = circuit.keep(&swap, &differences);
+    let changes = circuit.keep(swap, &differences);
     circuit.bitwise(wires, &changes, |circuit, wire, change| {
         // XOR with their difference turns each end into the other.
         let mut swapped = wire.clone();
-        for ends in [lows, highs] {
-            let change = circuit.place(change, ends);
+        for end in ends {
+            let change = circuit.place(change, end);
             swapped = circuit.xor(&swapped, &change);
         }
         swapped

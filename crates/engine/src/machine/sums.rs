@@ -7,7 +7,7 @@ use bulkhead_language::{
     ir::{Block, Op},
     scalar::Binary,
 };
-use bulkhead_mpc_core::Template;
+use bulkhead_mpc_core::{MpcBackend, Template};
 
 /// For each column, the operator that combines its earlier and its later row. `None` if the body
 /// does anything else.
@@ -36,7 +36,12 @@ pub fn only_adds(body: &Block) -> bool {
 
 /// The sum of each list. `None` if a tree of adders would cost less, as it does for very short
 /// lists.
-pub fn totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column]) -> Option<Vec<Column>> {
+pub async fn totals(
+    circuit: &mut Circuit,
+    mpc: &mut impl MpcBackend,
+    lists: &Segments,
+    columns: &[Column],
+) -> Option<Vec<Column>> {
     let numbers: Vec<_> = columns.iter().map(|column| column.wires(circuit)).collect();
     let shape = circuit.shape().thrifty();
     // A list's first row is where its running sum starts.
@@ -57,6 +62,7 @@ pub fn totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column]) -> Op
     let occupied = lists.occupied();
     let mut totals = Vec::new();
     for (column, rows) in columns.iter().zip(numbers) {
+        circuit.relieve(mpc).await;
         let start = column
             .take(circuit, &firsts)
             .place(circuit, &occupied)
@@ -104,8 +110,9 @@ fn counters_pay(shape: CostModel, counting: Cost, lists: &Segments, numbers: &[N
 ///
 /// Every row has one adder, which adds it to the total before it. A column of all those totals is a
 /// running parity, so the adders of a list ripple side by side, in one layer for each bit.
-pub fn running_totals(
+pub async fn running_totals(
     circuit: &mut Circuit,
+    mpc: &mut impl MpcBackend,
     lists: &Segments,
     columns: &[Column],
 ) -> Option<Vec<Column>> {
@@ -123,6 +130,7 @@ pub fn running_totals(
     let chains = Chains::new(lists);
     let mut totals = Vec::new();
     for column in columns {
+        circuit.relieve(mpc).await;
         let rows = column.wires(circuit);
         let mut total = Vec::new();
         let mut carry = Wire::ZERO;

@@ -1,7 +1,9 @@
 //! Reductions and scans, as trees whose every level is one run of the body for all the lists of a
 //! batch.
 
-use super::{Body, Machine, frame::Frame, idempotent::Idempotent, sums, tournament::Merge};
+use super::{
+    BITS_AT_ONCE_MAX, Body, Machine, frame::Frame, idempotent::Idempotent, sums, tournament::Merge,
+};
 use crate::{
     Error,
     column::Column,
@@ -25,18 +27,24 @@ impl<J: MpcBackend> Machine<'_, J> {
         let (mut segments, rows) = self.table(lists, frame)?;
         let mut rows: Vec<_> = rows.into_iter().map(|rows| rows.column).collect();
         if only_adds_secrets(body, &rows)
-            && let Some(totals) = sums::totals(self.circuit, &segments, &rows)
+            && let Some(totals) = sums::totals(self.circuit, self.mpc, &segments, &rows).await
         {
             return Ok(totals.into_iter().map(Data::from).collect());
         }
-        if self.circuit.shape().is_wide()
+        // These two shortcuts build the gates for a whole row at once. A wider row goes pair by
+        // pair, through the body, whose gates can run after any statement.
+        let row_bits: usize = rows.iter().map(|rows| rows.scalar.bits() as usize).sum();
+        let fits_at_once = row_bits <= BITS_AT_ONCE_MAX;
+        if fits_at_once
+            && self.circuit.shape().is_wide()
             && let Some(reduction) = Idempotent::recognise(body.0, &rows)
         {
             while segments.longest() > 1 {
                 segments = Arc::new(reduction.play(self.circuit, &segments, &mut rows));
+                self.end_step().await;
             }
         }
-        if let Some(merge) = self.secret_merge(body, &segments, &rows) {
+        if fits_at_once && let Some(merge) = self.secret_merge(body, &segments, &rows) {
             segments = self
                 .play_tournament(&merge, body, segments, &mut rows, frame)
                 .await?;
@@ -101,7 +109,8 @@ impl<J: MpcBackend> Machine<'_, J> {
         let (segments, rows) = self.table(lists, frame)?;
         let mut rows: Vec<_> = rows.into_iter().map(|rows| rows.column).collect();
         if only_adds_secrets(body, &rows)
-            && let Some(totals) = sums::running_totals(self.circuit, &segments, &rows)
+            && let Some(totals) =
+                sums::running_totals(self.circuit, self.mpc, &segments, &rows).await
         {
             return Ok(totals
                 .into_iter()
