@@ -1,4 +1,4 @@
-# Operators that are outvoted on room (finding 164, open in part)
+# Operators that are outvoted on room (finding 164, open)
 
 **How it showed.** In an independent attack on the mends of findings 74 and 146. Two honest operators state disks of 20 MiB, and refuse a capacity for 4 TiB. The other five enact it, and the workers of those two serve it.
 Bidders within their quotas could then stop those workers, with all their other deployments.
@@ -7,16 +7,19 @@ Bidders within their quotas could then stop those workers, with all their other 
 
 **Why the vote cannot mend it.** Five must be able to act while two are silent, and they cannot tell those from two honest ones whose refusals are late. If sizes were in the log, one cheater that claimed none could stop every deployment.
 
-**What is mended.** A control node gives its worker no shard whose capacity it would have refused, unless it has served that shard before or is rebuilding. It logs `shard-withheld` with the reason,
-`status` shows the shard as not served, and the worker is not ready. The shard is served once the operator states more, the capacity is lowered, or the deployment has ended.
+**What was tried.** A control node gave its worker no shard whose capacity it would have refused, unless it had served that shard before or was rebuilding. It served the shard once the operator stated more, or the capacity was lowered.
+That left open a capacity that is raised later, since saved bids may rest on the receipts of a worker that has served.
 
-**Tests.** `verify/scenarios/164-outvoted-on-room.sh`. In `control`, `an_outvoted_operator_takes_a_new_deployment_only_once_it_has_the_room` and `an_operator_that_states_less_than_before_keeps_the_shards_that_it_has_served`.
+**Why it was undone.** An independent tester of the mends for room found three bugs in it.
+- With two operators sitting out, [one reboot stopped the deployment](505-one-reboot-beside-two-outvoted-operators.md) until a person acted, though every node was up again.
+- A shard was [served after all](504-a-withheld-shard-was-served.md) once a worker's disk had been replaced.
+- A lowered capacity had it served at once, though the open rounds kept their quotas (finding 203).
 
-**Cost.** For that deployment, such an operator is as good as down, even in usual rounds that it could have held. With two of them, one more fault stops the deployment until one of them makes room. That shows before any bid is made.
+The first is worse than this bug. It needs only a common fault, where this one needs bidders that fill more than the two operators have.
 
-**What is open.** Five can still raise the capacity of a shard that is being served, or fill several deployments that each fit alone, beyond the room of the other two. Those go on serving, since saved bids may rest on their
-receipts: to drop the shard would let two cheaters hold those bids' results back for certain, where now that also takes full quotas.
+**What is left to try.** Let a worker take part in every round that it has room for, and sit out only the others. It must go on answering a rebooted peer's request for a report, whichever it does.
 
-**What is left to try.** Let a worker finish the rounds that it has room for, and sit out only the later ones.
+**Until then.** Deploy and raise only what all seven approve.
 
-**Test.** `an_outvoted_operator_does_not_serve_a_capacity_that_is_raised_beyond_its_room` in `control` is expected to fail.
+**Tests.** These are expected to fail: `verify/scenarios/164-outvoted-on-room.sh`, and in `control`, `an_outvoted_operator_does_not_serve_a_new_deployment_that_is_beyond_its_room` and
+`an_outvoted_operator_does_not_serve_a_capacity_that_is_raised_beyond_its_room`.

@@ -85,14 +85,6 @@ impl Room<'_> {
         deployment.ok_or(Rejection::UnknownDeployment.to_string())
     }
 
-    /// Whether we would have approved its capacity. Five others can enact one that we have refused.
-    pub fn check_deployment(&self, deployment: &Deployment) -> Result<(), String> {
-        if (self.is_finished)(deployment) {
-            return Ok(());
-        }
-        self.check_capacity(deployment.capacity(), deployment.program.shards)
-    }
-
     fn check_capacity(&self, capacity: Capacity, shards: u16) -> Result<(), String> {
         let memory_bytes = part_for_a_shard(self.worker.memory_bytes, self.workers, shards);
         if capacity.memory_bytes > memory_bytes {

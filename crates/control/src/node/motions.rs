@@ -208,19 +208,16 @@ impl Node {
         if self.motions.pending.len() == PENDING_MAX {
             return Err("too many motions are waiting already".into());
         }
-        let pending = self.motions.pending.values();
-        self.in_room(|room| room.check(change, pending.map(|it| &it.motion.change).collect()))
-    }
-
-    pub(super) fn in_room(&self, check: impl FnOnce(Room) -> Verdict) -> Verdict {
         let config = &self.context.config;
-        check(Room {
+        let room = Room {
             ledger: &self.ledger,
             layout: &self.vault.contents.layout,
             workers: config.workers.len(),
             worker: room::of_a_worker(&config.policy),
             is_finished: &|deployment| self.is_finished(deployment),
-        })
+        };
+        let pending = self.motions.pending.values();
+        room.check(change, pending.map(|it| &it.motion.change).collect())
     }
 
     /// Gives our approval of a pending motion, or puts its end off.
