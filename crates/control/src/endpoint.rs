@@ -9,7 +9,7 @@ use bulkhead_host::{
     Event, Host, Inbox, Incoming, Limits, Link, LinkKind, Listener, Mesh, RateLimiter, Sender, Task,
 };
 use bulkhead_primitives::{Digest, Instant, OperatorId, PublicKey, codec};
-use bulkhead_protocol::{admin, feed::Report, folder::FolderId, log, timing};
+use bulkhead_protocol::{admin, feed::Report, folder::FolderId, genesis::Contact, log, timing};
 use bytes::Bytes;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -196,6 +196,11 @@ impl Endpoint {
             return None;
         }
         Some(message)
+    }
+
+    pub fn dial_anew(&self, peer: OperatorId, contact: &Contact) {
+        self.mesh.forget(peer);
+        self.mesh.route(peer, &contact.control, &contact.key);
     }
 
     pub fn send(&self, to: OperatorId, message: &Message) {

@@ -1,6 +1,12 @@
 use crate::{cluster::ALL, simulate};
-use bulkhead_control::Error;
+use bulkhead_control::{
+    Error,
+    message::{Greeting, LIMITS},
+};
+use bulkhead_host::Task;
+use bulkhead_primitives::{OperatorId, codec};
 use bulkhead_protocol::admin::{Hindrance, Phase};
+use bulkhead_protocol::fixtures::operator_key;
 use bulkhead_simulator::LinkConditions;
 use rand::{RngExt, seq::SliceRandom};
 use std::time::Duration;
@@ -61,6 +67,36 @@ fn old_results_whose_copies_rot_in_turn_are_not_lost() {
             assert_eq!(cluster.took("results-damaged"), 6);
         });
     }
+}
+
+/// An earlier machine answers at the address for a while, and keeps all links but the log's.
+#[test]
+fn peers_whose_links_lead_to_an_earlier_machine_call_the_new_process() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.control(5).crash();
+        let earlier = cluster.world.machine("earlier");
+        let host = earlier.boot();
+        let key = operator_key(OperatorId(5));
+        let mut listener = host.listen("c5:1", &key).await.unwrap();
+        let hoarding = async move {
+            let mut kept = Vec::new();
+            loop {
+                let mut link = listener.accept().await.admit(LIMITS);
+                let greeting = link.receiver.recv().await;
+                if greeting == Some(codec::encode(&Greeting::Control)) {
+                    kept.push(link);
+                }
+            }
+        };
+        let _hoarding: Task<()> = host.spawn(hoarding);
+        cluster.pass(10).await;
+
+        earlier.give_up_addresses();
+        cluster.boot(5);
+        cluster.pass(30).await;
+        assert_eq!(cluster.status(5).phase, Phase::Ready);
+    });
 }
 
 #[test]

@@ -57,11 +57,14 @@ fn a_worker_is_added_drained_and_lost_and_peers_learn_each_route() {
     });
 }
 
-/// Its configuration would put one shard on each worker.
-#[test]
-fn a_control_node_on_a_new_disk_leaves_each_shard_with_the_worker_that_serves_it() {
+/// A worker is drained and stopped. Its control node then loses its disk, or goes back to before that.
+fn shards_stay_with_the_worker_that_serves_them(has_backup: bool) {
     simulate(2, async |cluster| {
         cluster.start().await;
+        cluster.pass(1).await;
+        let backup = cluster.control(3).image();
+        cluster.boot(3);
+        cluster.ready(&[3]).await;
         cluster.boot_worker(3, 1);
         let worker = worker_address(3, 0);
         let drain = true;
@@ -70,7 +73,11 @@ fn a_control_node_on_a_new_disk_leaves_each_shard_with_the_worker_that_serves_it
         cluster.worker(3, 0).crash();
 
         *cluster.configured_workers.lock() = 2;
-        cluster.control(3).wipe();
+        if has_backup {
+            cluster.control(3).restore(&backup);
+        } else {
+            cluster.control(3).wipe();
+        }
         cluster.boot(3);
         for _ in 0..300 {
             cluster.world.sleep(Duration::from_millis(100)).await;
@@ -79,6 +86,16 @@ fn a_control_node_on_a_new_disk_leaves_each_shard_with_the_worker_that_serves_it
         let status = cluster.status(3);
         assert_eq!(status.workers.iter().map(|it| it.serving).sum::<u64>(), 2);
     });
+}
+
+#[test]
+fn a_control_node_on_a_new_disk_leaves_each_shard_with_the_worker_that_serves_it() {
+    shards_stay_with_the_worker_that_serves_them(false);
+}
+
+#[test]
+fn so_does_one_on_a_disk_that_it_knows_to_be_old() {
+    shards_stay_with_the_worker_that_serves_them(true);
 }
 
 #[test]
