@@ -35,6 +35,9 @@ const FETCH_SHEETS: usize = 1024;
 const REFETCH_SHEETS: usize = 16;
 const FETCH_BYTES: u64 = 1 << 20;
 const SERVED_BYTES_A_TICK: u64 = 16 << 20;
+/// The most of those that may be sheets which the peer has been sent before. An honest peer needs
+/// them only if an answer or its disk was lost. A cheater asks for them without end.
+const REPEATED_BYTES_A_TICK: u64 = 2 << 20;
 
 #[derive(Default)]
 pub(crate) struct Copies {
@@ -79,6 +82,9 @@ struct Peer {
     /// make.
     has_forged: bool,
     served_bytes: u64,
+    /// The sheets that we have sent it, and how much of them we have sent again in this tick.
+    sent: Indexes,
+    repeated_bytes: u64,
     /// The length of the book that it kept in the incarnation before this one.
     previous_incarnation: Option<(BookName, usize)>,
 }
@@ -280,6 +286,7 @@ impl Copies {
         }
         for peer in self.peers.values_mut() {
             peer.served_bytes = 0;
+            peer.repeated_bytes = 0;
         }
     }
 
@@ -301,6 +308,20 @@ impl Copies {
         let served_bytes = &mut self.peers.entry(peer).or_default().served_bytes;
         *served_bytes += bytes;
         *served_bytes <= SERVED_BYTES_A_TICK
+    }
+
+    /// Whether the peer has been sent this sheet before, and can have no more such in this tick.
+    fn is_repeat_too_many(&self, peer: OperatorId, index: u32) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| {
+            peer.repeated_bytes >= REPEATED_BYTES_A_TICK && peer.sent.contains(index)
+        })
+    }
+
+    fn note_sent(&mut self, peer: OperatorId, index: u32, bytes: u64) {
+        let peer = self.peers.entry(peer).or_default();
+        if !peer.sent.insert(index) {
+            peer.repeated_bytes += bytes;
+        }
     }
 }
 
@@ -463,12 +484,16 @@ impl Intake {
             .take(FETCH_SHEETS)
             .filter_map(|id| self.store.sighted_index(id))
         {
+            if self.copies.is_repeat_too_many(to, index) {
+                continue;
+            }
             let weight_bytes =
                 u64::from(self.store.at(index).summary().weight_bytes) + sightings_bytes;
             if bytes >= FETCH_BYTES || !self.copies.may_serve(to, weight_bytes) {
                 break;
             }
             bytes += weight_bytes;
+            self.copies.note_sent(to, index, weight_bytes);
             match self.read_sighted(index) {
                 Ok(sheet) => sheets.extend(sheet),
                 Err(error) => {
