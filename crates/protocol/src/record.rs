@@ -24,6 +24,10 @@ use std::collections::BTreeSet;
 /// An encoded record travels in pieces of this size, all from one operator: two copies may differ
 /// in whose signatures certify them.
 pub const PIECE_BYTES: usize = 1 << 20;
+/// A request for a piece with this number or a higher one is a *probe*. Whoever stores the record
+/// answers with an empty piece of the same number, behind the pieces that were asked for earlier. So
+/// the asker learns cheaply who has a record, and whether a piece is lost or only slow.
+pub const FIRST_PROBE: u32 = 1 << 31;
 /// The publication and the seals, with which a record opens, take no more than this.
 pub const OPENING_BYTES_MAX: usize = 16 << 10;
 /// The longest encoding of a list's length.
@@ -138,6 +142,12 @@ pub struct Piece {
 }
 
 impl Piece {
+    /// Whether it is the answer to a [probe](FIRST_PROBE), and no part of a record.
+    #[must_use]
+    pub fn answers_probe(&self) -> bool {
+        self.number >= FIRST_PROBE
+    }
+
     /// Whether it is cut as a piece of a record with so many pieces must be. A worker serves a
     /// record in the pieces in which it got it, so every receiver must ask the same of them.
     #[must_use]

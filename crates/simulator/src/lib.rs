@@ -140,6 +140,11 @@ impl World {
         self.wires.set_rate_to(machine.name(), bytes_a_second);
     }
 
+    /// Limits the bytes a second that all connections together bring to a machine.
+    pub fn set_line_to(&self, machine: &Machine, bytes_a_second: Option<u64>) {
+        self.wires.set_line_to(machine.name(), bytes_a_second);
+    }
+
     /// Loses all that `from` sends to `to`, until as many calls of [`Self::mend`] as of this.
     pub fn cut(&self, from: &Machine, to: &Machine) {
         self.wires.change_cuts(from.name(), to.name(), 1);

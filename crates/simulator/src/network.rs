@@ -24,6 +24,9 @@ const CONNECT_TIMEOUT: Range<Duration> = Duration::from_millis(100)..Duration::f
 /// The same for a machine without power, which answers nothing.
 const DARK_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A frame up to this length gets past those of other connections on a shared line.
+const SHORT_FRAME_BYTES: usize = 16 << 10;
+
 /// What happens to frames. The four chances are for each frame.
 #[derive(Debug, Clone, PartialEq)]
 pub struct LinkConditions {
@@ -74,6 +77,8 @@ struct State {
     cuts: BTreeMap<String, BTreeMap<String, u32>>,
     /// The bytes a second that each connection brings to a machine, where that is limited.
     rates: BTreeMap<String, u64>,
+    /// The lines that all connections to a machine share.
+    lines: BTreeMap<String, Line>,
     /// The machines that lost power silently and are still off.
     dark: BTreeSet<String>,
     /// The machine on which each address was last listened at.
@@ -89,6 +94,11 @@ struct State {
     resets: BTreeMap<String, u32>,
 }
 
+struct Line {
+    bytes_a_second: u64,
+    busy_until: Duration,
+}
+
 struct Listening {
     port: Port,
     key: PublicKey,
@@ -102,6 +112,7 @@ impl Wires {
             local_weather: BTreeMap::new(),
             cuts: BTreeMap::new(),
             rates: BTreeMap::new(),
+            lines: BTreeMap::new(),
             dark: BTreeSet::new(),
             homes: BTreeMap::new(),
             listeners: BTreeMap::new(),
@@ -152,6 +163,30 @@ impl Wires {
             Some(rate) => rates.insert(machine.into(), rate),
             None => rates.remove(machine),
         };
+    }
+
+    pub fn set_line_to(&self, machine: &str, bytes_a_second: Option<u64>) {
+        let lines = &mut self.state.lock().lines;
+        let line = bytes_a_second.map(|bytes_a_second| Line {
+            bytes_a_second,
+            busy_until: Duration::ZERO,
+        });
+        match line {
+            Some(line) => lines.insert(machine.into(), line),
+            None => lines.remove(machine),
+        };
+    }
+
+    /// When a frame that reaches a machine's shared line at `arrival` has passed it.
+    pub fn pass_line(&self, to: &str, bytes: usize, arrival: Duration) -> Duration {
+        match self.state.lock().lines.get_mut(to) {
+            Some(line) if bytes > SHORT_FRAME_BYTES => {
+                let time = Duration::from_micros(bytes as u64 * 1_000_000 / line.bytes_a_second);
+                line.busy_until = line.busy_until.max(arrival) + time;
+                line.busy_until
+            }
+            _ => arrival,
+        }
     }
 
     /// How long a frame of this length holds up a connection to a machine.

@@ -194,6 +194,7 @@ impl Outward {
             return Ok(());
         }
         let wires = &self.port.wires;
+        let arrival = wires.pass_line(&self.far.machine, frame.len(), arrival);
         let transfer_time = wires.transfer_time(&self.far.machine, frame.len());
         let arrival = arrival.max(flow.latest.unwrap_or_default()) + transfer_time;
         flow.latest = Some(arrival);

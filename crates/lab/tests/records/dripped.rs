@@ -27,7 +27,7 @@ impl Meddler for Drip {
         let Message::Note(Note::Piece(piece)) = &message else {
             return vec![message];
         };
-        if !CHEATERS.contains(&insider.me.0) || piece.number == 0 {
+        if !CHEATERS.contains(&insider.me.0) || piece.number == 0 || piece.answers_probe() {
             return vec![message];
         }
         assert!(piece.of >= 8, "the record has only {} pieces", piece.of);

@@ -6,7 +6,7 @@ use bulkhead_lab::{
     simulate::{Scenario, stage},
 };
 use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::record::{PIECE_BYTES, Piece};
+use bulkhead_protocol::record::{FIRST_PROBE, PIECE_BYTES, Piece};
 use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
 use std::{
@@ -38,6 +38,9 @@ impl Meddler for FalseOffer {
             && let Message::Note(Note::WantPiece(window, number)) = &message
             && let Peer::Operator(peer) = line.peer
         {
+            if *number >= FIRST_PROBE && self.is_offering.load(Relaxed) {
+                return vec![message];
+            }
             if *number == 0 && self.is_offering.load(Relaxed) {
                 let shard = window.shard(0);
                 let piece = Piece {

@@ -122,6 +122,32 @@ fn a_new_disk_on_a_slow_link_gets_a_long_record() {
     });
 }
 
+/// Three copies may be under way, and there is time for one more.
+fn patience_on_a_shared_line() -> Duration {
+    4 * PIECES * SLOW_PIECE_TIME
+}
+
+#[test]
+fn an_auditor_on_a_shared_slow_line_gets_a_long_record() {
+    after_a_long_record(async |cluster| {
+        let world = &cluster.world;
+        world.set_line_to(&world.machine("auditor"), Some(SLOW_BYTES_A_SECOND));
+        assert_audited_within(cluster, patience_on_a_shared_line(), None).await;
+    });
+}
+
+#[test]
+fn a_new_disk_on_a_shared_slow_line_gets_a_long_record() {
+    after_a_long_record(async |cluster| {
+        let victim = cluster.machine(&worker(6));
+        cluster
+            .world
+            .set_line_to(&victim, Some(SLOW_BYTES_A_SECOND));
+        assert_rebuilt_within(cluster, patience_on_a_shared_line(), None).await;
+        cluster.world.set_line_to(&victim, None);
+    });
+}
+
 /// A journal can be open only once, and a worker stops if it cannot open one.
 #[test]
 fn a_record_can_be_fetched_while_it_is_read_for_its_results() {

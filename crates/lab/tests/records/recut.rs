@@ -34,7 +34,7 @@ impl Meddler for Recut {
         match &mut message {
             Message::Reply(Reply::Record(_)) => return Vec::new(),
             Message::Note(Note::Piece(piece))
-                if self.is_recutting && piece.shard.window.round == 0 =>
+                if self.is_recutting && !piece.answers_probe() && piece.shard.window.round == 0 =>
             {
                 assert_eq!(piece.of, 2);
                 let mut bytes = piece.bytes.to_vec();

@@ -6,7 +6,7 @@ use bulkhead_lab::{
     simulate::{Cluster, Member, Scenario, stage},
 };
 use bulkhead_primitives::{OperatorId, Shard, codec};
-use bulkhead_protocol::record::{PIECE_BYTES, Piece, Record};
+use bulkhead_protocol::record::{FIRST_PROBE, PIECE_BYTES, Piece, Record};
 use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
@@ -49,7 +49,7 @@ impl Meddler for Swell {
         message: Message,
     ) -> Vec<Message> {
         if insider.me == CHEATER
-            && let Message::Note(Note::WantPiece(window, number @ 1..)) = &message
+            && let Message::Note(Note::WantPiece(window, number @ 1..FIRST_PROBE)) = &message
             && let Peer::Operator(peer) = line.peer
         {
             let shard = window.shard(0);
@@ -68,7 +68,7 @@ impl Meddler for Swell {
         let Message::Note(Note::Piece(piece)) = &message else {
             return vec![message];
         };
-        if insider.me != CHEATER {
+        if insider.me != CHEATER || piece.answers_probe() {
             return vec![message];
         }
         let record = Record::decode(&piece.bytes).unwrap();

@@ -17,8 +17,9 @@ use bulkhead_host::DiskError;
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::{
     bidder::Reply,
-    record::{PIECE_BYTES, Piece},
+    record::{FIRST_PROBE, PIECE_BYTES, Piece},
 };
+use bytes::Bytes;
 use std::sync::Arc;
 
 /// What a piece costs beyond its bytes: the opening of its journal, and the check of a first piece.
@@ -56,7 +57,24 @@ pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
         };
         if allowance.debt(host.now()).is_zero() && server.archive.is_stored(window) {
             allowance.charge(OPENING_BYTES, host.now());
-            match (read(&server, window, number).await?, &query) {
+            if number == FIRST_PROBE {
+                // The asker will wait long for us, so we offer no record that we cannot open.
+                let Some(first) = read(&server, window, 0).await? else {
+                    continue;
+                };
+                allowance.charge(first.bytes.len(), host.now());
+            }
+            let piece = if number >= FIRST_PROBE {
+                Some(Piece {
+                    shard: server.shard(window),
+                    number,
+                    of: 0,
+                    bytes: Bytes::new(),
+                })
+            } else {
+                read(&server, window, number).await?
+            };
+            match (piece, &query) {
                 // This charges for the bytes.
                 (Some(piece), PieceQuery::Party(account, _)) => account.tell(&Reply::Record(piece)),
                 (Some(piece), PieceQuery::Peer(peer, _)) => {
