@@ -7,9 +7,9 @@
 //! Where a timer that is too short does harm, and does not merely repeat a small message, its
 //! figure here is a floor. It grows with the [measured round trip](RoundTrips).
 
-use bulkhead_primitives::OperatorId;
+use bulkhead_primitives::{Committee, OperatorId};
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -172,9 +172,53 @@ impl RoundTrips {
     }
 }
 
+/// How long a source may take over the next piece of a record. It doubles once t + 1 operators have
+/// been too slow, since one of them is honest and our own line may be the cause.
+pub struct PieceTimeout {
+    committee: Committee,
+    timeout: Duration,
+    too_slow: BTreeSet<OperatorId>,
+}
+
+impl PieceTimeout {
+    const MIN: Duration = Duration::from_secs(30);
+    pub const MAX: Duration = Duration::from_secs(480);
+
+    pub fn new(committee: Committee) -> Self {
+        Self {
+            committee,
+            timeout: Self::MIN,
+            too_slow: BTreeSet::new(),
+        }
+    }
+
+    pub fn get(&self) -> Duration {
+        self.timeout
+    }
+
+    pub fn note_too_slow(&mut self, source: OperatorId) {
+        self.too_slow.insert(source);
+        if self.too_slow.len() >= self.committee.one_honest() {
+            self.too_slow.clear();
+            self.timeout = Self::MAX.min(2 * self.timeout);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn two_slow_operators_do_not_lengthen_the_wait_for_a_piece() {
+        let mut timeout = PieceTimeout::new(crate::fixtures::ledger(1).roster().committee());
+        for source in [0, 1, 0, 1] {
+            timeout.note_too_slow(OperatorId(source));
+        }
+        assert_eq!(timeout.get(), PieceTimeout::MIN);
+        timeout.note_too_slow(OperatorId(2));
+        assert_eq!(timeout.get(), 2 * PieceTimeout::MIN);
+    }
 
     #[test]
     fn neither_two_slow_operators_nor_one_stall_of_all_lengthens_the_round_trip() {

@@ -14,16 +14,20 @@ const PIECES: u32 = 30;
 const SLOW_BYTES_A_SECOND: u64 = 512 << 10;
 const SLOW_PIECE_TIME: Duration = Duration::from_secs(2);
 
-/// Runs `script` once the ledger has forgotten round 0, so that a new disk cannot compute it again.
 fn after_a_long_record(script: impl AsyncFnOnce(&Cluster)) {
+    after_a_record_of(1_200, 20, script);
+}
+
+/// Runs `script` once the ledger has forgotten round 0, so that a new disk cannot compute it again.
+fn after_a_record_of(auctions: u32, rounds: u64, script: impl AsyncFnOnce(&Cluster)) {
     let workload = |interface: &_| {
         let first = Arbitrary {
             rounds: 1,
-            auctions: 1_200,
+            auctions,
             ..Arbitrary::default()
         };
         let mut workload = first.generate(interface);
-        workload.rounds = 20;
+        workload.rounds = rounds;
         workload
     };
     let mut scenario = Scenario::calm().deploying(BULKY, workload).unwrap();
@@ -145,6 +149,33 @@ fn a_new_disk_on_a_shared_slow_line_gets_a_long_record() {
             .set_line_to(&victim, Some(SLOW_BYTES_A_SECOND));
         assert_rebuilt_within(cluster, patience_on_a_shared_line(), None).await;
         cluster.world.set_line_to(&victim, None);
+    });
+}
+
+/// A piece takes 16 s, so each of three copies waits over 30 s for its next.
+const CRAWLING_BYTES_A_SECOND: u64 = 64 << 10;
+/// Three copies of six pieces take 288 s.
+const CRAWLING_PATIENCE: Duration = Duration::from_secs(900);
+
+/// A client gives up a link that brings no whole frame for so long (finding 200, in part).
+#[test]
+#[should_panic(expected = "the auditor has no record after")]
+fn an_auditor_on_a_line_that_crawls_gets_a_record() {
+    after_a_record_of(240, 60, async |cluster| {
+        let world = &cluster.world;
+        world.set_line_to(&world.machine("auditor"), Some(CRAWLING_BYTES_A_SECOND));
+        assert_audited_within(cluster, CRAWLING_PATIENCE, None).await;
+    });
+}
+
+#[test]
+fn a_new_disk_on_a_line_that_crawls_gets_a_record() {
+    after_a_record_of(240, 60, async |cluster| {
+        let world = &cluster.world;
+        let victim = cluster.machine(&worker(6));
+        world.set_line_to(&victim, Some(CRAWLING_BYTES_A_SECOND));
+        assert_rebuilt_within(cluster, CRAWLING_PATIENCE, None).await;
+        world.set_line_to(&victim, None);
     });
 }
 
