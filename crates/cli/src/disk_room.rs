@@ -7,7 +7,7 @@
 use crate::files;
 use anyhow::{Context, Result, ensure};
 use bulkhead_protocol::operator::Operator;
-use std::{fs, os::unix::fs::MetadataExt, path::Path};
+use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt, path::Path};
 
 /// In a worker's folder: the file system that has passed, and for how many MiB. Its size cannot
 /// stand for that, since one that is part of a pool shrinks as the others grow.
@@ -25,9 +25,11 @@ impl Part {
         let disk = rustix::fs::statvfs(folder)
             .with_context(|| format!("cannot measure the disk of {}", folder.display()))?;
         let device = |folder: &Path| folder.metadata().ok().map(|it| it.dev());
+        // Workers that name the same folder are on different hosts, so only one of them is here.
         let workers = operator.workers.iter();
-        let sharers = workers.filter(|worker| device(&worker.folder) == device(folder));
-        let sharers = sharers.count().max(1) as u64;
+        let folders = workers.filter_map(|worker| worker.folder.canonicalize().ok());
+        let sharers = BTreeSet::from_iter(folders.filter(|it| device(it) == device(folder)));
+        let sharers = sharers.len().max(1) as u64;
         Ok(Self {
             file_system: disk.f_fsid,
             size_bytes: disk.f_blocks.saturating_mul(disk.f_frsize) / sharers,
