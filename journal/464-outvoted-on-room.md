@@ -13,7 +13,7 @@ That left open a capacity that is raised later, since saved bids may rest on the
 **Why it was undone.** An independent tester of the mends for room found three bugs in it.
 - With two operators sitting out, [one reboot stopped the deployment](505-one-reboot-beside-two-outvoted-operators.md) until a person acted, though every node was up again.
 - A shard was [served after all](504-a-withheld-shard-was-served.md) once a worker's disk had been replaced.
-- A lowered capacity had it served at once, though the open rounds kept their quotas (finding 203).
+- A lowered capacity had it served at once, though the open rounds kept their quotas ([finding 203](503-a-lowered-capacity.md)).
 
 The first is worse than this bug. It needs only a common fault, where this one needs bidders that fill more than the two operators have.
 

@@ -284,6 +284,35 @@ mod tests {
     }
 
     #[test]
+    fn a_lowered_capacity_frees_no_room_that_open_rounds_hold() {
+        for (memory_bytes, disk_bytes) in [(WORKER.memory_bytes, GIB), (GIB, WORKER.disk_bytes)] {
+            let mut ledger = fixtures::ledger(1);
+            for _ in 0..2 {
+                let change = deploy(&ledger, 1, memory_bytes, disk_bytes);
+                enact(&mut ledger, change);
+            }
+            enact(&mut ledger, admit(1, 4));
+            let said = check(&ledger, &admit(2, 4), &[]).unwrap_err();
+            for divisor in [3, 6] {
+                let capacity = Capacity {
+                    bids: CAPACITY.bids / divisor,
+                    sheets: CAPACITY.sheets / divisor,
+                    memory_bytes: memory_bytes / divisor,
+                    disk_bytes: disk_bytes / divisor,
+                    ..CAPACITY
+                };
+                let lowering = Change::Limit {
+                    deployment: 1,
+                    capacity: Some(capacity),
+                    quotas: Vec::from_iter((0..4).map(|number| (party(number), LEAST))),
+                };
+                enact(&mut ledger, lowering);
+                assert_eq!(check(&ledger, &admit(2, 4), &[]), Err(said.clone()));
+            }
+        }
+    }
+
+    #[test]
     fn a_capacity_for_a_larger_disk_is_not_approved() {
         let ledger = fixtures::ledger(1);
         let said = check(&ledger, &deploy(&ledger, 2, GIB, 51 * GIB), &[]).unwrap_err();

@@ -21,14 +21,18 @@ impl Demand {
         if deployment.capacity() == Capacity::UNLIMITED {
             return Self::default();
         }
-        let rounds = deployment.first_open().round..=deployment.first_future_round();
-        let demands = rounds.map(|round| Self::in_round(deployment, round));
-        demands.fold(Self::default(), Self::max)
+        let mut most = Self::default();
+        for round in deployment.first_open().round..=deployment.first_future_round() {
+            most = most.max(Self::in_round(deployment, round, deployment.capacity()));
+            if let Some(former) = deployment.former_capacity(round) {
+                most = most.max(Self::in_round(deployment, round, former));
+            }
+        }
+        most
     }
 
-    fn in_round(deployment: &Deployment, round: u64) -> Self {
+    fn in_round(deployment: &Deployment, round: u64, capacity: Capacity) -> Self {
         let program = &deployment.program;
-        let capacity = deployment.capacity();
         let load = deployment.load(round, &[]);
         let auctions = load.auctions.max(deployment.state_keys_listed());
 

@@ -48,6 +48,9 @@ pub struct Deployment {
     circuits: Circuits,
     moves: Moves,
     pub(super) capacity: Capacity,
+    /// For each round that was open when the capacity became too small for its quotas, the last
+    /// one that they fitted.
+    pub(super) former_capacities: BTreeMap<u64, Capacity>,
     pub(super) admissions: Arc<BTreeMap<Party, Admission>>,
     pub(super) parties: Arc<BTreeMap<[u8; 32], Party>>,
     listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
@@ -86,6 +89,7 @@ impl Deployment {
         Self {
             id,
             capacity: program.capacity,
+            former_capacities: BTreeMap::new(),
             circuits: program.first_circuits,
             program,
             schedule,

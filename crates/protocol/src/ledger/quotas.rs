@@ -74,6 +74,12 @@ impl Deployment {
         self.capacity
     }
 
+    /// The capacity that pays for an open round, if the present one is too small for it. Lower
+    /// quotas hold only after the open rounds.
+    pub fn former_capacity(&self, round: u64) -> Option<Capacity> {
+        self.former_capacities.get(&round).copied()
+    }
+
     /// The quota of every party that may bid in a round.
     pub fn quotas(&self, round: u64) -> BTreeMap<Party, Quota> {
         let mut quotas = BTreeMap::new();
@@ -230,9 +236,24 @@ impl Deployment {
         self.fits(capacity, self.first_future_round(), quotas)
     }
 
+    fn set_capacity(&mut self, capacity: Capacity) {
+        let is_too_large = |round: &u64| {
+            self.fits(capacity, *round, &[]).is_err()
+                || self.load(*round, &[]).auctions > capacity.auctions
+        };
+        let open_rounds = self.first_open().round..self.first_future_round();
+        self.former_capacities = open_rounds
+            .filter(is_too_large)
+            .map(|round| (round, self.former_capacity(round).unwrap_or(self.capacity)))
+            .collect();
+        self.capacity = capacity;
+    }
+
     pub(super) fn set_limits(&mut self, capacity: Option<Capacity>, quotas: &[(Party, Quota)]) {
         self.serials.limits += 1;
-        self.capacity = capacity.unwrap_or(self.capacity);
+        if let Some(capacity) = capacity {
+            self.set_capacity(capacity);
+        }
         let round = self.first_future_round();
         for (party, quota) in quotas {
             if let Some(admission) = Arc::make_mut(&mut self.admissions).get_mut(party) {
