@@ -7,7 +7,7 @@
 **Mend.** Before the agent or `bidder sheets` lists a round, it takes back the sheets of each shard, unless it has done so since it started and has heard of no other process since. If too few operators answer, it says so.
 Once a round is published the agent asks regardless, since it may have been out of reach while another process bid. It archives the list only after that, and only when every sheet has a fate. A list that is not archived then is made when somebody asks for it.
 
-While a round is open, an agent that has not heard another process reserve still lists what it knows, so that it can show pending bids in an outage. The page shows another process's bids too, since their receipts reach all of the party's links, and it then asks for the list again.
+While a round is open, an agent that has not heard another process reserve still lists what it knows, so that it can show pending bids in an outage. Since finding 206 it does so only in an outage, and otherwise always asks. The page shows another process's bids too, since their receipts reach all of the party's links, and it then asks for the list again.
 
 **Tests.** `verify/scenarios/176-a-stale-list-of-bids.sh`, and `the_list_of_bids_has_a_withdrawal_from_another_folder` in `agent`, and the browser's `it shows a withdrawal that another folder of the party has made`, fail without the mend.
 

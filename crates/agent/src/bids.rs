@@ -8,7 +8,7 @@ use crate::{
 };
 use anyhow::{Result, anyhow};
 use axum::http::StatusCode;
-use bulkhead_client::{Error, Fate, Progress, Ticket};
+use bulkhead_client::{Error, Fate, Origin, Progress, Ticket};
 use bulkhead_protocol::timing;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -152,6 +152,7 @@ impl Bidder {
         };
         self.client.flush().await.map_err(anyhow::Error::from)?;
 
+        let began = self.host.now();
         let await_fate = async |ticket: Ticket| {
             let bids = ticket.orders.len();
             let fate = match self.host.timeout(wait, ticket.verdict()).await {
@@ -169,6 +170,15 @@ impl Bidder {
             worst = worst.max(Some(judge(fate)));
         }
         let (status, reason) = worst.unwrap_or(judge(None));
+        // The next process on this folder must not judge anew what this one has told.
+        self.client.flush().await.map_err(anyhow::Error::from)?;
+        // Workers that have restarted cannot confirm a range, and then it is given up. Without a new
+        // one, this bid could not be amended in an outage.
+        if status == BidStatus::Saved && !self.client.has_reserved(window) {
+            let left = wait.saturating_sub(self.host.now().since(began));
+            let preparing = self.client.take_stock(window);
+            self.host.timeout(left.min(TIMEOUT), preparing).await;
+        }
         Ok(Sent {
             status,
             bids: numbers.len(),
@@ -192,18 +202,49 @@ impl Bidder {
     /// The bids of a round that is not published yet.
     pub async fn open_bids(&self, round: u64) -> Result<Vec<Bid>, Problem> {
         let listing = async {
-            self.client.catch_up(round).await?;
-            anyhow::Ok(self.latest_bids(&self.client.sheets(round).await?))
+            tokio::select! {
+                biased;
+                outcome = self.catch_up(round) => outcome?,
+                () = self.until_folder_must_do(round) => {}
+            }
+            let sheets = self.client.sheets(round).await?;
+            // The next process on this folder must not judge anew what this one has told.
+            self.client.flush().await?;
+            anyhow::Ok(self.latest_bids(&sheets))
         };
         let bids = self.host.timeout(TIMEOUT, listing).await;
         Ok(bids.ok_or_else(Problem::unreachable)??)
+    }
+
+    /// Takes back the sheets of other folders. Most were saved long ago, so it waits a little for
+    /// their receipts.
+    async fn catch_up(&self, round: u64) -> Result<()> {
+        self.client.catch_up(round).await?;
+        let give_up = self.host.now() + timing::HEARTBEAT;
+        let is_due = |it: &Progress| {
+            it.sheet.origin == Origin::TakenBack && it.fate.is_none() && it.objection.is_none()
+        };
+        while self.client.sheets(round).await?.iter().any(is_due) && self.host.now() < give_up {
+            self.host.sleep(timing::BACKOFF_MIN).await;
+        }
+        Ok(())
+    }
+
+    /// Ends in an outage, so that pending bids can be shown, unless the folder may well be old.
+    async fn until_folder_must_do(&self, round: u64) {
+        loop {
+            self.host.sleep(timing::RETRY).await;
+            if !self.client.is_in_touch() && self.client.has_caught_up(round).await {
+                return;
+            }
+        }
     }
 
     /// The bids of a round that is published, or `None` if too few operators answer. They are
     /// archived only if they can no longer change.
     pub async fn archive_bids(&self, round: u64) -> Result<Option<Vec<Bid>>> {
         let give_up = self.host.now() + TIMEOUT;
-        let catching_up = self.client.catch_up_thoroughly(round);
+        let catching_up = self.client.catch_up(round);
         let Some(outcome) = self.host.timeout(TIMEOUT, catching_up).await else {
             return Ok(None);
         };

@@ -11,7 +11,7 @@ use crate::{
     orders,
 };
 use bulkhead_client::{Client, Fate, Focus};
-use bulkhead_simulator::Simulation;
+use bulkhead_simulator::{Machine, Simulation};
 use exchange::{CARRIER, Exchange, SHIPPER, WINDOW, send, terms};
 use futures::future::join3;
 use serde_json::json;
@@ -167,5 +167,149 @@ fn the_list_of_bids_has_a_withdrawal_from_another_folder() {
             // The archive is on a real disk, which the simulator cannot wait for.
             let bids = json!(agent.open_bids(0).await.ok().unwrap());
             assert_eq!(bids[0]["withdrawn"], true, "a withdrawn bid is listed");
+        });
+}
+
+async fn on_another_folder(exchange: &Exchange) -> Client {
+    let spare = exchange.world.machine("spare").boot();
+    let client = Client::start(spare, exchange.config(CARRIER)).await;
+    client.unwrap()
+}
+
+fn workers(exchange: &Exchange) -> Vec<Machine> {
+    let of_operator = |operator| [1, 2].map(|number| exchange.node(operator, number));
+    (0..7).flat_map(of_operator).collect()
+}
+
+/// Finding 207. It is told either in the answer to the bid, or in the list.
+#[test]
+fn a_bid_that_was_called_saved_is_still_so_after_a_crash() {
+    for is_listed in [false, true] {
+        let home = tempfile::tempdir().unwrap();
+        Simulation::new(1)
+            .time_limit(Duration::from_secs(600))
+            .run(|world| async {
+                let exchange = Exchange::open(world).await;
+                let agent = start(&exchange, home.path()).await;
+                if is_listed {
+                    offer(&agent, Duration::ZERO).await;
+                    while agent.client.sheets(0).await.unwrap()[0].fate.is_none() {
+                        exchange.world.sleep(Duration::from_millis(1)).await;
+                    }
+                    let bids = json!(agent.open_bids(0).await.ok().unwrap());
+                    assert_eq!(bids[0]["status"], "saved");
+                } else {
+                    assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+                }
+                exchange.machine(CARRIER).crash();
+                on_another_folder(&exchange).await.take_stock(WINDOW).await;
+
+                let agent = start(&exchange, home.path()).await;
+                exchange.world.sleep(TIMEOUT).await;
+                let bids = json!(agent.open_bids(0).await.ok().unwrap());
+                assert_eq!(bids[0]["status"], "saved");
+            });
+    }
+}
+
+/// Finding 206.
+#[test]
+fn the_list_has_a_saved_withdrawal_that_was_made_while_the_agent_was_out_of_reach() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let mut exchange = Exchange::open(world).await;
+            let world = exchange.world.clone();
+            let agent = start(&exchange, home.path()).await;
+            assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+
+            let carrier = exchange.machine(CARRIER);
+            for worker in workers(&exchange) {
+                world.cut(&worker, &carrier);
+                world.cut(&carrier, &worker);
+            }
+            // No link is left that could tell of the other process later.
+            exchange.restart();
+            let withdrawal = bulkhead_client::Order {
+                value: None,
+                ..exchange::offer(0, 0)
+            };
+            let other = on_another_folder(&exchange).await;
+            assert_eq!(send(&other, withdrawal).await, Fate::Saved);
+            world.sleep(TIMEOUT).await;
+            for worker in workers(&exchange) {
+                world.mend(&worker, &carrier);
+                world.mend(&carrier, &worker);
+            }
+            world.sleep(TIMEOUT).await;
+
+            let bids = json!(agent.open_bids(0).await.ok().unwrap());
+            assert_eq!(bids[0]["withdrawn"], true, "a withdrawn bid is listed");
+            assert_eq!(bids[0]["status"], "saved");
+        });
+}
+
+const TWO_STAGES: &str = "
+committee 7 tolerating 2;
+family Carrier;
+family Shipper;
+
+program stages() {
+    stage opening;
+    input openings: [u32] once from Carrier {read: sender, trust: sender};
+    let openings = endorse openings to {trust: all};
+    output first to all = declassify openings.min() to {read: all};
+
+    stage closing;
+    input finals: [u32] once from Carrier {read: sender, trust: sender};
+    let finals = endorse finals to {trust: all};
+    output second to all = declassify finals.min() to {read: all};
+}";
+
+/// Finding 208.
+#[test]
+fn a_bid_that_is_signed_in_an_outage_is_listed_though_the_rule_has_stages() {
+    let home = tempfile::tempdir().unwrap();
+    let setup = exchange::Setup {
+        source: TWO_STAGES,
+        auctions: vec![Vec::new()],
+        ..Default::default()
+    };
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let exchange = Exchange::set_up(world, setup).await;
+            let agent = start(&exchange, home.path()).await;
+            let bid = async |wait| {
+                let rows = orders::from_json(br#"[{"auction": 0, "value": 9}]"#);
+                let sent = agent.send(Arrivals::default().add(), 0, 0, rows.ok().unwrap(), wait);
+                sent.await.ok().unwrap().status
+            };
+            assert!(bid(TIMEOUT).await == BidStatus::Saved);
+            workers(&exchange).iter().for_each(Machine::crash);
+            assert!(bid(Duration::ZERO).await == BidStatus::Pending);
+
+            let bids = agent.open_bids(0).await.ok().expect("there is no list");
+            assert_eq!(json!(bids)[0]["status"], "pending");
+        });
+}
+
+/// Finding 216. Workers that have restarted cannot confirm the range, so the first bid's check gives it up.
+#[test]
+fn a_bid_that_was_saved_after_a_restart_of_the_workers_can_be_amended_in_an_outage() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let mut exchange = Exchange::open(world).await;
+            let agent = start(&exchange, home.path()).await;
+            exchange.world.sleep(TIMEOUT).await;
+            exchange.restart();
+            exchange.world.sleep(TIMEOUT).await;
+            assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+
+            workers(&exchange).iter().for_each(Machine::crash);
+            assert!(offer(&agent, Duration::ZERO).await == BidStatus::Pending);
         });
 }

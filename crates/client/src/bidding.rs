@@ -131,7 +131,8 @@ impl Client {
 
     /// Fetches all that it takes to sign in this window and to choose versions there. After it, a
     /// [`Self::submit`] for auctions that have been seen listed waits for no operator, unless
-    /// another process of the party has reserved versions since.
+    /// another process of the party has reserved versions since. The round is then
+    /// [caught up](Self::has_caught_up) too.
     pub async fn take_stock(&self, window: Window) {
         let shards = (0..self.program().shards).map(|index| window.shard(index));
         let shards = shards.collect();
@@ -146,13 +147,20 @@ impl Client {
         if secured.is_err() {
             return;
         }
-        join_all(shards.iter().map(|shard| self.recover(*shard))).await;
+        let of_every_stage = self.shards_of_round(window).into_iter();
+        join_all(of_every_stage.map(|shard| self.recover(shard))).await;
         // A sheet that was taken back may have cost us a range.
         for shard in shards {
             if !self.0.ranges.is_reserved(shard) {
                 self.secure_range(shard).await.ok();
             }
         }
+    }
+
+    /// Whether this process has reserved versions for every shard of the window, and has not had to
+    /// give any up since.
+    pub fn has_reserved(&self, window: Window) -> bool {
+        (0..self.program().shards).all(|index| self.0.ranges.is_reserved(window.shard(index)))
     }
 
     /// Runs this party's own program on the orders, and encrypts and signs them in as few sheets as
@@ -268,41 +276,10 @@ impl Client {
     }
 
     /// Takes back what this folder lacks of a round, so that [`Self::sheets`] has the sheets of the
-    /// party's earlier and other processes too. It asks only where there is a sign that it must.
+    /// party's earlier and other processes too. It always asks, since this process may have missed
+    /// every sign of another. Once a round is published, that gives every sheet that has counted.
     pub async fn catch_up(&self, round: u64) -> Result<(), Error> {
-        let mut shards = self.shards_so_far(round).await;
-        let register = self.0.register.lock().await;
-        shards.retain(|shard| !self.has_all_sheets(*shard, &register));
-        drop(register);
-        self.take_back_all(round, shards).await
-    }
-
-    /// The same, but it asks about every shard, since this process may have missed such a sign.
-    /// Once a round is published, that gives every sheet that has counted.
-    pub async fn catch_up_thoroughly(&self, round: u64) -> Result<(), Error> {
         let shards = self.shards_so_far(round).await;
-        self.take_back_all(round, shards).await
-    }
-
-    /// Every shard of every stage. None if the round has never taken bids.
-    async fn shards_so_far(&self, round: u64) -> Vec<Shard> {
-        let calendar = self.0.subscription.until(|_| true).await;
-        let mut shards = Vec::new();
-        if round >= calendar.open.round + OPEN_ROUNDS || calendar.retired_before(round).is_some() {
-            return shards;
-        }
-        for stage in 0..self.program().form.stages {
-            let window = Window {
-                round,
-                stage,
-                ..calendar.open
-            };
-            shards.extend((0..self.program().shards).map(|index| window.shard(index)));
-        }
-        shards
-    }
-
-    async fn take_back_all(&self, round: u64, shards: Vec<Shard>) -> Result<(), Error> {
         if shards.is_empty() {
             return Ok(());
         }
@@ -313,6 +290,37 @@ impl Client {
         join_all(shards.into_iter().map(take_back)).await;
         // They are followed only once they are durable.
         self.flush().await
+    }
+
+    /// Whether this process has had all of a round's sheets, and has heard of no other process since.
+    /// One may have bid while this one was out of reach.
+    pub async fn has_caught_up(&self, round: u64) -> bool {
+        let shards = self.shards_so_far(round).await;
+        let register = self.0.register.lock().await;
+        let has_all = |shard: &Shard| self.has_all_sheets(*shard, &register);
+        shards.iter().all(has_all)
+    }
+
+    /// Every shard of every stage. None if the round has never taken bids.
+    async fn shards_so_far(&self, round: u64) -> Vec<Shard> {
+        let calendar = self.0.subscription.until(|_| true).await;
+        if round >= calendar.open.round + OPEN_ROUNDS || calendar.retired_before(round).is_some() {
+            return Vec::new();
+        }
+        self.shards_of_round(Window {
+            round,
+            ..calendar.open
+        })
+    }
+
+    /// Every shard of every stage of this window's round.
+    fn shards_of_round(&self, window: Window) -> Vec<Shard> {
+        let mut shards = Vec::new();
+        for stage in 0..self.program().form.stages {
+            let window = Window { stage, ..window };
+            shards.extend((0..self.program().shards).map(|index| window.shard(index)));
+        }
+        shards
     }
 
     /// Whether no other process is known to have been able to sign since we last asked.
@@ -343,7 +351,9 @@ impl Client {
         }
 
         let mut register = self.0.register.lock().await;
-        register.recovered.insert(shard, floor_before);
+        // A reading that began later may have ended before this one.
+        let recovered = register.recovered.entry(shard).or_default();
+        *recovered = floor_before.max(*recovered);
         if fresh.is_empty() {
             return;
         }

@@ -1,12 +1,12 @@
 //! A process takes back the sheets that another process of its party has signed meanwhile.
 
 use crate::{A_WHILE, exchange::*, set_reserves, test, won};
-use bulkhead_client::{Client, Fate, Order};
+use bulkhead_client::{Client, Fate, Focus, Order};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::bidder::Reply;
 use futures::future::join;
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
@@ -94,4 +94,65 @@ fn a_process_that_has_prepared_goes_above_a_version_that_anothers_caller_gave_si
             );
         });
     }
+}
+
+/// Finding 214. The listing begins before the process has a range, and ends after it has prepared.
+#[test]
+fn a_slow_listing_does_not_keep_a_prepared_process_from_signing_in_an_outage() {
+    test(|exchange| async move {
+        on_another_folder(&exchange).await.take_stock(WINDOW).await;
+        let is_slow = Arc::new(AtomicBool::new(true));
+        let is_deaf = Arc::new(AtomicBool::new(false));
+        let (slowness, deafness) = (is_slow.clone(), is_deaf.clone());
+        let first_cursors: [OnceLock<_>; 7] = Default::default();
+        let lie: Lie = Arc::new(move |operator, reply| {
+            let first_cursor = &first_cursors[usize::from(operator.0)];
+            let is_for_listing = matches!(&reply, Reply::MySheets { after, .. }
+                if first_cursor.get_or_init(|| *after) == after);
+            let is_lost = deafness.load(Relaxed) || is_for_listing && slowness.load(Relaxed);
+            (!is_lost).then_some(reply)
+        });
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        let preparing = async {
+            exchange.world.sleep(A_WHILE).await;
+            carrier.take_stock(WINDOW).await;
+            is_slow.store(false, Relaxed);
+        };
+        join(carrier.catch_up(0), preparing).await.0.unwrap();
+
+        is_deaf.store(true, Relaxed);
+        let host = exchange.world.host();
+        let outcome = host.timeout(A_WHILE, carrier.take_stock(WINDOW)).await;
+        assert!(outcome.is_some(), "it waits for the operators");
+    });
+}
+
+/// Finding 215.
+#[test]
+fn marking_a_round_as_read_makes_no_rivals_of_a_folders_own_sheets() {
+    test(|exchange| async move {
+        let is_slow = Arc::new(AtomicBool::new(true));
+        let slowness = is_slow.clone();
+        // The workers cannot confirm the range, so the sheets decide.
+        let lie: Lie = Arc::new(move |_, mut reply| {
+            if let Reply::LastGrant { answer, .. } = &mut reply {
+                answer.since = u64::MAX;
+                return (!slowness.load(Relaxed)).then_some(reply);
+            }
+            Some(reply)
+        });
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        let mut tickets = carrier.submit(WINDOW, vec![offer(0, 900)]).await.unwrap();
+        let amendment = Order {
+            version: Some(1 << 60),
+            ..offer(0, 400)
+        };
+        assert_eq!(send(&carrier, amendment).await, Fate::Saved);
+        exchange.admin.close(WINDOW).await;
+        let published = carrier.results(WINDOW, &Focus::OWN).await.unwrap();
+        carrier.mark_read(&published.head.statement).await.unwrap();
+
+        is_slow.store(false, Relaxed);
+        assert_eq!(tickets.remove(0).verdict().await.unwrap().fate, Fate::Saved);
+    });
 }

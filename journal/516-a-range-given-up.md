@@ -1,0 +1,11 @@
+# A saved bid could not be amended in an outage, after workers had restarted (finding 216)
+
+**How it showed.** `an_agent_loses_nothing_to_crashes_and_logs_no_bid` once got a 503 for its amendment, under load. A developer who looked for ways to that answer found this one. It is not known to be the way that run took. A cluster that goes down before the agent has prepared is none, since the first bid prepares before it signs.
+
+**Cause.** If three workers have started since a range was granted, they cannot confirm it, and a bid's check gives it up. The bid is saved, but nothing reserved anew until the next bid or window.
+
+**Mend.** The agent then prepares again before it answers `saved`, within the time that the request allows. A request that does not wait for its fate still leaves that to the next bid, which in an outage gets 503 and is never sent.
+
+**Test.** `a_bid_that_was_saved_after_a_restart_of_the_workers_can_be_amended_in_an_outage` in `agent` fails without the mend.
+
+**Cost.** That one answer takes two more round trips.
