@@ -43,7 +43,7 @@ The same review went through every test that the later mends had changed. It fou
 | --- | --- | --- |
 | `workers_with_little_memory_get_the_same_results` | Since [124](424-old-disks-vouched-for-each-other.md), two that reboot while a third is away wait | Both lose power, as at first, and one is vouched for |
 | `three_operators_that_cheat_or_are_on_copies_lose_no_saved_sheet` | The same | One sound signer returns, as at first. The second returns only where two copies must wait for it |
-| `six_that_are_back_from_a_power_cut_go_on_once_five_have_been_vouched_for` | The same | It has its first seed and its assertion on the grace period |
+| `six_that_are_back_from_a_power_cut_go_on_once_five_have_been_vouched_for` | The same | It has its first seed and its assertion on the grace period. That views are abandoned is asserted only of seven, since six no longer go on in that way |
 | four tests in the intake's `sightings` | Since [121](421-a-close-by-hand-that-was-missed.md), a sighting may wait for a roll call | Each runs with a clock and without |
 | `long_lot` | The run could end within the 10 s that the script allows for reading the log | It has a fourth round, and every other wait must still end with the third |
 | `no_random_source_rule_takes_more_exchanges_than_its_price` | Since [130](430-a-recipient-was-sent-dropped-bids.md), few of its rules leave a recipient any work | Each rule runs as it was, and again with such work |

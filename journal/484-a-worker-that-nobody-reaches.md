@@ -8,7 +8,7 @@ A worker's health looked at its control node, its disk and its records, and neve
 
 ## The mend
 Every 2 s a worker puts a short question to its counterparts in each shard (`worker::shard::reach`). If fewer than four have answered within 10 s, it does not report the shard as served, and is not ready.
-An answer shows that both directions work. Only reports depend on this: whether a worker wants a sibling's records still depends on its own disk alone.
+An answer shows that both directions work. Only reports depend on this, since the mend of [212](512-no-drain-when-unreachable.md): whether a worker wants a sibling's records still depends on its own disk alone.
 
 ## What it cost
 A worker sends twelve short messages every 2 s for each shard, also when idle. They are of kinds that it had. While three operators' workers are away, the other four also say that they are not ready, and `drain` waits.

@@ -102,7 +102,10 @@ impl Layout {
     pub fn settle_again(&mut self, shard: ShardKey, survey: &Survey) {
         let is_fit =
             |worker: &str, health| health == Health::Alive && self.has_room(worker, shard, survey);
-        if let Some(home) = self.least_loaded(survey, is_fit) {
+        // If no live worker has room, the shard was with one that is away.
+        let has_room = |worker: &str, _| self.has_room(worker, shard, survey);
+        let alive = self.least_loaded(survey, is_fit);
+        if let Some(home) = alive.or_else(|| self.least_loaded(survey, has_room)) {
             self.homes.entry(shard).or_insert_with(|| home.into());
         }
         self.settle(shard, survey);
@@ -247,6 +250,26 @@ mod tests {
             .iter()
             .map(|(worker, _)| layout.load(worker))
             .collect()
+    }
+
+    #[test]
+    fn a_forgotten_shard_waits_for_a_lost_worker_if_no_live_one_has_room() {
+        let whole = Demand {
+            memory_bytes: 1,
+            disk_bytes: 1,
+        };
+        let survey = Survey {
+            now: Instant::default(),
+            workers: &[("a", Alive), ("b", Lost)],
+            may_move: &|_| true,
+            is_at_home: &|_| true,
+            demand: &|_| whole,
+            room: whole,
+        };
+        let mut layout = Layout::default();
+        layout.settle_again((0, 0), &survey);
+        layout.settle_again((1, 0), &survey);
+        assert_eq!([layout.load("a"), layout.load("b")], [1, 1]);
     }
 
     /// Four workers have a shard each, and three of them are lost.

@@ -448,7 +448,9 @@ fn a_worker_that_is_wiped_before_it_has_said_that_it_serves_is_not_taken_for_who
     impl Meddler for Unheard {
         fn outgoing(&mut self, insider: &mut Insider, _: &TappedLink, it: Message) -> Vec<Message> {
             match it {
-                Message::Report(Report::Serving(_)) if insider.me == OperatorId(2) => Vec::new(),
+                Message::Report(Report::Serving { .. }) if insider.me == OperatorId(2) => {
+                    Vec::new()
+                }
                 it => vec![it],
             }
         }

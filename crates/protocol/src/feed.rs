@@ -118,7 +118,11 @@ pub enum Report {
     WantPublished { from: Window, index: u16 },
     /// The shards that the worker has rejoined and takes bids for. Sent on each change, and once a
     /// second.
-    Serving(Vec<(DeploymentId, u16)>),
+    Serving {
+        shards: Vec<(DeploymentId, u16)>,
+        /// Those that it has rejoined too, but in which too few counterparts answer it.
+        unreached: Vec<(DeploymentId, u16)>,
+    },
     /// For each shard that the worker has, the first window whose record it lacks. Once a second.
     Unstored(Vec<Shard>),
     /// Once a second.

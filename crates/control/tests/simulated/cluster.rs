@@ -216,6 +216,11 @@ impl Cluster {
         read(&self.told.lock()[&worker_address(operator, worker)].lock())
     }
 
+    pub fn set_unreached(&self, operator: u8, worker: u8) {
+        let told = self.told.lock();
+        told[&worker_address(operator, worker)].lock().is_unreached = true;
+    }
+
     pub fn set_conduct(&self, operators: &[u8], conduct: stand_in::Conduct) {
         for &operator in operators {
             self.told.lock()[&worker_address(operator, 0)]

@@ -37,6 +37,8 @@ pub struct Told {
     /// The heads that its own control node has signed.
     pub attested: BTreeMap<Window, Head>,
     pub conduct: Conduct,
+    /// Whether it says that its counterparts do not answer.
+    pub is_unreached: bool,
     closed: Option<Window>,
 }
 
@@ -145,9 +147,13 @@ impl Told {
     fn report(&self, me: OperatorId, control: &Sender) {
         let send = |report: Report| control.send(codec::encode(&report));
         send(Report::Alive(Counters::default()));
-        send(Report::Serving(
-            self.shards.keys().map(|&index| (0, index)).collect(),
-        ));
+        let mut shards: Vec<_> = self.shards.keys().map(|&index| (0, index)).collect();
+        let unreached = if self.is_unreached {
+            std::mem::take(&mut shards)
+        } else {
+            Vec::new()
+        };
+        send(Report::Serving { shards, unreached });
         let Some((ledger, deployment)) = self
             .ledger
             .as_ref()

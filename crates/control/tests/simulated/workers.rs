@@ -99,6 +99,41 @@ fn so_does_one_on_a_disk_that_it_knows_to_be_old() {
 }
 
 #[test]
+fn a_worker_that_no_counterpart_answers_can_be_drained() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.set_unreached(3, 0);
+        cluster.pass(2).await;
+        cluster.boot_worker(3, 1);
+        let worker = worker_address(3, 0);
+        let drain = true;
+        cluster.ask(3, Request::Drain { worker, drain }).await;
+        cluster.pass(60).await;
+        assert_eq!(loads(cluster, 3), [0, 2]);
+    });
+}
+
+#[test]
+fn and_keeps_its_shards_if_its_control_node_gets_a_new_disk() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.boot_worker(3, 1);
+        let worker = worker_address(3, 0);
+        let drain = true;
+        cluster.ask(3, Request::Drain { worker, drain }).await;
+        cluster.until(|| loads(cluster, 3) == [0, 2]).await;
+        for operator in ALL {
+            cluster.set_unreached(operator, u8::from(operator == 3));
+        }
+        *cluster.configured_workers.lock() = 2;
+        cluster.control(3).wipe();
+        cluster.boot(3);
+        cluster.pass(30).await;
+        assert_eq!(loads(cluster, 3), [0, 2]);
+    });
+}
+
+#[test]
 fn a_close_by_hand_reaches_workers_that_were_down_although_their_control_nodes_restart() {
     simulate(2, async |cluster| {
         cluster.start().await;

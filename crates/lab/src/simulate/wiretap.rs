@@ -140,7 +140,7 @@ impl Heard {
                     self.follow(ledger);
                 }
             }
-            Message::Report(Report::Serving(shards)) => {
+            Message::Report(Report::Serving { shards, .. }) => {
                 self.serving.insert(node, shards.clone());
             }
             Message::Mpc(address, mpc) => self.hear_mpc(node.operator, *address, mpc)?,
