@@ -17,3 +17,18 @@ Every bid was saved in every run. The exchange and the products are the price of
 [sightings](361-a-late-bid.md). We did not separate the processor time by mend.
 
 ce83ad0 has the first mends of findings 34 to 99, but not most of those that the attacks on them led to. Nothing was timed on separate machines.
+
+## With the mends up to finding 211
+The same again, but the machine's host was busy: in five of the six runs its cores waited for 38 to 285 s in all. So the runs differ more than the commits do.
+
+| | bcf2bd5 | b99006d |
+| --- | --- | --- |
+| the cores waited, s | 4, 98, 123 | 285, 164, 38 |
+| close to a verified result, p99, ms | 1,410, 1,594, 1,426 | 1,727, 1,673, 1,476 |
+| five receipts, p99, ms | 318, 334, 342 | 431, 366, 359 |
+| all operators' processor time, s | 162, 328, 307 | 342, 387, 267 |
+| the busiest operator's bytes, MB | 396, 384, 383 | 395, 399, 396 |
+| its peak memory, MB | 562, 622, 613 | 631, 627, 620 |
+| unsaved | 0, 0, 0 | **92**, 0, 0 |
+
+The run with unsaved bids is the one whose cores waited longest. We did not look into those bids.

@@ -52,5 +52,8 @@ The same review went through every test that the later mends had changed. It fou
 `a_reboot_while_two_are_away_waits_for_a_word_that_is_good_for_one_start` and scenario 120 now end by bringing back all seven, which is 124's cost too. The control tests' stand-in for a worker reports on every second tick,
 and not on ticks that are even-numbered frames, which may be none. `a_recipient_that_finishes_a_whole_table` switches off the check into which 130 merged its own.
 
+`one_wrong_clock_and_two_cheaters_do_not_choose_the_new_close` drew random jumps of clocks beside its script's wrong clock, and failed when that made two honest clocks wrong, which no promise covers. It now has only the script's.
+An independent review found the old test wrong, and the new one as strict for its claim. It noted that jumps of the cheaters' own clocks went with the others, and that `clocks.rs` could meet a second wrong clock in the same way.
+
 ## A wrong guess
 We took the first test to fail because the leader proposed before all seven entries had come. It failed as often when every message took the same time.

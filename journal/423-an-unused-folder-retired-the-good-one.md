@@ -12,3 +12,5 @@ the worker started on the unused folder, and took the seat. The good folder was 
 **Test.** `verify/scenarios/123-an-unused-folder.sh`.
 
 **Cost.** An operator must look the number up in `status`. If it names too low a one, its node's message has the right one.
+
+It was found by a developer, by reading the mend of finding 35.

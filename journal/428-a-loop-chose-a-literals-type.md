@@ -11,3 +11,5 @@ the promise too, but would have changed a score that goes up and down into one t
 **Test.** `the_first_turn_of_a_loop_does_not_choose_the_type_of_a_bare_literal`, in the language's `expressions`.
 
 **Cost.** `let mut best = 0;` needs a type if a loop assigns it `-1`. No example is refused.
+
+It was found by an independent attack on the compiler's mends.

@@ -26,3 +26,5 @@ circuits, and the round's last stage drops it.
 
 **Cost.** Every rule has a new hash. A private optional, and an optional in state, take one more AND for each bit and at most one more exchange. The committee does what
 a recipient did on lists, in shares. `lane`, `capacity` and `market` left their recipients nothing.
+
+It was found by an independent attack on the compiler's mends.

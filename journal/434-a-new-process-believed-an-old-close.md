@@ -11,3 +11,5 @@ Cheaters that claim more moves only make it wait for five honest answers.
 **Test.** `nor_does_a_new_process_believe_those_three`, in `crates/client/tests/bidder/stale_calendar.rs`, fails without the mend.
 
 **Cost.** If the first five answers differ, a new process waits for the others, or for those that are behind to catch up.
+
+It was found by a developer, while following the leads of an earlier independent attack.

@@ -12,3 +12,5 @@ The next agent started with the same `--port`. Its new address opened the strang
 **Cost.** A tunnel to the page must name that address, which changes. Where the system or the tunnel's near end has only 127.0.0.1, the origin is the old one, and the user must take a private window.
 
 **A lead that is ruled out.** An open page does show its token to whoever takes the port. That is the token of an agent that has ended, which no later one accepts: `crates/cli/tests/cluster/agent.rs` tests that.
+
+It was found by a developer, while following the leads of an earlier independent attack.

@@ -16,3 +16,5 @@ The second half is needed since cheaters can keep one witness from seeing that a
 
 ## What it cost
 Between operators that are really far apart, such a move may leave too little time for its rush, and be followed by another.
+
+It was found by a developer, while working through the leads about intake.

@@ -15,3 +15,5 @@ Time counts as overtime only within a least time and 10 s of the close. That cov
 
 ## What it cost
 Nothing. A cheater can still have 25 of the 45 s counted before the first outage, where 17 are with no cheater.
+
+It was found by a developer, while working through the leads about intake.

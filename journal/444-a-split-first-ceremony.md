@@ -11,3 +11,5 @@ can then never be complete. Three backers still suffice for any genesis.
 **Test.** `a_late_lock_of_a_dead_process_does_not_split_the_first_ceremony` in `lab/tests/log`.
 
 **Cost.** None. "Later" is the order in which a node signed. If two processes of one operator take part side by side, nodes could sign in different orders. We have not seen that split a ceremony, nor ruled it out.
+
+It was found by a developer, while working through the leads in the log.

@@ -17,3 +17,5 @@ The vault keeps the seeds of each attempt that the node has signed, until the lo
 
 **Cost.** The `Epoch` entry and the vault have a new format. While the wait for all seven is over and no outcome is logged, a node sends each peer 11 messages a heartbeat and not one.
 A seed that five have made is on three disks until the others have fetched it. That is enough for two faults, with nothing to spare. The first ceremony still takes all seven.
+
+It was found by a developer, while working through the leads in the log.

@@ -7,3 +7,5 @@
 **Test.** `a_worker_whose_scratch_file_is_refused_stops` in `worker`.
 
 **Cost.** A worker whose disk is full only for a moment now restarts.
+
+It was found by a developer, while mending finding 74.

@@ -12,3 +12,5 @@ A worker stops with an error unless its first ledger has its key in its place. L
 
 ## The test
 `so_does_it_on_a_ledger_that_lacks_its_key`, in the lab's `foreign_seeds`, ends in that panic without the mend. Seed 736 passes too, but other mends have changed its schedule, so that says little.
+
+It was found by the fuzz tests, with the unused seed 736.

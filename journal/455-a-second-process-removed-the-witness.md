@@ -10,3 +10,5 @@ whose next kill would so have counted as a reboot. Nothing could be lost by that
 **Test.** `verify/scenarios/155-a-second-process.sh`.
 
 **Cost.** None.
+
+It was found by a developer, while working through the leads about disks.

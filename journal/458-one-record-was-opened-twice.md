@@ -14,3 +14,5 @@ Whoever opens a record's journal holds `Archive::take_turn` for its window.
 
 ## What it cost
 A piece waits while its own record is read from the disk for somebody else.
+
+It was found by a developer, after the mend of finding 131.

@@ -9,3 +9,5 @@ The administrators get a warning. Bidders that used up their quotas in every rou
 Until then, lower `--bids` until the warning goes.
 
 **Test.** `no_round_within_the_default_quotas_overruns_its_window` in `cli` is expected to fail.
+
+It was found by a developer, while going through the exceptions in the limits.

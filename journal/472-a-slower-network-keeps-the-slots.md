@@ -9,3 +9,5 @@ After a move to the circuits for 300 ms, that carrier's auction is priced at 2,9
 Until then, lower `--slots` first, or deploy the rule anew.
 
 **Test.** `an_auction_stays_within_its_time_after_a_move_to_a_slower_network` in `cli` is expected to fail.
+
+It was found by a developer, while going through the exceptions in the limits.

@@ -7,3 +7,5 @@
 **Mend.** It runs `bulkhead folder` for each node, if the release has that command.
 
 **Test.** No test in CI shows it. `benchmarks/namespaces.py loss-1 --rounds 3` started no node without the mend, and gives results with it.
+
+It was found by the independent check of the promises.
