@@ -8,4 +8,5 @@ up || exit 2
 $B admin deploy "$EXAMPLES/business/netting.bh" --any-network --memory 8GiB --disk 4TiB || exit 2
 admit netting member-{0..3} || exit 2
 eventually 60 all_serve && bug "a worker serves a capacity that its operator has no room for"
+[ $STATUS = 1 ] || eventually 60 all_serve 5 || exit 2
 exit $STATUS

@@ -215,6 +215,17 @@ fn a_bid_that_was_called_saved_is_still_so_after_a_crash() {
 /// Finding 206.
 #[test]
 fn the_list_has_a_saved_withdrawal_that_was_made_while_the_agent_was_out_of_reach() {
+    list_after_a_missed_withdrawal(TIMEOUT);
+}
+
+/// Finding 217, which is open. Links that are being dialled anew are taken for an outage.
+#[test]
+#[should_panic(expected = "a withdrawn bid is listed")]
+fn also_if_it_is_asked_for_before_the_links_are_back() {
+    list_after_a_missed_withdrawal(Duration::ZERO);
+}
+
+fn list_after_a_missed_withdrawal(pause: Duration) {
     let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
@@ -242,7 +253,7 @@ fn the_list_has_a_saved_withdrawal_that_was_made_while_the_agent_was_out_of_reac
                 world.mend(&worker, &carrier);
                 world.mend(&carrier, &worker);
             }
-            world.sleep(TIMEOUT).await;
+            world.sleep(pause).await;
 
             let bids = json!(agent.open_bids(0).await.ok().unwrap());
             assert_eq!(bids[0]["withdrawn"], true, "a withdrawn bid is listed");

@@ -98,6 +98,31 @@ fn so_does_one_on_a_disk_that_it_knows_to_be_old() {
     shards_stay_with_the_worker_that_serves_them(true);
 }
 
+/// Finding 218, which is open. The drain leaves no trace in the log, so nothing shows the backup to be old.
+#[test]
+#[should_panic(expected = "a shard has left the live worker")]
+fn and_one_on_a_backup_that_nothing_shows_to_be_old() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.boot_worker(3, 1);
+        cluster.until(|| loads(cluster, 3) == [1, 1]).await;
+        cluster.pass(5).await;
+        let backup = cluster.control(3).image();
+        let worker = worker_address(3, 0);
+        let drain = true;
+        cluster.ask(3, Request::Drain { worker, drain }).await;
+        cluster.until(|| loads(cluster, 3) == [0, 2]).await;
+        cluster.worker(3, 0).crash();
+
+        cluster.control(3).restore(&backup);
+        cluster.boot(3);
+        for _ in 0..300 {
+            cluster.world.sleep(Duration::from_millis(100)).await;
+            assert_eq!(loads(cluster, 3)[1], 2, "a shard has left the live worker");
+        }
+    });
+}
+
 #[test]
 fn a_worker_that_no_counterpart_answers_can_be_drained() {
     simulate(2, async |cluster| {
@@ -221,9 +246,10 @@ fn an_outvoted_operator_does_not_serve_a_new_deployment_that_is_beyond_its_room(
     simulate(1, async |cluster| {
         deploy_over_two_small_disks(cluster, 1024 * GIB).await;
         assert!(
-            shards_given(cluster)[6] == 0,
+            shards_given(cluster) == [2, 2, 2, 2, 2, 0, 0],
             "a worker serves a capacity that its operator has no room for"
         );
+        cluster.clear(&LARGE, 0).await;
     });
 }
 
