@@ -18,6 +18,8 @@ import {
 // A round may gain auctions while it is open.
 const RELIST_MS = 15_000;
 const RELIST_EMPTY_MS = 1_000;
+// Another folder of the party may bid without the agent hearing of it.
+const RECHECK_MS = 15_000;
 const COMPLAINTS_SHOWN = 200;
 
 // An input that is not a record has the one field `value`, as in a CSV file.
@@ -85,6 +87,13 @@ export class Bidding {
   #isRetired = false;
   #bids = new Map();
   #revision = null;
+  // When the last check of the bids that succeeded began, and the same for the bids that are shown.
+  #checkedAt = null;
+  #shownCheckedAt = null;
+  #recheckAt = 0;
+  #isChecking = false;
+  #hasCheckFailed = false;
+  #isConnected = true;
   #chosen = null;
   // The chosen auction's forms, by input.
   #forms = new Map();
@@ -101,20 +110,50 @@ export class Bidding {
     fill(element, make("div.card", this.#listing.element), make("div.stack", this.#panel, this.#uploads));
   }
 
-  async follow({ window, last_round: lastRound, bids_revision: revision }) {
+  async follow({ cluster, window, last_round: lastRound, bids_revision: revision }) {
     if (!window && lastRound !== null) return this.#retire();
     if (!window) return;
     if (window.round !== this.#window.round || window.stage !== this.#window.stage) this.#open(window);
-    if (revision !== this.#revision) {
-      this.#bids = Map.groupBy(await call(`rounds/${window.round}/bids`), (bid) => bid.auction);
-      this.#revision = revision;
-      this.#draw();
-    }
+    const wasConnected = this.#isConnected;
+    this.#isConnected = cluster === "connected";
+    if (this.#isConnected !== wasConnected) this.#draw();
+    if (revision !== this.#revision || !this.#isConnected) this.#recheckAt = 0;
+    // Neither is awaited: they need the operators, and receipts must be shown meanwhile.
+    if (performance.now() >= this.#recheckAt && !this.#isChecking) this.#check(window.round);
     if (performance.now() >= this.#relistAt) {
       this.#relistAt = performance.now() + RELIST_EMPTY_MS;
-      // Not awaited: it needs the operators, and receipts must be shown meanwhile.
       if (!this.#isListing) this.#relist(window.round);
     }
+    const checkedAt = this.#checkedAt;
+    if (revision !== this.#revision || checkedAt !== this.#shownCheckedAt) {
+      const bids = await call(`rounds/${window.round}/bids?unchecked=true`);
+      this.#bids = Map.groupBy(bids, (bid) => bid.auction);
+      this.#revision = revision;
+      this.#shownCheckedAt = checkedAt;
+      this.#draw();
+    }
+  }
+
+  // Has the agent fetch what other folders have bid. Its unchecked list has all that from then on.
+  async #check(round) {
+    const began = new Date();
+    this.#isChecking = true;
+    this.#recheckAt = performance.now() + RECHECK_MS;
+    const bids = await call(`rounds/${round}/bids`).catch(() => null);
+    this.#isChecking = false;
+    if (round !== this.#window.round) return;
+    this.#hasCheckFailed = !bids;
+    if (bids) this.#checkedAt = began;
+    else this.#draw();
+  }
+
+  // No list is shown as current. Each says when the operators were last asked.
+  #age() {
+    const time = this.#shownCheckedAt?.toLocaleTimeString();
+    if (time && this.#isConnected && !this.#hasCheckFailed)
+      return make("p.faint", { id: "checked" }, `Checked with the operators at ${time}`);
+    const doubt = "Another folder of yours may have bid, and there may be more auctions.";
+    return make("p.wait", { id: "checked" }, `Not checked with the operators ${time ? `since ${time}` : "yet"}. ${doubt}`);
   }
 
   #retire() {
@@ -126,10 +165,10 @@ export class Bidding {
 
   async #relist(round) {
     this.#isListing = true;
-    const auctions = await call(`rounds/${round}/auctions`).catch(() => null);
+    const auctions = await call(`rounds/${round}/auctions?unchecked=${!this.#isConnected}`).catch(() => null);
     this.#isListing = false;
     if (!auctions || round !== this.#window.round) return;
-    if (auctions.length > 0) this.#relistAt = performance.now() + RELIST_MS;
+    if (auctions.length > 0 && this.#isConnected) this.#relistAt = performance.now() + RELIST_MS;
     if (auctions.length === this.#auctions?.length) return;
     this.#auctions = auctions;
     this.#draw();
@@ -142,6 +181,7 @@ export class Bidding {
     this.#inputs = this.#program.inputs.filter((input) => input.mine && input.stage === window.stage);
     this.#auctions = this.#chosen = this.#revision = null;
     this.#bids = new Map();
+    this.#checkedAt = this.#shownCheckedAt = null;
     this.#relistAt = 0;
     const advice = this.#inputs.length
       ? "Choose an auction in the table."
@@ -173,6 +213,7 @@ export class Bidding {
       this.#heading,
       make("h2", this.#auctions ? count(auctions.length, "open auction") : "Open auctions"),
       make("p.faint", { id: "tally" }, tallies ? `Your bids: ${tallies}` : "You have not bid in this round"),
+      this.#age(),
     );
     const parameters = Object.keys(this.#program.parameters.properties);
     const fields =

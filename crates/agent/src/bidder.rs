@@ -29,6 +29,15 @@ use tokio::sync::watch;
 /// How long a request waits for the operators before it says that too few answer.
 pub const TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Whose word a list is. The caller chooses, and the agent never gives one for the other.
+#[derive(Clone, Copy)]
+pub enum ListSource {
+    /// A quorum of them, asked since the request came.
+    Operators,
+    /// What the agent has by now. It may be old, and it is all that there is in an outage.
+    Unchecked,
+}
+
 /// What the agent has from its first moment.
 pub struct AgentContext {
     pub host: Host,
@@ -202,38 +211,21 @@ impl Bidder {
         Err(Problem::new(StatusCode::CONFLICT, reason))
     }
 
-    /// All of an open round's auctions.
+    /// All of an open round's auctions, as the operators list them now.
     pub async fn listing(&self, round: u64) -> Result<Listing, Problem> {
-        self.fetch_or_recall(round, self.client.auctions(round, Interest::All))
-            .await
+        let listing = self.client.auctions(round, Interest::All);
+        let listing = self.host.timeout(TIMEOUT, listing).await;
+        listing.ok_or_else(Problem::unreachable)
     }
 
-    /// Those of these auctions that are listed, and perhaps others.
+    /// Those of these auctions that are listed. It needs the operators only if it does not know them all.
     pub async fn listed_among(
         &self,
         round: u64,
         auctions: &[AuctionId],
     ) -> Result<Listing, Problem> {
-        self.fetch_or_recall(round, self.client.listed_among(round, auctions))
-            .await
-    }
-
-    /// While the operators are out of reach, what is known of the listing has to do.
-    async fn fetch_or_recall(
-        &self,
-        round: u64,
-        fetching: impl Future<Output = Listing>,
-    ) -> Result<Listing, Problem> {
-        let mut fetching = std::pin::pin!(fetching);
-        let give_up = self.host.now() + TIMEOUT;
-        while self.host.now() < give_up {
-            if let Some(listing) = self.host.timeout(timing::RETRY, &mut fetching).await {
-                return Ok(listing);
-            }
-            if self.client.knows_auctions(round) && !self.client.is_in_touch() {
-                return Ok(self.client.known_auctions(round));
-            }
-        }
-        Err(Problem::unreachable())
+        let listing = self.client.listed_among(round, auctions);
+        let listing = self.host.timeout(TIMEOUT, listing).await;
+        listing.ok_or_else(Problem::unreachable)
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     arrivals::Arrival,
-    bidder::{Bidder, TIMEOUT},
+    bidder::{Bidder, ListSource, TIMEOUT},
     orders::{self, Rows},
     problem::{Complaint, Problem},
 };
@@ -187,10 +187,14 @@ impl Bidder {
         })
     }
 
-    /// The folder may be old, and another process may have bid, so the operators are asked first.
-    pub async fn bids(&self, round: u64) -> Result<Vec<Bid>, Problem> {
+    /// The folder may be old, and another process may have bid, so only the operators can say which
+    /// bids stand. The archive has what they said once that could no longer change.
+    pub async fn bids(&self, round: u64, source: ListSource) -> Result<Vec<Bid>, Problem> {
         if let Some(archived) = self.archive.bids(round).await? {
             return Ok(archived);
+        }
+        if let ListSource::Unchecked = source {
+            return Ok(self.bids_in_folder(round).await?);
         }
         if round < self.awaited.borrow().round {
             let bids = self.archive_bids(round).await?;
@@ -201,19 +205,16 @@ impl Bidder {
 
     /// The bids of a round that is not published yet.
     pub async fn open_bids(&self, round: u64) -> Result<Vec<Bid>, Problem> {
-        let listing = async {
-            tokio::select! {
-                biased;
-                outcome = self.catch_up(round) => outcome?,
-                () = self.until_folder_must_do(round) => {}
-            }
-            let sheets = self.client.sheets(round).await?;
-            // The next process on this folder must not judge anew what this one has told.
-            self.client.flush().await?;
-            anyhow::Ok(self.latest_bids(&sheets))
-        };
-        let bids = self.host.timeout(TIMEOUT, listing).await;
-        Ok(bids.ok_or_else(Problem::unreachable)??)
+        let caught_up = self.host.timeout(TIMEOUT, self.catch_up(round)).await;
+        caught_up.ok_or_else(Problem::unreachable)??;
+        Ok(self.bids_in_folder(round).await?)
+    }
+
+    pub async fn bids_in_folder(&self, round: u64) -> Result<Vec<Bid>> {
+        let sheets = self.client.sheets(round).await?;
+        // The next process on this folder must not judge anew what this one has told.
+        self.client.flush().await?;
+        Ok(self.latest_bids(&sheets))
     }
 
     /// Takes back the sheets of other folders. Most were saved long ago, so it waits a little for
@@ -228,16 +229,6 @@ impl Bidder {
             self.host.sleep(timing::BACKOFF_MIN).await;
         }
         Ok(())
-    }
-
-    /// Ends in an outage, so that pending bids can be shown, unless the folder may well be old.
-    async fn until_folder_must_do(&self, round: u64) {
-        loop {
-            self.host.sleep(timing::RETRY).await;
-            if !self.client.is_in_touch() && self.client.has_caught_up(round).await {
-                return;
-            }
-        }
     }
 
     /// The bids of a round that is published, or `None` if too few operators answer. They are

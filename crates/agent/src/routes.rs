@@ -4,7 +4,7 @@
 //! refused, and never slides into the next round's auction of the same number.
 
 use crate::{
-    bidder::{AgentContext, TIMEOUT},
+    bidder::{AgentContext, ListSource, TIMEOUT},
     bids::{Bid, BidStatus, Sent},
     guard::{self, Guard},
     orders::{self, NewBid, Rows},
@@ -115,23 +115,50 @@ async fn program(State(context): Shared) -> Answer<Description> {
 }
 
 /// An open round's auctions
-#[utoipa::path(get, path = "/v1/rounds/{round}/auctions", params(Round), responses(
+#[utoipa::path(get, path = "/v1/rounds/{round}/auctions", params(Round, Checking), responses(
     (status = OK, description = "Those that are listed so far, by number", body = Vec<Auction>),
     (status = CONFLICT, description = "The round is not open", body = Problem),
 ))]
 async fn auctions(
     State(context): Shared,
     Path(Round { round }): Path<Round>,
+    Query(checking): Query<Checking>,
 ) -> Answer<Vec<Auction>> {
-    Ok(Json(context.bidder().await?.auctions(round).await?))
+    let bidder = context.bidder().await?;
+    Ok(Json(bidder.auctions(round, checking.source()).await?))
 }
 
 /// This party's bids in a round, and what has become of each
-#[utoipa::path(get, path = "/v1/rounds/{round}/bids", params(Round), responses(
+#[utoipa::path(get, path = "/v1/rounds/{round}/bids", params(Round, Checking), responses(
     (status = OK, description = "By auction, input and slot", body = Vec<Bid>),
 ))]
-async fn bids(State(context): Shared, Path(Round { round }): Path<Round>) -> Answer<Vec<Bid>> {
-    Ok(Json(context.bidder().await?.bids(round).await?))
+async fn bids(
+    State(context): Shared,
+    Path(Round { round }): Path<Round>,
+    Query(checking): Query<Checking>,
+) -> Answer<Vec<Bid>> {
+    let bidder = context.bidder().await?;
+    Ok(Json(bidder.bids(round, checking.source()).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Checking {
+    /// Give what the agent has, without asking the operators. It may lack auctions, and show bids
+    /// that another folder has replaced. Without this, the answer in an outage is 503.
+    #[serde(default)]
+    unchecked: bool,
+}
+
+impl Checking {
+    fn source(&self) -> ListSource {
+        if self.unchecked {
+            ListSource::Unchecked
+        } else {
+            ListSource::Operators
+        }
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -290,7 +317,7 @@ async fn withdraw_bid(
 
 /// A round's results so far
 #[utoipa::path(get, path = "/v1/rounds/{round}/results", params(Round), responses(
-    (status = OK, description = "One for each stage that has been published", body = Vec<Results>),
+    (status = OK, description = "One for each stage that the agent has seen published", body = Vec<Results>),
 ))]
 async fn results(
     State(context): Shared,

@@ -9,8 +9,11 @@ use crate::{
     bidder::{AgentContext, Bidder, TIMEOUT},
     bids::BidStatus,
     orders,
+    problem::Problem,
 };
+use axum::response::IntoResponse;
 use bulkhead_client::{Client, Fate, Focus};
+use bulkhead_primitives::Window;
 use bulkhead_simulator::{Machine, Simulation};
 use exchange::{CARRIER, Exchange, SHIPPER, WINDOW, send, terms};
 use futures::future::join3;
@@ -218,9 +221,8 @@ fn the_list_has_a_saved_withdrawal_that_was_made_while_the_agent_was_out_of_reac
     list_after_a_missed_withdrawal(TIMEOUT);
 }
 
-/// Finding 217, which is open. Links that are being dialled anew are taken for an outage.
+/// Finding 217. Links that were being dialled anew were taken for an outage.
 #[test]
-#[should_panic(expected = "a withdrawn bid is listed")]
 fn also_if_it_is_asked_for_before_the_links_are_back() {
     list_after_a_missed_withdrawal(Duration::ZERO);
 }
@@ -258,6 +260,89 @@ fn list_after_a_missed_withdrawal(pause: Duration) {
             let bids = json!(agent.open_bids(0).await.ok().unwrap());
             assert_eq!(bids[0]["withdrawn"], true, "a withdrawn bid is listed");
             assert_eq!(bids[0]["status"], "saved");
+        });
+}
+
+/// Has the agent miss all that happens, until [`bring_back`].
+fn take_out_of_reach(exchange: &mut Exchange) {
+    let carrier = exchange.machine(CARRIER);
+    for worker in workers(exchange) {
+        exchange.world.cut(&worker, &carrier);
+        exchange.world.cut(&carrier, &worker);
+    }
+    exchange.restart();
+}
+
+fn bring_back(exchange: &Exchange) {
+    let carrier = exchange.machine(CARRIER);
+    for worker in workers(exchange) {
+        exchange.world.mend(&worker, &carrier);
+        exchange.world.mend(&carrier, &worker);
+    }
+}
+
+fn status_of<T>(answer: Result<T, Problem>) -> u16 {
+    answer.map(drop).into_response().status().as_u16()
+}
+
+/// Finding 217.
+#[test]
+fn in_an_outage_nothing_that_the_folder_knows_passes_for_the_operators_word() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let mut exchange = Exchange::open(world).await;
+            let agent = start(&exchange, home.path()).await;
+            assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+            exchange.world.sleep(TIMEOUT).await;
+            take_out_of_reach(&mut exchange);
+            let new = exchange::AUCTIONS as u32;
+            let auctions = vec![vec![SHIPPER.to_word(), 100]];
+            exchange.admin.list(0, 0, new, auctions).await.unwrap();
+            exchange.world.sleep(TIMEOUT * 3).await;
+
+            let withdrawal = json!([{"auction": new, "withdraw": true}]).to_string();
+            let rows = orders::from_json(withdrawal.as_bytes()).ok().unwrap();
+            let sending = agent.send(Arrivals::default().add(), 0, 1, rows, TIMEOUT);
+            let statuses = [
+                status_of(sending.await),
+                status_of(agent.listing(0).await),
+                status_of(agent.open_bids(0).await),
+                // By the calendar that it knows, this round has not opened.
+                status_of(agent.open_bids(2).await),
+            ];
+            assert_eq!(statuses, [503; 4]);
+        });
+}
+
+/// Finding 217.
+#[test]
+fn a_round_that_opened_while_the_agent_was_out_of_reach_is_not_listed_as_empty() {
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let mut exchange = Exchange::open(world).await;
+            // An agent would archive the results of round 0, which the simulator cannot wait for.
+            let carrier = exchange.client(CARRIER).await;
+            carrier.catch_up(2).await.unwrap();
+            take_out_of_reach(&mut exchange);
+            let auctions = vec![vec![SHIPPER.to_word(), 100]];
+            exchange.admin.list(0, 2, 0, auctions).await.unwrap();
+            exchange.admin.close(WINDOW).await;
+            let window = Window { round: 2, ..WINDOW };
+            let other = on_another_folder(&exchange).await;
+            let tickets = other.submit(window, vec![exchange::offer(0, 400)]).await;
+            let verdict = tickets.unwrap().remove(0).verdict().await;
+            assert_eq!(verdict.unwrap().fate, Fate::Saved);
+
+            bring_back(&exchange);
+            carrier.catch_up(2).await.unwrap();
+            assert_eq!(
+                carrier.sheets(2).await.unwrap().len(),
+                1,
+                "a bid is missing"
+            );
         });
 }
 
@@ -301,7 +386,7 @@ fn a_bid_that_is_signed_in_an_outage_is_listed_though_the_rule_has_stages() {
             workers(&exchange).iter().for_each(Machine::crash);
             assert!(bid(Duration::ZERO).await == BidStatus::Pending);
 
-            let bids = agent.open_bids(0).await.ok().expect("there is no list");
+            let bids = agent.bids_in_folder(0).await.expect("there is no list");
             assert_eq!(json!(bids)[0]["status"], "pending");
         });
 }

@@ -7,6 +7,7 @@
 use crate::{
     Client, Error, Listing, Verdict,
     journal::{JournalRecord, Origin, SheetWithValues},
+    own_sheets::has_opened,
     submitter::Command,
 };
 use bulkhead_engine::{Participant, PreparedBid};
@@ -14,7 +15,6 @@ use bulkhead_host::Rng;
 use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
-    ledger::OPEN_ROUNDS,
     sheet::{Bid, Header, SHEET_BYTES_MAX, Sheet, SheetId},
     versions,
 };
@@ -131,8 +131,7 @@ impl Client {
 
     /// Fetches all that it takes to sign in this window and to choose versions there. After it, a
     /// [`Self::submit`] for auctions that have been seen listed waits for no operator, unless
-    /// another process of the party has reserved versions since. The round is then
-    /// [caught up](Self::has_caught_up) too.
+    /// another process of the party has reserved versions since.
     pub async fn take_stock(&self, window: Window) {
         let shards = (0..self.program().shards).map(|index| window.shard(index));
         let shards = shards.collect();
@@ -279,38 +278,34 @@ impl Client {
     /// party's earlier and other processes too. It always asks, since this process may have missed
     /// every sign of another. Once a round is published, that gives every sheet that has counted.
     pub async fn catch_up(&self, round: u64) -> Result<(), Error> {
-        let shards = self.shards_so_far(round).await;
-        if shards.is_empty() {
+        let calendar = self.0.subscription.until(|_| true).await;
+        // A retirement is final, and comes before the round would have opened.
+        if calendar.retired_before(round).is_some() {
             return Ok(());
         }
         // The register has nothing of a round that is marked as read.
         let sheets = self.sheets(round).await?;
         let known: BTreeSet<_> = sheets.iter().map(|it| it.sheet.id).collect();
-        let take_back = |shard| self.take_back(shard, known.clone());
-        join_all(shards.into_iter().map(take_back)).await;
-        // They are followed only once they are durable.
-        self.flush().await
-    }
-
-    /// Whether this process has had all of a round's sheets, and has heard of no other process since.
-    /// One may have bid while this one was out of reach.
-    pub async fn has_caught_up(&self, round: u64) -> bool {
-        let shards = self.shards_so_far(round).await;
-        let register = self.0.register.lock().await;
-        let has_all = |shard: &Shard| self.has_all_sheets(*shard, &register);
-        shards.iter().all(has_all)
-    }
-
-    /// Every shard of every stage. None if the round has never taken bids.
-    async fn shards_so_far(&self, round: u64) -> Vec<Shard> {
-        let calendar = self.0.subscription.until(|_| true).await;
-        if round >= calendar.open.round + OPEN_ROUNDS || calendar.retired_before(round).is_some() {
-            return Vec::new();
-        }
-        self.shards_of_round(Window {
+        let shards = self.shards_of_round(Window {
             round,
             ..calendar.open
-        })
+        });
+        let take_back = |shard| self.take_back(shard, known.clone());
+        let taking_back = join_all(shards.into_iter().map(take_back));
+        if has_opened(&calendar, round) {
+            taking_back.await;
+        } else {
+            // Our calendar may be old. Operators show no sheets of a round that has not opened, so
+            // they are asked both things.
+            let open = calendar.open.shard(0);
+            tokio::select! {
+                biased;
+                _ = taking_back => {}
+                () = self.0.own_sheets.until_shown_unopened(round, open) => {}
+            }
+        }
+        // They are followed only once they are durable.
+        self.flush().await
     }
 
     /// Every shard of every stage of this window's round.

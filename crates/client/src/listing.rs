@@ -137,15 +137,6 @@ impl Client {
         listing
     }
 
-    /// Whether any auction of the round has been fetched.
-    pub fn knows_auctions(&self, round: u64) -> bool {
-        self.0
-            .listings
-            .lock()
-            .get(&round)
-            .is_some_and(|known| !known.auctions.is_empty())
-    }
-
     /// Every auction of the round that has been fetched.
     pub fn known_auctions(&self, round: u64) -> Listing {
         self.0
