@@ -12,7 +12,10 @@ use crate::{
     scalar::{Binary, Scalar},
     syntax::{Expression, ExpressionKind, If, Name, Pattern, Statement, StatementKind},
 };
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::take,
+};
 
 /// The variables that some code assigned, and what it left in them.
 type Changes<'a> = BTreeMap<LocalId, Term<'a>>;
@@ -404,6 +407,8 @@ impl<'a> Lowerer<'a> {
         body: &dyn Fn(&mut Self, Term<'a>) -> Lowered<()>,
     ) -> Lowered<()> {
         let mut carried = BTreeMap::new();
+        let outer_promotions = take(&mut self.promotions);
+        let mut tried_promotions = BTreeSet::new();
         for trial in 0.. {
             let mut rows = Rows::default();
             let mut parameters = Vec::new();
@@ -435,7 +440,16 @@ impl<'a> Lowerer<'a> {
             });
             let statements = self.builder.close();
             let after = after?;
+            let promotions = take(&mut self.promotions);
+            tried_promotions.extend(&promotions);
             if !self.widen(&mut carried, &before, &after, trial >= FINE_TRIALS)? {
+                // A promotion that the loop itself lacks worked on what only the first turn has.
+                // The types that the trials found may rest on it, wherever its result went.
+                if let Some(promotion) = tried_promotions.difference(&promotions).next() {
+                    return self.refuse_retyping(promotion.types());
+                }
+                self.promotions = outer_promotions;
+                self.promotions.extend(promotions);
                 let initial = carried
                     .values()
                     .flat_map(|carried| carried.varying(&carried.initial))
@@ -484,11 +498,15 @@ impl<'a> Lowerer<'a> {
         let before = self.type_of(&self.read(local)?);
         match before.outgrown_literal(&self.type_of(after)) {
             None => Ok(()),
-            Some((from, to)) => self.fail_with(
-                format!("a loop turns a bare literal from `{from}` into `{to}`"),
-                format!("write the type that it starts with, as in `0 as {to}`"),
-            ),
+            Some(types) => self.refuse_retyping(types),
         }
+    }
+
+    fn refuse_retyping(&mut self, (from, to): (Type<'a>, Type<'a>)) -> Lowered<()> {
+        self.fail_with(
+            format!("a loop turns a bare literal from `{from}` into `{to}`"),
+            format!("write the type that it starts with, as in `0 as {to}`"),
+        )
     }
 
     /// A carried variable at the end of the body.
