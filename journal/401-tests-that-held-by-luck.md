@@ -53,7 +53,9 @@ The same review went through every test that the later mends had changed. It fou
 and not on ticks that are even-numbered frames, which may be none. `a_recipient_that_finishes_a_whole_table` switches off the check into which 130 merged its own.
 
 `one_wrong_clock_and_two_cheaters_do_not_choose_the_new_close` drew random jumps of clocks beside its script's wrong clock, and failed when that made two honest clocks wrong, which no promise covers. It now has only the script's.
-An independent review found the old test wrong, and the new one as strict for its claim. It noted that jumps of the cheaters' own clocks went with the others, and that `clocks.rs` could meet a second wrong clock in the same way.
+An independent review found the old test wrong, and the new one as strict for its claim. It noted that jumps of the cheaters' own clocks went with the others.
+Those are back, and so are those of honest clocks once the script's is right again. `clocks.rs` is as it was, and could meet a second wrong clock in the same way.
+The tests in `false_offer` and `recut` now assert that their cheater did play its trick.
 
 ## A wrong guess
 We took the first test to fail because the leader proposed before all seven entries had come. It failed as often when every message took the same time.

@@ -40,6 +40,8 @@ pub struct Cluster {
     pub releases: Mutex<BTreeMap<OperatorId, Digest>>,
     /// How many of the scenario's exchanges have been proposed for deployment.
     pub proposed: Mutex<usize>,
+    /// Whether a script has a clock wrong, or is yet to. No other honest clock jumps meanwhile.
+    pub is_setting_clocks: Mutex<bool>,
     /// The machines of the bidders that have read every result.
     finished: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -105,6 +107,7 @@ impl Cluster {
         let closes = CloseChecker::new(history.clone(), &scenario);
         let cluster = Self {
             world,
+            is_setting_clocks: Mutex::new(scenario.sets_clocks),
             scenario,
             contacts,
             admin,

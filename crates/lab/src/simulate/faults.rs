@@ -589,6 +589,13 @@ impl<'a> FaultInjector<'a> {
         if is_bidder && self.cluster.scenario.punctual {
             return None;
         }
+        let cheats = &self.cluster.scenario.cheats;
+        let is_a_cheaters = (victims.iter()).all(
+            |victim| matches!(victim, Member::Node(node) if cheats.contains_key(&node.operator)),
+        );
+        if *self.cluster.is_setting_clocks.lock() && !is_a_cheaters {
+            return None;
+        }
         if self.state.borrow().is_a_clock_far_off {
             return None;
         }

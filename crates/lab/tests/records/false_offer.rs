@@ -96,7 +96,7 @@ fn wait_after_an_outage(seed: u64, outage: Duration, cheats: bool) -> Duration {
     }));
 
     let mut wait = Duration::MAX;
-    stage(seed, scenario, async |cluster| {
+    let staged = stage(seed, scenario, async |cluster| {
         let world = &cluster.world;
         let victim = cluster.machine(&worker(0));
         let honest = [1, 2, 3, 4].map(|operator| cluster.machine(&worker(operator)));
@@ -118,6 +118,8 @@ fn wait_after_an_outage(seed: u64, outage: Duration, cheats: bool) -> Duration {
         wait = world.elapsed() - mended;
     })
     .unwrap();
+    let has_offered = staged.took("cheated: offered a long record") > 0;
+    assert_eq!(has_offered, cheats, "seed {seed}");
     println!("seed {seed}, outage {outage:?}: round 2 came {wait:?} after the network was whole");
     wait
 }

@@ -44,6 +44,7 @@ impl Meddler for Recut {
                     bytes.splice(..0, self.moved);
                 }
                 piece.bytes = bytes.into();
+                insider.confess("cut a record otherwise");
             }
             _ => {}
         }
@@ -79,7 +80,7 @@ fn replace_every_disk_in_turn(seed: u64, is_recutting: bool) {
     }));
 
     let mut has_ended = false;
-    stage(seed, scenario, async |cluster: &Cluster| {
+    let staged = stage(seed, scenario, async |cluster: &Cluster| {
         // The cheater is the nearest peer, so its offer is among the first three.
         let cheater = Node {
             operator: CHEATER,
@@ -111,6 +112,8 @@ fn replace_every_disk_in_turn(seed: u64, is_recutting: bool) {
     })
     .unwrap();
     assert!(has_ended);
+    let has_recut = staged.took("cheated: cut a record otherwise") > 0;
+    assert_eq!(has_recut, is_recutting);
 }
 
 #[test]
