@@ -1,4 +1,4 @@
-# 500. First pieces flooded a slow line that all connections share (finding 200, in part)
+# 500. First pieces flooded a slow line that all connections share (finding 200)
 
 ## How it showed
 An independent tester of the mend of [132](432-repeated-requests-filled-a-slow-link.md) put an auditor behind one slow line. At 4 Mbit/s a record of 7 MiB took 156 s and moved 74 MiB. At 2 Mbit/s and below it hardly came.
@@ -25,10 +25,11 @@ The tester's script, with real processes, once:
 | 2 | 339 s, 80 MiB | 77 s, 18 MiB |
 | 1 | not in 340 s | 139 s, 16 MiB |
 
-## What is still open
-At 64 KiB a second an auditor gets no record of six pieces in 900 s. `an_auditor_on_a_line_that_crawls_gets_a_record` is expected to fail. By reading, a client takes a link for dead
-if no whole frame comes for 12 to 40 s, and then asks again on a new one. The simulator makes that worse, since the frames of a closed link keep their time on its line.
-The mend would be to count the bytes of an unfinished frame as a sign of life.
+## A line that crawls
+At 64 KiB a second an auditor still got no record of six pieces in 900 s. A client took a link for dead if no whole frame came for 12 to 40 s, and then asked again on a new one.
+It now counts the bytes of an unfinished frame as a sign of life. A cheater that drips holds only its own link, as it could by answering.
+
+`an_auditor_on_a_line_that_crawls_gets_a_record` failed before that, and passes. For it the simulator has learned to say how much of a frame has come. No frame arrives at another time than before.
 
 ## What it cost
 The protocol has probes. A fetch takes one more round trip, and its source reads the first piece twice. A slow line still carries three copies, since it looks like a cheater that drips.

@@ -33,8 +33,8 @@ struct Pipe {
 
 #[derive(Default)]
 struct Flow {
-    /// By the time at which they arrive.
-    frames: BTreeMap<(Duration, u64), Bytes>,
+    /// By the time at which they arrive, each with how long before that its first byte does.
+    frames: BTreeMap<(Duration, u64), (Bytes, Duration)>,
     bytes: usize,
     /// When the latest frame that keeps its place arrives. `None` before the first.
     latest: Option<Duration>,
@@ -96,6 +96,20 @@ struct Inward {
 }
 
 impl Reader for Inward {
+    /// Connections share a line packet by packet, so each frame that waits for it comes in evenly.
+    fn partial_bytes(&self) -> usize {
+        let flow = self.pipe.flow.lock();
+        let Some((&(arrival, _), (frame, span))) = flow.frames.first_key_value() else {
+            return 0;
+        };
+        let remaining = arrival.saturating_sub(self.port.wires.executor.elapsed());
+        if remaining >= *span {
+            return 0;
+        }
+        let share = (*span - remaining).div_duration_f64(*span);
+        (frame.len() as f64 * share) as usize
+    }
+
     fn poll_read(
         &mut self,
         context: &mut Context,
@@ -111,7 +125,7 @@ impl Reader for Inward {
         ready!(timer.poll_unpin(context));
         // If what is due is not a frame's arrival, it is the connection's end.
         let frame = match flow.frames.pop_first() {
-            Some((_, frame)) if arrival == Some(due) => frame,
+            Some((_, (frame, _))) if arrival == Some(due) => frame,
             _ => return Poll::Ready(Err(ErrorKind::ConnectionReset.into())),
         };
         flow.bytes -= frame.len();
@@ -194,6 +208,7 @@ impl Outward {
             return Ok(());
         }
         let wires = &self.port.wires;
+        let first_byte = arrival.max(flow.latest.unwrap_or_default());
         let arrival = wires.pass_line(&self.far.machine, frame.len(), arrival);
         let transfer_time = wires.transfer_time(&self.far.machine, frame.len());
         let arrival = arrival.max(flow.latest.unwrap_or_default()) + transfer_time;
@@ -208,8 +223,9 @@ impl Outward {
                 Duration::ZERO
             };
             flow.bytes += frame.len();
+            let in_transit = (frame.clone(), arrival - first_byte);
             flow.frames
-                .insert((arrival + extra, executor.serial()), frame.clone());
+                .insert((arrival + extra, executor.serial()), in_transit);
         }
         Ok(())
     }

@@ -268,6 +268,11 @@ impl Reader for Inward {
         whole_bytes + current.as_ref().map_or(0, |(_, length)| *length) + undecided.len()
     }
 
+    fn partial_bytes(&self) -> usize {
+        let current = self.frames.current.as_ref();
+        current.map_or(0, |(frame, _)| frame.len())
+    }
+
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
         let class = if kind == LinkKind::Bidder {
             Class::Bidder

@@ -315,6 +315,10 @@ struct Inward {
 }
 
 impl Reader for Inward {
+    fn partial_bytes(&self) -> usize {
+        self.reader.partial_bytes()
+    }
+
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
         self.reader.recognise(peer, kind);
     }

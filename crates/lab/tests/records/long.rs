@@ -157,9 +157,8 @@ const CRAWLING_BYTES_A_SECOND: u64 = 64 << 10;
 /// Three copies of six pieces take 288 s.
 const CRAWLING_PATIENCE: Duration = Duration::from_secs(900);
 
-/// A client gives up a link that brings no whole frame for so long (finding 200, in part).
+/// A client used to give up a link that brought no whole frame for so long (finding 200).
 #[test]
-#[should_panic(expected = "the auditor has no record after")]
 fn an_auditor_on_a_line_that_crawls_gets_a_record() {
     after_a_record_of(240, 60, async |cluster| {
         let world = &cluster.world;
