@@ -9,7 +9,13 @@ use bulkhead_host::{
     Event, Host, Inbox, Incoming, Limits, Link, LinkKind, Listener, Mesh, RateLimiter, Sender, Task,
 };
 use bulkhead_primitives::{Digest, Instant, OperatorId, PublicKey, codec};
-use bulkhead_protocol::{admin, feed::Report, folder::FolderId, genesis::Contact, log, timing};
+use bulkhead_protocol::{
+    admin,
+    feed::{Homes, Report},
+    folder::FolderId,
+    genesis::Contact,
+    log, timing,
+};
 use bytes::Bytes;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -63,6 +69,7 @@ pub(crate) struct WorkerLink {
     pub address: String,
     pub folder: FolderId,
     pub process: Digest,
+    pub homes: Homes,
     pub sender: Sender,
 }
 
@@ -336,6 +343,7 @@ async fn hear_worker(
         address,
         folder,
         process,
+        homes,
     })) = hello
     else {
         return;
@@ -346,6 +354,7 @@ async fn hear_worker(
             address,
             folder,
             process,
+            homes,
             sender,
         }))
         .await

@@ -11,9 +11,13 @@
 //!   random time. It also waits until the shard is served where it is: after two moves in a row, no
 //!   disk has all of it.
 //! - No shard moves to a worker that has not the memory and the disk for it beside its own.
+//!
+//! No one disk is believed about where a shard is, since any may be a backup. Every worker keeps a
+//! copy of the homes and shows it when it calls, and for each shard the latest [`Stamp`] counts.
 
 use bulkhead_deployment::demand::Demand;
 use bulkhead_primitives::{DeploymentId, Instant};
+use bulkhead_protocol::feed::{Home, Homes, Stamp};
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -28,6 +32,7 @@ pub(crate) type ShardKey = (DeploymentId, u16);
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Layout {
     pub homes: BTreeMap<ShardKey, String>,
+    stamps: BTreeMap<ShardKey, Stamp>,
     pub draining: BTreeSet<String>,
 }
 
@@ -55,6 +60,36 @@ pub(crate) struct Survey<'a> {
 }
 
 impl Layout {
+    fn stamp(&self, shard: ShardKey) -> Stamp {
+        self.stamps.get(&shard).copied().unwrap_or_default()
+    }
+
+    /// Makes the shard's present home count over all that it had before.
+    pub fn restamp(&mut self, shard: ShardKey, ledger_height: u64) {
+        self.stamps
+            .insert(shard, self.stamp(shard).next(ledger_height));
+    }
+
+    pub fn stamped_homes(&self) -> Homes {
+        let mut homes = Homes::new();
+        for (&shard, worker) in &self.homes {
+            let worker = worker.clone();
+            let stamp = self.stamp(shard);
+            homes.insert(shard, Home { worker, stamp });
+        }
+        homes
+    }
+
+    /// Takes a home from a worker's copy if ours is earlier, and says whether it was.
+    pub fn learn(&mut self, shard: ShardKey, home: &Home) -> bool {
+        if self.homes.contains_key(&shard) && home.stamp <= self.stamp(shard) {
+            return false;
+        }
+        self.homes.insert(shard, home.worker.clone());
+        self.stamps.insert(shard, home.stamp);
+        true
+    }
+
     fn load(&self, worker: &str) -> usize {
         self.homes.values().filter(|home| *home == worker).count()
     }
@@ -97,7 +132,7 @@ impl Layout {
         true
     }
 
-    /// The same for a shard whose home we may have forgotten, and that no worker says it serves. A
+    /// The same for a shard whose home we may have forgotten, and that no worker has told us. A
     /// worker that is alive and has room comes first.
     pub fn settle_again(&mut self, shard: ShardKey, survey: &Survey) {
         let is_fit =

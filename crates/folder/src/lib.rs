@@ -11,11 +11,16 @@
 //!   again, even cut off.
 //!
 //! Only the operator makes a folder, or lets one take a seat again, with [`admit`].
+//!
+//! A worker's folder also has a copy of where its operator's shards are: [`HomesCopy`].
 
 #[cfg(test)]
 mod golden;
+mod homes;
 #[cfg(test)]
 mod tests;
+
+pub use homes::HomesCopy;
 
 use bulkhead_host::{Condition, DiskError, Host};
 use bulkhead_primitives::{Digest, PublicKey, codec};

@@ -21,6 +21,7 @@ use bulkhead_primitives::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// From the control node. Holds seeds, so it cannot be printed.
 #[derive(Clone, Serialize, Deserialize)]
@@ -79,6 +80,43 @@ pub enum Feed {
     Unpublished(Window),
     /// The administrator's word, for the windows that wait for it now.
     Vouched(Word),
+    /// For the worker to keep, and to give back in its next [`Report::Hello`].
+    Homes(Homes),
+}
+
+/// Which of an operator's workers has each shard of each deployment.
+pub type Homes = BTreeMap<(DeploymentId, u16), Home>;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home {
+    pub worker: String,
+    /// Of two homes for one shard, the one with the later stamp counts.
+    pub stamp: Stamp,
+}
+
+/// When a shard was last moved to a worker, or that worker last caught up with it. A home that has
+/// seen neither has the default, which is the earliest.
+///
+/// It goes by the log, since a counter would go back with the disk that it is on.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    ledger_height: u64,
+    /// Orders the stamps of one height.
+    sequence: u64,
+}
+
+impl Stamp {
+    /// A later one, and as late as a ledger of this height.
+    pub fn next(self, ledger_height: u64) -> Self {
+        let following = Self {
+            sequence: self.sequence.saturating_add(1),
+            ..self
+        };
+        following.max(Self {
+            ledger_height,
+            sequence: 0,
+        })
+    }
 }
 
 /// Whether any process of this operator has served a shard before, as far as the control node
@@ -104,6 +142,8 @@ pub enum Report {
         address: String,
         folder: FolderId,
         process: Digest,
+        /// What its folder has kept of [`Feed::Homes`].
+        homes: Homes,
     },
     /// The answer to a [`Feed::Seat`] that names the folder which this one replaces.
     Claim(Folder),

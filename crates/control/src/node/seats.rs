@@ -10,7 +10,7 @@ use crate::{Error, endpoint::WorkerLink};
 use bulkhead_host::Sender;
 use bulkhead_primitives::{Digest, codec};
 use bulkhead_protocol::{
-    feed::{Feed, Report},
+    feed::{Feed, Homes, Report},
     folder::{Folder, FolderId, NewGeneration, worker_seat},
     ledger::Entry,
 };
@@ -21,6 +21,10 @@ pub(super) struct Caller {
     pub number: u64,
     pub address: String,
     pub process: Digest,
+    /// Whether it has said on this link which shards it holds.
+    pub has_reported: bool,
+    /// Where its folder says that the shards are, until we have taken that in.
+    homes: Homes,
     folder: FolderId,
     sender: Sender,
     sequence: u64,
@@ -45,6 +49,7 @@ impl Node {
             address,
             folder,
             process,
+            homes,
             sender,
         }: WorkerLink,
     ) {
@@ -53,6 +58,8 @@ impl Node {
             number,
             address,
             process,
+            has_reported: false,
+            homes,
             folder,
             sender,
             sequence: 0,
@@ -79,7 +86,15 @@ impl Node {
             let seat = worker_seat(&link.address);
             link.is_on(self.ledger.worker_folder(self.context.me, seat))
         });
-        for mut link in std::mem::take(&mut self.workers.waiting) {
+        // All are heard before any is given a shard. A folder without a seat may be another
+        // cluster's.
+        let mut waiting = std::mem::take(&mut self.workers.waiting);
+        for link in &mut waiting {
+            if link.is_on(self.worker_folder(&link.address)) {
+                self.learn_homes(std::mem::take(&mut link.homes));
+            }
+        }
+        for mut link in waiting {
             let holder = self.worker_folder(&link.address);
             let genesis = *self.ledger.roster().genesis();
             link.send(&Feed::Seat { genesis, holder });

@@ -1,7 +1,7 @@
 //! A stand-in for a worker. It follows the feed, and forges the seals and results that a real one
 //! would earn.
 
-use bulkhead_folder::{OwnFolder, Owner};
+use bulkhead_folder::{HomesCopy, OwnFolder, Owner};
 use bulkhead_host::{Host, Limits, LinkKind, Sender};
 use bulkhead_mpc_core::Seeds;
 use bulkhead_primitives::{Certificate, Digest, OperatorId, SeedEpoch, Shard, Window, codec};
@@ -58,6 +58,7 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
     let mut folder = OwnFolder::open(&host, Owner::worker(key.public()))
         .await
         .unwrap();
+    let homes = HomesCopy::open(&host).await.unwrap();
     let mut ticks = 0;
     loop {
         host.sleep(Duration::from_millis(50)).await;
@@ -71,6 +72,7 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
             address: address.clone(),
             folder: folder.id(),
             process,
+            homes: homes.get(),
         }));
         let (mut early, mut next, mut progress) = (BTreeMap::new(), 0u64, host.now());
         while let Some(Some(frame)) = host
@@ -83,6 +85,13 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
                     && let Role::Claimant(claim) = folder.learn_holder(holder).await.unwrap()
                 {
                     link.sender.send(codec::encode(&Report::Claim(claim)));
+                }
+                match &feed {
+                    Feed::Homes(latest) => homes.update(latest.clone()),
+                    Feed::Start { .. } => {
+                        _ = link.sender.send(codec::encode(&told.lock().serving()))
+                    }
+                    _ => {}
                 }
                 ticks += u64::from(matches!(feed, Feed::Tick));
                 let acts = matches!(feed, Feed::Close(_))
@@ -138,22 +147,27 @@ impl Told {
             }
             Feed::Seat { .. }
             | Feed::Tick
+            | Feed::Homes(_)
             | Feed::Unpublished(_)
             | Feed::WantResult(_)
             | Feed::Vouched(_) => {}
         }
     }
 
-    fn report(&self, me: OperatorId, control: &Sender) {
-        let send = |report: Report| control.send(codec::encode(&report));
-        send(Report::Alive(Counters::default()));
+    fn serving(&self) -> Report {
         let mut shards: Vec<_> = self.shards.keys().map(|&index| (0, index)).collect();
         let unreached = if self.is_unreached {
             std::mem::take(&mut shards)
         } else {
             Vec::new()
         };
-        send(Report::Serving { shards, unreached });
+        Report::Serving { shards, unreached }
+    }
+
+    fn report(&self, me: OperatorId, control: &Sender) {
+        let send = |report: Report| control.send(codec::encode(&report));
+        send(Report::Alive(Counters::default()));
+        send(self.serving());
         let Some((ledger, deployment)) = self
             .ledger
             .as_ref()

@@ -98,9 +98,8 @@ fn so_does_one_on_a_disk_that_it_knows_to_be_old() {
     shards_stay_with_the_worker_that_serves_them(true);
 }
 
-/// Finding 218, which is open. The drain leaves no trace in the log, so nothing shows the backup to be old.
+/// The drain leaves no trace in the log, so nothing shows the backup to be old.
 #[test]
-#[should_panic(expected = "a shard has left the live worker")]
 fn and_one_on_a_backup_that_nothing_shows_to_be_old() {
     simulate(2, async |cluster| {
         cluster.start().await;
@@ -120,6 +119,82 @@ fn and_one_on_a_backup_that_nothing_shows_to_be_old() {
             cluster.world.sleep(Duration::from_millis(100)).await;
             assert_eq!(loads(cluster, 3)[1], 2, "a shard has left the live worker");
         }
+    });
+}
+
+/// No worker has anything in memory, and with two operators away no shard may move.
+#[test]
+fn and_one_on_such_a_backup_whose_workers_have_restarted_too() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.pass(5).await;
+        let backup = cluster.control(3).image();
+        lose_the_first_worker(cluster).await;
+
+        for operator in [5, 6] {
+            cluster.worker(operator, 0).crash();
+        }
+        cluster.worker(3, 1).crash();
+        cluster.control(3).restore(&backup);
+        cluster.boot(3);
+        cluster.pass(5).await;
+        cluster.boot_worker(3, 1);
+        cluster.pass(60).await;
+        assert_eq!(loads(cluster, 3)[1], 2, "a shard has left the live worker");
+    });
+}
+
+/// Operator 3's first worker stands still, and never hears that its shards have gone to the second.
+async fn lose_the_first_worker(cluster: &Cluster) {
+    cluster.worker(3, 0).pause();
+    cluster.boot_worker(3, 1);
+    cluster.until(|| loads(cluster, 3) == [2, 2]).await;
+    cluster.pass(5).await;
+}
+
+/// With two operators away no shard may move, so only the layout that is believed shows.
+#[test]
+fn a_displaced_worker_does_not_win_its_shards_back_by_calling_first() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.pass(5).await;
+        lose_the_first_worker(cluster).await;
+
+        for operator in [5, 6] {
+            cluster.worker(operator, 0).crash();
+        }
+        cluster.worker(3, 1).pause();
+        cluster.control(3).wipe();
+        cluster.boot(3);
+        cluster.worker(3, 0).resume();
+        cluster.pass(10).await;
+        cluster.worker(3, 1).resume();
+        cluster.pass(30).await;
+        assert_eq!(loads(cluster, 3), [0, 2]);
+    });
+}
+
+/// The backup's layout has become the true one, since the first worker has caught up under it.
+#[test]
+fn nor_does_one_that_was_away_while_a_sibling_caught_up_with_them() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.pass(5).await;
+        let backup = cluster.control(3).image();
+        lose_the_first_worker(cluster).await;
+
+        cluster.worker(3, 1).pause();
+        cluster.control(3).restore(&backup);
+        cluster.boot(3);
+        cluster.boot_worker(3, 0);
+        cluster.pass(10).await;
+        for operator in [5, 6] {
+            cluster.worker(operator, 0).crash();
+        }
+        cluster.pass(10).await;
+        cluster.worker(3, 1).resume();
+        cluster.pass(30).await;
+        assert_eq!(loads(cluster, 3), [2, 0]);
     });
 }
 

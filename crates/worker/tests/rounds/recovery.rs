@@ -120,6 +120,7 @@ fn an_empty_disk_gets_every_record_back_and_is_then_relied_on() {
         let open = [
             "folder",
             "grants-d0-0-a",
+            "homes",
             "intake-d0-r8-s0-0",
             "intake-d0-r9-s0-0",
             "mark-d0-0",
