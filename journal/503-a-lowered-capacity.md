@@ -10,7 +10,7 @@ where its disk bounds the bids, its memory says nothing of what a bid takes.
 
 No shard is withheld any more. That an outvoted operator's disk can fill is [finding 164](464-outvoted-on-room.md), which is open.
 
-**What it does not cover.** As with lowered quotas, a round stops counting when its inputs are agreed, though it takes room until it is published.
+**What it did not cover.** As with lowered quotas, a round stopped counting when its inputs were agreed. That is [finding 226](526-the-room-of-an-agreed-round.md).
 
 **Cost.** The room is free only after the open rounds. The ledger's format has a new field.
 

@@ -8,4 +8,4 @@
 
 **Test.** `a_forgotten_shard_waits_for_a_lost_worker_if_no_live_one_has_room` in `control`.
 
-**Cost.** That operator does not serve the shard until the worker is back. Shards that nobody claims are placed one by one, so by a reading a layout that fits can still be missed.
+**Cost.** That operator does not serve the shard until the worker is back. Shards that nobody claims are placed one by one, so a layout that fits could still be missed: see [finding 228](528-placed-without-room.md).

@@ -79,9 +79,14 @@ pub fn check_at_start(operator: &Operator, folder: &Path) -> Result<()> {
     let Ok(part) = Part::of(operator, folder) else {
         return Ok(());
     };
-    if policy.check_disk && part.passed_mib(folder) < Some(policy.disk_mib) {
-        // What is free may have gone into the very rounds that the worker has yet to finish.
-        part.require(operator, folder, part.size_bytes)?;
+    if policy.check_disk {
+        match part.passed_mib(folder) {
+            Some(passed_mib) if passed_mib >= policy.disk_mib => {}
+            // The figure that has passed still starts the worker, so this keeps no saved bid away.
+            Some(_) => part.require(operator, folder, part.free_bytes)?,
+            // What is free may have gone into the very rounds that the worker has yet to finish.
+            None => part.require(operator, folder, part.size_bytes)?,
+        }
     }
     if part.free_bytes < policy.disk_bytes() {
         tracing::warn!(

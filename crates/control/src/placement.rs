@@ -21,6 +21,7 @@ use bulkhead_protocol::feed::{Home, Homes, Stamp};
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -125,7 +126,11 @@ impl Layout {
         if self.homes.contains_key(&shard) {
             return false;
         }
-        let Some(home) = self.least_loaded(survey, |_, health| health != Health::Lost) else {
+        let is_there = |_: &str, health| health != Health::Lost;
+        let is_fit =
+            |worker: &str, health| is_there(worker, health) && self.has_room(worker, shard, survey);
+        let fit = self.least_loaded(survey, is_fit);
+        let Some(home) = fit.or_else(|| self.least_loaded(survey, is_there)) else {
             return false;
         };
         self.homes.insert(shard, home.into());
@@ -134,7 +139,7 @@ impl Layout {
 
     /// The same for a shard whose home we may have forgotten, and that no worker has told us. A
     /// worker that is alive and has room comes first.
-    pub fn settle_again(&mut self, shard: ShardKey, survey: &Survey) {
+    fn settle_again(&mut self, shard: ShardKey, survey: &Survey) {
         let is_fit =
             |worker: &str, health| health == Health::Alive && self.has_room(worker, shard, survey);
         // If no live worker has room, the shard was with one that is away.
@@ -144,6 +149,16 @@ impl Layout {
             self.homes.entry(shard).or_insert_with(|| home.into());
         }
         self.settle(shard, survey);
+    }
+
+    /// The largest go first, since small ones that are spread out may leave none of them a place.
+    pub fn settle_all_again(&mut self, mut shards: Vec<ShardKey>, survey: &Survey) {
+        shards.sort_by_cached_key(|(deployment, _)| {
+            Reverse((survey.demand)(*deployment).millionths_of(survey.room))
+        });
+        for shard in shards {
+            self.settle_again(shard, survey);
+        }
     }
 
     /// Where a shard had better be, and whether it is out of service where it is.
@@ -305,6 +320,41 @@ mod tests {
         layout.settle_again((0, 0), &survey);
         layout.settle_again((1, 0), &survey);
         assert_eq!([layout.load("a"), layout.load("b")], [1, 1]);
+    }
+
+    /// Two workers with room for 4, and shards of deployments that take 2, 2, 4 and 1.
+    fn survey_of_sizes() -> Survey<'static> {
+        Survey {
+            now: Instant::default(),
+            workers: &[("a", Alive), ("b", Alive)],
+            may_move: &|_| true,
+            is_at_home: &|_| true,
+            demand: &|deployment| Demand {
+                memory_bytes: [2, 2, 4, 1][deployment as usize],
+                disk_bytes: 0,
+            },
+            room: Demand {
+                memory_bytes: 4,
+                disk_bytes: 0,
+            },
+        }
+    }
+
+    #[test]
+    fn small_forgotten_shards_leave_room_for_a_large_one() {
+        let mut layout = Layout::default();
+        layout.settle_all_again(vec![(0, 0), (1, 0), (2, 0)], &survey_of_sizes());
+        assert_eq!(layout.load(&layout.homes[&(2, 0)]), 1, "{layout:?}");
+    }
+
+    #[test]
+    fn a_new_shard_goes_to_a_worker_that_has_room_though_that_has_more_shards() {
+        let mut layout = Layout::default();
+        for (shard, home) in [((2, 0), "a"), ((3, 0), "b"), ((3, 1), "b")] {
+            layout.homes.insert(shard, home.into());
+        }
+        layout.settle((0, 0), &survey_of_sizes());
+        assert_eq!(layout.homes[&(0, 0)], "b");
     }
 
     /// Four workers have a shard each, and three of them are lost.

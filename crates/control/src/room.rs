@@ -10,23 +10,18 @@ use bulkhead_protocol::{
     ledger::{Deployment, Ledger, Rejection},
     limits::Capacity,
     motion::Change,
-    operator::Policy,
 };
 use std::collections::BTreeMap;
-
-pub(crate) fn of_a_worker(policy: &Policy) -> Demand {
-    Demand {
-        memory_bytes: policy.memory_bytes(),
-        disk_bytes: policy.disk_bytes(),
-    }
-}
 
 pub(crate) struct Room<'a> {
     pub ledger: &'a Ledger,
     pub layout: &'a Layout,
+    /// How many can be given a shard.
     pub workers: usize,
     /// What each of them has.
     pub worker: Demand,
+    /// Its first round that is not published.
+    pub unpublished: &'a dyn Fn(&Deployment) -> u64,
     /// Whether it is retired, and has nothing left to compute.
     pub is_finished: &'a dyn Fn(&Deployment) -> bool,
 }
@@ -71,7 +66,7 @@ impl Room<'_> {
         if after.disk_bytes > allowed.disk_bytes {
             return Err(format!(
                 "the shards of all deployments could take {} MiB of one worker's disk, and this operator's \
-                 `disk_mib` is {}; raise that, lower quotas with `admin limit`, or retire a deployment",
+                 `disk_mib` is {}; raise that and restart its nodes, lower quotas with `admin limit`, or retire a deployment",
                 after.disk_bytes.div_ceil(1 << 20),
                 self.worker.disk_bytes >> 20
             ));
@@ -83,6 +78,10 @@ impl Room<'_> {
     fn known(&self, id: DeploymentId) -> Result<&Deployment, String> {
         let deployment = self.ledger.deployment(id);
         deployment.ok_or(Rejection::UnknownDeployment.to_string())
+    }
+
+    fn demand_of(&self, deployment: &Deployment) -> Demand {
+        Demand::from_round(deployment, (self.unpublished)(deployment))
     }
 
     fn check_capacity(&self, capacity: Capacity, shards: u16) -> Result<(), String> {
@@ -99,7 +98,7 @@ impl Room<'_> {
         if capacity.disk_bytes > disk_bytes {
             return Err(format!(
                 "the capacity needs {} MiB of disk for each shard, and this operator's `disk_mib` leaves {} MiB \
-                 for each; state less with --disk",
+                 for each; state less with --disk, or raise that and restart its nodes",
                 capacity.disk_bytes.div_ceil(1 << 20),
                 disk_bytes >> 20
             ));
@@ -127,19 +126,19 @@ impl Room<'_> {
             let outcome = additions.iter().chain(enacted).copied();
             for deployment in self.ledger.deployments_after(outcome) {
                 let most = limited.entry(deployment.id).or_default();
-                *most = most.max(Demand::of(&deployment));
+                *most = most.max(self.demand_of(&deployment));
             }
         }
 
         let mut of_homes = BTreeMap::<&str, Demand>::new();
         let mut of_any = Demand::default();
         for changed in self.ledger.deployments_after(additions) {
-            let mut demand = Demand::of(&changed).max(limited[&changed.id]);
+            let mut demand = self.demand_of(&changed).max(limited[&changed.id]);
             if let Some(unchanged) = self.ledger.deployment(changed.id) {
                 if (self.is_finished)(unchanged) {
                     continue;
                 }
-                demand = demand.max(Demand::of(unchanged));
+                demand = demand.max(self.demand_of(unchanged));
             }
             let mut homeless: usize = 0;
             for index in 0..changed.program.shards {
@@ -187,6 +186,7 @@ mod tests {
             layout: &Layout::default(),
             workers: 1,
             worker: WORKER,
+            unpublished: &|_| 0,
             is_finished: &|deployment| deployment.id == 0,
         };
         room.check(change, pending.to_vec())

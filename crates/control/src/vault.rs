@@ -47,6 +47,8 @@ pub(crate) struct Contents {
     /// When each of this operator's processes, by its address, last went on by the grace period.
     pub grace_used: BTreeMap<String, u64>,
     pub layout: Layout,
+    /// The `disk_mib` with which each worker last started, in bytes, by its address.
+    pub worker_disks: BTreeMap<String, u64>,
     /// The shards that a worker has said it serves, or may have served without this disk hearing of
     /// it.
     pub served: BTreeSet<ShardKey>,

@@ -18,11 +18,20 @@ pub struct Demand {
 impl Demand {
     /// Of the dearest round that is open or to come. A deployment that states no capacity has none.
     pub fn of(deployment: &Deployment) -> Self {
+        Self::from_round(deployment, deployment.first_open().round)
+    }
+
+    /// The same with the agreed rounds from this one on, which take their room until they are published.
+    pub fn from_round(deployment: &Deployment, unpublished: u64) -> Self {
         if deployment.capacity() == Capacity::UNLIMITED {
             return Self::default();
         }
         let mut most = Self::default();
-        for round in deployment.first_open().round..=deployment.first_future_round() {
+        let first = unpublished.clamp(
+            deployment.first_in_backlog().round,
+            deployment.first_open().round,
+        );
+        for round in first..=deployment.first_future_round() {
             most = most.max(Self::in_round(deployment, round, deployment.capacity()));
             if let Some(former) = deployment.former_capacity(round) {
                 most = most.max(Self::in_round(deployment, round, former));
@@ -78,6 +87,12 @@ impl Demand {
             memory_bytes: self.memory_bytes.saturating_add(other.memory_bytes),
             disk_bytes: self.disk_bytes.saturating_add(other.disk_bytes),
         }
+    }
+
+    /// Its part of that memory or of that disk, whichever is larger.
+    pub fn millionths_of(self, room: Self) -> u64 {
+        let memory = part(1_000_000, self.memory_bytes, room.memory_bytes);
+        memory.max(part(1_000_000, self.disk_bytes, room.disk_bytes))
     }
 
     pub fn is_within(self, other: Self) -> bool {

@@ -126,7 +126,7 @@ impl Node {
             motions: self.motions.status(),
             blamed: self.ledger.blamed().iter().copied().collect(),
             worker_memory_bytes: self.context.config.policy.memory_bytes(),
-            worker_disk_bytes: self.context.config.policy.disk_bytes(),
+            worker_disk_bytes: self.room_of_a_worker().disk_bytes,
             grace_ms: self
                 .context
                 .config

@@ -9,10 +9,7 @@
 //! has signed, it *declines* only for a reason that no later entry can undo, and else keeps waiting.
 
 use super::{Node, publishing::SHARDS_IN_A_FRAME};
-use crate::{
-    message::Message,
-    room::{self, Room},
-};
+use crate::{message::Message, room::Room};
 use bulkhead_host::{Sender, Task};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Signed, codec};
 use bulkhead_protocol::{
@@ -208,12 +205,12 @@ impl Node {
         if self.motions.pending.len() == PENDING_MAX {
             return Err("too many motions are waiting already".into());
         }
-        let config = &self.context.config;
         let room = Room {
             ledger: &self.ledger,
             layout: &self.vault.contents.layout,
-            workers: config.workers.len(),
-            worker: room::of_a_worker(&config.policy),
+            workers: self.usable_workers().len(),
+            worker: self.room_of_a_worker(),
+            unpublished: &|deployment| self.unpublished(deployment).round,
             is_finished: &|deployment| self.is_finished(deployment),
         };
         let pending = self.motions.pending.values();

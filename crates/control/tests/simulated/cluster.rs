@@ -146,6 +146,11 @@ impl Cluster {
         self.world.machine(&format!("w{operator}-{worker}"))
     }
 
+    fn policy_of(&self, operator: u8) -> Policy {
+        let own = self.own_policies.lock().get(&operator).copied();
+        own.unwrap_or(self.policy)
+    }
+
     pub fn boot(&self, operator: u8) {
         self.boot_on(&self.control(operator), operator);
     }
@@ -165,11 +170,7 @@ impl Cluster {
             workers: (0..*self.configured_workers.lock())
                 .map(|worker| worker_address(operator, worker))
                 .collect(),
-            policy: *self
-                .own_policies
-                .lock()
-                .get(&operator)
-                .unwrap_or(&self.policy),
+            policy: self.policy_of(operator),
         };
         let (host, (publish, status), failures) = (
             machine.boot(),
@@ -196,6 +197,7 @@ impl Cluster {
             self.worker(operator, worker).boot(),
             Arc::<Mutex<Told>>::default(),
         );
+        told.lock().disk_bytes = self.policy_of(operator).disk_bytes();
         self.told
             .lock()
             .insert(worker_address(operator, worker), told.clone());

@@ -39,6 +39,7 @@ pub struct Told {
     pub conduct: Conduct,
     /// Whether it says that its counterparts do not answer.
     pub is_unreached: bool,
+    pub disk_bytes: u64,
     closed: Option<Window>,
 }
 
@@ -168,6 +169,7 @@ impl Told {
         let send = |report: Report| control.send(codec::encode(&report));
         send(Report::Alive(Counters::default()));
         send(self.serving());
+        send(Report::Disk(self.disk_bytes));
         let Some((ledger, deployment)) = self
             .ledger
             .as_ref()

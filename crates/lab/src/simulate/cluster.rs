@@ -266,6 +266,7 @@ impl Cluster {
                 cold,
                 grace,
                 memory_bytes,
+                disk_bytes: policy.disk_bytes(),
                 circuits_hash,
             };
             return Box::pin(async { match bulkhead_worker::run(host, config, key).await? {} });

@@ -49,7 +49,7 @@ pub struct Deployment {
     moves: Moves,
     pub(super) capacity: Capacity,
     /// For each round that was open when the capacity became too small for its quotas, the last
-    /// one that they fitted.
+    /// one that they fitted. Each round that was in the backlog then counts as too large.
     pub(super) former_capacities: BTreeMap<u64, Capacity>,
     pub(super) admissions: Arc<BTreeMap<Party, Admission>>,
     pub(super) parties: Arc<BTreeMap<[u8; 32], Party>>,

@@ -74,7 +74,7 @@ impl Deployment {
         self.capacity
     }
 
-    /// The capacity that pays for an open round, if the present one is too small for it. Lower
+    /// The capacity that pays for an open or agreed round, if the present one may be too small for it. Lower
     /// quotas hold only after the open rounds.
     pub fn former_capacity(&self, round: u64) -> Option<Capacity> {
         self.former_capacities.get(&round).copied()
@@ -238,11 +238,13 @@ impl Deployment {
 
     fn set_capacity(&mut self, capacity: Capacity) {
         let is_too_large = |round: &u64| {
-            self.fits(capacity, *round, &[]).is_err()
+            // Copies of the ledger forget the listings of agreed rounds at different times.
+            *round < self.first_open().round
+                || self.fits(capacity, *round, &[]).is_err()
                 || self.load(*round, &[]).auctions > capacity.auctions
         };
-        let open_rounds = self.first_open().round..self.first_future_round();
-        self.former_capacities = open_rounds
+        let unfinished = self.first_in_backlog().round..self.first_future_round();
+        self.former_capacities = unfinished
             .filter(is_too_large)
             .map(|round| (round, self.former_capacity(round).unwrap_or(self.capacity)))
             .collect();

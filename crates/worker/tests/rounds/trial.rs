@@ -251,6 +251,7 @@ impl Site {
             cold: self.trial.policy.cold,
             grace: self.trial.policy.grace(),
             memory_bytes: self.trial.policy.memory_bytes(),
+            disk_bytes: self.trial.policy.disk_bytes(),
             circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
         }
     }

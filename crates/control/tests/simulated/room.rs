@@ -1,0 +1,185 @@
+//! An operator approves only what the workers that it really has can take.
+
+use crate::{
+    cluster::{ALL, Cluster, deploy, program, worker_address},
+    simulate,
+    stand_in::Conduct,
+};
+use bulkhead_primitives::Window;
+use bulkhead_protocol::{
+    admin::{Reply, Request},
+    fixtures::{CAPACITY, QUOTA, bidder_key, party},
+    limits::{Capacity, Quota},
+    motion::{Bidder, Change, Motion, Program},
+};
+use std::time::Duration;
+
+const GIB: u64 = 1 << 30;
+
+async fn boot(cluster: &mut Cluster) {
+    cluster.policy.disk_mib = (100 * GIB) >> 20;
+    cluster.policy.memory_mib = (64 * GIB) >> 20;
+    for operator in ALL {
+        cluster.boot(operator);
+        cluster.boot_worker(operator, 0);
+    }
+    cluster.ready(&ALL).await;
+}
+
+fn capacity(disk_bytes: u64) -> Capacity {
+    Capacity {
+        memory_bytes: GIB,
+        disk_bytes,
+        fixed_disk_bytes: 0,
+        ..CAPACITY
+    }
+}
+
+/// Each of its two shards takes so much disk at any load.
+fn deploy_taking(name: &str, disk_bytes: u64) -> Motion {
+    deploy(Program {
+        name: name.into(),
+        capacity: Capacity {
+            fixed_disk_bytes: disk_bytes,
+            ..capacity(disk_bytes)
+        },
+        ..program()
+    })
+}
+
+/// Whether operator 3 refuses it for its disk. If not, that operator waits for the others.
+async fn is_refused(cluster: &Cluster, motion: Motion) -> bool {
+    let approval = cluster.approve(&[3], motion);
+    let host = cluster.world.host();
+    match host.timeout(Duration::from_secs(5), approval).await {
+        Some(Reply::Refused { reason, .. }) if reason.contains("`disk_mib`") => true,
+        None => false,
+        Some(other) => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_worker_that_is_drained_or_lost_is_no_room() {
+    for is_drained in [true, false] {
+        simulate(1, async |cluster| {
+            *cluster.configured_workers.lock() = 2;
+            cluster.boot_worker(3, 1);
+            boot(cluster).await;
+            let worker = worker_address(3, 1);
+            let drain = |drain| Request::Drain {
+                worker: worker.clone(),
+                drain,
+            };
+            if is_drained {
+                cluster.ask(3, drain(true)).await;
+            } else {
+                cluster.worker(3, 1).crash();
+            }
+            cluster.pass(120).await;
+            let motion = deploy_taking("large", 80 * GIB);
+            assert!(
+                is_refused(cluster, motion.clone()).await,
+                "one worker is promised twice"
+            );
+
+            cluster.ask(3, drain(false)).await;
+            cluster.boot_worker(3, 1);
+            cluster.pass(5).await;
+            assert!(!is_refused(cluster, motion).await);
+        });
+    }
+}
+
+#[test]
+fn a_round_takes_its_room_until_it_is_published() {
+    simulate(1, async |cluster| {
+        boot(cluster).await;
+        let first = Program {
+            capacity: capacity(50 * GIB),
+            ..program()
+        };
+        cluster.enact(&ALL, deploy(first)).await;
+        cluster.pass(1).await;
+        let bidder = |party| Bidder {
+            party,
+            key: bidder_key(party).public().clone(),
+            quota: QUOTA,
+        };
+        let change = Change::Admit {
+            deployment: 0,
+            bidders: (0..6).map(party).map(bidder).collect(),
+        };
+        cluster.enact(&ALL, Motion { serial: 0, change }).await;
+        cluster.pass(1).await;
+        let least = Quota {
+            bids: 1,
+            sheets: 1,
+            ..QUOTA
+        };
+        let change = Change::Limit {
+            deployment: 0,
+            capacity: None,
+            quotas: Vec::from_iter((0..6).map(|number| (party(number), least))),
+        };
+        cluster.enact(&ALL, Motion { serial: 0, change }).await;
+
+        cluster.set_conduct(&ALL, Conduct::Nothing);
+        let second_round = Window {
+            round: 1,
+            ..Window::first(0)
+        };
+        for operator in ALL {
+            cluster.ask(operator, Request::Close(second_round)).await;
+        }
+        cluster
+            .until(|| cluster.status(3).deployments[0].open.round == 2)
+            .await;
+        let second = deploy_taking("second", 25 * GIB);
+        assert!(
+            is_refused(cluster, second.clone()).await,
+            "an agreed round's room is given away"
+        );
+
+        let change = Change::Limit {
+            deployment: 0,
+            capacity: Some(capacity(GIB)),
+            quotas: Vec::new(),
+        };
+        cluster.enact(&ALL, Motion { serial: 1, change }).await;
+        cluster.pass(1).await;
+        assert!(
+            is_refused(cluster, second.clone()).await,
+            "a lowered capacity has freed it"
+        );
+
+        cluster.set_conduct(&ALL, Conduct::Certifies);
+        cluster.pass(10).await;
+        assert!(!is_refused(cluster, second).await);
+    });
+}
+
+/// A worker holds the figure against its disk when it starts, and does not start if that fails.
+#[test]
+fn a_raised_disk_counts_only_once_the_worker_has_started_with_it() {
+    for is_worker_up in [true, false] {
+        simulate(1, async |cluster| {
+            boot(cluster).await;
+            cluster.pass(5).await;
+            cluster.policy.disk_mib *= 10;
+            if !is_worker_up {
+                cluster.worker(3, 0).crash();
+            }
+            cluster.boot(3);
+            cluster.ready(&[3]).await;
+            let motion = deploy_taking("large", 400 * GIB);
+            assert!(
+                is_refused(cluster, motion.clone()).await,
+                "a disk that no worker has checked is given out"
+            );
+
+            cluster.boot_worker(3, 0);
+            cluster.pass(5).await;
+            assert!(!is_refused(cluster, motion).await);
+        });
+    }
+}
