@@ -1,13 +1,22 @@
-# Quotas are admitted with which a round overruns its window (finding 171, open)
+# Quotas were admitted with which a round overran its window (finding 171)
 
-**How it shows.** It was listed among the limits, and a developer turned it into a test. With the default quotas of Tidewater's parties, the largest round of `market` is forecast to take 528 s at 60 ms, in a window of 600. A forecast can be 40% low, and no run has timed that round.
-The administrators get a warning. Bidders that used up their quotas in every round would make results later and later. No bid or result is lost.
+**How it showed.** It was listed among the limits, and a developer turned it into a test. With the default quotas of Tidewater's parties, the largest round of `market` was forecast to take 528 s at 60 ms, in a window of 600. A forecast can be 40% low,
+and no run has timed that round. The administrators got a warning. Bidders that used up their quotas in every round would have made results later and later.
 
-**Cause.** The budget for time bounds one auction. Quotas are not pooled, so that no party can cost another a bid, and they add up to some 30 times Tidewater's burst.
+**Cause.** The budget for time bounded one auction. Quotas are not pooled, so that no party can cost another a bid, and they added up to some 30 times Tidewater's burst.
 
-**What is left to try.** Cut the capacity down to what a period pays for, as is done for the disk. Quotas that fit would have to be chosen for each party, since equal ones could refuse the busiest carriers' honest bursts.
-Until then, lower `--bids` until the warning goes.
+**Mend.** `admin admit`, `limit`, `schedule` and `circuits` refuse a change after which the largest round may not fit, unless it makes that round shorter. They give the figures and the options to change, and allow 30% more than the forecast, as the warning did.
+Default quotas are cut until they fit: the slots to half a window for one auction, and then the bids, a tenth at a time, of the roles that have the most in all.
+Tidewater at five times its load still fits them under all four rules, at 60 ms and 600 s.
 
-**Test.** `no_round_within_the_default_quotas_overruns_its_window` in `cli` is expected to fail.
+**What it does not cover.** A forecast that is 40% low can still overrun. To allow for that was tried, and left the busiest shipper 61,698 bids of the 74,385 in its burst under `market`.
+The log cannot make a forecast, so the check is the administrators' command's. Two changes that are enacted side by side can each pass it, and then get a warning.
+A period under 60 s is held to 60 s, as the time of an auction is. `up`, `demo` and `run` make no such check. The rounds that are open keep their quotas, and may get newcomers on top.
+The round that is forecast has the largest auctions that the slots allow, and nothing shows that many small ones are never dearer.
+
+**Cost.** Default quotas are lower where a window does not pay for them. To start the clock or shorten the period may take an `admin limit` first.
+
+**Tests.** In `cli`: `no_round_within_the_default_quotas_overruns_its_window`, which failed before, `quotas_that_could_overrun_the_window_are_refused`, `so_are_a_period_and_a_network_with_which_they_would`
+and `and_the_defaults_that_are_cut_for_ten_minutes_among_distant_operators`.
 
 It was found by a developer, while going through the exceptions in the limits.

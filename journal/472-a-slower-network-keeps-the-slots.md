@@ -1,13 +1,18 @@
-# A move to a slower network keeps slots that pass the budget for time (finding 172, open)
+# A move to a slower network kept slots that passed the budget for time (finding 172)
 
-**How it shows.** It was listed among the limits, and a developer turned it into a test. A rule that goes through all pairs is deployed for 60 ms and 600 s, and one carrier gets all the slots that those pay for.
-After a move to the circuits for 300 ms, that carrier's auction is priced at 2,939 s. The administrators get a warning if it may overrun the period. A shorter period likewise leaves the budget as it was.
+**How it showed.** It was listed among the limits, and a developer turned it into a test. A rule that goes through all pairs was deployed for 60 ms and 600 s, and one carrier got all the slots that those pay for.
+After a move to the circuits for 300 ms, that carrier's auction was priced at 2,939 s.
 
-**Cause.** The log has the most bids that an auction may have, and not the time that they were worked out for. That number is fixed at the deployment.
+**Cause.** The log had the most bids that an auction may have, and not the time that they were worked out for. That number was fixed at the deployment.
 
-**What is left to try.** To refuse the move would leave the rule on worse circuits for the network that it really has. The motion would have to carry a new bound and lower slots, from the first round that is not open.
-Until then, lower `--slots` first, or deploy the rule anew.
+**Mend.** The program's description has the time too. `admin circuits` works the number out again for the new network, and refuses the move until `--slots` is low enough. The motion carries the new bound.
+The ledger refuses it if the slots have been raised meanwhile, and holds all later admissions and limits to it. A move to a new release on the same network is never refused for this.
 
-**Test.** `an_auction_stays_within_its_time_after_a_move_to_a_slower_network` in `cli` is expected to fail.
+**What it does not cover.** The rounds that are open or waiting keep their slots. To refuse the move for their sake would leave them on worse circuits for the network that they really have.
+The bound never rises above that of the deployment, since the prices in memory and on disk rest on that.
+
+**Cost.** A move to a slower network may take an `admin limit` first. The description, the motion and the ledger have one more field each.
+
+**Test.** `an_auction_stays_within_its_time_after_a_move_to_a_slower_network` in `cli`, which failed before. It now makes the motion as `admin circuits` does.
 
 It was found by a developer, while going through the exceptions in the limits.

@@ -146,6 +146,7 @@ impl Compilation {
             batch_bytes,
             stream_bids_min,
             auction_bytes: budget_bytes,
+            auction_time: time,
             batch_bids_max,
             ..program
         };

@@ -81,6 +81,7 @@ pub fn describe(
         batch_bytes: BATCH_BYTES_MAX,
         stream_bids_min: 0,
         auction_bytes: AUCTION_BUDGET_BYTES,
+        auction_time: AUCTION_TIME,
         batch_bids_max: 0,
     }
 }

@@ -218,7 +218,7 @@ fn giving_roles(schema: &InputSchema) -> u64 {
 
 /// To three significant bits. So a role that grows is cut anew four times as it doubles, and wastes
 /// a fifth at most.
-fn round_up(members: u64) -> u64 {
+pub fn round_up(members: u64) -> u64 {
     let step = 1 << members.max(1).ilog2().saturating_sub(2);
     members.max(1).next_multiple_of(step)
 }

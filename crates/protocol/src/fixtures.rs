@@ -100,6 +100,7 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         batch_bytes: 256 << 20,
         stream_bids_min: 0,
         auction_bytes: 0,
+        auction_time: std::time::Duration::MAX,
         batch_bids_max: u64::MAX,
     });
     let bidder = |party| Bidder {

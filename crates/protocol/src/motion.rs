@@ -139,6 +139,9 @@ pub enum Change {
     MoveCircuits {
         deployment: DeploymentId,
         circuits: Circuits,
+        /// What the budget for an auction's time pays for on their network, in the place of the
+        /// program's `max_auction_bids`. It never counts for more than that. `None` changes nothing.
+        auction_bids_max: Option<u64>,
     },
 }
 
@@ -187,6 +190,8 @@ pub struct Program {
     pub stream_bids_min: u32,
     /// The operators' budget for the memory of one auction.
     pub auction_bytes: u64,
+    /// The same for its time, on the network that the circuits are for.
+    pub auction_time: Duration,
     /// An auction in which no input has more bids than this takes no more than `batch_bytes`.
     pub batch_bids_max: u64,
 }

@@ -1,9 +1,9 @@
 mod limits;
+mod time;
 
 use super::status::describe_circuits;
 use crate::{
     access::{self, Access},
-    cost,
     deployment::Compilation,
     network::{Check, IfUndeclared},
     rule::Selection,
@@ -25,6 +25,7 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
+use time::Windows;
 
 /// How long to wait before the log is read again.
 const POLL: Duration = Duration::from_millis(50);
@@ -377,6 +378,7 @@ impl AdminSession {
         if schedule == before.schedule && !before.has_moved_close() {
             return Ok(format!("`{name}` has this schedule already"));
         }
+        Windows::of(&before)?.check_period(schedule.period)?;
         let change = Change::Reschedule {
             deployment: before.id,
             schedule,
@@ -498,10 +500,7 @@ impl AdminSession {
                 .await?;
         }
         let circuits = current.next(CIRCUITS_HASH, network);
-        let change = Change::MoveCircuits {
-            deployment: deployment.id,
-            circuits,
-        };
+        let change = time::move_to(&deployment, circuits)?;
         let after = self.enact(&deployment, change).await?;
         ensure!(
             after.circuits() == circuits,
@@ -515,11 +514,10 @@ impl AdminSession {
         ))
     }
 
+    /// For a trial's short windows, and for changes that were enacted side by side.
     async fn warn_of_overrun(&self, name: &str) -> Result<()> {
         let (deployment, _) = self.find(name).await?;
-        let engine = bulkhead_deployment::load(&deployment.program)?;
-        let engine = bulkhead_deployment::tuned(&engine, &deployment.circuits());
-        if let Some(reason) = cost::overrun(&engine, &deployment) {
+        if let Some(reason) = Windows::of(&deployment)?.overrun() {
             eprintln!("warning: {reason}");
         }
         Ok(())

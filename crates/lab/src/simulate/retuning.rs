@@ -35,6 +35,7 @@ impl Cluster {
                 .change(Change::MoveCircuits {
                     deployment,
                     circuits,
+                    auction_bids_max: None,
                 })
                 .await
                 .ok()

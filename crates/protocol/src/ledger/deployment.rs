@@ -46,6 +46,7 @@ pub struct Deployment {
     pub schedule: Schedule,
     pub(super) serials: Serials,
     circuits: Circuits,
+    auction_bids_max: u64,
     moves: Moves,
     pub(super) capacity: Capacity,
     /// For each round that was open when the capacity became too small for its quotas, the last
@@ -91,6 +92,7 @@ impl Deployment {
             capacity: program.capacity,
             former_capacities: BTreeMap::new(),
             circuits: program.first_circuits,
+            auction_bids_max: program.max_auction_bids.unwrap_or(u64::MAX),
             program,
             schedule,
             serials: Serials::default(),
@@ -238,6 +240,11 @@ impl Deployment {
     /// Those under which every window is computed from now on, whenever it was agreed.
     pub fn circuits(&self) -> Circuits {
         self.circuits
+    }
+
+    /// The most bids that one input may have in one auction, under the present circuits.
+    pub fn auction_bids_max(&self) -> u64 {
+        self.auction_bids_max
     }
 
     pub fn admission(&self, party: Party) -> Option<&Admission> {
@@ -429,7 +436,11 @@ impl Deployment {
     }
 
     /// A serial must never stand for two sets of circuits, so it only ever rises.
-    pub(super) fn allows_circuits(&self, circuits: &Circuits) -> Result<(), Rejection> {
+    pub(super) fn allows_circuits(
+        &self,
+        circuits: &Circuits,
+        auction_bids_max: Option<u64>,
+    ) -> Result<(), Rejection> {
         require(circuits.network.is_usable(), UNUSABLE_NETWORK)?;
         require(
             circuits.serial > self.circuits.serial,
@@ -438,11 +449,19 @@ impl Deployment {
         if *circuits != self.circuits.next(circuits.hash, circuits.network) {
             return Err(Rejection::OutOfTurn);
         }
-        Ok(())
+        let largest_auction = self.load(self.first_future_round, &[]).largest_auction;
+        require_now(
+            auction_bids_max.is_none_or(|most| largest_auction <= most),
+            "with the parties' slots, one auction could exceed the deployment's budget on that network",
+        )
     }
 
-    pub(super) fn move_circuits(&mut self, circuits: Circuits) {
+    pub(super) fn move_circuits(&mut self, circuits: Circuits, auction_bids_max: Option<u64>) {
         self.circuits = circuits;
+        if let Some(most) = auction_bids_max {
+            // The prices in memory and on disk rest on the program's own bound.
+            self.auction_bids_max = most.min(self.program.max_auction_bids.unwrap_or(u64::MAX));
+        }
     }
 
     pub(super) fn retire(&mut self) {

@@ -150,9 +150,7 @@ impl Deployment {
             TOO_MANY_SENDER_ENTRIES,
         )?;
         require_now(
-            self.program
-                .max_auction_bids
-                .is_none_or(|most| load.largest_auction <= most),
+            load.largest_auction <= self.auction_bids_max(),
             "with these parties' slots, one auction could exceed the deployment's budget",
         )
     }

@@ -521,6 +521,7 @@ fn the_serial_of_the_circuits_only_ever_rises_by_one() {
             Change::MoveCircuits {
                 deployment: 0,
                 circuits,
+                auction_bids_max: None,
             },
         );
         ledger.apply(&entry)

@@ -77,6 +77,7 @@ fn a_panic_stops_only_its_own_deployment_until_that_moves_to_a_mended_release() 
             .change(Change::MoveCircuits {
                 deployment: 0,
                 circuits,
+                auction_bids_max: None,
             })
             .await
             .unwrap();

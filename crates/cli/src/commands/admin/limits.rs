@@ -1,6 +1,6 @@
 //! `admin admit` and `admin limit`: who may bid, and how much.
 
-use super::{AdminSession, party};
+use super::{AdminSession, party, time::Windows};
 use crate::{
     access,
     deployment::{Compilation, check_disk},
@@ -275,13 +275,11 @@ fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Re
     let capacity = deployment.capacity();
     let round = deployment.first_future_round();
     let members = deployment.quotas(round);
-    let old_defaults =
-        sizing::default_quotas(&deployment.program, capacity, members.keys().copied());
-    let defaults = sizing::default_quotas(
-        &deployment.program,
-        capacity,
-        members.keys().chain(parties).copied(),
-    );
+    let windows = Windows::of(deployment)?;
+    let mut all_parties = Vec::from_iter(members.keys().copied());
+    let old_defaults = windows.default_quotas(&all_parties);
+    all_parties.extend(parties);
+    let defaults = windows.default_quotas(&all_parties);
     let newcomers: Vec<_> = parties
         .iter()
         .map(|party| (*party, options.or(defaults[&party.role])))
@@ -304,7 +302,7 @@ fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Re
     Ok(Plan { lowered, newcomers })
 }
 
-/// The ledger's own check, with the numbers and the remedies.
+/// The ledger's own check, with the numbers and the remedies, and then that of the time.
 fn check_fit(
     deployment: &Deployment,
     capacity: Capacity,
@@ -312,7 +310,7 @@ fn check_fit(
 ) -> Result<()> {
     let round = deployment.first_future_round();
     let Err(reason) = deployment.fits(capacity, round, changes) else {
-        return Ok(());
+        return Windows::of(deployment)?.check_quotas(changes);
     };
     let load = deployment.load(round, changes);
     let mut entries = String::new();
@@ -328,7 +326,7 @@ fn check_fit(
         load.sheets,
         capacity.sheets,
         load.largest_auction,
-        deployment.program.max_auction_bids.unwrap_or(u64::MAX)
+        deployment.auction_bids_max()
     )
 }
 

@@ -1,5 +1,5 @@
 use super::*;
-use crate::deployment::Rule;
+use crate::{commands::admin::time, deployment::Rule};
 use bulkhead_deployment::demand::Demand;
 use bulkhead_language::Source;
 use bulkhead_protocol::{fixtures, ledger::Ledger, motion::Schedule};
@@ -68,8 +68,25 @@ fn admit(ledger: &mut Ledger, parties: &[Party], options: QuotaOptions) {
 
 #[test]
 fn tidewater_at_five_times_its_load_fits_the_defaults() {
+    five_times_the_load_fits(deployed);
+}
+
+#[test]
+fn and_the_defaults_that_are_cut_for_ten_minutes_among_distant_operators() {
+    five_times_the_load_fits(|example| {
+        let (ledger, rule) = deployed_far(&source_of(example), 600);
+        (ledger, rule.interface().clone())
+    });
+}
+
+fn source_of(example: &str) -> String {
+    let path = format!("{}/../../examples/{example}.bh", env!("CARGO_MANIFEST_DIR"));
+    std::fs::read_to_string(path).unwrap()
+}
+
+fn five_times_the_load_fits(deploy: impl Fn(&str) -> (Ledger, Interface)) {
     for example in ["lane", "capacity", "market", "tender"] {
-        let (mut ledger, interface) = deployed(example);
+        let (mut ledger, interface) = deploy(example);
         let workload = Tidewater {
             bids: 1000,
             ..Tidewater::default()
@@ -179,66 +196,138 @@ fn no_party_gets_the_slots_to_keep_an_auction_going_beyond_its_time() {
     assert!(rule.engine.auction_time(largest_auction) <= Duration::from_secs(600));
 }
 
+fn overrun(ledger: &Ledger) -> Option<String> {
+    Windows::of(&ledger.deployments()[1]).unwrap().overrun()
+}
+
+fn with_bids(bids: u64) -> QuotaOptions {
+    QuotaOptions {
+        bids: Some(bids),
+        ..QuotaOptions::default()
+    }
+}
+
 #[test]
-fn quotas_that_could_overrun_the_window_get_a_warning() {
-    let overrun = |bids: u64| {
-        let (mut ledger, rule) =
-            deployed_far(include_str!("../../../../../../examples/capacity.bh"), 60);
-        admit(
-            &mut ledger,
-            &first_carriers(40),
-            QuotaOptions {
-                bids: Some(bids),
-                ..QuotaOptions::default()
-            },
-        );
-        crate::cost::overrun(&rule.engine, &ledger.deployments()[1])
+fn quotas_that_could_overrun_the_window_are_refused() {
+    let (mut ledger, _) = deployed_far(&source_of("capacity"), 60);
+    let carriers = first_carriers(40);
+    let Err(refusal) = plan(&ledger.deployments()[1], &carriers, with_bids(400_000)) else {
+        panic!("the quotas could overrun the window, and were admitted");
     };
-    assert_eq!(overrun(10_000), None);
     assert!(
-        overrun(400_000)
-            .unwrap()
+        refusal
+            .to_string()
+            .contains("may not fit its window of 60 s")
+    );
+
+    admit(&mut ledger, &carriers, with_bids(10_000));
+    assert_eq!(overrun(&ledger), None);
+    let deployment = &ledger.deployments()[1];
+    let mut raised = Vec::from_iter(deployment.quotas(deployment.first_future_round()));
+    for (_, quota) in &mut raised {
+        quota.bids = 400_000;
+    }
+    let refusal = check_fit(deployment, deployment.capacity(), &raised).unwrap_err();
+    assert!(
+        refusal
+            .to_string()
             .contains("may not fit its window of 60 s")
     );
 }
 
 #[test]
-#[should_panic(expected = "the default quotas admit a round that overruns its window")]
+fn so_are_a_period_and_a_network_with_which_they_would() {
+    let (mut ledger, _) = deployed_far(&source_of("capacity"), 600);
+    admit(&mut ledger, &first_carriers(40), QuotaOptions::default());
+    let deployment = &ledger.deployments()[1];
+    let windows = Windows::of(deployment).unwrap();
+    assert!(windows.check_period(Duration::from_secs(60)).is_err());
+    windows.check_period(Duration::from_secs(1200)).unwrap();
+    windows.check_period(Duration::ZERO).unwrap();
+
+    let before = deployment.circuits();
+    let mut network = before.network;
+    network.megabits_per_second = 50;
+    let refusal = time::move_to(deployment, before.next(before.hash, network)).unwrap_err();
+    assert!(
+        refusal
+            .to_string()
+            .contains("may not fit its window of 600 s"),
+        "{refusal}"
+    );
+}
+
+#[test]
+fn the_short_windows_of_a_trial_get_only_a_warning() {
+    let (mut ledger, _) = deployed_far(&source_of("lane"), 1);
+    admit(&mut ledger, &first_carriers(40), QuotaOptions::default());
+    assert!(
+        overrun(&ledger)
+            .unwrap()
+            .contains("may not fit its window of 1 s")
+    );
+}
+
+#[test]
 fn no_round_within_the_default_quotas_overruns_its_window() {
     let (mut ledger, rule) =
         deployed_far(include_str!("../../../../../../examples/market.bh"), 600);
     let workload = Tidewater::default().generate(rule.interface()).unwrap();
     let parties = Vec::from_iter(workload.parties());
     admit(&mut ledger, &parties, QuotaOptions::default());
-    if let Some(reason) = crate::cost::overrun(&rule.engine, &ledger.deployments()[1]) {
+    if let Some(reason) = overrun(&ledger) {
         panic!("the default quotas admit a round that overruns its window: {reason}");
     }
 }
 
 #[test]
-#[should_panic(expected = "on the slower network, an auction can pass its budget")]
 fn an_auction_stays_within_its_time_after_a_move_to_a_slower_network() {
+    // Its windows are closed by hand, so only the budget for an auction can refuse anything.
     let (mut ledger, rule) = deployed_far(
         include_str!("../../../../../engine/tests/loops/pairs.bh"),
-        600,
+        0,
     );
     let most_bids = ledger.deployments()[1].program.max_auction_bids.unwrap();
     let all_slots = QuotaOptions {
         slots: Some(most_bids as u16),
         ..QuotaOptions::default()
     };
-    admit(&mut ledger, &first_carriers(1), all_slots);
+    let carriers = first_carriers(2);
+    admit(&mut ledger, &carriers[..1], all_slots);
     let before = ledger.deployments()[1].circuits();
     let mut network = before.network;
     network.round_trip_micros = 300_000;
-    let change = Change::MoveCircuits {
-        deployment: 1,
-        circuits: before.next(before.hash, network),
-    };
-    // To refuse the move would do as well.
-    ledger.replay(&fixtures::motion(&ledger, change)).ok();
+    let circuits = before.next(before.hash, network);
+    let said = time::move_to(&ledger.deployments()[1], circuits)
+        .unwrap_err()
+        .to_string();
+    assert!(
+        said.contains("its budget is 600 s. Lower --slots"),
+        "{said}"
+    );
 
+    let full = ledger.deployments()[1].quotas(0)[&carriers[0]];
+    let limit = |slots| Change::Limit {
+        deployment: 1,
+        capacity: None,
+        quotas: vec![(carriers[0], Quota { slots, ..full })],
+    };
+    let is_enacted =
+        |ledger: &mut Ledger, change| ledger.replay(&fixtures::motion(ledger, change)).is_ok();
+    enact(&mut ledger, limit(1));
+    let change = time::move_to(&ledger.deployments()[1], circuits).unwrap();
+    // The slots may have been raised again since the motion was made.
+    let mut raised_again = ledger.clone();
+    enact(&mut raised_again, limit(full.slots));
+    assert!(!is_enacted(&mut raised_again, change.clone()));
+    enact(&mut ledger, change);
+
+    admit(&mut ledger, &carriers[1..], QuotaOptions::default());
+    for slots in 2..=full.slots {
+        is_enacted(&mut ledger, limit(slots));
+    }
     let deployment = &ledger.deployments()[1];
+    assert_eq!(deployment.circuits(), circuits);
     let engine = bulkhead_deployment::tuned(&rule.engine, &deployment.circuits());
     let round = deployment.first_future_round();
     let time = engine.auction_time(deployment.load(round, &[]).largest_auction);

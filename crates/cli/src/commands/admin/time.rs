@@ -1,0 +1,236 @@
+//! Whether the largest auction fits its budget for time, and the largest round its window.
+//!
+//! Quotas are not pooled, so the largest round is the one in which every party uses up its own.
+
+use crate::cost;
+use anyhow::{Result, bail, ensure};
+use bulkhead_deployment::sizing;
+use bulkhead_engine::{Budget, Engine};
+use bulkhead_primitives::Party;
+use bulkhead_protocol::{
+    circuits::Circuits,
+    ledger::{Deployment, Load},
+    limits::{Capacity, Quota},
+    motion::{Change, Program},
+};
+use std::{collections::BTreeMap, time::Duration};
+
+/// Default quotas are cut in steps of this factor, so that few admissions change them.
+const CUT: f64 = 0.9;
+/// So many leave nothing of any capacity.
+const CUTS_MAX: i32 = 256;
+
+/// A deployment's windows, under some period and circuits.
+pub(super) struct Windows<'a> {
+    deployment: &'a Deployment,
+    period: Duration,
+    /// `None` if the windows are closed by hand, and so have no length, or if no capacity is stated.
+    engine: Option<Engine>,
+}
+
+#[derive(Default)]
+struct LargestRound {
+    auctions: u64,
+    bids: u64,
+    seconds_max: f64,
+}
+
+fn engine_for(deployment: &Deployment, circuits: &Circuits) -> Result<Engine> {
+    let engine = bulkhead_deployment::load(&deployment.program)?;
+    Ok(bulkhead_deployment::tuned(&engine, circuits))
+}
+
+fn most_bids_in(engine: &Engine, time: Duration) -> u64 {
+    engine.most_bids_within(Budget {
+        memory_bytes: u64::MAX,
+        time,
+    })
+}
+
+impl<'a> Windows<'a> {
+    pub fn of(deployment: &'a Deployment) -> Result<Self> {
+        Self::under(
+            deployment,
+            deployment.schedule.period,
+            &deployment.circuits(),
+        )
+    }
+
+    fn under(deployment: &'a Deployment, period: Duration, circuits: &Circuits) -> Result<Self> {
+        let mut engine = None;
+        if period > Duration::ZERO && deployment.capacity() != Capacity::UNLIMITED {
+            engine = Some(engine_for(deployment, circuits)?);
+        }
+        Ok(Self {
+            deployment,
+            period,
+            engine,
+        })
+    }
+
+    /// A window that is too short for one auction's default time is a trial's, and is held to that time.
+    fn length(&self) -> Duration {
+        sizing::default_auction_time(Some(self.period))
+    }
+
+    fn load(&self, changes: &[(Party, Quota)]) -> Load {
+        self.deployment
+            .load(self.deployment.first_future_round(), changes)
+    }
+
+    /// It spends all the quotas on auctions that are as large as the slots allow.
+    fn largest_round(&self, load: Load) -> LargestRound {
+        let Some(engine) = self.engine.as_ref().filter(|_| load.largest_auction > 0) else {
+            return LargestRound::default();
+        };
+        let interface = engine.interface();
+        let mut bids_per_input = Vec::new();
+        let mut bids_per_stage = vec![0; interface.stages.len()];
+        for input in &interface.inputs {
+            let bids = cost::most_bids(interface, input, u64::MAX)
+                .min(load.largest_auction)
+                .min(load.bids);
+            bids_per_input.push(bids as usize);
+            bids_per_stage[usize::from(input.stage)] += bids;
+        }
+        let bids = bids_per_stage.into_iter().fold(1, u64::max);
+        let auctions = (load.bids.div_ceil(bids))
+            .saturating_mul(self.deployment.program.shards.into())
+            .min(u32::MAX.into());
+        let forecast_s = cost::of_round(engine, auctions as usize, &bids_per_input)
+            .wait
+            .total_s;
+        // Bids can steer a rule's loops into more work than made-up ones do.
+        let auction_s = engine.auction_time(load.largest_auction).as_secs_f64();
+        LargestRound {
+            auctions,
+            bids,
+            seconds_max: auction_s.max(forecast_s * (1.0 + cost::FORECAST_ERROR)),
+        }
+    }
+
+    /// The part of a window that a round may take.
+    fn part_taken(&self, round: &LargestRound) -> f64 {
+        round.seconds_max / self.length().as_secs_f64()
+    }
+
+    fn describe(&self, round: &LargestRound) -> String {
+        format!(
+            "the largest round that these quotas allow may not fit its window of {} s: {} auctions of {} bids may \
+             take {:.0} s on the declared network. Lower --bids or --slots with `admin limit`, or lengthen the --period",
+            self.period.as_secs_f64(),
+            round.auctions,
+            round.bids,
+            round.seconds_max
+        )
+    }
+
+    /// Why the largest round that the latest quotas allow may not fit its window. `None` if it fits.
+    pub fn overrun(&self) -> Option<String> {
+        let round = self.largest_round(self.load(&[]));
+        if round.seconds_max <= self.period.as_secs_f64() {
+            return None;
+        }
+        Some(self.describe(&round))
+    }
+
+    /// Refuses to go from `before` to these windows and quotas if a round could then overrun.
+    fn check(&self, before: &Self, changes: &[(Party, Quota)]) -> Result<()> {
+        let round = self.largest_round(self.load(changes));
+        let part = self.part_taken(&round);
+        // Quotas that are too high already may be lowered one at a time.
+        if part > 1.0 && part > before.part_taken(&before.largest_round(before.load(&[]))) {
+            bail!(self.describe(&round));
+        }
+        Ok(())
+    }
+
+    pub fn check_quotas(&self, changes: &[(Party, Quota)]) -> Result<()> {
+        self.check(self, changes)
+    }
+
+    pub fn check_period(&self, period: Duration) -> Result<()> {
+        Self::under(self.deployment, period, &self.deployment.circuits())?.check(self, &[])
+    }
+
+    /// By role, the quota of each member if these are all the parties: the default, cut down to what a
+    /// window pays for.
+    pub fn default_quotas(&self, parties: &[Party]) -> BTreeMap<u8, Quota> {
+        let mut auction_bids_max = self.deployment.auction_bids_max();
+        if let Some(engine) = &self.engine {
+            // One auction must leave time for the others.
+            auction_bids_max = auction_bids_max.min(most_bids_in(engine, self.length() / 2));
+        }
+        let program = Program {
+            max_auction_bids: Some(auction_bids_max),
+            ..self.deployment.program.clone()
+        };
+        let capacity = self.deployment.capacity();
+        let uncut = sizing::default_quotas(&program, capacity, parties.iter().copied());
+        // The roles that have the most bids in all are cut first. Time is short, so none is kept for
+        // members that have not come.
+        let after_cuts = |cuts: i32| {
+            let role_bids = (capacity.bids as f64 * CUT.powi(cuts)) as u64;
+            let mut defaults = uncut.clone();
+            for (role, quota) in &mut defaults {
+                let members = parties.iter().filter(|party| party.role == *role).count();
+                quota.bids = quota
+                    .bids
+                    .min(role_bids.div_ceil(sizing::round_up(members as u64)).max(1));
+            }
+            defaults
+        };
+        let fits = |cuts: i32| {
+            let defaults = after_cuts(cuts);
+            let quotas =
+                Vec::from_iter(parties.iter().map(|party| (*party, defaults[&party.role])));
+            self.part_taken(&self.largest_round(self.load(&quotas))) <= 1.0
+        };
+        // If no cut helps, the refusal is to speak of the usual quotas.
+        if fits(0) || !fits(CUTS_MAX) {
+            return after_cuts(0);
+        }
+        let mut too_few = 0;
+        let mut enough = CUTS_MAX;
+        while enough - too_few > 1 {
+            let cuts = too_few.midpoint(enough);
+            if fits(cuts) {
+                enough = cuts;
+            } else {
+                too_few = cuts;
+            }
+        }
+        after_cuts(enough)
+    }
+}
+
+/// The change that moves a deployment to these circuits, if its quotas fit their network.
+pub(super) fn move_to(deployment: &Deployment, circuits: Circuits) -> Result<Change> {
+    let mut auction_bids_max = None;
+    // A move to a new release must not wait for the quotas to be right. A rehearsal has none.
+    let is_retuned = circuits.network != deployment.circuits().network;
+    if is_retuned && deployment.capacity() != Capacity::UNLIMITED {
+        let after = Windows::under(deployment, deployment.schedule.period, &circuits)?;
+        // Without a budget for an auction there is none to keep.
+        if deployment.program.max_auction_bids.is_some() {
+            let engine = engine_for(deployment, &circuits)?;
+            let budget = deployment.program.auction_time;
+            let most_bids = most_bids_in(&engine, budget);
+            let bids = after.load(&[]).largest_auction;
+            ensure!(
+                bids <= most_bids,
+                "on that network an auction of {bids} bids could take {:.0} s, and its budget is {} s. Lower --slots \
+                 with `admin limit` first, until one auction can have {most_bids} bids at most",
+                engine.auction_time(bids).as_secs_f64(),
+                budget.as_secs_f64()
+            );
+            auction_bids_max = Some(most_bids);
+        }
+        after.check(&Windows::of(deployment)?, &[])?;
+    }
+    Ok(Change::MoveCircuits {
+        deployment: deployment.id,
+        circuits,
+        auction_bids_max,
+    })
+}
