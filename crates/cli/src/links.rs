@@ -206,6 +206,7 @@ pub mod tests {
             auctions: 1,
             published: None,
             serials: Default::default(),
+            motions_in_force: 0,
         };
         let worker = WorkerStatus {
             address: "a:7001".into(),

@@ -163,6 +163,7 @@ impl Admin {
 
     /// Approves a motion, and waits until the log has enacted it. Repeating it does no harm. The
     /// outcome is taken on the word of t + 1 operators, or of all of ours if they are fewer.
+    /// Workers may not have it yet: see [`Self::until_in_force`].
     ///
     /// If this is cancelled, the approvals stand for
     /// [some rounds](bulkhead_protocol::motion::APPROVAL_ROUNDS) more.
@@ -291,6 +292,19 @@ impl Admin {
             let (operator, _) = inquiry.next().await;
             caught_up.insert(operator);
         }
+    }
+
+    /// Waits until the workers of a quorum of operators act on the log's first `motions` motions.
+    ///
+    /// A worker that is cut off from its control node takes bids by the ledger that it has. So a
+    /// revocation or an earlier close stops bids only from here on, when the operators that may lack
+    /// it are too few to sight a sheet.
+    pub async fn until_in_force(&self, deployment: DeploymentId, motions: u64) {
+        let is_in_force = |status: &Status| {
+            let deployment = status.deployments.get(deployment as usize)?;
+            (deployment.motions_in_force >= motions).then_some(())
+        };
+        self.agreed(is_in_force).await;
     }
 
     /// What each operator that answers in time says of itself.

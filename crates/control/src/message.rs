@@ -129,4 +129,6 @@ pub struct DeploymentProgress {
     pub routes: Vec<String>,
     /// For each shard, whether that worker takes bids and is to go on doing so.
     pub serving: Vec<bool>,
+    /// How many of the log's motions have reached all of its workers that may be taking bids.
+    pub motions_followed: u64,
 }

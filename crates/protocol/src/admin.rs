@@ -250,6 +250,8 @@ pub struct DeploymentStatus {
     pub auctions: u64,
     pub published: Option<Window>,
     pub serials: Serials,
+    /// How many of the log's motions have reached the workers of a quorum of operators.
+    pub motions_in_force: u64,
 }
 
 impl DeploymentStatus {

@@ -165,7 +165,7 @@ pub enum Report {
     },
     /// For each shard that the worker has, the first window whose record it lacks. Once a second.
     Unstored(Vec<Shard>),
-    /// Once a second.
+    /// Once a second, and whenever a motion has come.
     Alive(Counters),
     /// Once a second, and whenever a window has been computed.
     Computing(Computing),
@@ -199,4 +199,6 @@ pub struct Counters {
     pub grace_used: Option<u64>,
     /// The administrator's word at which some window's recovery would end now.
     pub awaits: Option<Word>,
+    /// How many motions its ledger has.
+    pub motions: u64,
 }

@@ -15,10 +15,11 @@ use bulkhead_client::Admin;
 use bulkhead_deployment::{CIRCUITS_HASH, sizing};
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{Party, Time};
+use bulkhead_primitives::{DeploymentId, Party, Time};
 use bulkhead_protocol::{
     ledger::{Deployment, Ledger},
     motion::{APPROVAL_ROUNDS, Change, Motion, Schedule},
+    timing,
 };
 use bulkhead_workload::{Listing, check_state_keys};
 use std::{
@@ -266,6 +267,7 @@ impl AdminSession {
                     party: party(&interface, &name)?,
                 };
                 self.enact(&deployment, revocation).await?;
+                self.until_in_force(deployment.id).await?;
                 Ok(format!("revoked {name}"))
             }
             Action::List {
@@ -376,6 +378,7 @@ impl AdminSession {
         }
         // An administrator who comes after the others have set it must not start another motion.
         if schedule == before.schedule && !before.has_moved_close() {
+            self.until_in_force(before.id).await?;
             return Ok(format!("`{name}` has this schedule already"));
         }
         Windows::of(&before)?.check_period(schedule.period)?;
@@ -388,6 +391,7 @@ impl AdminSession {
             after.schedule == schedule,
             "the schedule was set, and another has replaced it since"
         );
+        self.until_in_force(before.id).await?;
         self.warn_of_overrun(name).await?;
         if after.first_open() != before.first_open() {
             let round = after.first_open().round;
@@ -544,6 +548,23 @@ impl AdminSession {
             }
             self.host.sleep(POLL).await;
         }
+    }
+
+    /// For the changes that stop bids in a round that is open. Under any other, a worker that lags
+    /// takes no bid that it should not.
+    async fn until_in_force(&self, deployment: DeploymentId) -> Result<()> {
+        let motions = self.ledger().await?.motions_enacted();
+        let in_force = || self.admin.until_in_force(deployment, motions);
+        let soon = self.host.timeout(timing::SUSPECT_AFTER, in_force());
+        if soon.await.is_none() {
+            eprintln!(
+                "The log has the change. It is in force once it has reached all the workers of {} \
+                 operators; `bulkhead status` shows which are down.",
+                self.admin.committee().quorum()
+            );
+            in_force().await;
+        }
+        Ok(())
     }
 
     /// From the log itself, so that no operator can make us approve something else than we mean.

@@ -166,6 +166,21 @@ impl Node {
             auctions: deployment.auctions(open.round).len() as u64,
             published: self.series.get(&deployment.id).and_then(Series::published),
             serials: deployment.serials(),
+            motions_in_force: self.motions_in_force(deployment),
         }
+    }
+
+    /// No worker goes back to an older ledger, so what a peer has said stays true however long ago.
+    fn motions_in_force(&self, deployment: &Deployment) -> u64 {
+        let mut followed = vec![self.motions_followed(deployment)];
+        for (_, standings) in self.standings.values() {
+            let standing = standings.get(deployment.id as usize);
+            followed.extend(standing.map(|it| it.motions_followed));
+        }
+        followed.sort_unstable();
+        let lowest_of_quorum = followed
+            .iter()
+            .nth_back(self.context.committee.quorum() - 1);
+        lowest_of_quorum.copied().unwrap_or(0)
     }
 }

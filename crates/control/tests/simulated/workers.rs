@@ -429,6 +429,7 @@ fn a_cheater_that_announces_ever_new_addresses_has_few_passed_on_and_its_last_is
                 unstored: first,
                 routes,
                 serving: vec![true; 2],
+                motions_followed: 0,
             };
             link.sender
                 .send(codec::encode(&Message::Standing(vec![standing])));

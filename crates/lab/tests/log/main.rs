@@ -9,6 +9,7 @@ mod renewal;
 mod replayed_motion;
 mod split_founding;
 mod stale_admin;
+mod stale_workers;
 mod stuffed;
 
 use bulkhead_lab::simulate::Scenario;
