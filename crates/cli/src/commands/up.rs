@@ -192,19 +192,36 @@ impl Arguments {
         admitted
             .context("cannot admit the bidders; was --members another number the first time?")?;
         if let Some(period) = self.period {
-            let schedule = Schedule {
-                round: open_round(admin, deployment).await,
-                close: host.wall_clock() + period,
-                period,
-            };
-            admin
-                .change(Change::Reschedule {
-                    deployment,
-                    schedule,
-                })
-                .await?;
+            start_clock(host, admin, deployment, period).await;
         }
         Ok(deployment)
+    }
+}
+
+/// Has the earliest open round close a period from now.
+///
+/// The cluster may have been stopped while a window was being sealed. No schedule can put that close
+/// off, and the window is agreed only if the nodes stay up, so a refusal must not end this command.
+async fn start_clock(host: &Host, admin: &Admin, deployment: DeploymentId, period: Duration) {
+    let mut has_explained = false;
+    loop {
+        let schedule = Schedule {
+            round: open_round(admin, deployment).await,
+            close: host.wall_clock() + period,
+            period,
+        };
+        let change = Change::Reschedule {
+            deployment,
+            schedule,
+        };
+        let Err(refusal) = admin.change(change).await else {
+            return;
+        };
+        if !has_explained {
+            eprintln!("Waiting to set the schedule, since {refusal}.");
+            has_explained = true;
+        }
+        host.sleep(timing::RETRY).await;
     }
 }
 

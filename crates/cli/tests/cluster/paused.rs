@@ -1,9 +1,18 @@
 //! Commands that are given while three operators' workers stand still.
 #![cfg(target_os = "linux")]
 
-use crate::{Expect, Running, Turn, bulkhead, example, processes::nodes_in};
+use crate::{
+    Expect, Running, Turn, bulkhead, example,
+    processes::{nodes_in, until},
+};
+use bulkhead::files;
+use bulkhead_audit::fetch_ledger;
+use bulkhead_client::Admin;
+use bulkhead_host::{Runtime, Threads};
+use bulkhead_primitives::Window;
+use bulkhead_protocol::motion::{Change, Schedule};
 use rustix::process::{Pid, Signal, kill_process};
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 use tempfile::TempDir;
 
 /// Pauses the worker with this index at three operators.
@@ -42,4 +51,47 @@ fn a_change_that_stops_bids_is_not_reported_while_three_workers_lack_it() {
     for change in [revoke, schedule] {
         admin(change.into()).succeeds();
     }
+}
+
+/// No schedule may put that window's close off, and its other shard seals only once the cluster has
+/// been up for a while.
+#[test]
+fn a_cluster_that_was_stopped_with_one_of_two_shards_sealed_comes_up_again() {
+    let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
+    let dir = dir.path();
+    let up = || {
+        let words = "up {} {} --workers 2 --period 3600";
+        Running::up(bulkhead(words, &[&dir, &example("lane")]))
+    };
+    let first = up();
+    let runtime = Runtime::new(Threads { light: 1, heavy: 1 }).unwrap();
+    let host = runtime.host_without_disk();
+    let cluster = files::read_toml(&dir.join("cluster.toml")).unwrap();
+    let key = files::read_key(&dir.join("admin.key")).unwrap();
+    runtime.block_on(async {
+        let admin = Admin::of_all(&host, &cluster, &key).unwrap();
+        pause_three_workers(dir, 1);
+        let period = Duration::from_secs(10);
+        let schedule = Schedule {
+            round: 0,
+            close: host.wall_clock() + period,
+            period,
+        };
+        let change = Change::Reschedule {
+            deployment: 0,
+            schedule,
+        };
+        admin.change(change).await.unwrap();
+        let has_seal = async || {
+            let ledger = fetch_ledger(&admin).await.unwrap();
+            let seals = |index| ledger.deployments()[0].seals(Window::first(0).shard(index));
+            !seals(0).is_empty() || !seals(1).is_empty()
+        };
+        while !has_seal().await {
+            host.sleep(Duration::from_millis(100)).await;
+        }
+    });
+    drop(first);
+    until(|| nodes_in(dir).is_empty());
+    up();
 }
