@@ -5,6 +5,8 @@
 //!   node that took it for new would retire the good one.
 //! - A folder names its format, and from its first use its cluster and whose it is. No other node
 //!   starts on it, and no other cluster's ledger has a say over it.
+//! - A worker's folder names the seat that it last held. In another worker's place it neither claims
+//!   that one's seat nor retires.
 //! - A folder syncs its generation before its node acts as the holder. So it never takes a seat
 //!   twice.
 //! - A folder that has been replaced syncs that before its node stops. So no node starts on it
@@ -67,6 +69,11 @@ pub enum Error {
          right disk, or make a new folder with `bulkhead folder`"
     )]
     OtherOwner,
+    #[error(
+        "this folder belongs to a worker at another address. Mount the right disk, or have it take \
+         this worker's seat with `bulkhead folder --replaces {holder}`"
+    )]
+    OtherSeat { holder: Generation },
     #[error(transparent)]
     Disk(#[from] DiskError),
 }
@@ -100,6 +107,8 @@ pub struct Record {
     pub retired_by: Option<Generation>,
     /// `None` until a node on this folder has learnt of its cluster. It never changes afterwards.
     pub membership: Option<Membership>,
+    /// The worker's seat that it has last held, since it was admitted.
+    pub worker_seat: Option<Digest>,
 }
 
 /// `None` if the folder is empty. It is then left so.
@@ -147,6 +156,7 @@ pub async fn admit(host: &Host, generation: Option<Generation>) -> Result<Identi
         identity,
         retired_by: None,
         membership: read(host).await?.and_then(|record| record.membership),
+        worker_seat: None,
     };
     write(host, record).await?;
     Ok(identity)
@@ -225,6 +235,29 @@ impl OwnFolder {
                 write(&self.host, self.record).await?;
             }
             Role::Holder(_) | Role::Claimant(_) | Role::Early => {}
+        }
+        Ok(role)
+    }
+
+    /// The same for a worker, whose seat goes by its address. A folder may move to an address that no
+    /// other has held.
+    pub async fn learn_worker_holder(
+        &mut self,
+        seat: Digest,
+        holder: Option<Folder>,
+    ) -> Result<Role, Error> {
+        // Generations are counted for each seat, so another seat's says nothing about this folder.
+        if let Some(holder) = holder
+            && holder.id != self.id()
+            && self.record.worker_seat.is_some_and(|held| held != seat)
+        {
+            let holder = holder.generation;
+            return Err(Error::OtherSeat { holder });
+        }
+        let role = self.learn_holder(holder).await?;
+        if matches!(role, Role::Holder(_)) && self.record.worker_seat != Some(seat) {
+            self.record.worker_seat = Some(seat);
+            write(&self.host, self.record).await?;
         }
         Ok(role)
     }

@@ -72,3 +72,33 @@ fn a_folder_of_another_format_is_refused_and_not_called_damaged() {
     let record = (FORMAT + 1).to_le_bytes();
     assert!(matches!(decode(&record), Err(Error::OtherFormat(_))));
 }
+
+#[test]
+fn a_workers_folder_takes_a_siblings_seat_only_if_it_is_admitted_for_that() {
+    Simulation::new(0).run(async |world| {
+        let host = world.machine("a").boot();
+        let [first, second, siblings] = [3, 4, 5].map(|byte| Digest([byte; 32]));
+        let id = admit(&host, Some(2)).await.unwrap().id;
+        let ours = Some(Folder { generation: 2, id });
+        let other = |generation| {
+            let id = [9; 16];
+            Some(Folder { generation, id })
+        };
+        let role = async |seat, holder| open(&host).await?.learn_worker_holder(seat, holder).await;
+
+        assert!(matches!(role(first, ours).await, Ok(Role::Holder(_))));
+        for generation in 1..=3 {
+            let misplaced = role(siblings, other(generation)).await;
+            assert!(matches!(misplaced, Err(Error::OtherSeat { .. })));
+        }
+        // It moves to a new address, and is replaced there.
+        assert!(matches!(role(second, None).await, Ok(Role::Claimant(_))));
+        assert!(matches!(role(second, ours).await, Ok(Role::Holder(_))));
+        let replaced = role(second, other(3)).await;
+        assert!(matches!(replaced, Err(Error::Retired { by: 3 })));
+
+        admit(&host, Some(2)).await.unwrap();
+        let admitted = role(siblings, other(1)).await;
+        assert!(matches!(admitted, Ok(Role::Claimant(_))));
+    });
+}

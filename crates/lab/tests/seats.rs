@@ -288,3 +288,46 @@ fn moving_a_shard_retires_nobody() {
     assert_eq!(staged.took("shard-moved"), 2);
     assert_eq!(staged.took("folder-retired"), 0);
 }
+
+/// Two disks of one machine come up under each other's names, and are then mounted as they should be.
+#[test]
+fn two_workers_that_start_on_each_others_disks_retire_neither() {
+    let workload = Arbitrary {
+        rounds: 6,
+        auctions: 2,
+        members: 2,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(LANE, |interface| workload.generate(interface))
+        .unwrap();
+    scenario.workers = 2;
+    scenario.may_stop = Some(WORKER.operator);
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(10);
+    let script = async |cluster: &Cluster| {
+        while cluster.bidders.lock().is_empty() {
+            pass(cluster, 1).await;
+        }
+        rejoined(cluster).await;
+        let workers = [Some(0), Some(1)].map(|worker| Member::Node(Node { worker, ..WORKER }));
+        let machines = workers.each_ref().map(|worker| cluster.machine(worker));
+        for is_right in [false, true] {
+            for machine in &machines {
+                machine.crash();
+            }
+            let images = machines.each_ref().map(|machine| machine.image());
+            machines[0].restore(&images[1]);
+            machines[1].restore(&images[0]);
+            for worker in &workers {
+                cluster.boot(worker);
+            }
+            pass(cluster, 3).await;
+            let are_up = machines.each_ref().map(|machine| machine.is_up());
+            assert_eq!(are_up, [is_right; 2], "on their own disks: {is_right}");
+        }
+        tracing::info!(path = "script-ended");
+    };
+    let staged = stage(0, scenario, script).unwrap();
+    assert_eq!(staged.took("script-ended"), 1);
+    assert_eq!(staged.took("folder-retired"), 0);
+}
