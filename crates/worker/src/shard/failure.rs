@@ -18,6 +18,8 @@ pub enum CannotCompute {
         wanted.to_string()
     )]
     OtherCircuits { ours: Digest, wanted: Digest },
+    #[error("{0}")]
+    OtherProgram(String),
     #[error("its circuits panicked: {0}")]
     Panicked(#[from] Panic),
     #[error(transparent)]
@@ -45,6 +47,7 @@ impl CannotCompute {
     pub(super) fn path(&self) -> &'static str {
         match self {
             Self::OtherCircuits { .. } => "other-circuits",
+            Self::OtherProgram(_) => "other-program",
             Self::Panicked(_) => "clearing-panicked",
             Self::LacksMemory { .. } => "lacks-memory",
             Self::KeepsStopping { .. } => "clearing-paused",

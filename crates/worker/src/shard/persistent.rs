@@ -7,7 +7,7 @@
 //! window.
 
 use super::{ShardServer, carry_transfer};
-use bulkhead_engine::{Auction, Dormant};
+use bulkhead_engine::{Auction, Dormant, Engine};
 use bulkhead_language::interface::StateKey;
 use bulkhead_mpc_core::CarryPads;
 use bulkhead_primitives::Window;
@@ -30,17 +30,17 @@ pub enum Error {
 /// a later round; `None` if nothing can have been left.
 pub async fn inherit(
     server: &ShardServer,
+    engine: &Engine,
     window: Window,
     auctions: &mut [Auction],
 ) -> Result<Option<(CarryPads, Vec<Dormant>)>, Error> {
-    let engine = &server.engine;
     let Some(previous) = server.previous(window) else {
         return Ok(None);
     };
     if window.stage == 0 && !engine.has_state() {
         return Ok(None);
     }
-    let listed_keys = listed_keys(server, window)?;
+    let listed_keys = listed_keys(server, engine, window)?;
 
     let announcement = server.archive.announcement(previous).await;
     let own_carries = announcement
@@ -58,7 +58,7 @@ pub async fn inherit(
         }
     }
     if engine.has_state() {
-        let arriving = search_other_shards(server, previous, auctions).await;
+        let arriving = search_other_shards(server, engine, previous, auctions).await;
         engine.hand_out(arriving, auctions)?;
     }
 
@@ -72,7 +72,11 @@ pub async fn inherit(
 }
 
 /// The keys of the round's auctions, in all shards.
-fn listed_keys(server: &ShardServer, window: Window) -> Result<BTreeSet<StateKey>, Error> {
+fn listed_keys(
+    server: &ShardServer,
+    engine: &Engine,
+    window: Window,
+) -> Result<BTreeSet<StateKey>, Error> {
     let view = server.worker.view();
     let deployment = view.deployment(server.deployment);
     // A forgotten listing reads as empty. We would then keep other keys than our peers do, and so
@@ -80,7 +84,7 @@ fn listed_keys(server: &ShardServer, window: Window) -> Result<BTreeSet<StateKey
     if deployment.stand(window) != WindowState::Agreed {
         return Err(Error::ListingForgotten);
     }
-    let interface = server.engine.interface();
+    let interface = engine.interface();
     Ok(deployment
         .auctions(window.round)
         .iter()
@@ -94,13 +98,14 @@ fn listed_keys(server: &ShardServer, window: Window) -> Result<BTreeSet<StateKey
 /// takes, since starting a key from its constants by mistake would lose its state for good.
 async fn search_other_shards(
     server: &ShardServer,
+    engine: &Engine,
     previous: Window,
     auctions: &[Auction],
 ) -> Vec<Vec<u8>> {
     let mut wanted = BTreeSet::new();
     for auction in auctions {
         if auction.carry.is_empty() {
-            wanted.insert(server.engine.interface().state_key_of(&auction.parameters));
+            wanted.insert(engine.interface().state_key_of(&auction.parameters));
         }
     }
     let others: Vec<u16> = (0..server.program.shards)

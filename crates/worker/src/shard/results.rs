@@ -37,7 +37,11 @@ pub struct ResultIndex {
 impl ResultIndex {
     pub fn new(server: &ShardServer, results: Arc<Results>, mut bidders: Audience) -> Self {
         if server.program.form.state_key.is_some() {
-            bidders.add_remembered(&results, &server.engine);
+            match &server.engine {
+                Ok(engine) => bidders.add_remembered(&results, engine),
+                // We cannot read whom an outcome names, and a party must not miss its own.
+                Err(_) => bidders.is_everybody = true,
+            }
         }
         Self {
             audience: bidders.with(&results, &server.program.form),
@@ -87,6 +91,11 @@ impl ResultIndex {
 
     /// The results that concern a party or that it has asked for, rising.
     fn places(&self, party: Party, also: &Interest) -> Vec<u32> {
+        let also = if self.audience.is_everybody {
+            &Interest::All
+        } else {
+            also
+        };
         let asked: Vec<u32> = match also {
             Interest::All => return (0..self.results.auctions.len() as u32).collect(),
             Interest::NamingMe => Vec::new(),
@@ -124,6 +133,8 @@ pub struct Audience {
     bids: BTreeMap<Party, Vec<u32>>,
     /// Each parameter and recipient, with the place of its auction. Sorted.
     named: Vec<(Party, u32)>,
+    /// Whether any auction may concern any party.
+    is_everybody: bool,
 }
 
 impl Audience {

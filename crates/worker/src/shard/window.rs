@@ -289,10 +289,17 @@ impl WindowTask {
         results: oneshot::Sender<Computed>,
     ) -> CannotCompute {
         let worker = &self.server.worker;
+        let engine = match &self.server.engine {
+            Ok(engine) => engine,
+            Err(reason) => return CannotCompute::OtherProgram(reason.clone()),
+        };
         let memory_bytes = self.server.share_of(worker.config.memory_bytes);
         let effort = Effort::new(self.window, caution, memory_bytes);
         let contained = worker.host.contain(|host| async move {
-            match Clearing::new(self, host, circuits, effort).run().await {
+            match Clearing::new(self, engine, host, circuits, effort)
+                .run()
+                .await
+            {
                 Ok(computed) => drop(results.send(computed)),
                 Err(reason) => return reason,
             }
