@@ -120,6 +120,15 @@ impl Layout {
             .min_by_key(|worker| self.load(worker))
     }
 
+    /// For when all that are left are draining. Such a worker goes on serving until a sibling comes,
+    /// whereas a shard without a home would be served by nobody, and show in no status.
+    fn last_resort<'a>(&self, survey: &Survey<'a>) -> Option<&'a str> {
+        let workers = survey.workers.iter();
+        let left = workers.filter(|(_, health)| *health != Health::Lost);
+        left.map(|(worker, _)| *worker)
+            .min_by_key(|worker| self.load(worker))
+    }
+
     /// Gives a home to a shard that has none, if there is any worker. With nothing amiss the
     /// outcome depends only on the configuration.
     pub fn settle(&mut self, shard: ShardKey, survey: &Survey) -> bool {
@@ -130,7 +139,8 @@ impl Layout {
         let is_fit =
             |worker: &str, health| is_there(worker, health) && self.has_room(worker, shard, survey);
         let fit = self.least_loaded(survey, is_fit);
-        let Some(home) = fit.or_else(|| self.least_loaded(survey, is_there)) else {
+        let home = fit.or_else(|| self.least_loaded(survey, is_there));
+        let Some(home) = home.or_else(|| self.last_resort(survey)) else {
             return false;
         };
         self.homes.insert(shard, home.into());
@@ -300,6 +310,24 @@ mod tests {
             .iter()
             .map(|(worker, _)| layout.load(worker))
             .collect()
+    }
+
+    #[test]
+    fn a_draining_worker_gets_a_new_shard_only_if_no_other_is_there() {
+        for (sibling, home) in [(Awaited, "b"), (Lost, "a")] {
+            let survey = Survey {
+                now: Instant::default(),
+                workers: &[("a", Alive), ("b", sibling)],
+                may_move: &|_| true,
+                is_at_home: &|_| true,
+                demand: &|_| Demand::default(),
+                room: Demand::default(),
+            };
+            let mut layout = Layout::default();
+            layout.draining.insert("a".into());
+            assert!(layout.settle((0, 0), &survey), "the shard has no home");
+            assert_eq!(layout.homes[&(0, 0)], home);
+        }
     }
 
     #[test]
