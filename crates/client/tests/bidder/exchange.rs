@@ -319,6 +319,7 @@ fn boot_worker(machine: &Machine, control: &str, operator: OperatorId, policy: P
         cold: false,
         grace: policy.grace(),
         memory_bytes: policy.memory_bytes(),
+        disk_bytes: policy.disk_bytes(),
         circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
     };
     let worker = bulkhead_worker::run(host.clone(), config, operator_key(operator));
