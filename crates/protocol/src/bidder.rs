@@ -213,6 +213,9 @@ pub enum Reply {
     /// The operator's part of them, encoded.
     EarlyOutputKeys(Bytes),
     Log(log::Question, log::Answer),
+    /// The gateway does not hear its control node, or a sibling that has one of the shards. It says
+    /// so before a welcome, and at each request, which it still serves as well as it can.
+    CutOff,
 }
 
 /// What never changes about a party's membership of a deployment.

@@ -160,7 +160,8 @@ pub enum Report {
     /// second.
     Serving {
         shards: Vec<(DeploymentId, u16)>,
-        /// Those that it has rejoined too, but in which too few counterparts answer it.
+        /// Those that it has rejoined too, but in which too few counterparts answer it, or its clock
+        /// is too fast for it to take bids.
         unreached: Vec<(DeploymentId, u16)>,
     },
     /// For each shard that the worker has, the first window whose record it lacks. Once a second.

@@ -140,6 +140,7 @@ fn two_cheaters_cannot_deny_an_outage_by_seeming_far_away_to_one_witness() {
                     OutageStatus::NoOutage
                 };
                 let heartbeat = Heartbeat {
+                    incarnation: 0,
                     clock: CLOSE + elapsed,
                     sent: now,
                     echo: Instant::default() + elapsed.saturating_sub(lead),
@@ -192,6 +193,7 @@ fn an_early_heartbeat_does_not_use_up_the_overtime_of_a_close_that_is_far_off() 
     let mut bench = scheduled_bench();
     let close = put_off_by_five_minutes(&mut bench);
     let heartbeat = Heartbeat {
+        incarnation: 0,
         clock: CLOSE,
         sent: Instant::default(),
         echo: Instant::default(),

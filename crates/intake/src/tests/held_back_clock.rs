@@ -28,6 +28,7 @@ fn run(deceived: &[usize]) -> Bench {
             node.intake.set_ready(&bench.ledger);
             for cheater in CHEATERS {
                 let heartbeat = Heartbeat {
+                    incarnation: 0,
                     clock: if deceived.contains(&operator) {
                         Time::default()
                     } else {

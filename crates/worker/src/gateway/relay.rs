@@ -12,11 +12,13 @@
 use super::{Account, Gateway, account::Outlet, bidder::shard_of};
 use crate::wire::{Greeting, Relayed, SIBLING_LIMITS};
 use bulkhead_host::{Dial, Event, Events, Link, Sender, Task};
-use bulkhead_primitives::codec;
+use bulkhead_primitives::{DeploymentId, Instant, codec};
 use bulkhead_protocol::{
     bidder::Request,
     sheet::{Refusal, Sheet},
+    timing,
 };
+use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -31,7 +33,27 @@ const RECEIPT_TIME: Duration = Duration::from_millis(15);
 
 /// The links that this worker has dialled, by address.
 #[derive(Default)]
-pub struct Siblings(Mutex<BTreeMap<String, (Sender, Task)>>);
+pub struct Siblings(Mutex<BTreeMap<String, Sibling>>);
+
+struct Sibling {
+    sender: Sender,
+    probed: Instant,
+    /// When the first probe was sent that nothing has followed.
+    silent_since: Option<Instant>,
+    _task: Task,
+}
+
+impl Sibling {
+    /// Not every request has an answer, and a link that a firewall has cut looks like an idle one.
+    /// So a link in use also carries empty frames, which the sibling sends back.
+    fn probe(&mut self, now: Instant) {
+        if now.since(self.probed) >= timing::HEARTBEAT {
+            self.probed = now;
+            self.silent_since.get_or_insert(now);
+            self.sender.send(Bytes::new());
+        }
+    }
+}
 
 impl Siblings {
     fn spacing(&self) -> Duration {
@@ -46,6 +68,24 @@ impl Siblings {
 }
 
 impl Gateway {
+    /// Whether a bidder of this deployment may be better served at another of our gateways.
+    pub(super) fn is_cut_off(&self, deployment: DeploymentId) -> bool {
+        let worker = &self.worker;
+        if !worker.is_fed() {
+            return true;
+        }
+        let now = worker.host.now();
+        let view = worker.view();
+        let has_a_shard = |address: &str| {
+            let mut shards = 0..view.deployment(deployment).program.shards;
+            shards.any(|index| view.route(worker.me, deployment, index) == Some(address))
+        };
+        self.siblings.0.lock().iter().any(|(address, sibling)| {
+            let silence = sibling.silent_since.map(|since| now.since(since));
+            silence >= Some(timing::OUTAGE_AFTER) && has_a_shard(address)
+        })
+    }
+
     /// Whether the request is on its way.
     pub(super) fn forward(
         self: &Arc<Self>,
@@ -72,8 +112,10 @@ impl Gateway {
     fn sibling(self: &Arc<Self>, address: &str) -> Sender {
         let worker = &self.worker;
         let mut siblings = self.siblings.0.lock();
-        if let Some((sender, _)) = siblings.get(address) {
-            return sender.clone();
+        let now = worker.host.now();
+        if let Some(sibling) = siblings.get_mut(address) {
+            sibling.probe(now);
+            return sibling.sender.clone();
         }
         let (sender, events) = worker.host.dial(Dial {
             address: address.into(),
@@ -82,21 +124,36 @@ impl Gateway {
             limits: SIBLING_LIMITS,
             greeting: Some(codec::encode(&Greeting::Sibling)),
         });
-        let task = worker.host.spawn(pass_back(Arc::downgrade(self), events));
-        siblings.insert(address.into(), (sender.clone(), task));
+        let passing = pass_back(Arc::downgrade(self), address.into(), events);
+        let mut sibling = Sibling {
+            sender: sender.clone(),
+            probed: Instant::LONG_AGO,
+            silent_since: None,
+            _task: worker.host.spawn(passing),
+        };
+        sibling.probe(now);
+        siblings.insert(address.into(), sibling);
         sender
     }
 }
 
-async fn pass_back(gateway: Weak<Gateway>, mut events: Events) {
+async fn pass_back(gateway: Weak<Gateway>, address: String, mut events: Events) {
     loop {
-        if let Event::Frame(frame) = events.recv().await
+        let event = events.recv().await;
+        let Some(gateway) = gateway.upgrade() else {
+            return;
+        };
+        if event != Event::Disconnected
+            && let Some(sibling) = gateway.siblings.0.lock().get_mut(&address)
+        {
+            sibling.silent_since = None;
+        }
+        if let Event::Frame(frame) = event
             && let Ok(Relayed {
                 deployment,
                 party,
                 frame,
             }) = codec::decode(&frame)
-            && let Some(gateway) = gateway.upgrade()
         {
             gateway.account(deployment, party).relay(&frame);
         }
@@ -107,6 +164,10 @@ async fn pass_back(gateway: Weak<Gateway>, mut events: Events) {
 pub async fn attend(gateway: &Gateway, mut link: Link) {
     link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
     while let Some(frame) = link.receiver.recv().await {
+        if frame.is_empty() {
+            link.sender.send(frame);
+            continue;
+        }
         let Ok(Relayed {
             deployment,
             party,
