@@ -14,3 +14,5 @@ The next agent started with the same `--port`. Its new address opened the strang
 **A lead that is ruled out.** An open page does show its token to whoever takes the port. That is the token of an agent that has ended, which no later one accepts: `crates/cli/tests/cluster/agent.rs` tests that.
 
 It was found by a developer, while following the leads of an earlier independent attack.
+
+**Since then.** The random address is gone again. After [the mend of 136](436-a-reloaded-page.md) no page comes from the port, and the same test passes at 127.0.0.1.

@@ -1,14 +1,21 @@
-# A page that is reloaded can be a stranger's (finding 136, open for a page that comes through the port)
+# A page that is reloaded can be a stranger's (finding 136)
 
 **How it showed.** An agent ended, another user of the machine listened at its address, and the owner reloaded the page. The browser showed the stranger's page, which can look the same and ask for a bid.
-It gets what is typed into it, and [nothing of a later agent](435-a-squatter-left-code-in-the-browser.md).
+A developer found it while following the leads of an independent attack.
 
-**Cause.** Plain HTTP does not say who serves a page, and a port belongs to nobody.
+The first mend put the page into the bidder's folder, but left two holes. The agent still served the page too, and the demo printed that address. And by a reading, either page gave a bid away
+if the port changed hands between its check of the agent and its sending.
 
-**Mend.** `bulkhead agent` writes the page into the bidder's folder as one file, and prints that file's address. The fragment has the agent's address, a token, and the countersign.
-So no code comes through the port, and even a page that is first opened after the agent has gone knows a stranger. A file's origin is `null`, which any site can take too, so the agent accepts that origin only with this page's own token.
+**Cause.** Plain HTTP does not say who is at either end, and a port belongs to nobody.
 
-We tried three ways to keep the `http` address, each as a small page in Chromium 156.
+**Mend.** The page is only ever a file in the bidder's folder. The fragment of its address has the port, a token and a key. The port takes nothing but messages under that key, in AES-256-GCM (`agent::channel`), so it does not matter who holds it:
+- A request is padded to a multiple of 4 KiB, so its length does not tell a price's digits.
+- An answer is bound to its request's nonce.
+- A request that changes something names the serial of the answer before it. The agent takes only rising ones, so whoever has held the near end of a tunnel cannot repeat a bid, or bring it after the page's own amendment.
+
+The countersign, the second token and [the random loopback address](435-a-squatter-left-code-in-the-browser.md) are gone, since no code comes from that origin.
+
+We had tried three ways to keep the `http` address, each as a small page in Chromium 156.
 
 | what lost | why |
 | --- | --- |
@@ -16,12 +23,8 @@ We tried three ways to keep the `http` address, each as a small page in Chromium
 | A service worker that serves the page | The browser fetches its update from the port. The second reload was the stranger's |
 | Move to a `blob:` address, also one that a shared worker holds | Every reload is an error. The user would open the `http` address again, which is the stranger's |
 
-**Cost.** The address is longer, and the folder has a file `page.html`, which holds no secret. A tunnel's near end needs a copy of it. Only Chromium was tried.
+**Cost.** A browser that cannot read the folder needs a copy of `page.html`, as does a tunnel's near end. A program cannot use the port at all. Of two changes from the page that overlap, the earlier may be refused, and must be sent again.
+A stranger on the port still learns a file's size to 4 KiB. Only Chromium was tried.
 
-**What is open.** The agent still serves the page too, for a browser that cannot read the folder, as some sandboxed ones cannot. The demo prints that address, since its folder is a temporary one. Such a page is still the stranger's if it is reloaded.
-
-By a reading, either page also loses one bid if the agent ends, and its port is taken, in the milliseconds between the page's check of the countersign and its sending.
-What is left to try is to encrypt requests under a key from the fragment.
-
-**Tests.** In `crates/agent/browser/page.test.js`, `the page that an agent prints stays its own if a stranger takes the port, and sends that one no bid` fails without the mend.
-`expected to fail: a page that is loaded again is never a stranger's` shows what is open.
+**Tests.** In `crates/agent/browser/page.test.js`: `a page that is loaded again is never a stranger's`, and `nor if it takes the port just after the page has heard the agent`.
+`only_its_owner_can_use_an_agent` in `cli` tries the token without the key, altered messages and repeated ones.

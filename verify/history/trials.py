@@ -94,7 +94,7 @@ class Sealed:
         with open(self.machines.folder / "sealed-agent.log", "a") as log:
             process = self.machines.command("agent", f"sealed/{party}", stderr=log, **options)
         try:
-            agent = Agent(process)
+            agent = Agent(process, self.home(party))
             await_("the agent knows the round", lambda: '"round"' in agent.ask("GET", "/v1/status")[1])
             yield agent
         finally:
@@ -103,18 +103,33 @@ class Sealed:
 
 
 class Agent:
-    def __init__(self, process):
+    def __init__(self, process, home):
         self.process = process
-        self.host, port, self.token = re.search(r"//([\d.]+):(\d+)/#(\w+)", process.stdout.readline()).groups()
+        self.home = home
+        self.host, port, self.token, self.key = re.search(r"#([\d.]+):(\d+)/(\w+)/(\w+)", process.stdout.readline()).groups()
         self.port = int(port)
-        self.own_headers = {"Authorization": f"Bearer {self.token}"}
+        self.own_headers = {"Authorization": f"Bearer {self.token}", "Origin": "null"}
 
     def ask(self, method, path, body=None, headers=None):
+        """Asks on the socket, as a program does. With headers, it asks on the port."""
         with closing(http.client.HTTPConnection(self.host, self.port, timeout=PATIENCE_S)) as connection:
-            connection.request(method, path, body, self.own_headers if headers is None else headers)
+            if headers is None:
+                connection.sock = self.connect_to_socket()
+            connection.request(method, path, body, headers or {})
             response = connection.getresponse()
             is_stream = "event-stream" in response.getheader("Content-Type", "")
             return response.status, "" if is_stream else response.read().decode()
+
+    def connect_to_socket(self):
+        """An open folder has a short name, and a socket's path must be short."""
+        folder = os.open(self.home, os.O_RDONLY)
+        try:
+            connection = socket.socket(socket.AF_UNIX)
+            connection.settimeout(PATIENCE_S)
+            connection.connect(f"/proc/self/fd/{folder}/agent.sock")
+            return connection
+        finally:
+            os.close(folder)
 
     def bid(self, round_, price, wait_s=20):
         """Gives the status, which is 200 if the bid is saved."""
@@ -409,7 +424,8 @@ def try_the_port(machines, agent):
     own, token, host, port = agent.own_headers, agent.token, agent.host, agent.port
     strangers = [{}, {"Cookie": f"token={token}"}, {"Authorization": token}]
     strangers += [{"Authorization": f"Bearer {guess}"} for guess in ("", token[:-1], token + "0", "0" * len(token))]
-    origins = "null", "http://evil.example", f"http://{host}:{port + 1}", f"https://{host}:{port}", f"http://{host}"
+    strangers += [headers | {"Origin": "null"} for headers in strangers]
+    origins = f"http://{host}:{port}", "http://evil.example", f"http://{host}:{port + 1}", f"https://{host}:{port}", f"http://{host}"
     strangers += [own | {"Origin": origin} for origin in origins]
     strangers += [own | {"Host": name} for name in (f"evil.example:{port}", f"{host}.evil.example:{port}", "agent", "")]
     strangers.append(own | {"Host": f"evil.example:{port}", "Origin": f"http://evil.example:{port}"})
@@ -420,9 +436,12 @@ def try_the_port(machines, agent):
             for headers in strangers:
                 body = {"PUT": '{"price": 1}', "POST": '[{"auction": 0, "value": {"price": 1}}]'}.get(method)
                 status, _ = agent.ask(method, path, body, headers)
-                demand(machines, status in (400, 401, 403, 405), f"a stranger got {status} for {method} {path} with {list(headers)}")
+                demand(machines, status in (401, 403), f"a stranger got {status} for {method} {path} with {list(headers)}")
                 tried += 1
-    demand(machines, token not in agent.ask("GET", "/", headers={})[1], "the page has the token")
+            status, _ = agent.ask(method, path, body, own)
+            demand(machines, status == 400, f"the token without the key got {status} for {method} {path}")
+    page = (agent.home / "page.html").read_text()
+    demand(machines, token not in page and agent.key not in page, "the page has the token or the key")
     with socket.socket() as elsewhere:
         demand(machines, elsewhere.connect_ex(("127.0.0.2", port)), "the agent listens on other addresses")
     machines.remarks.append(f"{tried} requests by strangers")

@@ -14,20 +14,39 @@ addEventListener("hashchange", () => {
   if (takeFragment() !== fragment) location.reload();
 });
 
-// The page in the bidder's folder is told where the agent is, and how to know it. Whoever takes the agent's port
-// afterwards cannot know the countersign. A page that the agent served goes by the first that it hears.
-function readFragment() {
-  if (location.protocol !== "file:") return { agent: "", token: fragment.split(".")[0] };
-  const [, agent, token, countersign] = /^(http:\/\/127\.[\d.]+:\d+)\/(?:#|%23)\w+\.(\w+)\.(\w+)$/.exec(fragment) ?? [];
-  return { agent, token, countersign };
+const [, agent, token, secret] = /^(127\.0\.0\.1:\d+)\/(\w+)\/([\da-f]{64})$/.exec(fragment) ?? [];
+
+// Anybody may hold the agent's port by now. So all that goes through it is encrypted: see `src/channel.rs`.
+const NONCE_BYTES = 12;
+const PADDING_BYTES = 4096;
+const BODY_BYTES_MAX = 16 << 20;
+const REQUEST = new TextEncoder().encode("request");
+const key = secret && importKey(Uint8Array.from(secret.match(/../g), (digits) => parseInt(digits, 16)));
+
+function importKey(bytes) {
+  return crypto.subtle.importKey("raw", bytes, "AES-GCM", false, ["encrypt", "decrypt"]);
 }
 
-const { agent, token, countersign: toldCountersign } = readFragment();
-let firstCountersign = toldCountersign;
+async function encrypt(nonce, head, body) {
+  const line = JSON.stringify(head);
+  const bytes = new Blob([line, "\n", body]).size;
+  const padding = " ".repeat(Math.ceil(bytes / PADDING_BYTES) * PADDING_BYTES - bytes);
+  const plaintext = await new Blob([line, padding, "\n", body]).arrayBuffer();
+  const cipher = { name: "AES-GCM", iv: nonce, additionalData: REQUEST };
+  const ciphertext = new Uint8Array(await crypto.subtle.encrypt(cipher, await key, plaintext));
+  const message = new Uint8Array(NONCE_BYTES + ciphertext.length);
+  message.set(nonce);
+  message.set(ciphertext, NONCE_BYTES);
+  return message;
+}
 
-function isGenuine(countersign) {
-  firstCountersign ??= countersign;
-  return countersign !== null && countersign === firstCountersign;
+// Fails unless the agent has made this message for the request with this nonce.
+async function decrypt(nonce, message) {
+  const cipher = { name: "AES-GCM", iv: message.slice(0, NONCE_BYTES), additionalData: nonce };
+  const plaintext = await crypto.subtle.decrypt(cipher, await key, message.slice(NONCE_BYTES));
+  const text = new TextDecoder().decode(plaintext);
+  const headEnd = text.indexOf("\n");
+  return { ...JSON.parse(text.slice(0, headEnd)), text: text.slice(headEnd + 1) };
 }
 
 // A number here has 53 bits, and a program's may have 64. Where the browser cannot give the digits, the
@@ -48,26 +67,41 @@ export function stringify(value) {
   return `{${Object.entries(value).map(([name, part]) => `${JSON.stringify(name)}:${stringify(part)}`)}}`;
 }
 
-// Throws the agent's problem with its `status`, which is 0 if the agent did not answer.
-export async function call(path, { method, body, type = "application/json", patienceMs = 90_000 } = {}) {
-  if (agent === undefined) throw { status: 401, error: "this page has not been told where the agent is" };
-  if (method) await checkAgent();
-  const headers = { Authorization: `Bearer ${token}`, "Content-Type": type };
-  let response, answer;
-  try {
-    response = await fetch(`${agent}/v1/${path}`, { method, body, headers, signal: AbortSignal.timeout(patienceMs) });
-    answer = parse(await response.text());
-  } catch {
-    throw { status: 0, error: "the agent did not answer, so it is not known whether anything was sent" };
-  }
-  if (!response.ok) throw { status: response.status, ...answer };
-  if (!isGenuine(response.headers.get("countersign"))) throw { status: 401, error: "that is not your agent" };
+// Throws the agent's problem with its `status`, which is 0 if nobody answered, and 401 if a stranger did.
+export async function call(path, request = {}) {
+  const after = request.method ? await hearAgent() : 0;
+  const { status, text } = await exchange(path, { ...request, after });
+  const answer = parse(text);
+  if (status >= 300) throw { status, ...answer };
   return answer;
 }
 
-// No bid goes to a port where the agent has not just been heard.
-async function checkAgent() {
-  await call("status").catch(({ status }) => {
+// The agent takes a change only with a higher serial than the last one had, so nobody can bring it again or late.
+async function hearAgent() {
+  const { serial } = await exchange("status", { after: 0 }).catch(({ status }) => {
     throw { status, error: "nothing was sent, because the agent that opened this page does not answer" };
+  });
+  return serial;
+}
+
+async function exchange(path, { method = "GET", body = "", type = "application/json", patienceMs = 90_000, after }) {
+  if (agent === undefined) throw { status: 401, error: "this page has not been told where the agent is" };
+  if (new Blob([body]).size > BODY_BYTES_MAX) throw { status: 413, error: "nothing was sent, because that is over 16 MiB" };
+  const nonce = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
+  const message = await encrypt(nonce, { method, path: `/v1/${path}`, content_type: type, after }, body).catch(() => {
+    throw { status: 400, error: "nothing was sent, because it cannot be read" };
+  });
+  const error = "the agent did not answer, so it is not known whether anything was sent";
+  let answer;
+  try {
+    const headers = { Authorization: `Bearer ${token}` };
+    const signal = AbortSignal.timeout(patienceMs);
+    const response = await fetch(`http://${agent}/`, { method: "POST", body: message, headers, signal });
+    answer = await response.arrayBuffer();
+  } catch {
+    throw { status: 0, error };
+  }
+  return decrypt(nonce, answer).catch(() => {
+    throw { status: 401, error };
   });
 }

@@ -1,19 +1,13 @@
 //! Who may use the agent's port, which is for its page. Programs have the socket.
 //!
-//! - Other machines cannot connect: it listens on the loopback interface only, at an address that is new
-//!   at each start.
-//! - Other users of this machine can connect, but lack the token. It is new at each start, so one
-//!   that was sent to whoever held the port in between is worth nothing.
+//! - Other machines cannot connect: it listens on the loopback interface only.
+//! - Other users of this machine can connect, but lack the token, which is new at each start.
 //! - Other web pages lack it too. It is never in a cookie, which a browser would send to every port
 //!   of this host. They are refused besides by `Origin`, and by `Host` if they have pointed a name
-//!   of theirs here.
+//!   of theirs here. The page is a file, and so has the origin `null`, which any site can take too.
 //!
-//! Once the agent has gone, another user may take its port. So each answer to the token carries a
-//! *countersign*, which no request ever does, and the page sends a bid only where it has just heard
-//! that.
-//!
-//! The page in the bidder's folder has the origin `null`, which any site can take too. So that origin is
-//! refused unless it shows a token of its own. That page is given the countersign in its address.
+//! The token only keeps strangers from making the agent read and hold what they send. Whoever takes
+//! the port sees it. What lets a caller bid or read is the key of the [channel](crate::channel).
 
 use crate::problem::Problem;
 use axum::{
@@ -24,12 +18,12 @@ use axum::{
 };
 use std::{net::SocketAddr, sync::Arc};
 
-/// The page may load its own files and talk to the agent. It may do nothing else, and nobody may frame it.
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
-    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-
+/// No answer on the port is ever a page, or part of one.
 const ON_EVERY_RESPONSE: [(HeaderName, &str); 4] = [
-    (header::CONTENT_SECURITY_POLICY, POLICY),
+    (
+        header::CONTENT_SECURITY_POLICY,
+        "default-src 'none'; frame-ancestors 'none'",
+    ),
     (header::CACHE_CONTROL, "no-store"),
     (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     (
@@ -38,84 +32,43 @@ const ON_EVERY_RESPONSE: [(HeaderName, &str); 4] = [
     ),
 ];
 
-/// What a browser wants to be told before it lets the page in the folder ask, or read an answer.
-const FOR_THE_FILE: [(HeaderName, &str); 5] = [
+/// What a browser wants to be told before it lets the page ask, or read an answer.
+const FOR_THE_PAGE: [(HeaderName, &str); 3] = [
     (header::ACCESS_CONTROL_ALLOW_ORIGIN, "null"),
-    (header::ACCESS_CONTROL_ALLOW_METHODS, "POST, PUT, DELETE"),
-    (
-        header::ACCESS_CONTROL_ALLOW_HEADERS,
-        "authorization, content-type",
-    ),
-    (header::ACCESS_CONTROL_EXPOSE_HEADERS, "countersign"),
+    (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization"),
     (header::ACCESS_CONTROL_MAX_AGE, "600"),
 ];
 
+const ADVICE: &str =
+    "open the address that the agent last printed; a program uses agent.sock in its folder";
+
 pub struct Guard {
-    address: SocketAddr,
-    token: String,
-    token_of_the_file: String,
-    countersign: String,
+    pub address: SocketAddr,
+    pub token: String,
 }
 
 impl Guard {
     pub fn new(address: SocketAddr) -> Self {
-        let secret = || hex::encode(rand::random::<[u8; 16]>());
-        Self {
-            address,
-            token: secret(),
-            token_of_the_file: secret(),
-            countersign: secret(),
-        }
+        let token = hex::encode(rand::random::<[u8; 16]>());
+        Self { address, token }
     }
 
-    pub fn url(&self) -> String {
-        format!("http://{}", self.address)
-    }
-
-    pub fn token(&self) -> &str {
-        &self.token
-    }
-
-    pub fn secrets_for_the_file(&self) -> String {
-        format!("{}.{}", self.token_of_the_file, self.countersign)
-    }
-
-    fn is_local(&self, request: &Request) -> bool {
-        let headers = request.headers();
-        let Some(host) = headers
-            .get(header::HOST)
-            .and_then(|host| host.to_str().ok())
-        else {
+    /// Another site can point a name of its own at this machine (DNS rebinding).
+    fn is_for_us(&self, headers: &HeaderMap) -> bool {
+        let port = self.address.port();
+        let Some(host) = headers.get(header::HOST).and_then(|it| it.to_str().ok()) else {
             return false;
         };
-        let (name, port) = host.split_once(':').unwrap_or((host, "80"));
-        // Another site can point a name of its own at this machine (DNS rebinding). The last two are
-        // for the far end of a tunnel.
-        let is_ours =
-            name.parse() == Ok(self.address.ip()) || matches!(name, "127.0.0.1" | "localhost");
-        if !is_ours || port.parse() != Ok(self.address.port()) {
-            return false;
-        }
-        if is_from_a_file(headers) {
-            return is_preflight(request) || self.has_token(headers);
-        }
-        // A browser names the page that asks. A program sends no origin at all.
-        let own_origin = format!("http://{host}");
-        let mut origins = headers.get_all(header::ORIGIN).iter();
-        origins.all(|origin| *origin == own_origin)
+        let (name, named_port) = host.split_once(':').unwrap_or((host, "80"));
+        name.parse() == Ok(self.address.ip()) && named_port.parse() == Ok(port)
     }
 
     fn has_token(&self, headers: &HeaderMap) -> bool {
         let shown = headers
             .get(header::AUTHORIZATION)
             .and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
-        let token = if is_from_a_file(headers) {
-            &self.token_of_the_file
-        } else {
-            &self.token
-        };
         // These hashes are compared in constant time.
-        shown.is_some_and(|shown| blake3::hash(shown) == blake3::hash(token.as_bytes()))
+        shown.is_some_and(|shown| blake3::hash(shown) == blake3::hash(self.token.as_bytes()))
     }
 }
 
@@ -137,15 +90,17 @@ pub async fn refuse_strangers(
     request: Request,
     next: Next,
 ) -> Response {
-    let mut response = if !guard.is_local(&request) {
-        let reason = "the agent serves no other host or page";
-        Problem::new(StatusCode::FORBIDDEN, reason).into_response()
-    } else if !is_from_a_file(request.headers()) {
-        next.run(request).await
+    let headers = request.headers();
+    let mut response = if !guard.is_for_us(headers) || !is_from_a_file(headers) {
+        Problem::new(StatusCode::FORBIDDEN, ADVICE).into_response()
     } else if is_preflight(&request) {
-        (FOR_THE_FILE, StatusCode::NO_CONTENT).into_response()
+        (FOR_THE_PAGE, StatusCode::NO_CONTENT).into_response()
+    } else if guard.has_token(headers) {
+        (FOR_THE_PAGE, next.run(request).await).into_response()
     } else {
-        (FOR_THE_FILE, next.run(request).await).into_response()
+        let scheme = [(header::WWW_AUTHENTICATE, "Bearer")];
+        let problem = Problem::new(StatusCode::UNAUTHORIZED, ADVICE);
+        (FOR_THE_PAGE, scheme, problem).into_response()
     };
     for (name, text) in ON_EVERY_RESPONSE {
         response
@@ -153,24 +108,4 @@ pub async fn refuse_strangers(
             .insert(name, HeaderValue::from_static(text));
     }
     response
-}
-
-/// For every request but those for the page and the API's description, which are the same for everyone.
-pub async fn demand_token(
-    State(guard): State<Arc<Guard>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    if guard.has_token(request.headers()) {
-        let countersign = [("countersign", guard.countersign.clone())];
-        let response = next.run(request).await;
-        return (countersign, response).into_response();
-    }
-    let advice =
-        "open the address that the agent last printed; a program uses agent.sock in its folder";
-    (
-        [(header::WWW_AUTHENTICATE, "Bearer")],
-        Problem::new(StatusCode::UNAUTHORIZED, advice),
-    )
-        .into_response()
 }

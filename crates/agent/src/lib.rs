@@ -12,6 +12,7 @@ mod archive;
 mod arrivals;
 mod bidder;
 mod bids;
+mod channel;
 mod guard;
 mod orders;
 mod page;
@@ -30,6 +31,7 @@ use anyhow::{Context, Result};
 use bidder::AgentContext;
 use bulkhead_client::{Config, Focus};
 use bulkhead_host::{Host, PlainListener};
+use channel::Channel;
 use guard::Guard;
 use std::{
     convert::Infallible,
@@ -59,6 +61,7 @@ pub struct Agent {
     listener: TcpListener,
     socket: Option<UnixListener>,
     guard: Arc<Guard>,
+    channel: Arc<Channel>,
     notice: Notice,
 }
 
@@ -66,9 +69,9 @@ pub struct Agent {
 struct Notice(PathBuf);
 
 impl Agent {
-    /// Listens at a loopback address of its own; port 0 is any that is free. The caller has `home` to itself.
+    /// Listens on the loopback interface; port 0 is any that is free. The caller has `home` to itself.
     pub async fn open(host: Host, config: Config, home: &Path, port: u16) -> Result<Self> {
-        let listener = listen_at_a_fresh_address(port).await;
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
         let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
         let guard = Guard::new(listener.local_addr()?);
         let notice = Notice(home.into());
@@ -82,26 +85,27 @@ impl Agent {
             listener,
             socket,
             guard: Arc::new(guard),
+            channel: Arc::new(Channel::new()),
             notice,
         })
     }
 
-    /// The token is in the fragment, which a browser sends to nobody.
-    pub fn page_address(&self) -> String {
-        format!("{}/#{}", self.guard.url(), self.guard.token())
-    }
-
-    /// Puts the page into the bidder's folder, and gives its address there. That ends in one that serves as a
-    /// [`Self::page_address`], for a browser that cannot read the folder.
+    /// Puts the page into the bidder's folder, and gives its address there. The agent's own address and
+    /// the secrets are in the fragment, which a browser sends to nobody.
     pub fn write_page(&self) -> Result<String> {
-        let home = self.notice.0.canonicalize()?;
-        let file = home.join(PAGE_FILE);
-        let mut draft = tempfile::NamedTempFile::new_in(&home)?;
-        draft.write_all(page::as_one_file().as_bytes())?;
-        draft.persist(&file)?;
+        let write = || {
+            let home = self.notice.0.canonicalize()?;
+            let file = home.join(PAGE_FILE);
+            let mut draft = tempfile::NamedTempFile::new_in(&home)?;
+            draft.write_all(page::as_one_file().as_bytes())?;
+            draft.persist(&file)?;
+            io::Result::Ok(file)
+        };
+        let file = write().context("cannot put the page into the bidder's folder")?;
         let path = page::escaped(file.as_os_str().as_bytes());
-        let (address, secrets) = (self.page_address(), self.guard.secrets_for_the_file());
-        Ok(format!("file://{path}#{address}.{secrets}"))
+        let Guard { address, token } = &*self.guard;
+        let key = self.channel.key_for_the_page();
+        Ok(format!("file://{path}#{address}/{token}/{key}"))
     }
 
     /// Ends once the running agent has been welcomed by the operators.
@@ -113,7 +117,8 @@ impl Agent {
     /// Ends only if it cannot go on: the disk has failed, or the operators have certified two histories.
     pub async fn run(self, focus: Focus) -> Result<Infallible> {
         let port = HttpPort(PlainListener::new(self.listener, CONNECTIONS_MAX));
-        let on_port = axum::serve(port, routes::for_port(self.context.clone(), self.guard));
+        let for_port = routes::for_port(self.context.clone(), self.guard, self.channel);
+        let on_port = axum::serve(port, for_port);
         let on_socket = async {
             let Some(socket) = self.socket else {
                 return std::future::pending().await;
@@ -126,23 +131,6 @@ impl Agent {
             outcome = self.context.attend(self.config, &self.notice.0, focus) => outcome,
             outcome = serving => Err(outcome.err().context("the server has stopped")?.into()),
         }
-    }
-}
-
-/// Whoever held an address earlier can have left code in the browser for it, such as a service worker,
-/// which would then get our token and every bid. Nobody can prepare sixteen million addresses.
-async fn listen_at_a_fresh_address(port: u16) -> io::Result<TcpListener> {
-    let address = rand::random_range(
-        Ipv4Addr::new(127, 1, 0, 1).to_bits()..Ipv4Addr::new(127, 255, 255, 255).to_bits(),
-    );
-    match TcpListener::bind((Ipv4Addr::from_bits(address), port)).await {
-        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
-            tracing::warn!(
-                "this system has only one loopback address, so open the page in a new private window"
-            );
-            TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await
-        }
-        outcome => outcome,
     }
 }
 

@@ -1,66 +1,53 @@
 //! The web page. It is plain files, the same for every program and party, which learn the rest from
 //! the API.
 //!
-//! A browser loads a page anew from whoever holds its port by then. So the page is also put into the
-//! bidder's folder, where no other user can replace it.
+//! A browser loads a page anew from whoever holds its port by then. So the page is never served. It is
+//! put into the bidder's folder, where no other user can replace it.
 
-use axum::{Router, http::header, routing::get};
 use std::collections::BTreeMap;
 
-const SCRIPT: &str = "text/javascript; charset=utf-8";
+const PAGE: &str = include_str!("../page/index.html");
 
-const FILES: [(&str, &str, &str); 9] = [
+/// Each with its name and its media type.
+const RESOURCES: [(&str, &str, &str); 2] = [
     (
-        "/",
-        "text/html; charset=utf-8",
-        include_str!("../page/index.html"),
-    ),
-    (
-        "/icon.svg",
+        "icon.svg",
         "image/svg+xml",
         include_str!("../page/icon.svg"),
     ),
     (
-        "/page.css",
-        "text/css; charset=utf-8",
+        "page.css",
+        "text/css;charset=utf-8",
         include_str!("../page/page.css"),
     ),
-    ("/main.js", SCRIPT, include_str!("../page/main.js")),
-    ("/api.js", SCRIPT, include_str!("../page/api.js")),
-    ("/parts.js", SCRIPT, include_str!("../page/parts.js")),
-    ("/bidding.js", SCRIPT, include_str!("../page/bidding.js")),
-    ("/results.js", SCRIPT, include_str!("../page/results.js")),
-    ("/rule.js", SCRIPT, include_str!("../page/rule.js")),
 ];
 
-pub fn routes() -> Router {
-    let mut routes = Router::new();
-    for (path, kind, text) in FILES {
-        let serve = async move || ([(header::CONTENT_TYPE, kind)], text);
-        routes = routes.route(path, get(serve));
-    }
-    routes
-}
+const MODULES: [(&str, &str); 6] = [
+    ("main.js", include_str!("../page/main.js")),
+    ("api.js", include_str!("../page/api.js")),
+    ("parts.js", include_str!("../page/parts.js")),
+    ("bidding.js", include_str!("../page/bidding.js")),
+    ("results.js", include_str!("../page/results.js")),
+    ("rule.js", include_str!("../page/rule.js")),
+];
 
 /// The page as one file. A browser lets a file load no modules from beside it, so they are all inside.
 pub fn as_one_file() -> String {
-    let mut page = FILES[0].2.to_owned();
+    let mut page = PAGE.to_owned();
+    for (name, kind, text) in RESOURCES {
+        let address = data_address(kind, text);
+        page = page.replace(&format!("\"{name}\""), &format!("\"{address}\""));
+    }
     let mut modules = BTreeMap::new();
-    for (path, kind, text) in &FILES[1..] {
-        let name = &path[1..];
-        if *kind == SCRIPT {
-            // Nothing is relative to a `data:` address, so modules are imported by their bare names.
-            let text = text.replace("from \"./", "from \"");
-            modules.insert(name, data_address(kind, &text));
-        } else {
-            let address = data_address(kind, text);
-            page = page.replace(&format!("\"{name}\""), &format!("\"{address}\""));
-        }
+    for (name, text) in MODULES {
+        // Nothing is relative to a `data:` address, so modules are imported by their bare names.
+        let text = text.replace("from \"./", "from \"");
+        modules.insert(name, data_address("text/javascript;charset=utf-8", &text));
     }
     let nonce = hex::encode(rand::random::<[u8; 16]>());
     let policy = format!(
         "default-src 'none'; script-src 'nonce-{nonce}'; style-src data:; img-src data:; \
-         connect-src http:; base-uri 'none'; form-action 'none'"
+         connect-src http://127.0.0.1:*; base-uri 'none'; form-action 'none'"
     );
     let imports = serde_json::json!({ "imports": modules });
     let scripts = format!(
@@ -72,7 +59,6 @@ pub fn as_one_file() -> String {
 }
 
 fn data_address(kind: &str, text: &str) -> String {
-    let kind = kind.replace(' ', "");
     format!("data:{kind},{}", escaped(text.as_bytes()))
 }
 

@@ -6,9 +6,9 @@
 use crate::{
     bidder::{AgentContext, ListSource, TIMEOUT},
     bids::{Bid, BidStatus, Sent},
+    channel::{self, Channel},
     guard::{self, Guard},
     orders::{self, NewBid, Rows},
-    page,
     problem::{self, Problem},
     program::{Auction, Description},
     results::Results,
@@ -31,17 +31,11 @@ use futures::stream;
 use serde::Deserialize;
 use serde_json::Value;
 use std::{sync::Arc, time::Duration};
-use utoipa::{
-    IntoParams, IntoResponses, OpenApi,
-    openapi::{
-        self,
-        security::{Http, HttpAuthScheme, SecurityScheme},
-    },
-};
+use utoipa::{IntoParams, IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// Enough for 200,000 bids as JSON.
-const BODY_BYTES_MAX: usize = 16 << 20;
+pub const BODY_BYTES_MAX: usize = 16 << 20;
 
 type Shared = State<Arc<AgentContext>>;
 type Answer<T> = Result<Json<T>, Problem>;
@@ -51,30 +45,25 @@ type Answer<T> = Result<Json<T>, Problem>;
     info(
         title = "Bulkhead agent",
         description = "Bid as one party, and read verified results. A program connects to agent.sock in the \
-            bidder's folder, and needs no token. The port and its token are for the page. Any error is a \
-            Problem: 401 without the token, and 503 while too few operators answer."
+            bidder's folder. The port is for the page alone. Any error is a Problem: 503 while too few \
+            operators answer."
     ),
-    components(schemas(Problem, Sent)),
-    security(("token" = []))
+    components(schemas(Problem, Sent))
 )]
 struct Outline;
 
-/// The API and the page, for whoever passes the guard.
-pub fn for_port(context: Arc<AgentContext>, guard: Arc<Guard>) -> Router {
-    let (api, description) = api(context);
-    let api = api.route_layer(from_fn_with_state(guard.clone(), guard::demand_token));
-    finish(api.merge(page::routes()), description)
+/// The API, for whoever passes the guard and has the channel's key.
+pub fn for_port(context: Arc<AgentContext>, guard: Arc<Guard>, channel: Arc<Channel>) -> Router {
+    // The API routes by the request that was inside the message.
+    Router::new()
+        .fallback_service(for_socket(context))
+        .layer(from_fn_with_state(channel, channel::translate))
         .layer(from_fn_with_state(guard, guard::refuse_strangers))
 }
 
-/// The API alone. The socket's permissions are its guard, and no web page can reach one.
+/// The socket's permissions are its guard, and no web page can reach one.
 pub fn for_socket(context: Arc<AgentContext>) -> Router {
-    let (api, description) = api(context);
-    finish(api, description)
-}
-
-fn api(context: Arc<AgentContext>) -> (Router, openapi::OpenApi) {
-    let (api, mut description) = OpenApiRouter::with_openapi(Outline::openapi())
+    let (api, description) = OpenApiRouter::with_openapi(Outline::openapi())
         .routes(routes!(status))
         .routes(routes!(program))
         .routes(routes!(auctions))
@@ -85,17 +74,7 @@ fn api(context: Arc<AgentContext>) -> (Router, openapi::OpenApi) {
         .routes(routes!(stream_results))
         .with_state(context)
         .split_for_parts();
-    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    description
-        .components
-        .get_or_insert_default()
-        .add_security_scheme("token", bearer);
-    (api, description)
-}
-
-fn finish(routes: Router, description: openapi::OpenApi) -> Router {
-    routes
-        .route("/openapi.json", get(async move || Json(description)))
+    api.route("/openapi.json", get(async move || Json(description)))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(map_response(problem::restate))
 }

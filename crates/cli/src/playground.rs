@@ -110,7 +110,7 @@ impl Playground {
             let home = self.home(self.party);
             let (config, _lock) = home::open(&home)?;
             let agent = Agent::open(runtime.host(&home), config, &home, self.port).await?;
-            let address = agent.page_address();
+            let address = agent.write_page()?;
             let welcomed = agent.welcomed();
             let announcing = welcomed.map(|()| self.announce(rivals.len(), &address));
             let (never, ()) = tokio::try_join!(agent.run(Focus::OWN), announcing)?;
@@ -209,6 +209,7 @@ impl Playground {
             "Your folder is {}. Ctrl-C ends it all.",
             self.home(self.party).display()
         );
+        eprintln!("If your browser may not read that folder, give --out one in your home.");
         crate::print_line(format!("Open {address}"))
     }
 

@@ -1,5 +1,5 @@
 use crate::home;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bulkhead_agent::Agent;
 use bulkhead_client::Focus;
 use bulkhead_devnet::local;
@@ -8,15 +8,14 @@ use std::path::PathBuf;
 
 /// Bid from a web page, or from any program by plain HTTP
 ///
-/// Holds one bidder's key, and serves a page and a JSON API to its owner on this machine until
-/// Ctrl-C. Prints the page's address. A program connects to the socket HOME/agent.sock, and never to
-/// the port, which another user could take once the agent has gone. The API is described at
-/// /openapi.json.
+/// Holds one bidder's key, and offers a page and a JSON API to its owner on this machine until
+/// Ctrl-C. Prints the address of the page, which is a file in HOME. A program connects to the socket
+/// HOME/agent.sock. The API is described there at /openapi.json.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The bidder's folder, from `bulkhead bidder HOME init`
     home: PathBuf,
-    /// The port for the page, at a loopback address that is new each time [default: any that is free]
+    /// The port on 127.0.0.1 through which the page reaches the agent [default: any that is free]
     #[arg(long)]
     port: Option<u16>,
     /// Fetch the public results of every auction, and not only of those that concern this party
@@ -33,8 +32,7 @@ pub fn run(Arguments { home, port, all }: Arguments) -> Result<()> {
     runtime.block_on(async {
         let interruption = local::interruption()?;
         let agent = Agent::open(runtime.host(&home), config, &home, port.unwrap_or(0)).await?;
-        let address = agent.write_page();
-        let address = address.context("cannot put the page into the bidder's folder")?;
+        let address = agent.write_page()?;
         crate::print_line(format!("Open {address}"))?;
         let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
         tokio::select! {

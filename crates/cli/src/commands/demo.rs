@@ -62,7 +62,7 @@ struct Serving {
     /// Whom you play, such as shipper-0 [default: the first member of the program's first family]
     #[arg(long = "as", value_name = "PARTY", requires = "serve")]
     party: Option<String>,
-    /// The page's port [default: any that is free]
+    /// The port through which the page reaches its agent [default: any that is free]
     #[arg(long, requires = "serve")]
     port: Option<u16>,
 }

@@ -1,6 +1,10 @@
 //! No request, however damaged or large, stops a bidder's agent or makes it hold much memory.
 
-use crate::{Running, Turn, agent::Agent, bulkhead, example};
+use crate::{
+    Running, Turn,
+    agent::{Agent, plaintext},
+    bulkhead, example,
+};
 use bulkhead_host::Rng;
 use bulkhead_simulator::damage::{awkward_number, damaged};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
@@ -77,14 +81,41 @@ fn spoiled(text: &[u8], random: &mut Rng) -> Vec<u8> {
 
 /// The answer's status. There is none if the agent hangs up, or has not answered in so long.
 fn status(agent: &Agent, bytes: &[u8], timeout: Duration) -> Option<u16> {
-    let mut stream = TcpStream::connect(agent.host()).expect("the agent has stopped");
+    let stream = agent.connect();
     stream.set_read_timeout(Some(timeout)).unwrap();
+    status_on(stream, bytes)
+}
+
+fn status_on(mut stream: impl Read + Write, bytes: &[u8]) -> Option<u16> {
     let mut start = [0; 12];
     stream
         .write_all(bytes)
         .and_then(|()| stream.read_exact(&mut start))
         .ok()?;
     Some(str::from_utf8(&start[9..]).unwrap().parse().unwrap())
+}
+
+/// The same requests come through the port, damaged before they are encrypted or after.
+fn damage_messages(agent: &Agent, random: &mut Rng) {
+    for serial in 1..=500 {
+        let [line, _, body] = REQUESTS.choose(random).unwrap();
+        let mut inside = plaintext(line, serial, body);
+        let is_spoiled_inside = random.random();
+        if is_spoiled_inside {
+            inside = spoiled(&inside, random);
+        }
+        let mut bytes = request(agent, [b"POST /", b"Accept: */*", &agent.encrypt(inside)]);
+        if !is_spoiled_inside {
+            bytes = spoiled(&bytes, random);
+        }
+        let stream = TcpStream::connect(agent.host()).expect("the agent has stopped");
+        let timeout = Duration::from_millis(50);
+        stream.set_read_timeout(Some(timeout)).unwrap();
+        let status = status_on(stream, &bytes);
+        assert_ne!(status, Some(500), "{}", bytes.escape_ascii());
+    }
+    let sound = agent.encrypt(plaintext("GET /v1/status", 0, ""));
+    assert_eq!(agent.ask_as_page(&sound), 200);
 }
 
 /// Bodies that are just within one limit or another, and cost the most to read or to complain
@@ -171,6 +202,7 @@ fn bad_requests_harm_no_agent() {
             .iter()
             .all(|&status| statuses.contains_key(&Some(status)))
     );
+    damage_messages(&agent, random);
 
     for ([line, header], body) in floods() {
         let bytes = request(&agent, [line, header, &body].map(str::as_bytes));

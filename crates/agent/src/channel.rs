@@ -1,0 +1,141 @@
+//! How the page and the agent talk through the port, which belongs to nobody.
+//!
+//! Once the agent has gone, another user may listen there, at any moment. So each request and each
+//! answer is encrypted with AES-256-GCM, under a key that only the page's address holds. The page's
+//! half is `page/api.js`.
+//!
+//! A message is a random nonce and a ciphertext. Its plaintext is a line of JSON, the *head*, and
+//! then the body. An answer's associated data is its request's nonce, so it passes for no other.
+
+use crate::{problem::Problem, routes::BODY_BYTES_MAX};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use axum::{
+    body::{Body, to_bytes},
+    extract::{Request, State},
+    http::{StatusCode, header},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use serde::Deserialize;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+/// A request's associated data. It is not as long as a nonce, so no answer passes for a request.
+const REQUEST: &[u8] = b"request";
+/// The page pads a request to a multiple of this, so that its length does not tell a bid's digits.
+const PADDING_BYTES: usize = 4 << 10;
+const MESSAGE_BYTES_MAX: usize = BODY_BYTES_MAX + 2 * PADDING_BYTES;
+
+pub struct Channel {
+    secret: [u8; 32],
+    key: LessSafeKey,
+    /// Each answer has a higher serial than the last, from 1 on.
+    last_serial: AtomicU64,
+    /// The highest [`Head::after`] of any request that was let change something.
+    last_change: AtomicU64,
+}
+
+#[derive(Deserialize)]
+struct Head {
+    method: String,
+    path: String,
+    content_type: String,
+    /// The serial of an answer that the page got just before it made this request.
+    after: u64,
+}
+
+impl Channel {
+    pub fn new() -> Self {
+        let secret: [u8; 32] = rand::random();
+        let key = UnboundKey::new(&AES_256_GCM, &secret).expect("the key has the right length");
+        Self {
+            secret,
+            key: LessSafeKey::new(key),
+            last_serial: AtomicU64::new(0),
+            last_change: AtomicU64::new(0),
+        }
+    }
+
+    pub fn key_for_the_page(&self) -> String {
+        hex::encode(self.secret)
+    }
+
+    /// `None` unless a holder of the key has made it.
+    fn decrypt(&self, message: &[u8]) -> Option<([u8; NONCE_LEN], Head, Body)> {
+        let (nonce, ciphertext) = message.split_first_chunk()?;
+        let mut buffer = ciphertext.to_vec();
+        let used = Nonce::assume_unique_for_key(*nonce);
+        let outcome = self
+            .key
+            .open_in_place(used, Aad::from(REQUEST), &mut buffer);
+        let plaintext = outcome.ok()?;
+        let head_end = plaintext.iter().position(|byte| *byte == b'\n')?;
+        let head = serde_json::from_slice(&plaintext[..head_end]).ok()?;
+        let body = plaintext[head_end + 1..].to_vec();
+        Some((*nonce, head, body.into()))
+    }
+
+    fn encrypt(&self, request: [u8; NONCE_LEN], status: StatusCode, body: &[u8]) -> Vec<u8> {
+        let serial = self.last_serial.fetch_add(1, Relaxed) + 1;
+        let head = serde_json::json!({"status": status.as_u16(), "serial": serial});
+        let mut buffer = [head.to_string().as_bytes(), b"\n", body].concat();
+        let nonce: [u8; NONCE_LEN] = rand::random();
+        let fresh = Nonce::assume_unique_for_key(nonce);
+        self.key
+            .seal_in_place_append_tag(fresh, Aad::from(request), &mut buffer)
+            .expect("no answer is too long for the cipher");
+        [&nonce[..], &buffer].concat()
+    }
+
+    async fn carry_out(&self, head: Head, body: Body, api: Next) -> Result<Response, Problem> {
+        let request = Request::builder()
+            .method(head.method.as_str())
+            .uri(head.path)
+            .header(header::CONTENT_TYPE, head.content_type)
+            .body(body)
+            .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
+        if !request.method().is_safe() {
+            let last_change = self.last_change.fetch_max(head.after, Relaxed);
+            // Whoever has held the near end of a tunnel could repeat a bid, or bring it after its
+            // own amendment.
+            if head.after <= last_change {
+                let reason = "nothing was sent, because a later request came first; send it again";
+                return Err(Problem::new(StatusCode::CONFLICT, reason));
+            }
+        }
+        let response = api.run(request).await;
+        // An answer is encrypted as a whole, and a stream never ends.
+        let kind = response.headers().get(header::CONTENT_TYPE);
+        if kind.is_some_and(|kind| kind == "text/event-stream") {
+            let reason = "only agent.sock has streams";
+            return Err(Problem::new(StatusCode::NOT_FOUND, reason));
+        }
+        Ok(response)
+    }
+}
+
+/// Passes the request that is inside a message on to the API. Nothing else gets there.
+pub async fn translate(
+    State(channel): State<Arc<Channel>>,
+    outer: Request,
+    api: Next,
+) -> Result<Vec<u8>, Problem> {
+    let refusal = || {
+        Problem::new(
+            StatusCode::BAD_REQUEST,
+            "the agent's page did not make this",
+        )
+    };
+    let message = to_bytes(outer.into_body(), MESSAGE_BYTES_MAX).await;
+    let message = message.map_err(|_| refusal())?;
+    let (nonce, head, body) = channel.decrypt(&message).ok_or_else(refusal)?;
+    drop(message);
+
+    let response = channel.carry_out(head, body, api).await.into_response();
+    let status = response.status();
+    let body = to_bytes(response.into_body(), usize::MAX).await;
+    let body = body.map_err(anyhow::Error::from)?;
+    Ok(channel.encrypt(nonce, status, &body))
+}
