@@ -1,40 +1,72 @@
-//! Requests for the same slot are signed in the order in which they came.
+//! Requests for the same slot are signed in the order in which they were sent, or not at all.
 //!
-//! The bid that is signed last has the highest version, and counts. Before signing, a request may
-//! wait for the operators, and nothing says which of two such waits ends first.
+//! The bid that is signed last has the highest version, and counts. But a long request is read more
+//! slowly than a short one, and before signing either may wait for the operators. The only order
+//! that outlasts this, or a pause of the agent, is that in which the connections were made. So a
+//! connection to the socket carries one request, and gets its [`Position`] as it is accepted.
+//!
+//! A request waits for the earlier ones that have been read. It does not wait for the others, which
+//! may never come. If one of those turns out to have been overtaken in a slot, it is refused.
 
+use crate::problem::Problem;
+use axum::{extract::connect_info::Connected, serve::IncomingStream};
 use bulkhead_primitives::AuctionId;
-use std::collections::{BTreeMap, BTreeSet};
-use tokio::sync::watch;
+use bulkhead_protocol::ledger::OPEN_ROUNDS;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+use tokio::{net::UnixListener, sync::watch};
 
 /// A round, an input, an auction, and one of the party's slots there.
 pub type SlotId = (u64, u8, AuctionId, u8);
 
-/// The requests that may still be signed, by rising number. `None` until a request's rows are read.
-type Unsigned = BTreeMap<u64, Option<BTreeSet<SlotId>>>;
+/// Where a request stands in the order of sending.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position(u64);
+
+impl Position {
+    pub fn next() -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        Self(NEXT.fetch_add(1, Relaxed))
+    }
+}
+
+/// The loop that accepts connections calls this, one after another.
+impl Connected<IncomingStream<'_, UnixListener>> for Position {
+    fn connect_info(_: IncomingStream<'_, UnixListener>) -> Self {
+        Self::next()
+    }
+}
 
 #[derive(Default)]
-pub struct Arrivals(watch::Sender<Unsigned>);
+struct Requests {
+    /// Those that may still be signed. `None` until a request's rows are read.
+    unsigned: BTreeMap<Position, Option<BTreeSet<SlotId>>>,
+    /// The latest that has had its turn in each slot.
+    latest: BTreeMap<SlotId, Position>,
+}
 
-/// One request's place in the order. Drop it once the request is signed, or never will be.
+#[derive(Default)]
+pub struct Arrivals(watch::Sender<Requests>);
+
+/// One request that has come. Drop it once the request is signed, or never will be.
 pub struct Arrival {
-    unsigned: watch::Sender<Unsigned>,
-    number: u64,
+    requests: watch::Sender<Requests>,
+    position: Position,
 }
 
 impl Arrivals {
     /// Call this before the request waits for anything.
-    pub fn add(&self) -> Arrival {
-        let mut number = 0;
-        // No request waits for a later one, so none is woken.
-        self.0.send_if_modified(|unsigned| {
-            number = unsigned.last_key_value().map_or(0, |(last, _)| last + 1);
-            unsigned.insert(number, None);
+    pub fn add(&self, position: Position) -> Arrival {
+        // It ends no request's wait, so none is woken.
+        self.0.send_if_modified(|requests| {
+            requests.unsigned.insert(position, None);
             false
         });
         Arrival {
-            unsigned: self.0.clone(),
-            number,
+            requests: self.0.clone(),
+            position,
         }
     }
 }
@@ -42,30 +74,64 @@ impl Arrivals {
 impl Arrival {
     /// From now on it holds up only the requests that share one of these slots.
     pub fn set_slots(&self, slots: BTreeSet<SlotId>) {
-        self.unsigned.send_modify(|unsigned| {
-            unsigned.insert(self.number, Some(slots));
+        self.requests.send_modify(|requests| {
+            requests.unsigned.insert(self.position, Some(slots));
         });
     }
 
-    /// Waits until no earlier request can still be signed in one of our slots.
-    pub async fn turn(&self) {
-        let is_next = |unsigned: &Unsigned| {
-            let ours = &unsigned[&self.number];
-            let mut earlier = unsigned.range(..self.number);
-            earlier.all(|(_, theirs)| match (ours, theirs) {
-                (Some(ours), Some(theirs)) => ours.is_disjoint(theirs),
-                _ => false,
-            })
+    /// Waits until no earlier request can still be signed in one of our slots. Their round must have
+    /// opened.
+    pub async fn turn(&self) -> Result<(), Problem> {
+        let mut changes = self.requests.subscribe();
+        loop {
+            let mut outcome = None;
+            // An earlier request may come at any moment, so looking and taking are one step.
+            self.requests.send_if_modified(|requests| {
+                if requests.is_next(self.position) {
+                    outcome = Some(requests.take_turn(self.position));
+                }
+                false
+            });
+            if let Some(outcome) = outcome {
+                return outcome;
+            }
+            // We hold a sender, so this cannot fail.
+            changes.changed().await.ok();
+        }
+    }
+}
+
+impl Requests {
+    fn is_next(&self, position: Position) -> bool {
+        let ours = &self.unsigned[&position];
+        let mut earlier = self.unsigned.range(..position);
+        earlier.all(|(_, theirs)| match (ours, theirs) {
+            (Some(ours), Some(theirs)) => ours.is_disjoint(theirs),
+            _ => false,
+        })
+    }
+
+    fn take_turn(&mut self, position: Position) -> Result<(), Problem> {
+        let Some(slots) = &self.unsigned[&position] else {
+            return Ok(());
         };
-        // We hold a sender, so this cannot fail.
-        self.unsigned.subscribe().wait_for(is_next).await.ok();
+        // It would outrank a request that was sent after it.
+        if slots.iter().any(|it| self.latest.get(it) > Some(&position)) {
+            return Err(Problem::overtaken());
+        }
+        self.latest.extend(slots.iter().map(|it| (*it, position)));
+        if let Some((round, ..)) = slots.first() {
+            let first_open = (round + 1).saturating_sub(OPEN_ROUNDS);
+            self.latest = self.latest.split_off(&(first_open, 0, 0, 0));
+        }
+        Ok(())
     }
 }
 
 impl Drop for Arrival {
     fn drop(&mut self) {
-        self.unsigned.send_modify(|unsigned| {
-            unsigned.remove(&self.number);
+        self.requests.send_modify(|requests| {
+            requests.unsigned.remove(&self.position);
         });
     }
 }

@@ -133,7 +133,7 @@ impl Bidder {
             .timeout(TIMEOUT, self.client.take_stock(window))
             .await
             .ok_or_else(Problem::unreachable)?;
-        arrival.turn().await;
+        arrival.turn().await?;
         let outcome = self.client.submit(window, orders).await;
         drop(arrival);
         let tickets = match outcome {

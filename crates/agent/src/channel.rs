@@ -7,15 +7,16 @@
 //! A message is a random nonce and a ciphertext. Its plaintext is a line of JSON, the *head*, and
 //! then the body. An answer's associated data is its request's nonce, so it passes for no other.
 
-use crate::{problem::Problem, routes::BODY_BYTES_MAX};
+use crate::{arrivals::Position, problem::Problem, routes::BODY_BYTES_MAX};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use axum::{
     body::{Body, to_bytes},
-    extract::{Request, State},
+    extract::{ConnectInfo, Request, State},
     http::{StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use parking_lot::Mutex;
 use serde::Deserialize;
 use std::sync::{
     Arc,
@@ -34,7 +35,7 @@ pub struct Channel {
     /// Each answer has a higher serial than the last, from 1 on.
     last_serial: AtomicU64,
     /// The highest [`Head::after`] of any request that was let change something.
-    last_change: AtomicU64,
+    last_change: Mutex<u64>,
 }
 
 #[derive(Deserialize)]
@@ -54,7 +55,7 @@ impl Channel {
             secret,
             key: LessSafeKey::new(key),
             last_serial: AtomicU64::new(0),
-            last_change: AtomicU64::new(0),
+            last_change: Mutex::new(0),
         }
     }
 
@@ -89,21 +90,28 @@ impl Channel {
         [&nonce[..], &buffer].concat()
     }
 
+    /// The page's changes are in the order of their serials, whatever connections bring them.
+    fn admit_change(&self, after: u64) -> Result<Position, Problem> {
+        let mut last_change = self.last_change.lock();
+        // Whoever has held the near end of a tunnel could repeat a bid, or bring it after its own
+        // amendment.
+        if after <= *last_change {
+            return Err(Problem::overtaken());
+        }
+        *last_change = after;
+        Ok(Position::next())
+    }
+
     async fn carry_out(&self, head: Head, body: Body, api: Next) -> Result<Response, Problem> {
-        let request = Request::builder()
+        let mut request = Request::builder()
             .method(head.method.as_str())
             .uri(head.path)
             .header(header::CONTENT_TYPE, head.content_type)
             .body(body)
             .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
         if !request.method().is_safe() {
-            let last_change = self.last_change.fetch_max(head.after, Relaxed);
-            // Whoever has held the near end of a tunnel could repeat a bid, or bring it after its
-            // own amendment.
-            if head.after <= last_change {
-                let reason = "nothing was sent, because a later request came first; send it again";
-                return Err(Problem::new(StatusCode::CONFLICT, reason));
-            }
+            let position = self.admit_change(head.after)?;
+            request.extensions_mut().insert(ConnectInfo(position));
         }
         let response = api.run(request).await;
         // An answer is encrypted as a whole, and a stream never ends.

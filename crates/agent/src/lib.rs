@@ -28,6 +28,7 @@ mod tests;
 pub use port::HttpPort;
 
 use anyhow::{Context, Result};
+use arrivals::Position;
 use bidder::AgentContext;
 use bulkhead_client::{Config, Focus};
 use bulkhead_host::{Host, PlainListener};
@@ -123,7 +124,9 @@ impl Agent {
             let Some(socket) = self.socket else {
                 return std::future::pending().await;
             };
-            axum::serve(socket, routes::for_socket(self.context.clone())).await
+            let api = routes::for_socket(self.context.clone());
+            let api = api.into_make_service_with_connect_info::<Position>();
+            axum::serve(socket, api).await
         };
         let serving = futures::future::try_join(on_port.into_future(), on_socket);
         tokio::select! {

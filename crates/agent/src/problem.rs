@@ -52,6 +52,13 @@ impl Problem {
         }
     }
 
+    pub fn overtaken() -> Self {
+        Self::new(
+            StatusCode::CONFLICT,
+            "nothing was sent, because a later request came first; send it again if it should stand",
+        )
+    }
+
     pub fn unreachable() -> Self {
         Self::new(
             StatusCode::SERVICE_UNAVAILABLE,

@@ -4,6 +4,7 @@
 //! refused, and never slides into the next round's auction of the same number.
 
 use crate::{
+    arrivals::Position,
     bidder::{AgentContext, ListSource, TIMEOUT},
     bids::{Bid, BidStatus, Sent},
     channel::{self, Channel},
@@ -17,7 +18,7 @@ use crate::{
 use axum::{
     Json, Router,
     body::Bytes,
-    extract::{DefaultBodyLimit, Path, Query, State},
+    extract::{ConnectInfo, DefaultBodyLimit, Path, Query, State},
     http::{HeaderMap, StatusCode, header},
     middleware::{from_fn_with_state, map_response},
     response::{
@@ -77,6 +78,12 @@ pub fn for_socket(context: Arc<AgentContext>) -> Router {
     api.route("/openapi.json", get(async move || Json(description)))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(map_response(problem::restate))
+        .layer(map_response(end_connection))
+}
+
+/// Nothing would show when a second request on a connection was sent: see [`crate::arrivals`].
+async fn end_connection(response: Response) -> impl IntoResponse {
+    ([(header::CONNECTION, "close")], response)
 }
 
 /// Whether the cluster answers, and which round takes bids
@@ -180,7 +187,7 @@ enum Sending {
     /// Some are not saved yet. The agent goes on sending them.
     #[response(status = ACCEPTED)]
     Pending(Sent),
-    /// The window is not open, or the operators refused some of the bids.
+    /// The window is not open, the operators refused some of the bids, or a later request came first.
     #[response(status = CONFLICT)]
     Refused(Problem),
     /// Another process of this party may outrank some of the bids. Send them again.
@@ -196,11 +203,12 @@ enum Sending {
 
 async fn send(
     context: &AgentContext,
+    position: Position,
     Target { round, input }: Target,
     Wait { wait_ms }: Wait,
     read: impl FnOnce(&Shape) -> Result<Rows, Problem>,
 ) -> Result<Response, Problem> {
-    let arrival = context.arrivals.add();
+    let arrival = context.arrivals.add(position);
     let bidder = context.bidder().await?;
     let input = bidder.input(&input)?;
     let rows = read(&bidder.interface().inputs[usize::from(input)].shape)?;
@@ -230,6 +238,7 @@ async fn send(
     request_body(content((Vec<NewBid> = "application/json"), (String = "text/csv"))))]
 async fn send_bids(
     State(context): Shared,
+    ConnectInfo(position): ConnectInfo<Position>,
     Path(target): Path<Target>,
     Query(wait): Query<Wait>,
     headers: HeaderMap,
@@ -246,7 +255,7 @@ async fn send_bids(
             orders::from_json(&body)
         }
     };
-    send(&context, target, wait, read).await
+    send(&context, position, target, wait, read).await
 }
 
 /// Send or amend one bid
@@ -254,6 +263,7 @@ async fn send_bids(
     request_body(content = Value, description = "As the input's schema says"), responses(Sending))]
 async fn put_bid(
     State(context): Shared,
+    ConnectInfo(position): ConnectInfo<Position>,
     Path(target): Path<Target>,
     Path(Slot { auction, slot }): Path<Slot>,
     Query(wait): Query<Wait>,
@@ -267,7 +277,7 @@ async fn put_bid(
         value: Some(value),
         withdraw: false,
     });
-    send(&context, target, wait, |_| Ok(vec![(0, bid)])).await
+    send(&context, position, target, wait, |_| Ok(vec![(0, bid)])).await
 }
 
 /// Withdraw one bid
@@ -281,6 +291,7 @@ async fn put_bid(
 )]
 async fn withdraw_bid(
     State(context): Shared,
+    ConnectInfo(position): ConnectInfo<Position>,
     Path(target): Path<Target>,
     Path(Slot { auction, slot }): Path<Slot>,
     Query(wait): Query<Wait>,
@@ -291,7 +302,7 @@ async fn withdraw_bid(
         value: None,
         withdraw: true,
     };
-    send(&context, target, wait, |_| Ok(vec![(0, Ok(bid))])).await
+    send(&context, position, target, wait, |_| Ok(vec![(0, Ok(bid))])).await
 }
 
 /// A round's results so far

@@ -5,7 +5,7 @@
 mod exchange;
 
 use crate::{
-    arrivals::Arrivals,
+    arrivals::{Arrivals, Position},
     bidder::{AgentContext, Bidder, TIMEOUT},
     bids::BidStatus,
     orders,
@@ -35,7 +35,7 @@ async fn start(exchange: &Exchange, home: &Path) -> Arc<Bidder> {
 async fn offer(agent: &Bidder, wait: Duration) -> BidStatus {
     let body = br#"[{"auction": 0, "value": {"linehaul": 400, "fuel": 0, "transit": 1}}]"#;
     let rows = orders::from_json(body).ok().unwrap();
-    let arrival = Arrivals::default().add();
+    let arrival = Arrivals::default().add(Position::next());
     let sent = agent.send(arrival, 0, 1, rows, wait).await;
     sent.ok().unwrap().status
 }
@@ -130,7 +130,9 @@ fn a_request_that_waits_is_overtaken_only_in_other_slots() {
             let arrivals = Arrivals::default();
             let request = async |body: serde_json::Value| {
                 let rows = orders::from_json(body.to_string().as_bytes()).ok().unwrap();
-                let sent = agent.send(arrivals.add(), 0, 1, rows, Duration::ZERO).await;
+                let sent = agent
+                    .send(arrivals.add(Position::next()), 0, 1, rows, Duration::ZERO)
+                    .await;
                 assert!(sent.is_ok());
                 exchange.world.now()
             };
@@ -304,7 +306,13 @@ fn in_an_outage_nothing_that_the_folder_knows_passes_for_the_operators_word() {
 
             let withdrawal = json!([{"auction": new, "withdraw": true}]).to_string();
             let rows = orders::from_json(withdrawal.as_bytes()).ok().unwrap();
-            let sending = agent.send(Arrivals::default().add(), 0, 1, rows, TIMEOUT);
+            let sending = agent.send(
+                Arrivals::default().add(Position::next()),
+                0,
+                1,
+                rows,
+                TIMEOUT,
+            );
             let statuses = [
                 status_of(sending.await),
                 status_of(agent.listing(0).await),
@@ -379,7 +387,13 @@ fn a_bid_that_is_signed_in_an_outage_is_listed_though_the_rule_has_stages() {
             let agent = start(&exchange, home.path()).await;
             let bid = async |wait| {
                 let rows = orders::from_json(br#"[{"auction": 0, "value": 9}]"#);
-                let sent = agent.send(Arrivals::default().add(), 0, 0, rows.ok().unwrap(), wait);
+                let sent = agent.send(
+                    Arrivals::default().add(Position::next()),
+                    0,
+                    0,
+                    rows.ok().unwrap(),
+                    wait,
+                );
                 sent.await.ok().unwrap().status
             };
             assert!(bid(TIMEOUT).await == BidStatus::Saved);
