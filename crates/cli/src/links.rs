@@ -193,6 +193,7 @@ pub mod tests {
         let deployment = DeploymentStatus {
             id: 0,
             name: "lane".into(),
+            shards: 1,
             circuits: Circuits {
                 serial: CircuitsSerial(0),
                 hash: Digest::ZERO,

@@ -235,6 +235,7 @@ pub struct WorkerStatus {
 pub struct DeploymentStatus {
     pub id: DeploymentId,
     pub name: String,
+    pub shards: u16,
     pub circuits: Circuits,
     /// The earliest window whose inputs are not agreed.
     pub open: Window,

@@ -30,22 +30,25 @@ pub fn run(
     };
     let mut said = None;
     loop {
-        let mut pools = operators
-            .ask(&request)?
-            .into_values()
-            .flatten()
-            .map(|status| status.workers);
-        let workers = pools.find(|workers| workers.iter().any(|worker| worker.address == address));
-        let workers = workers
+        let mut statuses = operators.ask(&request)?.into_values().flatten();
+        let status = statuses
+            .find(|status| {
+                status
+                    .workers
+                    .iter()
+                    .any(|worker| worker.address == address)
+            })
             .with_context(|| format!("no operator that answers has a worker at {address}"))?;
-        // A shard is still to go while it is on this worker, or its new one does not serve it yet.
-        let mut left = 0;
-        for worker in &workers {
-            left += worker.shards.len() as u64;
-            if worker.address != address {
-                left -= worker.serving;
-            }
-        }
+        let workers = &status.workers;
+        // A shard is still to go until a sibling serves it. That goes for one without a home too: a
+        // control node on a new disk may have yet to hear that this worker has it.
+        let shards: u64 = status
+            .deployments
+            .iter()
+            .map(|it| u64::from(it.shards))
+            .sum();
+        let siblings = workers.iter().filter(|worker| worker.address != address);
+        let left = shards.saturating_sub(siblings.map(|worker| worker.serving).sum());
         if undo || left == 0 {
             let outcome = if undo {
                 "may have shards again"

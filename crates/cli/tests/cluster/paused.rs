@@ -1,4 +1,4 @@
-//! Commands that are given while three operators' workers stand still.
+//! Commands that are given while workers stand still.
 #![cfg(target_os = "linux")]
 
 use crate::{
@@ -10,18 +10,28 @@ use bulkhead_audit::fetch_ledger;
 use bulkhead_client::Admin;
 use bulkhead_host::{Runtime, Threads};
 use bulkhead_primitives::Window;
-use bulkhead_protocol::motion::{Change, Schedule};
+use bulkhead_protocol::{
+    genesis::Cluster,
+    motion::{Change, Schedule},
+};
 use rustix::process::{Pid, Signal, kill_process};
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::Stdio,
+    time::Duration,
+};
 use tempfile::TempDir;
+
+fn command_line(pid: Pid) -> String {
+    fs::read_to_string(format!("/proc/{}/cmdline", pid.as_raw_nonzero())).unwrap()
+}
 
 /// Pauses the worker with this index at three operators.
 fn pause_three_workers(dir: &Path, index: u16) -> Vec<Pid> {
     let mut workers = nodes_in(dir);
-    workers.retain(|pid| {
-        let line = fs::read_to_string(format!("/proc/{}/cmdline", pid.as_raw_nonzero())).unwrap();
-        line.contains(&format!("--index\0{index}\0"))
-    });
+    workers.retain(|&pid| command_line(pid).contains(&format!("--index\0{index}\0")));
     assert_eq!(workers.len(), 7);
     workers.truncate(3);
     for &worker in &workers {
@@ -94,4 +104,41 @@ fn a_cluster_that_was_stopped_with_one_of_two_shards_sealed_comes_up_again() {
     drop(first);
     until(|| nodes_in(dir).is_empty());
     up();
+}
+
+/// Only the two workers know where the shards are, and neither calls.
+#[test]
+fn a_worker_is_not_called_drained_by_a_control_node_that_has_yet_to_hear_of_its_shard() {
+    let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
+    let dir = dir.path();
+    let _up = Running::up(bulkhead("up {} {} --workers 2", &[&dir, &example("lane")]));
+    let home = dir.join("operator-4");
+    let nodes = nodes_in(&home);
+    assert_eq!(nodes.len(), 3);
+    for &node in &nodes {
+        kill_process(node, Signal::STOP).unwrap();
+    }
+    fs::remove_dir_all(home.join("control")).unwrap();
+    let config = home.join("operator.toml");
+    bulkhead("folder --config {} --replaces 1", &[&config]).succeeds();
+    for &node in &nodes {
+        if !command_line(node).contains("--index") {
+            kill_process(node, Signal::KILL).unwrap();
+        }
+    }
+
+    let file = dir.join("cluster.toml");
+    let cluster: Cluster = files::read_toml(&file).unwrap();
+    let worker = &cluster.operators[4].gateways[0];
+    // The command fails until the control node has caught up.
+    until(|| {
+        let mut drain = bulkhead("drain --cluster {} {}", &[&file, worker]);
+        let mut drain = Running(drain.stderr(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(drain.0.stderr.take().unwrap()).lines();
+        if lines.any(|line| line.unwrap().starts_with("shards to go")) {
+            return true;
+        }
+        assert!(!drain.0.wait().unwrap().success(), "it may be stopped");
+        false
+    });
 }

@@ -157,6 +157,7 @@ impl Node {
         DeploymentStatus {
             id: deployment.id,
             name: deployment.program.name.clone(),
+            shards: deployment.program.shards,
             circuits: deployment.circuits(),
             open,
             closes,
