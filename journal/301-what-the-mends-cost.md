@@ -32,3 +32,14 @@ The same again, but the machine's host was busy: in five of the six runs its cor
 | unsaved | 0, 0, 0 | **92**, 0, 0 |
 
 The run with unsaved bids is the one whose cores waited longest. We did not look into those bids.
+
+## With the mends up to finding 216
+The same again, on a quiet host. Every bid was saved in every run.
+
+| | bcf2bd5 | 1539745 |
+| --- | --- | --- |
+| close to a verified result, p99, ms | 1,479, 1,390, 1,386 | 1,517, 1,418, 1,436 |
+| five receipts, p99, ms | 319, 317, 319 | 342, 348, 350 |
+| all operators' processor time, s | 160, 165, 165 | 221, 196, 210 |
+| the busiest operator's bytes, MB | 389, 391, 392 | 388, 397, 395 |
+| its peak memory, MB | 546, 552, 574 | 590, 578, 604 |

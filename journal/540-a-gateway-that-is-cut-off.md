@@ -8,6 +8,6 @@ No close moved, since five workers were able. The simulator showed the same for 
 **Mend.** A gateway that has not heard its control node for 5 s, or whose probes a sibling with one of the shards has left unanswered for 2 s, adds `CutOff` to its answers. The client then tries that operator's other gateways, and moves to one that does not say so.
 Until then it keeps its link, since workers take bids while their control node is down.
 
-**Tests.** `bidders_leave_a_gateway_that_is_cut_off_from_its_control_node` and `and_one_that_is_cut_off_from_the_sibling_with_the_shard`, in the lab's `outages`, fail without the mend.
+**Tests.** `bidders_leave_a_gateway_that_is_cut_off_from_its_control_node` and `and_one_that_is_cut_off_from_the_sibling_with_the_shard`, in the lab's `outages`, fail without the mend. The tester's script now saves all eight bids.
 
 **Cost.** The protocol has one more reply, and a link between siblings that is in use has a probe each second. While a control node is down, a busy bidder dials another of that operator's gateways every 2.5 s. If two siblings that both have shards cannot reach each other, no gateway is better, and that operator counts as faulty.

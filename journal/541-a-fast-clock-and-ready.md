@@ -8,6 +8,6 @@
 
 Its heartbeats are as they were. It still grants versions, so a bid is signed and counts. To call it unable would stop every round until its clock was set, which P23 forbids.
 
-**Test.** `a_worker_whose_clock_keeps_it_from_taking_bids_says_so`, in the lab's `outages`.
+**Test.** `a_worker_whose_clock_keeps_it_from_taking_bids_says_so`, in the lab's `outages`, fails without the mend. The tester's script now mostly stops in its setup, which waits for all seven to say that they serve.
 
 **Cost.** None that we know of.

@@ -6,6 +6,6 @@
 
 **Mend.** A heartbeat names its incarnation, and is ignored if the log has a later one.
 
-**Test.** `the_heartbeats_of_an_ended_incarnation_hide_no_outage`, in the lab's `outages`, fails without the mend.
+**Test.** `the_heartbeats_of_an_ended_incarnation_hide_no_outage`, in the lab's `outages`, fails without the mend. The tester's script now moves the close, and the bid wins.
 
 **Cost.** The format of heartbeats changed.
