@@ -1,4 +1,4 @@
-//! Reserving the versions that this process may choose: rules V1, V3 and V4 of `docs/protocol.md`.
+//! Reserving the versions that this process may choose: rules V1, V3, V4 and A1 of `docs/protocol.md`.
 //! [`bulkhead_protocol::versions`] says why they are above those of every earlier reservation.
 //!
 //! Another process of the party may reserve a higher range at any time. A worker sends each grant on
@@ -6,17 +6,20 @@
 //! case it was out of reach just then, it also reserves anew for each window, and `rivals` checks
 //! each sheet.
 
-use crate::{Client, Error, submitter::show_to_its_signer};
-use bulkhead_primitives::{OperatorId, PublicKey, Roster, Shard, Window};
+use crate::{Client, Error, quorum_rpc::Inquiry, submitter::show_to_its_signer};
+use bulkhead_primitives::{Instant, OperatorId, PublicKey, Roster, Shard, Window};
 use bulkhead_protocol::{
+    appeal::{Appeal, Ruling},
     bidder::{Reply, Request},
     incarnation::Scope,
+    timing,
     versions::{Mark, Reservation, Reserved, Reserving, VersionRange},
 };
 use parking_lot::Mutex;
 use rand::RngExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     sync::Arc,
 };
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
@@ -217,17 +220,45 @@ impl Client {
             round,
             wanted,
         };
-        let is_answer =
-            move |reply: &Reply| matches!(reply, Reply::Reserved(answer) if answer.scope == scope);
+        // One inquiry hears both kinds, so that a flood of one cannot keep us from the other.
+        let is_answer = move |reply: &Reply| match reply {
+            Reply::Reserved(answer) => answer.scope == scope,
+            Reply::Ruling(of, _) => *of == shard,
+            _ => false,
+        };
         let mut inquiry = self.0.rpc.ask_all(&request(None), is_answer);
+        let host = &self.0.host;
+        let mut appeal_due = Instant::NEVER;
+        let mut is_overdue = false;
+        let mut appealing: Option<Appealing> = None;
         loop {
-            let (operator, reply) = inquiry.next().await;
-            if let Reply::Reserved(answer) = &*reply {
-                reserving.hear(operator, answer);
-                let end = reserving
-                    .incarnations()
-                    .end_of(operator, answer.incarnation);
-                show_to_its_signer(end, &self.0.rpc);
+            let heard = tokio::select! {
+                biased;
+                () = host.sleep_until(appeal_due), if !is_overdue => None,
+                never = keep_repeating(&mut appealing) => match never {},
+                heard = inquiry.next() => Some(heard),
+            };
+            match heard
+                .as_ref()
+                .map(|(operator, reply)| (*operator, &**reply))
+            {
+                None => is_overdue = true,
+                Some((operator, Reply::Reserved(answer))) => {
+                    reserving.hear(operator, answer);
+                    let end = reserving
+                        .incarnations()
+                        .end_of(operator, answer.incarnation);
+                    show_to_its_signer(end, &self.0.rpc);
+                }
+                Some((_, Reply::Ruling(_, Ruling::Outbid(rival)))) => reserving.outbid(rival),
+                Some((_, Reply::Ruling(_, Ruling::Granted(grants)))) => {
+                    if let Some(Appealing { appeal, .. }) = &appealing
+                        && appeal.is_won_by(grants, self.roster())
+                    {
+                        return appeal.wanted.floor();
+                    }
+                }
+                Some(_) => {}
             }
             if let Some(floor) = reserving.floor() {
                 return floor;
@@ -235,6 +266,35 @@ impl Client {
             if let Some(wanted) = reserving.ask_anew() {
                 inquiry.ask_instead(&request(Some(wanted)));
             }
+            if reserving.is_heard() {
+                appeal_due = appeal_due.min(host.now() + self.0.rpc.timeout(timing::HEDGE));
+            }
+            if is_overdue && let Some(wanted) = reserving.appeal_anew() {
+                appealing = Some(self.appeal(shard, wanted));
+            }
         }
     }
+
+    fn appeal(&self, shard: Shard, wanted: Reservation) -> Appealing {
+        tracing::info!(path = "range-appealed", %shard, "too few operators grant versions");
+        let appeal = Appeal::new(shard, self.party(), wanted, self.roster(), &self.0.key);
+        let request = Request::Appeal(Box::new(appeal.clone()));
+        // Workers drop it until the rush is near, and must have it by the time that begins.
+        let pauses = timing::RETRY..=timing::HEARTBEAT;
+        let sending = self.0.rpc.ask_all(&request, |_| false).pausing(pauses);
+        Appealing { appeal, sending }
+    }
+}
+
+struct Appealing {
+    appeal: Appeal,
+    /// It hears nothing.
+    sending: Inquiry<Reply>,
+}
+
+async fn keep_repeating(appealing: &mut Option<Appealing>) -> Infallible {
+    if let Some(appealing) = appealing {
+        appealing.sending.next().await;
+    }
+    std::future::pending().await
 }

@@ -26,7 +26,7 @@ pub(crate) struct Ability {
     pub commit_began: Option<Instant>,
     /// The height that t + 1 operators have reached, which bounds what bidders ask for under V1. `None`
     /// until a quorum has told us theirs.
-    reached: Option<u64>,
+    pub reached: Option<u64>,
     /// Such a height that our ledger lacks, and when we learned of it.
     behind: Option<(u64, Instant)>,
 }

@@ -1,8 +1,9 @@
 //! What counterparts send each other, and what goes into the journal.
 
 use crate::{Heartbeat, RollCall};
-use bulkhead_primitives::{OperatorId, Signed};
+use bulkhead_primitives::{OperatorId, Party, Signed};
 use bulkhead_protocol::{
+    appeal::{Answer, Appeal},
     incarnation::Incarnation,
     seal::{AvailabilityAck, Seal},
     sheet::{Sheet, SheetId},
@@ -17,7 +18,7 @@ pub struct BookName {
     pub incarnation: Incarnation,
 }
 
-/// Only sightings, seals, acks and reports of an outage are signed. The rest is believed as far as its sender
+/// Only sightings, seals, acks, grants and reports of an outage are signed. The rest is believed as far as its sender
 /// is, or is checked against a seal.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -52,6 +53,9 @@ pub enum Message {
     WantOpen(RollCall),
     /// "I do."
     Open(RollCall),
+    /// The worker answers this itself, since its grants are for every window.
+    WantGrant(Box<Appeal>),
+    Answer(Party, Box<Answer>),
 }
 
 /// "Any receipt that I have given without showing your new incarnation is for a sheet in this much

@@ -6,6 +6,7 @@
 //! it changes. Whatever can be large comes in [pages](crate::page).
 
 use crate::{
+    appeal::{Appeal, Ruling},
     close::Moves,
     genesis::Genesis,
     incarnation::{NewIncarnation, Scope},
@@ -99,6 +100,8 @@ pub enum Request {
     EarlyOutputKeys,
     /// The gateway asks its control node. It keeps only a party's latest question.
     Log(log::Question),
+    /// For a range that `Reserve` has not brought in time. It is heeded only in the shard's rush.
+    Appeal(Box<Appeal>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -216,6 +219,8 @@ pub enum Reply {
     /// The gateway does not hear its control node, or a sibling that has one of the shards. It says
     /// so before a welcome, and at each request, which it still serves as well as it can.
     CutOff,
+    /// To `Appeal`.
+    Ruling(Shard, Ruling),
 }
 
 /// What never changes about a party's membership of a deployment.

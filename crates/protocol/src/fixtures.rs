@@ -11,6 +11,7 @@ use crate::{
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
     sheet::{Bid, Header, Sheet, SheetId},
     sighting::{CheckedSighting, SightedSheet},
+    versions::{Reservation, Reserving},
 };
 use bulkhead_primitives::{
     Committee, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement,
@@ -209,6 +210,18 @@ pub fn held_book(
 }
 
 /// One offer, in the shard's first auction.
+/// By the party's process whose nonce is all `mark`.
+pub fn reservation(
+    ledger: &Ledger,
+    shard: Shard,
+    party: Party,
+    mark: u8,
+    number: u64,
+) -> Reservation {
+    let key = bidder_key(party);
+    Reserving::new(ledger.roster(), &key, Scope::of(shard), [mark; 16]).sign(number)
+}
+
 pub fn header(shard: Shard, party: Party, version: u64) -> Header {
     let bids = vec![Bid {
         auction: shard.index.into(),

@@ -2,6 +2,7 @@
 
 use crate::{
     admin,
+    appeal::{Grant, appeal_digest},
     bidder::{self, Selection, selection_digest},
     close::OutageReport,
     feed::{Feed, Report},
@@ -57,6 +58,7 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<Continuation>();
     vectors.statement::<ShardResult>();
     vectors.statement::<Head>();
+    vectors.statement::<Grant>();
 
     vectors.digest("id of a genesis", sample::<Genesis>().id());
     vectors.digest("id of a motion", sample::<Motion>().id());
@@ -74,6 +76,7 @@ fn golden_vectors_are_unchanged() {
         "reservation of versions",
         reservation_digest(&GENESIS, sample(), 1, [2; 16]),
     );
+    vectors.digest("appeal", appeal_digest(&GENESIS, sample(), &sample()));
     vectors.digest("carry", sample::<Carry>().digest());
     vectors.digest("leaf of a shard result", sample::<ShardResult>().leaf());
     vectors.digest("link to a head", sample::<Head>().link());

@@ -16,6 +16,7 @@
 //! node's to a worker.
 
 pub mod admin;
+pub mod appeal;
 pub mod bidder;
 pub mod circuits;
 pub mod close;

@@ -15,6 +15,7 @@
 //! its way it has its range [confirmed](Confirming).
 
 use crate::{
+    appeal::{Answer, Appeal, Grant},
     incarnation::{Incarnation, KnownIncarnations, NewIncarnation, Scope},
     ledger::Ledger,
 };
@@ -59,7 +60,12 @@ pub struct Reservation {
 }
 
 impl Reservation {
-    fn height(&self) -> u64 {
+    pub(crate) fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// The height of the log with which its number begins.
+    pub fn height(&self) -> u64 {
         self.number >> COUNT_BITS
     }
 
@@ -254,6 +260,46 @@ impl Grants {
         Some(answer)
     }
 
+    /// Rule A3. `known` must have all that we have granted or recovered. If the answer is a grant, the
+    /// appeal's reservation must be added to those, and synced, before it is sent.
+    ///
+    /// A height below our start is granted too. If it were an excuse, a cheater could always name a start
+    /// that is higher. What we granted before our start is `known`, as it is for [`Self::rival`].
+    pub fn answer_appeal(
+        &mut self,
+        appeal: &Appeal,
+        known: &HighestGrants,
+        ledger: &Ledger,
+        key: &SecretKey,
+    ) -> Option<Answer> {
+        let Appeal { party, wanted, .. } = appeal;
+        let roster = ledger.roster();
+        // Our next incarnation will know nothing of heights above the log's.
+        if wanted.height() > ledger.height() {
+            return None;
+        }
+        let party_key = appeal.signer(ledger)?;
+        // One that the party has not signed is passed over, since the asker would not accept it. Only a
+        // party that cheats can have given it to us.
+        let mut rivals = known.of(*party).iter();
+        if let Some(rival) = rivals.find(|rival| appeal.is_outbid_by(rival, roster, party_key)) {
+            return Some(Answer::Outbid(rival.clone()));
+        }
+        self.answer(*party, Some(wanted.clone()), ledger)?;
+        let operators = roster.committee().operators();
+        let incarnations = operators.map(|operator| ledger.incarnation(self.scope, operator));
+        let grant = Grant {
+            appeal: appeal.clone(),
+            incarnations: incarnations.collect(),
+        };
+        Some(Answer::Granted(Signed::new(
+            grant,
+            roster,
+            self.operator,
+            key,
+        )))
+    }
+
     /// Grants what is wanted if it can. `None` once the incarnation has ended.
     pub fn answer(
         &mut self,
@@ -306,11 +352,15 @@ pub struct Reserving<'a> {
     nonce: [u8; 16],
     /// The lowest and the highest height that each operator last said it grants.
     heights: BTreeMap<OperatorId, (u64, u64)>,
-    /// The highest number that another process of the party is known to have asked for.
+    /// The highest number that another attempt of the party's is known to have asked for.
     taken: u64,
+    /// The same, but only of other processes.
+    rivals: u64,
     /// Each number that we have asked for, and who has granted it in which incarnation. Grants of
     /// the earlier ones still count, or cheaters could keep us asking anew for ever.
     asked: BTreeMap<u64, BTreeMap<OperatorId, Incarnation>>,
+    /// The number of our last appeal, or 0.
+    appealed: u64,
     latest: KnownIncarnations,
 }
 
@@ -324,7 +374,9 @@ impl<'a> Reserving<'a> {
             nonce,
             heights: BTreeMap::new(),
             taken: 0,
+            rivals: 0,
             asked: BTreeMap::new(),
+            appealed: 0,
             latest: KnownIncarnations::default(),
         }
     }
@@ -350,9 +402,13 @@ impl<'a> Reserving<'a> {
 
     /// Will ask for a number above this one, if the party has signed it.
     pub fn outbid(&mut self, granted: &Reservation) {
-        if granted.number > self.taken && granted.verify(self.roster, self.scope, self.key.public())
-        {
-            self.taken = granted.number;
+        let is_rival = !self.nonce.starts_with(&granted.mark());
+        let known = if is_rival { self.rivals } else { self.taken };
+        if granted.number > known && granted.verify(self.roster, self.scope, self.key.public()) {
+            self.taken = self.taken.max(granted.number);
+            if is_rival {
+                self.rivals = granted.number;
+            }
         }
     }
 
@@ -362,23 +418,51 @@ impl<'a> Reserving<'a> {
         if self.heights.len() < committee.quorum() {
             return None;
         }
-        let mut heights: Vec<u64> = self.heights.values().map(|(_, height)| *height).collect();
-        heights.sort_unstable();
         // Cheaters alone could name a height that the log has not reached, which nobody grants.
-        let reached = heights[heights.len() - committee.one_honest()];
-        let starts = self.heights.values().map(|(since, _)| *since);
-        let height = starts.filter(|since| *since <= reached).max()?;
-
+        let height = self.highest_start(committee.one_honest())?;
         let number = self.taken.saturating_add(1).max(height << COUNT_BITS);
+        // Whoever has granted our appeal grants nothing below it.
+        let number = number.max(self.appealed);
         if self.asked.range(number..).next().is_some() {
             return None;
         }
         self.asked.insert(number, BTreeMap::new());
-        Some(Reservation {
+        Some(self.sign(number))
+    }
+
+    /// Whether some honest worker has answered. Until then there is nobody to appeal to.
+    pub fn is_heard(&self) -> bool {
+        self.heights.len() >= self.roster.committee().one_honest()
+    }
+
+    /// What to appeal for, unless our last appeal will still do. It is not raised for a start that is
+    /// named later, or cheaters could keep it above the heights that honest workers have.
+    pub fn appeal_anew(&mut self) -> Option<Reservation> {
+        if self.appealed > self.rivals {
+            return None;
+        }
+        // Cheaters may have kept the log's last entries from all but the operator that is now away.
+        let height = self.highest_start(self.roster.committee().one_honest() + 1);
+        let lowest = height.unwrap_or(0) << COUNT_BITS;
+        self.appealed = self.rivals.saturating_add(1).max(lowest);
+        Some(self.sign(self.appealed))
+    }
+
+    /// The highest start that so many operators have reached.
+    fn highest_start(&self, operators: usize) -> Option<u64> {
+        let mut heights: Vec<u64> = self.heights.values().map(|(_, height)| *height).collect();
+        heights.sort_unstable();
+        let reached = *heights.iter().nth_back(operators - 1)?;
+        let starts = self.heights.values().map(|(since, _)| *since);
+        starts.filter(|since| *since <= reached).max()
+    }
+
+    pub(crate) fn sign(&self, number: u64) -> Reservation {
+        Reservation {
             number,
             nonce: self.nonce,
             signature: self.key.sign(&self.digest(number, self.nonce)),
-        })
+        }
     }
 
     /// Once a quorum has granted a reservation: the version after which the [`RANGE`] begins.
@@ -466,7 +550,10 @@ impl<'a> Confirming<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{bidder_key, ledger, party, restart};
+    use crate::{
+        appeal::standing_quorum,
+        fixtures::{bidder_key, ledger, operator_key, party, reservation, restart},
+    };
     use bulkhead_primitives::Window;
 
     #[test]
@@ -549,6 +636,57 @@ mod tests {
             next_after: None,
         };
         assert_eq!(page.verified(here, &ledger), [(party(0), grant(0, here))]);
+    }
+
+    #[test]
+    fn an_appeal_heeds_no_start_that_only_cheaters_and_one_other_have_reached() {
+        let ledger = ledger(1);
+        let scope = Scope::of(Window::first(0).shard(0));
+        let key = bidder_key(party(0));
+        let mut reserving = Reserving::new(ledger.roster(), &key, scope, [0; 16]);
+        let heights = [(1, 9), (2, 8), (3, 8), (1, 8), (1, 8), (9, 9), (9, 9)];
+        for (operator, (since, height)) in (0..).zip(heights) {
+            let answer = Reserved {
+                scope,
+                granted: None,
+                since,
+                height,
+                incarnation: 0,
+                seen: Vec::new(),
+            };
+            reserving.hear(OperatorId(operator), &answer);
+        }
+        assert_eq!(reserving.ask_anew().unwrap().height(), 9);
+        assert_eq!(reserving.appeal_anew().unwrap().height(), 3);
+        assert_eq!(reserving.appeal_anew(), None);
+    }
+
+    #[test]
+    fn a_replaced_worker_wins_no_appeal_either() {
+        let shard = Window::first(0).shard(0);
+        let behind = ledger(1);
+        let mut ahead = behind.clone();
+        ahead
+            .apply(&restart(&behind, shard, OperatorId(0)))
+            .unwrap();
+        let roster = behind.roster();
+        let wanted = reservation(&behind, shard, party(0), 0, 1);
+        let appeal = Appeal::new(shard, party(0), wanted, roster, &bidder_key(party(0)));
+        let mut grants = BTreeMap::new();
+        for operator in (0..6).map(OperatorId) {
+            assert_eq!(standing_quorum(&grants, roster), None);
+            let known = if operator.0 == 1 { &ahead } else { &behind };
+            let mut worker = Grants::new(Scope::of(shard), operator, 0, &behind);
+            let key = operator_key(operator);
+            let answer = worker.answer_appeal(&appeal, &HighestGrants::default(), known, &key);
+            let Some(Answer::Granted(grant)) = answer else {
+                panic!("no grant");
+            };
+            grants.insert(operator, grant);
+        }
+        assert!(appeal.is_won_by(&standing_quorum(&grants, roster).unwrap(), roster));
+        let first_five: Vec<_> = grants.into_values().take(5).collect();
+        assert!(!appeal.is_won_by(&first_five, roster));
     }
 
     #[test]

@@ -1,0 +1,255 @@
+//! Bidders that appeal for versions, honestly or in order to move the close. Operators 5 and 6 cheat.
+
+use super::{
+    slow_clock::{CLOSE, LEAD, close_has_moved, scheduled_bench},
+    *,
+};
+use bulkhead_primitives::Digest;
+use bulkhead_protocol::{
+    appeal::{Answer, Grant, Ruling},
+    fixtures::bidder_key,
+    limits::Quota,
+    motion::Bidder,
+    versions::{Grants, HighestGrants, Reservation},
+};
+use std::mem;
+
+/// What a cheater tells an asker, in place of its true answer.
+type Cheat = fn(&Ledger, OperatorId, Answer) -> Option<Answer>;
+
+/// The intakes, and what their workers have granted.
+struct Rush {
+    bench: Bench,
+    workers: Vec<(Grants, HighestGrants)>,
+    elapsed: Duration,
+    cheat: Cheat,
+}
+
+impl Rush {
+    /// It begins 10 s before the close.
+    fn new(cheat: Cheat) -> Self {
+        let bench = scheduled_bench();
+        let grants = |it| Grants::new(Scope::of(SHARD), OperatorId(it), 0, &bench.ledger);
+        let mut rush = Self {
+            workers: (0..7).map(|it| (grants(it), Default::default())).collect(),
+            bench,
+            elapsed: Duration::ZERO,
+            cheat,
+        };
+        while rush.elapsed < LEAD - Duration::from_secs(10) {
+            rush.tick();
+        }
+        rush
+    }
+
+    fn appeal(&self, bidder: u32, mark: u8, number: u64) -> Appeal {
+        let ledger = &self.bench.ledger;
+        let wanted = fixtures::reservation(ledger, SHARD, party(bidder), mark, number);
+        let key = bidder_key(party(bidder));
+        Appeal::new(SHARD, party(bidder), wanted, ledger.roster(), &key)
+    }
+
+    fn send(&mut self, appeal: &Appeal) {
+        for node in &mut self.bench.nodes[..5] {
+            node.intake.offer_appeal(appeal.clone(), &self.bench.ledger);
+        }
+    }
+
+    /// Gives how many grants the operators have asked for.
+    fn tick(&mut self) -> usize {
+        self.elapsed += timing::INTAKE_TICK;
+        let now = Instant::default() + self.elapsed;
+        for operator in 0..7 {
+            let Bench { nodes, ledger, .. } = &mut self.bench;
+            let intake = &mut nodes[operator].intake;
+            intake.set_time(now, CLOSE - LEAD + self.elapsed, ledger);
+            intake.set_ready(ledger);
+            intake.tick(ledger);
+            self.bench.drive(operator);
+        }
+        let mut asked = 0;
+        for (from, to, mut message) in mem::take(&mut self.bench.in_flight) {
+            match &mut message {
+                Message::WantGrant(appeal) => {
+                    asked += 1;
+                    self.answer(from, to, appeal);
+                    continue;
+                }
+                // They side with whatever does the most harm.
+                Message::Heartbeat(heartbeat) if from.0 >= 5 => {
+                    if self.bench.nodes[0].is_up {
+                        heartbeat.unable_for = None;
+                    } else {
+                        heartbeat.outage_status = OutageStatus::NoOutage;
+                    }
+                }
+                _ => {}
+            }
+            self.bench.in_flight.push((from, to, message));
+        }
+        self.bench.deliver();
+        asked
+    }
+
+    fn answer(&mut self, asker: OperatorId, operator: OperatorId, appeal: &Appeal) {
+        let Bench { nodes, ledger, .. } = &mut self.bench;
+        if !nodes[operator.index()].is_up {
+            return;
+        }
+        let (grants, known) = &mut self.workers[operator.index()];
+        let key = fixtures::operator_key(operator);
+        let mut answer = grants.answer_appeal(appeal, known, ledger, &key);
+        if let Some(Answer::Granted(_)) = answer {
+            known.add(appeal.party, &appeal.wanted);
+        }
+        if operator.0 >= 5 {
+            answer = answer.and_then(|answer| (self.cheat)(ledger, asker, answer));
+        }
+        if let Some(answer) = answer {
+            let intake = &mut nodes[asker.index()].intake;
+            intake.take_answer(operator, appeal.party, answer, ledger);
+        }
+    }
+
+    /// `bidders` acts before each tick. An operator that is away is back 3 s after the close.
+    fn run(&mut self, mut bidders: impl FnMut(&mut Self)) {
+        while self.bench.ledger.seals(SHARD).is_empty() {
+            assert!(self.elapsed < 3 * LEAD, "the shard does not close");
+            self.bench.nodes[0].is_up |= self.elapsed > LEAD + Duration::from_secs(3);
+            bidders(self);
+            self.tick();
+        }
+    }
+
+    fn has_won(&self, appeal: &Appeal) -> bool {
+        let roster = self.bench.ledger.roster();
+        let mut rulings = self.bench.rulings.iter();
+        rulings.any(|it| matches!(it, Ruling::Granted(grants) if appeal.is_won_by(grants, roster)))
+    }
+}
+
+fn silent(_: &Ledger, _: OperatorId, _: Answer) -> Option<Answer> {
+    None
+}
+
+fn forged(mark: u8, number: u64) -> Reservation {
+    let signature = bidder_key(party(0)).sign(&Digest::ZERO);
+    codec::decode(&codec::encode(&(number, [mark; 16], signature))).unwrap()
+}
+
+/// Whether a bidder has its range by the close, and whether the close moves, while operator 0 is away.
+fn outcome(cheat: Cheat) -> (bool, bool) {
+    let mut rush = Rush::new(cheat);
+    rush.bench.nodes[0].is_up = false;
+    let appeal = rush.appeal(0, 0, 5);
+    let mut has_won = false;
+    rush.run(|rush| {
+        if !rush.has_won(&appeal) {
+            rush.send(&appeal);
+        }
+        has_won |= rush.elapsed < LEAD && rush.has_won(&appeal);
+    });
+    assert!(rush.has_won(&appeal));
+    (has_won, close_has_moved(&rush.bench))
+}
+
+#[test]
+fn cheaters_that_answer_no_appeal_move_the_close() {
+    assert_eq!(outcome(silent), (false, true));
+}
+
+#[test]
+fn what_they_grant_to_a_single_worker_gives_the_bidder_its_range() {
+    assert!(outcome(|_, asker, answer| (asker.0 == 3).then_some(answer)).0);
+}
+
+#[test]
+fn an_answer_that_the_bidder_could_not_use_is_none() {
+    fn regrant(ledger: &Ledger, answer: Answer, edit: fn(&mut Grant)) -> Option<Answer> {
+        let Answer::Granted(mut grant) = answer else {
+            return None;
+        };
+        edit(&mut grant.statement);
+        let grant = fixtures::sign(ledger, grant.signer, grant.statement);
+        Some(Answer::Granted(grant))
+    }
+    fn rival(ledger: &Ledger, mark: u8, number: u64) -> Option<Answer> {
+        let rival = fixtures::reservation(ledger, SHARD, party(0), mark, number);
+        Some(Answer::Outbid(rival))
+    }
+
+    let excuses: [Cheat; 7] = [
+        |_, _, _| Some(Answer::Outbid(forged(1, 9))),
+        |ledger, _, _| rival(ledger, 1, 4),
+        |ledger, _, _| rival(ledger, 0, 9),
+        |ledger, _, answer| regrant(ledger, answer, |it| it.incarnations.fill(1)),
+        |ledger, _, answer| regrant(ledger, answer, |it| it.incarnations.clear()),
+        |ledger, _, answer| regrant(ledger, answer, |it| it.appeal.wanted = forged(0, 5)),
+        |_, _, mut answer| {
+            if let Answer::Granted(grant) = &mut answer {
+                grant.signature = bidder_key(party(0)).sign(&Digest::ZERO);
+            }
+            Some(answer)
+        },
+    ];
+    for (number, excuse) in excuses.into_iter().enumerate() {
+        assert_eq!(outcome(excuse), (false, true), "excuse {number}");
+    }
+}
+
+/// All five honest operators are up, and the cheaters say that they are unable.
+#[test]
+fn bidders_and_cheaters_together_move_no_close_and_delay_none() {
+    let mut rush = Rush::new(silent);
+    let height = rush.bench.ledger.height();
+    // A worker does not check what a party asks it for under V2.
+    rush.workers[1].1.add(party(0), &forged(9, u64::MAX));
+    let mut turn = 0;
+    rush.run(|rush| {
+        turn += 1;
+        let past_a_forgery = rush.appeal(0, 0, height << 16);
+        let mut unsigned = rush.appeal(1, 0, 1);
+        unsigned.wanted = forged(0, 1);
+        let of_new_marks = rush.appeal(2, turn as u8, turn);
+        let outbids_it = rush.appeal(2, 0, turn + 1).wanted;
+        rush.workers[2].1.add(party(2), &outbids_it);
+        // One is below every start, and the other above every ledger.
+        let out_of_range = rush.appeal(3, 0, [1, (height + 1) << 16][turn as usize % 2]);
+        for appeal in [past_a_forgery, unsigned, of_new_marks, out_of_range] {
+            rush.send(&appeal);
+        }
+    });
+    assert!(!close_has_moved(&rush.bench));
+    assert_eq!(rush.elapsed, LEAD);
+    assert!(rush.has_won(&rush.appeal(0, 0, height << 16)));
+    assert!(rush.has_won(&rush.appeal(3, 0, 1)));
+}
+
+#[test]
+fn however_many_parties_appeal_they_take_turns_at_a_bounded_pace() {
+    let mut rush = Rush::new(silent);
+    let bidder = |party| Bidder {
+        party,
+        key: bidder_key(party).public().clone(),
+        quota: Quota {
+            bids: 0,
+            sheets: 0,
+            slots: 0,
+        },
+    };
+    let numbers = 100..200;
+    let admission = Change::Admit {
+        deployment: 0,
+        bidders: numbers.clone().map(party).map(bidder).collect(),
+    };
+    let motion = fixtures::motion(&rush.bench.ledger, admission);
+    rush.bench.ledger.apply(&motion).unwrap();
+    let appeals: Vec<_> = numbers.map(|number| rush.appeal(number, 0, 1)).collect();
+    for _ in 0..4 {
+        for appeal in &appeals {
+            rush.send(appeal);
+        }
+        assert_eq!(rush.tick(), 5 * 32 * 7);
+    }
+    assert!(appeals.iter().all(|appeal| rush.has_won(appeal)));
+}
