@@ -24,7 +24,7 @@ An operator need not be among the five, so one or two bad disks suspend nobody. 
 A heartbeat has two more fields. An idle shard makes up to 14 small syncs in its rush. A close now also moves if three operators' disks take over 2 s for a grant, or over 4 s for a commit. Beside two cheaters that fall silent, one such disk is enough.
 A shard waits, where it used to close with nobody able to bid, while only five workers are up and one of them grants nothing.
 
-A hang is timed from the first write that meets it. So if nobody bids until the last 0.7 s, a hang that began less than 4 s before the close may still move nothing.
+A hang is timed from the first write that meets it. So if nobody bids until the last 0.7 s, a hang that began less than 4 s before the close could still move nothing. That became [finding 237](537-a-hang-in-the-last-seconds.md).
 
 ## The tests
 In the lab's `outages`, `disks_that_hang_through_the_rush_move_the_close`, `so_they_do_if_nobody_bids_until_the_last_moment` and `a_grant_that_waits_for_the_disks_for_three_seconds_moves_the_close` fail without the mend.

@@ -68,7 +68,7 @@ impl Ability {
     }
 
     /// The last moment at which we were able, which is now if all is well. `None` if we have yet to be.
-    pub fn last_able(&self, now: Instant) -> Option<Instant> {
+    pub fn last_able(&self, now: Instant, close: Instant) -> Option<Instant> {
         let Granting::Since { start, sync_began } = self.granting else {
             return None;
         };
@@ -79,7 +79,10 @@ impl Ability {
         // that is asked for. So under load neither need move a close as soon as a grant that waits.
         let lags = [self.commit_began, self.behind.map(|(_, since)| since)];
         let lags = lags.into_iter().flatten();
-        let hindrances = lags.map(|since| since + timing::LAG_MAX).chain(sync_began);
+        // A lag that lasts until the close must count by then, for nobody looks afterwards.
+        let allowed_until = close - timing::OUTAGE_AFTER;
+        let lags = lags.map(|since| allowed_until.clamp(since, since + timing::LAG_MAX));
+        let hindrances = lags.chain(sync_began);
         Some(hindrances.fold(now, Instant::min))
     }
 }

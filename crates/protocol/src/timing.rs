@@ -91,7 +91,7 @@ pub const OUTAGE_SUSPECTED_AFTER: Duration = Duration::from_millis(700);
 /// all are in touch when it starts.
 pub const OUTAGE_AFTER: Duration = Duration::from_secs(2);
 /// A worker whose ledger is behind its peers' for longer than this, or whose sheets wait longer for its
-/// disk, counts as silent from then on.
+/// disk, counts as silent from then on. In the last [`OUTAGE_AFTER`] before the close, it does so at once.
 pub const LAG_MAX: Duration = Duration::from_secs(2);
 /// The least that a proposed close allows for the move's way through the log.
 pub const MOVE_TIME: Duration = Duration::from_secs(1);
