@@ -20,8 +20,6 @@ use std::{
 };
 use tokio::sync::Notify;
 
-const PAUSES: RangeInclusive<Duration> = timing::RETRY..=Duration::from_secs(4);
-
 pub(crate) struct QuorumRpc<Reply> {
     host: Host,
     committee: Committee,
@@ -37,6 +35,8 @@ struct State<Reply> {
     /// How many of the questions were probes.
     probes: u64,
     round_trips: timing::RoundTrips,
+    /// The longest pause before a sheet is sent again. A question is small, and waits half as long.
+    resend_max: Duration,
     random: Rng,
 }
 
@@ -62,6 +62,7 @@ impl<Reply> QuorumRpc<Reply> {
             sent: 0,
             probes: 0,
             round_trips: Default::default(),
+            resend_max: timing::RESEND_MAX,
             random: host.rng(),
         };
         Arc::new(Self {
@@ -90,6 +91,14 @@ impl<Reply> QuorumRpc<Reply> {
 
     pub fn note_round_trip(&self, operator: OperatorId, round_trip: Duration) {
         self.state.lock().round_trips.add(operator, round_trip);
+    }
+
+    pub fn resend_max(&self) -> Duration {
+        self.state.lock().resend_max
+    }
+
+    pub fn set_resend_max(&self, pause: Duration) {
+        self.state.lock().resend_max = pause;
     }
 
     fn round_trip(&self) -> Duration {
@@ -223,13 +232,13 @@ impl<Reply> QuorumRpc<Reply> {
         state.questions.insert(number, question);
         state.repeat(number);
         drop(state);
-        let pause = *PAUSES.start();
+        let pause = timing::RETRY;
         let reminder = self.host.sleep(self.after_answer(pause));
         Inquiry {
             rpc: self.clone(),
             number,
             answered,
-            pauses: PAUSES,
+            pauses: pause..=self.resend_max() / 2,
             pause,
             reminder,
         }

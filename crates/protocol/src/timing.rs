@@ -28,6 +28,14 @@ pub const HEDGE: Duration = Duration::from_millis(500);
 /// [`RESEND_MAX`], so that a cluster that is merely busy is not made busier.
 pub const RESEND_MIN: Duration = Duration::from_secs(2);
 pub const RESEND_MAX: Duration = Duration::from_secs(8);
+
+/// [`RESEND_MAX`], but for a rush that may be shorter than [`LEAST_TIME_MAX`]. A sheet must be sent again
+/// in time once the operators take bids, even if no close moves to tell of that.
+pub fn resend_max(least_time: Duration) -> Duration {
+    let millis = RESEND_MAX.as_millis() * least_time.as_millis() / LEAST_TIME_MAX.as_millis();
+    Duration::from_millis(millis as u64).clamp(RESEND_MIN, RESEND_MAX)
+}
+
 /// How long a connection waits for the other side's next step.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a gateway's question about the log may take, with its wait behind those of the
