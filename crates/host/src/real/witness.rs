@@ -45,7 +45,7 @@ pub fn open(name: [u8; 32], data_folder: &Path) -> io::Result<(Box<dyn WitnessFi
 
 fn open_at(path: &Path, data_folder: &Path) -> io::Result<(Box<dyn WitnessFile>, Vec<u8>)> {
     let mut file = open_private(path, true)?;
-    super::disk::lock(&file)?;
+    super::disk::lock(&file, || false)?;
     let mut header = data_folder.as_os_str().as_bytes().to_vec();
     header.resize(HEADER_BYTES, 0);
     file.write_all_at(&header, 0)?;
