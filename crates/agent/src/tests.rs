@@ -423,3 +423,30 @@ fn a_bid_that_was_saved_after_a_restart_of_the_workers_can_be_amended_in_an_outa
             assert!(offer(&agent, Duration::ZERO).await == BidStatus::Pending);
         });
 }
+
+/// Finding 247. The operators keep their keys and addresses, and nothing else.
+#[test]
+fn an_agent_does_not_take_a_cluster_that_is_founded_anew_for_its_own() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let exchange = Exchange::open(world).await;
+            let agent = start(&exchange, home.path()).await;
+            assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+
+            for operator in 0..7 {
+                for number in 0..3 {
+                    exchange.node(operator, number).wipe();
+                }
+            }
+            let exchange = Exchange::open(exchange.world.clone()).await;
+            exchange.world.sleep(TIMEOUT * 3).await;
+            let status = status_of(agent.open_bids(0).await);
+            assert_eq!(status, 503, "a bid in the old cluster is listed as saved");
+            assert!(!agent.client.is_in_touch());
+
+            let agent = start(&exchange, home.path()).await;
+            assert_eq!(json!(agent.open_bids(0).await.ok().unwrap()), json!([]));
+        });
+}
