@@ -96,11 +96,12 @@ impl AgentContext {
 
     pub async fn attend(&self, config: Config, home: &Path, focus: Focus) -> Result<Infallible> {
         let client = self.connect(config).await?;
-        // One key may serve in several deployments and clusters in turn.
+        // One folder may serve in several deployments and clusters in turn, and with several keys.
         let cluster = client.roster().genesis().to_string();
         let deployment = client.welcome().deployment;
+        let party = client.party().to_word();
         let archive = Archive::open(
-            home.join(format!("archive-{}-d{deployment}", &cluster[..16])),
+            home.join(format!("archive-{}-d{deployment}-p{party}", &cluster[..16])),
             deployment,
             &focus,
         )?;
