@@ -7,9 +7,12 @@ use std::{
     fs,
     io::{self, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
-    path::Path,
+    path::{Path, PathBuf},
 };
 use zeroize::Zeroizing;
+
+/// In a folder with this mode, a user can move or remove only what is its own.
+const STICKY: u32 = 0o1000;
 
 pub fn read_text(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
@@ -42,9 +45,9 @@ pub fn create_private_folder(folder: &Path) -> Result<()> {
     create_folders(folder, 0o700).with_context(|| format!("cannot create {}", folder.display()))
 }
 
-/// Shuts other users out of a folder, and fails if it is theirs or they have put anything into it.
+/// Shuts other users out of a folder, and fails if it is theirs, if they have put anything into it,
+/// or if they could put another in its place.
 pub fn make_private(folder: &Path) -> Result<()> {
-    const STICKY: u32 = 0o1000;
     let shown = folder.display();
     let me = rustix::process::geteuid().as_raw();
     let metadata = fs::metadata(folder).with_context(|| format!("cannot use {shown}"))?;
@@ -52,6 +55,14 @@ pub fn make_private(folder: &Path) -> Result<()> {
         metadata.uid() == me && metadata.mode() & STICKY == 0,
         "{shown} is another user's, or is shared; use a folder of your own"
     );
+    let weak = first_open_to_others(&std::path::absolute(folder)?, me);
+    if let Some(weak) = weak.with_context(|| format!("cannot follow the path to {shown}"))? {
+        bail!(
+            "another user could replace {shown}, since {} is not yours alone to change; \
+             use `chmod go-w` on that, or move the folder",
+            weak.display()
+        );
+    }
     if metadata.mode() & 0o077 != 0 {
         fs::set_permissions(folder, fs::Permissions::from_mode(0o700))
             .with_context(|| format!("cannot shut other users out of {shown}"))?;
@@ -70,6 +81,38 @@ pub fn make_private(folder: &Path) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// A folder or link on the way to `path` by which a user other than root and `me` could lead it
+/// elsewhere. The path must be absolute and exist, so its links come to an end.
+fn first_open_to_others(path: &Path, me: u32) -> io::Result<Option<PathBuf>> {
+    let mut reached = PathBuf::new();
+    for component in path.components() {
+        if !reached.as_os_str().is_empty() && can_others_move_entries(&fs::metadata(&reached)?, me)
+        {
+            return Ok(Some(reached));
+        }
+        let next = reached.join(component);
+        let metadata = fs::symlink_metadata(&next)?;
+        if metadata.uid() != me && metadata.uid() != 0 {
+            return Ok(Some(next));
+        }
+        if metadata.is_symlink() {
+            let target = reached.join(fs::read_link(&next)?);
+            if let Some(weak) = first_open_to_others(&target, me)? {
+                return Ok(Some(weak));
+            }
+        }
+        reached = next;
+    }
+    Ok(None)
+}
+
+fn can_others_move_entries(folder: &fs::Metadata, me: u32) -> bool {
+    // Many systems give each user a group of its own, with the user's number, and let it write.
+    let is_own_group = folder.gid() == me && rustix::process::getegid().as_raw() == me;
+    let others_write = if is_own_group { 0o002 } else { 0o022 };
+    folder.mode() & others_write != 0 && folder.mode() & STICKY == 0
 }
 
 /// What is synced in a folder is lost with it, unless its name is synced too, and so on upwards.
