@@ -4,7 +4,7 @@
 
 **Cause.** If three workers have started since a range was granted, they cannot confirm it, and a bid's check gives it up. The bid is saved, but nothing reserved anew until the next bid or window.
 
-**Mend.** The agent then prepares again before it answers `saved`, within the time that the request allows. A request that does not wait for its fate still leaves that to the next bid, which in an outage gets 503 and is never sent.
+**Mend.** The agent then prepares again before it answers `saved`, within the time that the request allows. A request that did not wait for its fate still left that to the next bid, which is [finding 250](550-a-bid-that-did-not-wait.md).
 
 **Test.** `a_bid_that_was_saved_after_a_restart_of_the_workers_can_be_amended_in_an_outage` in `agent` fails without the mend.
 

@@ -9,11 +9,13 @@ use crate::{
 use anyhow::{Result, anyhow};
 use axum::http::StatusCode;
 use bulkhead_client::{Error, Fate, Origin, Progress, Ticket};
+use bulkhead_primitives::Window;
 use bulkhead_protocol::timing;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::{collections::BTreeMap, time::Duration};
+use tokio::sync::oneshot;
 use utoipa::ToSchema;
 
 const CONTESTED: &str = "another process of this party has taken higher versions, so any bid of its own in the same slot stands instead; send this again";
@@ -153,17 +155,20 @@ impl Bidder {
         self.client.flush().await.map_err(anyhow::Error::from)?;
 
         let began = self.host.now();
-        let await_fate = async |ticket: Ticket| {
+        let follow = |ticket: Ticket| {
             let bids = ticket.orders.len();
-            let fate = match self.host.timeout(wait, ticket.verdict()).await {
-                Some(Ok(verdict)) => Some(verdict.fate),
-                Some(Err(_)) | None => None,
-            };
-            (fate, bids)
+            let fate = async { ticket.verdict().await.ok().map(|verdict| verdict.fate) };
+            (fate.boxed().shared(), bids)
+        };
+        let fates: Vec<_> = tickets.into_iter().map(follow).collect();
+        let readying = self.keep_prepared(window, fates.iter().map(|it| it.0.clone()).collect());
+        let await_fate = async |(fate, bids)| {
+            let fate: Option<Option<Fate>> = self.host.timeout(wait, fate).await;
+            (fate.flatten(), bids)
         };
         let mut saved = 0;
         let mut worst = None;
-        for (fate, bids) in join_all(tickets.into_iter().map(await_fate)).await {
+        for (fate, bids) in join_all(fates.into_iter().map(await_fate)).await {
             if fate == Some(Fate::Saved) {
                 saved += bids;
             }
@@ -172,12 +177,9 @@ impl Bidder {
         let (status, reason) = worst.unwrap_or(judge(None));
         // The next process on this folder must not judge anew what this one has told.
         self.client.flush().await.map_err(anyhow::Error::from)?;
-        // Workers that have restarted cannot confirm a range, and then it is given up. Without a new
-        // one, this bid could not be amended in an outage.
-        if status == BidStatus::Saved && !self.client.has_reserved(window) {
+        if status == BidStatus::Saved {
             let left = wait.saturating_sub(self.host.now().since(began));
-            let preparing = self.client.take_stock(window);
-            self.host.timeout(left.min(TIMEOUT), preparing).await;
+            self.host.timeout(left.min(TIMEOUT), readying).await;
         }
         Ok(Sent {
             status,
@@ -185,6 +187,30 @@ impl Bidder {
             saved,
             reason,
         })
+    }
+
+    /// Workers that have restarted cannot confirm a range, and then a bid's check gives it up. Without a
+    /// new one, that bid could not be amended in an outage. This goes on when the request has been
+    /// answered, and tells when it is done.
+    fn keep_prepared(
+        &self,
+        window: Window,
+        fates: Vec<impl Future<Output = Option<Fate>> + Send + 'static>,
+    ) -> oneshot::Receiver<()> {
+        let host = self.host.clone();
+        let client = self.client.clone();
+        let (done, prepared) = oneshot::channel();
+        let preparing = async move {
+            let fates = join_all(fates).await;
+            // If it is contested, another process has taken over, and only a new bid takes that back.
+            let is_saved = fates.iter().all(|fate| *fate == Some(Fate::Saved));
+            if is_saved && !client.has_reserved(window) {
+                host.timeout(TIMEOUT, client.take_stock(window)).await;
+            }
+            done.send(()).ok();
+        };
+        self.host.spawn(preparing).detach();
+        prepared
     }
 
     /// The folder may be old, and another process may have bid, so only the operators can say which

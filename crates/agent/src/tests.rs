@@ -450,3 +450,23 @@ fn an_agent_does_not_take_a_cluster_that_is_founded_anew_for_its_own() {
             assert_eq!(json!(agent.open_bids(0).await.ok().unwrap()), json!([]));
         });
 }
+
+/// Finding 250.
+#[test]
+fn and_so_can_one_whose_request_did_not_wait() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let mut exchange = Exchange::open(world).await;
+            let agent = start(&exchange, home.path()).await;
+            exchange.world.sleep(TIMEOUT).await;
+            exchange.restart();
+            exchange.world.sleep(TIMEOUT).await;
+            assert!(offer(&agent, Duration::ZERO).await == BidStatus::Pending);
+            exchange.world.sleep(TIMEOUT).await;
+
+            workers(&exchange).iter().for_each(Machine::crash);
+            assert!(offer(&agent, Duration::ZERO).await == BidStatus::Pending);
+        });
+}
