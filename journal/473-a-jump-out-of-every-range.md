@@ -9,7 +9,7 @@ the next processes would get. The agent had taken sheets back once and never did
 **Mend.** A process that takes back a version above its range gives that range up, and reserves anew before it signs. Only a version that is above the new range too can be a caller's.
 
 The tester named a sibling, which a test confirmed: a version that the caller of another process really gave outranked a later amendment in the same way. So a process now takes its sheets back again whenever another has reserved since it last did,
-and reserves before it signs a given version that could lie above a range. Only the library lets a caller give versions. Such a caller still answers for a sheet that it sends at the very time at which another process takes over, or that cheaters hide: nothing can show that sheet to the other.
+and reserves before it signs a given version that could lie above a range. Only the library lets a caller give versions. Nothing can show the other a sheet that is on its way, or that cheaters hide: that is [finding 249](549-a-given-version.md).
 
 **Tests.** `a_process_that_finds_a_later_ones_sheet_stays_below_the_next_range` and `a_process_that_has_prepared_goes_above_a_version_that_anothers_caller_gave_since`, in `crates/client/tests/bidder/taken_back.rs`, fail without the mend.
 

@@ -46,8 +46,8 @@ pub struct Order {
     pub slot: u8,
     /// `None` takes a version above any that this party can have used, which is always safe. A
     /// caller that gives versions answers for them: the same order again is a resend, and another
-    /// under the same version is equivocation. One above [`versions::RANGE`] may outrank whatever
-    /// another process of the party chooses, so the client first reserves, which tells that process.
+    /// under the same version is equivocation. It may be [`versions::RANGE`] at most, which is
+    /// below all that any process chooses.
     pub version: Option<u64>,
     /// `None` withdraws.
     pub value: Option<Json>,
@@ -165,6 +165,24 @@ impl Client {
     /// Runs this party's own program on the orders, and encrypts and signs them in as few sheets as
     /// it can. If any order is bad, none is sent.
     pub async fn submit(&self, window: Window, orders: Vec<Order>) -> Result<Vec<Ticket>, Error> {
+        let mut complaints = Vec::new();
+        for (index, order) in orders.iter().enumerate() {
+            // While its sheet was on the way or hidden, a later process could not know to go above it.
+            if order.version > Some(versions::RANGE) {
+                let reason = format!("a given version may be {} at most", versions::RANGE);
+                complaints.push((index, reason));
+            }
+        }
+        if !complaints.is_empty() {
+            return Err(Error::Orders(complaints));
+        }
+        self.replay(window, orders).await
+    }
+
+    /// As [`Self::submit`], but with any version that a workload may have. It is only for a made-up
+    /// party, for which no process ever chooses one: a sheet with a version above [`versions::RANGE`]
+    /// can outrank a later one that is saved.
+    pub async fn replay(&self, window: Window, orders: Vec<Order>) -> Result<Vec<Ticket>, Error> {
         let mut auctions: Vec<_> = orders.iter().map(|order| order.auction).collect();
         auctions.sort_unstable();
         auctions.dedup();

@@ -118,6 +118,12 @@ pub async fn send(client: &Client, order: Order) -> Fate {
         .fate
 }
 
+/// As [`send`], with any version.
+pub async fn replay(client: &Client, order: Order) -> Fate {
+    let mut tickets = client.replay(WINDOW, vec![order]).await.unwrap();
+    tickets.remove(0).verdict().await.unwrap().fate
+}
+
 impl Exchange {
     pub async fn open(world: World) -> Self {
         Self::set_up(world, Setup::default()).await

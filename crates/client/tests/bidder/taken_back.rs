@@ -3,7 +3,7 @@
 use crate::{A_WHILE, exchange::*, set_reserves, test, won};
 use bulkhead_client::{Client, Fate, Focus, Order};
 use bulkhead_primitives::Window;
-use bulkhead_protocol::bidder::Reply;
+use bulkhead_protocol::{bidder::Reply, versions::RANGE};
 use futures::future::join;
 use std::sync::{
     Arc, OnceLock,
@@ -80,7 +80,7 @@ fn a_process_that_has_prepared_goes_above_a_version_that_anothers_caller_gave_si
             let newer = on_another_folder(&exchange).await;
             let mut versions = Vec::new();
             for (client, order) in [(&newer, given), (&older, offer(0, 400))] {
-                let ticket = client.submit(window, vec![order]).await.unwrap().remove(0);
+                let ticket = client.replay(window, vec![order]).await.unwrap().remove(0);
                 let id = ticket.sheet;
                 assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
                 let sheets = client.sheets(round).await.unwrap();
@@ -147,7 +147,7 @@ fn marking_a_round_as_read_makes_no_rivals_of_a_folders_own_sheets() {
             version: Some(1 << 60),
             ..offer(0, 400)
         };
-        assert_eq!(send(&carrier, amendment).await, Fate::Saved);
+        assert_eq!(replay(&carrier, amendment).await, Fate::Saved);
         exchange.admin.close(WINDOW).await;
         let published = carrier.results(WINDOW, &Focus::OWN).await.unwrap();
         carrier.mark_read(&published.head.statement).await.unwrap();
@@ -155,4 +155,43 @@ fn marking_a_round_as_read_makes_no_rivals_of_a_folders_own_sheets() {
         is_slow.store(false, Relaxed);
         assert_eq!(tickets.remove(0).verdict().await.unwrap().fate, Fate::Saved);
     });
+}
+
+/// Finding 249. The sheet is held up until the other process has taken over and amended it.
+#[test]
+fn no_version_that_a_caller_gives_outranks_a_later_process() {
+    for version in [RANGE, RANGE + 1, 1 << 60] {
+        test(move |exchange| async move {
+            set_reserves(&exchange, 500).await;
+            let older = exchange.client(CARRIER).await;
+            older.get_ready(0, &[0]).await;
+            older.take_stock(WINDOW).await;
+            let carrier = exchange.machine(CARRIER);
+            let workers = (0..7).flat_map(|it| [exchange.node(it, 1), exchange.node(it, 2)]);
+            let workers: Vec<_> = workers.collect();
+            for worker in &workers {
+                exchange.world.cut(&carrier, worker);
+            }
+            let given = Order {
+                version: Some(version),
+                ..offer(0, 900)
+            };
+            let outcome = older.submit(WINDOW, vec![given]).await;
+
+            let newer = on_another_folder(&exchange).await;
+            assert_eq!(send(&newer, offer(0, 400)).await, Fate::Saved);
+            for worker in &workers {
+                exchange.world.mend(&carrier, worker);
+            }
+            match outcome {
+                Ok(mut tickets) => drop(tickets.remove(0).verdict().await.unwrap()),
+                Err(error) => assert!(version > RANGE, "{error}"),
+            }
+            assert_eq!(
+                exchange.results(&newer).await,
+                [(0, won(500))],
+                "the saved amendment does not stand"
+            );
+        });
+    }
 }

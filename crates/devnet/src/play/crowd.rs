@@ -493,7 +493,7 @@ async fn submit(
     let visit = member.visit().await?;
     let client = &visit.client;
     let tickets = loop {
-        match client.submit(window, orders(&play, &rows).await).await {
+        match client.replay(window, orders(&play, &rows).await).await {
             Err(Error::Orders(complaints)) => {
                 for (index, reason) in complaints.into_iter().rev() {
                     play.tell(Happening::Rejected {
