@@ -27,4 +27,5 @@ We had tried three ways to keep the `http` address, each as a small page in Chro
 A stranger on the port still learns a file's size to 4 KiB. Only Chromium was tried.
 
 **Tests.** In `crates/agent/browser/page.test.js`: `a page that is loaded again is never a stranger's`, and `nor if it takes the port just after the page has heard the agent`.
+The first was expected to fail until now, and the second's check of what the stranger can read fails without the mend.
 `only_its_owner_can_use_an_agent` in `cli` tries the token without the key, altered messages and repeated ones.

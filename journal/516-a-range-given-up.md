@@ -9,3 +9,6 @@
 **Test.** `a_bid_that_was_saved_after_a_restart_of_the_workers_can_be_amended_in_an_outage` in `agent` fails without the mend.
 
 **Cost.** That one answer takes two more round trips.
+
+**The 503 in that test was not seen again.** After this mend, a developer repeated the test's first steps 80 times on a busy machine: 73 on one core, and 7 with the nodes and the agent paused at random for up to 6 s. Every amendment got 202, and no range went unconfirmed.
+By a reading, a range that is given up is the only thing that a prepared agent would wait for there. So this cause is likely, and not shown.
