@@ -53,7 +53,7 @@ PLANTS = {
     "nobody-displaced": ("idle-connections", "no descriptor for its disk", [
         ("host/src/real/sockets.rs", "table.displace(self.sockets_max);", "if ON { None } else { table.displace(self.sockets_max) };"),
     ]),
-    "no-token": ("strangers-at-the-agent", "a stranger got 200", [
+    "no-token": ("strangers-at-the-agent", "a stranger got 400", [
         ("agent/src/guard.rs", "if guard.has_token(", "if ON || guard.has_token("),
     ]),
     "any-server": ("wrong-keys", "a caller took a node with another key", [
