@@ -323,9 +323,11 @@ export class Bidding {
       make("p", showBid(bid)),
       make("div.row", make("span.grow", receipts(bid, this.#needed)), actions),
       bid.reason && make("p.bad", sentence(bid.reason)),
-      bid.earlier &&
-        !bid.earlier.withdrawn &&
-        make("p.faint", `Unless this counts, your earlier bid does: ${showBid(bid.earlier)}`),
+      ...(bid.undecided ?? []).map((it) => make("p.wait", `An earlier one may count: ${showBid(it)}`)),
+      bid.earlier?.status === "contested"
+        ? make("p.wait", `Unless this counts, your earlier, contested one may: ${showBid(bid.earlier)}`)
+        : bid.earlier?.withdrawn === false &&
+          make("p.faint", `Unless this counts, your earlier bid does: ${showBid(bid.earlier)}`),
     );
   }
 

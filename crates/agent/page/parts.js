@@ -75,7 +75,9 @@ export function summary(bids, needed) {
   if (!bids) return ["", ""];
   const bid = bids.find((bid) => bid.status !== "saved") ?? bids.find((bid) => !bid.withdrawn) ?? bids[0];
   const others = bids.length > 1 && make("span.faint", ` and ${bids.length - 1} more`);
-  return [[showBid(bid, true), others], receipts(bid, needed)];
+  const earlier = [...(bid.undecided ?? []), bid.earlier].find((it) => it?.withdrawn === false);
+  const instead = earlier && make("span.faint", ` (earlier, ${earlier.status}: ${showBid(earlier, true)})`);
+  return [[showBid(bid, true), instead, others], receipts(bid, needed)];
 }
 
 // A table that can be searched, and that draws one page however many rows it has.

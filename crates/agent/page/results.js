@@ -8,6 +8,7 @@ const isSomething = (value) =>
   value && typeof value === "object" ? Object.values(value).some(isSomething) : !!value;
 const counts = (bid) =>
   bid.status === "saved" || bid.status === "contested" ? !bid.withdrawn : bid.earlier?.withdrawn === false;
+const isDecided = (bid) => bid.status !== "pending" && bid.status !== "unknown" && !bid.undecided;
 const tile = (number, words) => make("div.card", make("strong", show(number)), make("span.faint", words));
 
 export class Results {
@@ -42,7 +43,7 @@ export class Results {
     const over = bids.filter(
       (bid) => this.#program.inputs.find((it) => it.name === bid.input).stage < stages.length,
     );
-    this.#shown = { key, revision, isSettled: over.every((bid) => bid.status !== "pending") };
+    this.#shown = { key, revision, isSettled: over.every(isDecided) };
     this.#draw(round, stages, over);
   }
 

@@ -33,8 +33,20 @@ pub struct Bid {
     receipts: usize,
     /// What the operators hold against it.
     reason: Option<String>,
-    /// While it is not saved: the earlier bid in this slot that is, and that counts unless this one does.
-    earlier: Option<Content>,
+    /// While it is neither saved nor contested: the last bid in this slot that is. That one stands,
+    /// as its own status says, unless this one or an undecided one counts.
+    earlier: Option<EarlierBid>,
+    /// The bids between `earlier` and this one that are pending or unknown, the latest first. Any of
+    /// them may count, unless a later one does.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    undecided: Vec<EarlierBid>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+struct EarlierBid {
+    #[serde(flatten)]
+    content: Content,
+    status: BidStatus,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -85,8 +97,11 @@ impl Sent {
 impl Bid {
     /// For a bid whose window is over.
     fn give_up(&mut self) {
-        if self.status == BidStatus::Pending {
-            self.status = BidStatus::Unknown;
+        let undecided = self.undecided.iter_mut().map(|bid| &mut bid.status);
+        for status in undecided.chain([&mut self.status]) {
+            if *status == BidStatus::Pending {
+                *status = BidStatus::Unknown;
+            }
         }
     }
 }
@@ -317,14 +332,19 @@ impl Bidder {
             let (status, refusal) = judge(progress.fate);
             let objection = progress.objection.map(|objection| objection.to_string());
             let mut earlier = None;
+            let mut undecided = Vec::new();
             if !matches!(status, BidStatus::Saved | BidStatus::Contested) {
-                // The latest version that is saved is the one that counts meanwhile.
-                for (content, progress) in versions {
-                    match progress.fate {
-                        Some(Fate::Saved) => earlier = Some(content),
-                        // It outranks those before it, and may not count itself.
-                        Some(Fate::Contested) => earlier = None,
-                        _ => {}
+                for (content, progress) in versions.into_iter().rev() {
+                    let (status, _) = judge(progress.fate);
+                    let bid = EarlierBid { content, status };
+                    match status {
+                        // It has its receipts, so no bid before it can count.
+                        BidStatus::Saved | BidStatus::Contested => {
+                            earlier = Some(bid);
+                            break;
+                        }
+                        BidStatus::Pending | BidStatus::Unknown => undecided.push(bid),
+                        BidStatus::Refused => {}
                     }
                 }
             }
@@ -337,6 +357,7 @@ impl Bidder {
                 receipts: progress.receipts,
                 reason: refusal.or(objection),
                 earlier,
+                undecided,
             });
         }
         latest

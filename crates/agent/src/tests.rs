@@ -111,6 +111,52 @@ fn a_bid_that_another_process_outranks_is_not_shown_as_saved() {
         });
 }
 
+/// Finding 232. One slot has four versions, which are given every mixture of fates.
+#[test]
+fn the_list_hides_no_version_that_may_count() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let exchange = Exchange::open(world).await;
+            let agent = start(&exchange, home.path()).await;
+            for price in 1..=4 {
+                send(&agent.client, exchange::offer(0, price)).await;
+            }
+            let mut sheets = agent.client.sheets(0).await.unwrap();
+            sheets.sort_by_key(|it| std::cmp::Reverse(it.sheet.sheet.header.bids[0].version));
+            let late = bulkhead_protocol::sheet::Refusal::Late;
+            let fates = [
+                (Some(Fate::Saved), "saved"),
+                (Some(Fate::Contested), "contested"),
+                (Some(Fate::Refused(late)), "refused"),
+                (Some(Fate::Forgotten), "unknown"),
+                (None, "pending"),
+            ];
+            for mut mixture in 0..fates.len().pow(4) {
+                let mut expected = Vec::new();
+                let mut is_outranked = false;
+                for (progress, price) in sheets.iter_mut().zip([4, 3, 2, 1]) {
+                    let (fate, status) = fates[mixture % fates.len()];
+                    mixture /= fates.len();
+                    progress.fate = fate;
+                    if price == 4 || (!is_outranked && status != "refused") {
+                        expected.push(json!([price, status]));
+                    }
+                    is_outranked |= ["saved", "contested"].contains(&status);
+                }
+
+                let bid = &json!(agent.latest_bids(&sheets))[0];
+                let mut shown = vec![bid];
+                shown.extend(bid["undecided"].as_array().into_iter().flatten());
+                shown.extend(Some(&bid["earlier"]).filter(|it| !it.is_null()));
+                let shown = shown.iter();
+                let shown = shown.map(|it| json!([it["value"]["linehaul"], it["status"]]));
+                assert_eq!(shown.collect::<Vec<_>>(), expected);
+            }
+        });
+}
+
 /// Finding 178. The first request must ask the operators about an auction, and the others need not.
 #[test]
 fn a_request_that_waits_is_overtaken_only_in_other_slots() {
