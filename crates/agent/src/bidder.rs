@@ -45,7 +45,7 @@ pub struct AgentContext {
     pub started: Instant,
     /// Whether a quorum has said that it does not know the key.
     pub is_unknown: AtomicBool,
-    /// Counts whatever changes a bid's status.
+    /// Counts whatever changes a bid's status, and new links, since we may have missed such a thing.
     pub bids_revision: Arc<AtomicU64>,
     pub arrivals: Arrivals,
     pub bidder: watch::Sender<Option<Arc<Bidder>>>,

@@ -17,7 +17,8 @@ pub struct Status {
     last_round: Option<u64>,
     /// The last window whose results can be asked for.
     latest_results: Option<PastWindow>,
-    /// Changes whenever the status of some bid may have.
+    /// Changes whenever the status of some bid may have, and when a link to an operator is new. News of
+    /// another folder's bid can be lost, so only a list shows which bids stand.
     bids_revision: u64,
 }
 

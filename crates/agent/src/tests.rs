@@ -22,6 +22,10 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 /// Starts the carrier's agent, in place of any earlier one.
 async fn start(exchange: &Exchange, home: &Path) -> Arc<Bidder> {
+    launch(exchange, home).bidder().await.ok().unwrap()
+}
+
+fn launch(exchange: &Exchange, home: &Path) -> Arc<AgentContext> {
     let host = exchange.machine(CARRIER).boot();
     let config = exchange.config(CARRIER);
     let home = home.to_owned();
@@ -29,7 +33,7 @@ async fn start(exchange: &Exchange, home: &Path) -> Arc<Bidder> {
     let attending = context.clone();
     host.spawn(async move { attending.attend(config, &home, Focus::OWN).await })
         .detach();
-    context.bidder().await.ok().unwrap()
+    context
 }
 
 async fn offer(agent: &Bidder, wait: Duration) -> BidStatus {
@@ -327,6 +331,32 @@ fn bring_back(exchange: &Exchange) {
         exchange.world.mend(&worker, &carrier);
         exchange.world.mend(&carrier, &worker);
     }
+}
+
+/// Finding 233.
+#[test]
+fn the_revision_of_the_bids_moves_when_the_agent_may_have_missed_one() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let mut exchange = Exchange::open(world).await;
+            let context = launch(&exchange, home.path());
+            let agent = context.bidder().await.ok().unwrap();
+            assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+            exchange.world.sleep(TIMEOUT).await;
+            take_out_of_reach(&mut exchange);
+            let other = on_another_folder(&exchange).await;
+            assert_eq!(send(&other, exchange::offer(0, 300)).await, Fate::Saved);
+            exchange.world.sleep(TIMEOUT).await;
+
+            let revision = || json!(context.status())["bids_revision"].clone();
+            let before = revision();
+            bring_back(&exchange);
+            exchange.world.sleep(TIMEOUT * 2).await;
+            assert_eq!(json!(context.status())["cluster"], "connected");
+            assert_ne!(revision(), before, "nothing says to list the bids anew");
+        });
 }
 
 fn status_of<T>(answer: Result<T, Problem>) -> u16 {

@@ -16,6 +16,9 @@ pub enum Event {
     /// A sheet is on the bidder's disk, and goes to every operator. It is newly signed, or was
     /// taken back from the operators because the disk lacked it.
     Sent(Arc<SheetWithValues>),
+    /// There is a new link to an operator. What it had to tell while there was none, such as its
+    /// receipts for another process of the party, has been missed.
+    Connected,
     /// Unsettled sheets were sent to one operator whose receipt they lack, because it is overdue or
     /// the link is new. Sheets from before a restart are told of in this way, and not as `Sent`.
     Resent {

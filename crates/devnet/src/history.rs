@@ -146,6 +146,7 @@ impl<W: Write> Page<'_, W> {
     fn event(&mut self, party: Party, event: Event) -> Result<()> {
         let (kind, fields) = match event {
             Event::Sent(sheet) => return self.sent(party, &sheet),
+            Event::Connected => return Ok(()),
             Event::Resent { operator, sheets } => (
                 "resent",
                 json!({"operator": operator, "sheets": shorts(&sheets)}),
