@@ -11,6 +11,11 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value as Json};
 use std::collections::BTreeMap;
 
+/// The columns beside an input's fields. The compiler lets no field have such a name.
+pub(crate) const BID_KEYS: [&str; 2] = ["auction", "slot"];
+/// The same for a program's parameters.
+pub(crate) const AUCTION_KEYS: [&str; 2] = ["round", "auction"];
+
 /// Each row's line, and what could be made of it.
 pub type Rows<T> = Vec<(usize, Result<T, String>)>;
 
@@ -34,30 +39,26 @@ pub struct Bid {
 /// own. None of those may be left out, lest a slip take every bid back.
 pub fn bids(text: &[u8], shape: &Shape) -> Result<Rows<Bid>, String> {
     let fields = fields(shape);
-    Table::new(text)?.by_name(
-        &header(&["auction", "slot"], &fields),
-        &["slot"],
-        |mut cells| {
-            let auction = take(&mut cells, "auction", "an auction's number")?;
-            let slot = take(&mut cells, "slot", "a whole number from 0 to 255")?;
-            let value = match shape {
-                Shape::Record(_) => (!cells.is_empty()).then(|| cells.into()),
-                _ => cells.remove("value"),
-            };
-            let auction = auction.ok_or("in `auction`: expected an auction's number")?;
-            Ok(Bid {
-                auction,
-                slot: slot.unwrap_or(0),
-                value,
-            })
-        },
-    )
+    Table::new(text)?.by_name(&header(&BID_KEYS, &fields), &["slot"], |mut cells| {
+        let auction = take(&mut cells, "auction", "an auction's number")?;
+        let slot = take(&mut cells, "slot", "a whole number from 0 to 255")?;
+        let value = match shape {
+            Shape::Record(_) => (!cells.is_empty()).then(|| cells.into()),
+            _ => cells.remove("value"),
+        };
+        let auction = auction.ok_or("in `auction`: expected an auction's number")?;
+        Ok(Bid {
+            auction,
+            slot: slot.unwrap_or(0),
+            value,
+        })
+    })
 }
 
 /// The columns are the program's parameters, and perhaps `round` and `auction`. Without those the
 /// auctions are for the given round, and count from 0 in each round.
 pub fn auctions(text: &[u8], interface: &Interface, round: u64) -> Result<Rows<Listing>, String> {
-    let keys = ["round", "auction"];
+    let keys = AUCTION_KEYS;
     let shape = interface.parameter_shape();
     let mut places = BTreeMap::new();
     Table::new(text)?.by_name(&header(&keys, &interface.parameters), &keys, |mut cells| {
