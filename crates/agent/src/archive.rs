@@ -1,7 +1,8 @@
 //! What the agent keeps of windows that are over: plain JSON files, which only their owner can
 //! read.
 //!
-//! None is ever removed.
+//! None is ever removed. Each has its checksum in a file beside it, as `b3sum` writes one. A file
+//! that does not match counts as missing, so the agent makes it again.
 
 use anyhow::{Context, Result};
 use bulkhead_client::Focus;
@@ -60,20 +61,20 @@ impl Archive {
     }
 
     pub async fn keep_results(&self, window: Window, results: &impl Serialize) -> Result<()> {
-        write_privately(self.results_file(window), serde_json::to_vec(results)?).await?;
+        write(self.results_file(window), serde_json::to_vec(results)?).await?;
         self.windows.lock().insert(window);
         Ok(())
     }
 
-    pub async fn results<T: DeserializeOwned>(&self, window: Window) -> Result<Option<T>> {
+    pub async fn results<T: DeserializeOwned>(&self, window: Window) -> Option<T> {
         read(&self.results_file(window)).await
     }
 
     pub async fn keep_bids(&self, round: u64, bids: &impl Serialize) -> Result<()> {
-        write_privately(self.bids_file(round), serde_json::to_vec(bids)?).await
+        write(self.bids_file(round), serde_json::to_vec(bids)?).await
     }
 
-    pub async fn bids<T: DeserializeOwned>(&self, round: u64) -> Result<Option<T>> {
+    pub async fn bids<T: DeserializeOwned>(&self, round: u64) -> Option<T> {
         read(&self.bids_file(round)).await
     }
 
@@ -98,16 +99,34 @@ fn window_of_file(deployment: DeploymentId, name: &str) -> Option<Window> {
     })
 }
 
-async fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+fn checksum_file(path: &Path) -> PathBuf {
+    path.with_added_extension("b3")
+}
+
+/// It names the file, so that one round's cannot pass for another's.
+fn checksum(path: &Path, bytes: &[u8]) -> Vec<u8> {
+    let name = path.file_name().unwrap_or_default().display();
+    format!("{}  {name}\n", blake3::hash(bytes)).into()
+}
+
+async fn read<T: DeserializeOwned>(path: &Path) -> Option<T> {
     let bytes = match tokio::fs::read(path).await {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
+        Err(error) if error.kind() == ErrorKind::NotFound => return None,
+        bytes => bytes.ok(),
     };
+    let expected = tokio::fs::read(checksum_file(path)).await.ok();
+    let intact = bytes.filter(|bytes| expected == Some(checksum(path, bytes)));
     // The parser's own message might quote a bid.
-    match serde_json::from_slice(&bytes) {
-        Ok(value) => Ok(Some(value)),
-        Err(_) => anyhow::bail!("{} is damaged", path.display()),
+    let value = intact.and_then(|bytes| serde_json::from_slice(&bytes).ok());
+    if value.is_none() {
+        tracing::warn!(file = %path.display(), "an archived file cannot be used, and is made anew");
     }
+    value
+}
+
+async fn write(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
+    write_privately(checksum_file(&path), checksum(&path, &bytes)).await?;
+    write_privately(path, bytes).await
 }
 
 /// Replaces a file whole and durably, with one that only its owner has ever been able to read.
@@ -128,6 +147,33 @@ async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Finding 234.
+    #[tokio::test]
+    async fn a_damaged_file_counts_as_missing() {
+        let home = tempfile::tempdir().unwrap();
+        let archive = Archive::open(home.path().join("archive"), 0, &Focus::OWN).unwrap();
+        let window = Window::first(0);
+        archive.keep_results(window, &600).await.unwrap();
+        archive.keep_bids(0, &500).await.unwrap();
+        let both = async || {
+            let results = archive.results::<u32>(window).await;
+            [results, archive.bids(0).await]
+        };
+
+        let files = [archive.results_file(window), archive.bids_file(0)];
+        for (index, file) in files.iter().enumerate() {
+            let whole = fs::read(file).unwrap();
+            for bit in 0..whole.len() * 8 {
+                let mut flipped = whole.clone();
+                flipped[bit / 8] ^= 1 << (bit % 8);
+                fs::write(file, flipped).unwrap();
+                assert_eq!(both().await[index], None);
+            }
+            fs::write(file, whole).unwrap();
+        }
+        assert_eq!(both().await, [Some(600), Some(500)]);
+    }
 
     #[tokio::test]
     async fn one_partys_results_do_not_pass_for_everybodys() {

@@ -231,7 +231,7 @@ impl Bidder {
     /// The folder may be old, and another process may have bid, so only the operators can say which
     /// bids stand. The archive has what they said once that could no longer change.
     pub async fn bids(&self, round: u64, source: ListSource) -> Result<Vec<Bid>, Problem> {
-        if let Some(archived) = self.archive.bids(round).await? {
+        if let Some(archived) = self.archive.bids(round).await {
             return Ok(archived);
         }
         if let ListSource::Unchecked = source {

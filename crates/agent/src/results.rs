@@ -74,11 +74,11 @@ impl Start {
 
 impl Bidder {
     /// A window's results. It waits for them, and fetches them if the agent has passed that window
-    /// by: it started later, or has lost its folder.
+    /// by: it started later, or the file is lost or damaged.
     pub async fn results(&self, window: Window) -> Result<Results> {
         let mut awaited = self.awaited.subscribe();
         awaited.wait_for(|awaited| *awaited > window).await?;
-        if let Some(results) = self.archive.results(window).await? {
+        if let Some(results) = self.archive.results(window).await {
             return Ok(results);
         }
         let published = self.client.results(window, &self.focus).await?;
