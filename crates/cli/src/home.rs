@@ -4,7 +4,7 @@ use crate::files;
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Config;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{Digest, Party, PublicKey};
+use bulkhead_primitives::{Digest, Party, PublicKey, Window};
 use bulkhead_protocol::{bidder::Welcome, genesis::Cluster};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -15,13 +15,23 @@ use std::{
 const KEY: &str = "identity.key";
 const SETTINGS: &str = "bidder.toml";
 const LISTED: &str = "listed.toml";
+const UNPRINTED: &str = "unprinted.toml";
 
 /// The round whose auctions were last shown to the folder's owner.
 #[derive(Serialize, Deserialize)]
 struct Listed {
-    /// See [`identity`].
-    deployment: String,
+    /// See [`check`].
+    #[serde(alias = "deployment")]
+    check: String,
     round: u64,
+}
+
+/// The window with which `results` goes on. The client's own mark will not do: an agent moves it too.
+#[derive(Serialize, Deserialize)]
+struct Unprinted {
+    window: Window,
+    /// See [`check`].
+    check: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,9 +78,10 @@ pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
     Ok((Config::new(cluster, deployment, key), lock))
 }
 
-/// Tells a deployment from one of the same name in another cluster, which may use the same folder.
-fn identity(welcome: &Welcome) -> String {
-    let place = (&welcome.genesis, welcome.deployment);
+/// A note counts only if this matches. The file may be damaged, or the folder may have served another
+/// cluster, deployment or party.
+fn check(welcome: &Welcome, note: impl Serialize) -> String {
+    let place = (&welcome.genesis, welcome.deployment, welcome.party, note);
     Digest::of("listed deployment", &place).to_string()
 }
 
@@ -88,7 +99,7 @@ pub fn forget_listed(folder: &Path) -> Result<()> {
 /// Notes that the owner has seen a round's auctions.
 pub fn note_listed(folder: &Path, welcome: &Welcome, round: u64) -> Result<()> {
     let listed = Listed {
-        deployment: identity(welcome),
+        check: check(welcome, round),
         round,
     };
     files::write_durably(&folder.join(LISTED), toml::to_string(&listed)?)
@@ -101,8 +112,21 @@ pub fn last_listed(folder: &Path, welcome: &Welcome) -> Result<Option<u64>> {
         return Ok(None);
     }
     let listed: Listed = files::read_toml(&file)?;
-    if listed.deployment != identity(welcome) {
+    if listed.check != check(welcome, listed.round) {
         return Ok(None);
     }
     Ok(Some(listed.round))
+}
+
+/// Notes that `results` has printed all that comes before this window.
+pub fn note_unprinted(folder: &Path, welcome: &Welcome, window: Window) -> Result<()> {
+    let check = check(welcome, window);
+    let text = toml::to_string(&Unprinted { window, check })?;
+    files::write_durably(&folder.join(UNPRINTED), text)
+}
+
+/// `None` if the note is missing or damaged. Then `results` begins anew, which skips nothing.
+pub fn first_unprinted(folder: &Path, welcome: &Welcome) -> Option<Window> {
+    let note: Unprinted = files::read_toml(&folder.join(UNPRINTED)).ok()?;
+    (note.check == check(welcome, note.window)).then_some(note.window)
 }
