@@ -70,6 +70,12 @@ impl Peer {
         };
     }
 
+    /// Whether a heartbeat with this tip is late, or comes from a process that has been replaced
+    /// and runs on. A voter's tip never falls, and our link to it ends when its process does.
+    pub fn has_outgrown(&self, tip: View) -> bool {
+        self.voting && self.tip.is_some_and(|known| tip < known)
+    }
+
     pub fn disconnected(&mut self) {
         self.round_trips.clear();
         self.voting = false;

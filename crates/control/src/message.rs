@@ -6,6 +6,7 @@ use bulkhead_primitives::{Certificate, Digest, SeedEpoch, Signature, Signed, Win
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
     genesis::{Genesis, Unanimous},
+    incarnation::Incarnation,
     motion::Approval,
     results::{Head, ShardResult},
 };
@@ -56,7 +57,8 @@ pub enum Message {
     WantPublished(Window),
     /// In order.
     Published(Vec<Published>),
-    Standing(Vec<DeploymentProgress>),
+    /// With the latest incarnation of the sender's control node that its own ledger has.
+    Standing(Incarnation, Vec<DeploymentProgress>),
     WantHeight {
         nonce: u64,
     },
@@ -85,7 +87,7 @@ impl Message {
             Self::Cleared(_) => ("shards", 1024),
             Self::Head(_) | Self::Published(_) => ("windows", 128),
             Self::WantPublished(_) => ("questions", 8),
-            Self::Standing(_) => ("standing", 16),
+            Self::Standing(..) => ("standing", 16),
             Self::WantHeight { .. } | Self::Height { .. } => ("heights", 32),
         }
     }

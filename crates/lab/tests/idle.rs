@@ -50,7 +50,8 @@ fn the_log_rests_only_while_all_is_well_and_the_close_is_far() {
 
 #[test]
 fn control_nodes_rest_only_while_all_shards_are_served_and_the_close_is_far() {
-    let is_standing = |message: &Message| matches!(message, Message::Control(Control::Standing(_)));
+    let is_standing =
+        |message: &Message| matches!(message, Message::Control(Control::Standing(..)));
     assert_rests(is_standing, |node| node.worker.is_some(), 50, 5);
 }
 

@@ -1,4 +1,7 @@
-use crate::{cluster::ALL, simulate};
+use crate::{
+    cluster::{ALL, Cluster},
+    simulate,
+};
 use bulkhead_control::{
     Error,
     message::{Greeting, LIMITS},
@@ -7,7 +10,7 @@ use bulkhead_host::Task;
 use bulkhead_primitives::{OperatorId, codec};
 use bulkhead_protocol::admin::{Hindrance, Phase};
 use bulkhead_protocol::fixtures::operator_key;
-use bulkhead_simulator::LinkConditions;
+use bulkhead_simulator::{LinkConditions, Machine};
 use rand::{RngExt, seq::SliceRandom};
 use std::time::Duration;
 
@@ -283,5 +286,50 @@ fn a_node_is_ready_only_while_it_hears_a_quorum() {
         }
         cluster.control(4).resume();
         cluster.until(|| cluster.status(0).is_ready()).await;
+    });
+}
+
+/// Operator 4 replaces its control node's machine and moves its shards. Then the old machine boots
+/// again. It can call its peers, and hears nothing.
+async fn boot_a_replaced_machine(cluster: &Cluster) -> Machine {
+    cluster.start().await;
+    let old = cluster.world.machine("old");
+    cluster.control(4).crash();
+    old.restore(&cluster.control(4).image());
+    cluster.control(4).wipe();
+    cluster.boot(4);
+    cluster.ready(&[4]).await;
+    cluster.boot_worker(4, 1);
+    cluster
+        .until(|| cluster.told(4, 1, |told| told.shards.len()) == 1)
+        .await;
+    cluster.pass(5).await;
+    cluster.boot_on(&old, 4);
+    old
+}
+
+#[test]
+fn a_replaced_machine_that_boots_again_changes_no_route() {
+    simulate(2, async |cluster| {
+        let old = boot_a_replaced_machine(cluster).await;
+        let routes_told = || cluster.told(0, 0, |told| told.routes_told);
+        let before = routes_told();
+        cluster.pass(10).await;
+        assert!(old.is_up());
+        assert_eq!(routes_told(), before, "the routes have changed");
+    });
+}
+
+#[test]
+fn a_replaced_machine_that_boots_again_does_not_make_its_successor_seem_absent() {
+    simulate(2, async |cluster| {
+        boot_a_replaced_machine(cluster).await;
+        for _ in 0..100 {
+            cluster.world.sleep(Duration::from_millis(100)).await;
+            for operator in ALL.into_iter().filter(|operator| *operator != 4) {
+                let peers = cluster.status(operator).peers;
+                assert!(peers.iter().all(|peer| peer.voting), "{peers:?}");
+            }
+        }
     });
 }

@@ -432,7 +432,7 @@ fn a_cheater_that_announces_ever_new_addresses_has_few_passed_on_and_its_last_is
                 motions_followed: 0,
             };
             link.sender
-                .send(codec::encode(&Message::Standing(vec![standing])));
+                .send(codec::encode(&Message::Standing(0, vec![standing])));
         };
 
         cluster.pass(1).await;

@@ -52,7 +52,7 @@ impl Seen {
         let latest = match message {
             Message::Log(Log::Engine(..)) => &mut self.engine_frame,
             Message::Log(Log::Heartbeat(_)) => &mut self.log_heartbeat,
-            Message::Control(Control::Standing(_)) => &mut self.standing,
+            Message::Control(Control::Standing(..)) => &mut self.standing,
             Message::Control(Control::Published(windows)) => {
                 self.published = windows.last().cloned();
                 return;
@@ -170,12 +170,13 @@ pub fn for_control(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes
         }
         5 => (Control::WantSeeds(0), 6),
         _ => {
-            let Some(Message::Control(Control::Standing(mut standings))) = seen.standing.clone()
+            let Some(Message::Control(Control::Standing(incarnation, mut standings))) =
+                seen.standing.clone()
             else {
                 return None;
             };
             standings.first_mut()?.routes = vec![String::new(); 300_000];
-            (Control::Standing(standings), 2)
+            (Control::Standing(incarnation, standings), 2)
         }
     };
     Some(copies(&Message::Control(message), count))
