@@ -4,7 +4,7 @@
 //! that the others dialled, which its listener hands over with [`Mesh::adopt`].
 
 use crate::{
-    Dial, Event, FairQueue, Host, Limits, Link, Sender, Task,
+    Dial, Event, FairQueue, Host, Limits, Link, LinkKind, Sender, Task,
     dial::{Delivery, PeerInlet},
 };
 use bulkhead_primitives::{OperatorId, PublicKey, SecretKey};
@@ -48,6 +48,7 @@ enum Caller {
 struct Route {
     address: String,
     peer: PublicKey,
+    kind: LinkKind,
     sender: Sender,
     back: Arc<Notify>,
     _task: Task,
@@ -111,6 +112,11 @@ impl Mesh {
 
     /// Says where an operator is, from now on. Saying the same again changes nothing.
     pub fn route(&self, operator: OperatorId, address: &str, peer: &PublicKey) {
+        self.route_as(self.0.limits.kind, operator, address, peer);
+    }
+
+    /// The same, on a link of another kind than the mesh's limits name.
+    pub fn route_as(&self, kind: LinkKind, operator: OperatorId, address: &str, peer: &PublicKey) {
         let Links {
             host,
             key,
@@ -120,17 +126,16 @@ impl Mesh {
             ..
         } = &*self.0;
         let mut routes = routes.write();
-        if routes
-            .get(&operator)
-            .is_some_and(|route| route.address == address && route.peer == *peer)
-        {
+        if routes.get(&operator).is_some_and(|route| {
+            route.address == address && route.peer == *peer && route.kind == kind
+        }) {
             return;
         }
         let dial = Dial {
             address: address.into(),
             key: key.clone(),
             peer: peer.clone(),
-            limits: *limits,
+            limits: Limits { kind, ..*limits },
             greeting: greeting.clone(),
         };
         let back = Arc::<Notify>::default();
@@ -140,6 +145,7 @@ impl Mesh {
             Route {
                 address: address.into(),
                 peer: peer.clone(),
+                kind,
                 sender,
                 back,
                 _task: task,

@@ -62,13 +62,15 @@ pub enum Greeting {
 }
 
 impl Greeting {
-    /// The only kind of link that may start with it.
-    pub fn kind(self) -> LinkKind {
+    /// Whether a link of this kind may start with it.
+    pub fn fits(self, kind: LinkKind) -> bool {
         match self {
-            Self::Counterpart { .. } => LinkKind::Counterpart,
-            Self::Mpc { .. } => LinkKind::Mpc,
-            Self::Sibling | Self::Bequest { .. } | Self::Records { .. } => LinkKind::Sibling,
-            Self::Carry(_) => LinkKind::Carry,
+            Self::Counterpart { .. } => matches!(kind, LinkKind::Counterpart | LinkKind::Archive),
+            Self::Mpc { .. } => kind == LinkKind::Mpc,
+            Self::Sibling | Self::Bequest { .. } | Self::Records { .. } => {
+                kind == LinkKind::Sibling
+            }
+            Self::Carry(_) => kind == LinkKind::Carry,
         }
     }
 }

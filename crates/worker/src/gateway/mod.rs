@@ -126,7 +126,7 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
     let Some(Ok(greeting)) = frame.map(|frame| codec::decode::<Greeting>(&frame)) else {
         return;
     };
-    if greeting.kind() != kind {
+    if !greeting.fits(kind) {
         return;
     }
     match (greeting, operator == worker.me) {

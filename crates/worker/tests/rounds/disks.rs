@@ -2,6 +2,7 @@
 
 use crate::trial::{Site, Trial};
 use bulkhead_folder::Error::OtherCluster;
+use bulkhead_host::LinkKind;
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{admin::Request, fixtures::operator_key, motion::Change, operator::Policy};
 use bulkhead_simulator::DiskImage;
@@ -247,4 +248,37 @@ fn a_worker_whose_disk_hangs_does_not_say_that_it_serves() {
         site.worker(6, 0).set_disk_hanging(false);
         site.serving(6).await;
     });
+}
+
+/// A worker has room for few QUIC connections, and links of these two kinds take one each.
+#[test]
+fn a_finished_rule_keeps_no_links_that_take_quic_and_its_records_reach_a_new_disk() {
+    let trial = Trial {
+        rounds: 2,
+        ..Trial::default()
+    };
+    let findings = trial.run(10, async |site| {
+        site.at(0, -1000).await;
+        retire(site).await;
+        site.at(1, 10_000).await;
+
+        let host = site.worker(6, 0).boot();
+        let address = site.worker_config(6, 0).address;
+        let key = operator_key(OperatorId(6));
+        let mut listener = host.listen(&address, &key).await.unwrap();
+        let listening = async {
+            loop {
+                let kind = listener.accept().await.kind();
+                let takes_quic = matches!(kind, LinkKind::Mpc | LinkKind::Counterpart);
+                assert!(!takes_quic, "a peer has dialled a link of kind {kind:?}");
+            }
+        };
+        host.timeout(Duration::from_secs(10), listening).await;
+        drop(listener);
+
+        site.worker(6, 0).wipe();
+        site.start_worker(6, 0);
+        site.serving(6).await;
+    });
+    assert_eq!(findings.count("record-adopted"), 2);
 }

@@ -83,7 +83,7 @@ impl Side {
 }
 
 impl Profile {
-    /// `None` for links that stay within one operator, or are used once.
+    /// `None` for links that stay within one operator, or are seldom used.
     pub fn of(kind: LinkKind) -> Option<Self> {
         match kind {
             LinkKind::Mpc => Some(Self::Mpc),
@@ -92,6 +92,7 @@ impl Profile {
             LinkKind::Admin
             | LinkKind::Feed
             | LinkKind::Sibling
+            | LinkKind::Archive
             | LinkKind::Carry
             | LinkKind::Audit => None,
         }
