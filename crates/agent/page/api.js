@@ -67,10 +67,17 @@ export function stringify(value) {
   return `{${Object.entries(value).map(([name, part]) => `${JSON.stringify(name)}:${stringify(part)}`)}}`;
 }
 
+// What the agent needs to put a change in its place: see `src/arrivals.rs`.
+const [page] = crypto.getRandomValues(new Uint32Array(1));
+let heard = 0;
+let lastQuestion = Promise.resolve();
+
 // Throws the agent's problem with its `status`, which is 0 if nobody answered, and 401 if a stranger did.
 export async function call(path, request = {}) {
-  const after = request.method ? await hearAgent() : 0;
-  const { status, text } = await exchange(path, { ...request, after });
+  const click = request.method && { page, heard };
+  // One question at a time, so that the serials rise in the order of the clicks.
+  const after = click ? await (lastQuestion = lastQuestion.then(hearAgent, hearAgent)) : 0;
+  const { status, text } = await exchange(path, { ...request, after, click });
   const answer = parse(text);
   if (status >= 300) throw { status, ...answer };
   return answer;
@@ -84,11 +91,11 @@ async function hearAgent() {
   return serial;
 }
 
-async function exchange(path, { method = "GET", body = "", type = "application/json", patienceMs = 90_000, after }) {
+async function exchange(path, { method = "GET", body = "", type = "application/json", patienceMs = 90_000, after, click }) {
   if (agent === undefined) throw { status: 401, error: "this page has not been told where the agent is" };
   if (new Blob([body]).size > BODY_BYTES_MAX) throw { status: 413, error: "nothing was sent, because that is over 16 MiB" };
   const nonce = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
-  const message = await encrypt(nonce, { method, path: `/v1/${path}`, content_type: type, after }, body).catch(() => {
+  const message = await encrypt(nonce, { method, path: `/v1/${path}`, content_type: type, after, click }, body).catch(() => {
     throw { status: 400, error: "nothing was sent, because it cannot be read" };
   });
   const error = "the agent did not answer, so it is not known whether anything was sent";
@@ -101,7 +108,9 @@ async function exchange(path, { method = "GET", body = "", type = "application/j
   } catch {
     throw { status: 0, error };
   }
-  return decrypt(nonce, answer).catch(() => {
+  const plain = await decrypt(nonce, answer).catch(() => {
     throw { status: 401, error };
   });
+  heard = Math.max(heard, plain.serial);
+  return plain;
 }

@@ -7,11 +7,16 @@
 //!
 //! A request waits for the earlier ones that have been read. It does not wait for the others, which
 //! may never come. If one of those turns out to have been overtaken in a slot, it is refused.
+//!
+//! A page's request comes some time after its click, and on another listener. All that is known is
+//! that the click came after the last answer that the page had. So it is refused if somebody else's
+//! request for one of its slots has come since.
 
 use crate::problem::Problem;
 use axum::{extract::connect_info::Connected, serve::IncomingStream};
 use bulkhead_primitives::AuctionId;
 use bulkhead_protocol::ledger::OPEN_ROUNDS;
+use serde::Deserialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -23,12 +28,44 @@ pub type SlotId = (u64, u8, AuctionId, u8);
 
 /// Where a request stands in the order of sending.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Position(u64);
+pub struct Position {
+    serial: u64,
+    click: Option<Click>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct Click {
+    /// Drawn at each loading. One page keeps its own requests in order.
+    page: u64,
+    /// The serial of the last answer that the page had by then.
+    heard: u64,
+}
+
+/// Requests, and answers to pages, are numbered together, from 1 on.
+pub fn next_serial() -> u64 {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    NEXT.fetch_add(1, Relaxed)
+}
 
 impl Position {
     pub fn next() -> Self {
-        static NEXT: AtomicU64 = AtomicU64::new(0);
-        Self(NEXT.fetch_add(1, Relaxed))
+        Self::next_for(None)
+    }
+
+    pub fn next_for(click: Option<Click>) -> Self {
+        Self {
+            serial: next_serial(),
+            click,
+        }
+    }
+
+    /// Whether this may have been sent before the other.
+    fn may_precede(self, other: Self) -> bool {
+        let page = |position: Self| position.click.map(|click| click.page);
+        match self.click {
+            Some(click) if page(self) != page(other) => click.heard < other.serial,
+            _ => self.serial < other.serial,
+        }
     }
 }
 
@@ -116,7 +153,8 @@ impl Requests {
             return Ok(());
         };
         // It would outrank a request that was sent after it.
-        if slots.iter().any(|it| self.latest.get(it) > Some(&position)) {
+        let mut signed = slots.iter().filter_map(|slot| self.latest.get(slot));
+        if signed.any(|other| position.may_precede(*other)) {
             return Err(Problem::overtaken());
         }
         self.latest.extend(slots.iter().map(|it| (*it, position)));

@@ -7,7 +7,11 @@
 //! A message is a random nonce and a ciphertext. Its plaintext is a line of JSON, the *head*, and
 //! then the body. An answer's associated data is its request's nonce, so it passes for no other.
 
-use crate::{arrivals::Position, problem::Problem, routes::BODY_BYTES_MAX};
+use crate::{
+    arrivals::{Click, Position, next_serial},
+    problem::Problem,
+    routes::BODY_BYTES_MAX,
+};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use axum::{
     body::{Body, to_bytes},
@@ -18,10 +22,7 @@ use axum::{
 };
 use parking_lot::Mutex;
 use serde::Deserialize;
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 /// A request's associated data. It is not as long as a nonce, so no answer passes for a request.
 const REQUEST: &[u8] = b"request";
@@ -32,8 +33,6 @@ const MESSAGE_BYTES_MAX: usize = BODY_BYTES_MAX + 2 * PADDING_BYTES;
 pub struct Channel {
     secret: [u8; 32],
     key: LessSafeKey,
-    /// Each answer has a higher serial than the last, from 1 on.
-    last_serial: AtomicU64,
     /// The highest [`Head::after`] of any request that was let change something.
     last_change: Mutex<u64>,
 }
@@ -45,6 +44,8 @@ struct Head {
     content_type: String,
     /// The serial of an answer that the page got just before it made this request.
     after: u64,
+    /// What led to a change.
+    click: Option<Click>,
 }
 
 impl Channel {
@@ -54,7 +55,6 @@ impl Channel {
         Self {
             secret,
             key: LessSafeKey::new(key),
-            last_serial: AtomicU64::new(0),
             last_change: Mutex::new(0),
         }
     }
@@ -79,7 +79,7 @@ impl Channel {
     }
 
     fn encrypt(&self, request: [u8; NONCE_LEN], status: StatusCode, body: &[u8]) -> Vec<u8> {
-        let serial = self.last_serial.fetch_add(1, Relaxed) + 1;
+        let serial = next_serial();
         let head = serde_json::json!({"status": status.as_u16(), "serial": serial});
         let mut buffer = [head.to_string().as_bytes(), b"\n", body].concat();
         let nonce: [u8; NONCE_LEN] = rand::random();
@@ -91,7 +91,7 @@ impl Channel {
     }
 
     /// The page's changes are in the order of their serials, whatever connections bring them.
-    fn admit_change(&self, after: u64) -> Result<Position, Problem> {
+    fn admit_change(&self, after: u64, click: Option<Click>) -> Result<Position, Problem> {
         let mut last_change = self.last_change.lock();
         // Whoever has held the near end of a tunnel could repeat a bid, or bring it after its own
         // amendment.
@@ -99,7 +99,7 @@ impl Channel {
             return Err(Problem::overtaken());
         }
         *last_change = after;
-        Ok(Position::next())
+        Ok(Position::next_for(click))
     }
 
     async fn carry_out(&self, head: Head, body: Body, api: Next) -> Result<Response, Problem> {
@@ -110,7 +110,7 @@ impl Channel {
             .body(body)
             .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
         if !request.method().is_safe() {
-            let position = self.admit_change(head.after)?;
+            let position = self.admit_change(head.after, head.click)?;
             request.extensions_mut().insert(ConnectInfo(position));
         }
         let response = api.run(request).await;
