@@ -233,7 +233,8 @@ async fn send(
 /// Send, amend or withdraw many bids
 ///
 /// A CSV file has the columns `auction`, `slot` if need be, and the input's fields. A row whose fields are all
-/// empty withdraws. If any row is wrong, none is sent. It is safe to repeat a request.
+/// empty withdraws. If any row is wrong, none is sent. A repeat replaces the same bids, and
+/// counts against the quota again.
 #[utoipa::path(post, path = "/v1/rounds/{round}/bids/{input}", params(Target, Wait), responses(Sending),
     request_body(content((Vec<NewBid> = "application/json"), (String = "text/csv"))))]
 async fn send_bids(

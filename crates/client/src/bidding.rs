@@ -551,6 +551,7 @@ impl Setting {
         let earlier = register.versions((self.window, auction, input, slot));
         if needs_version {
             // The highest version counts, and a second bid under a used one would be equivocation.
+            // A value that has not changed gets a new version too, or everybody would see that.
             let floor = floors[&self.client.program().shard_of(auction)];
             let mut highest = floor;
             for (signed, index) in earlier {
