@@ -76,7 +76,7 @@ let lastQuestion = Promise.resolve();
 export async function call(path, request = {}) {
   const click = request.method && { page, heard };
   // One question at a time, so that the serials rise in the order of the clicks.
-  const after = click ? await (lastQuestion = lastQuestion.then(hearAgent, hearAgent)) : 0;
+  const after = click ? await (lastQuestion = lastQuestion.then(hearAgent, hearAgent)) : heard;
   const { status, text } = await exchange(path, { ...request, after, click });
   const answer = parse(text);
   if (status >= 300) throw { status, ...answer };

@@ -22,19 +22,45 @@ use axum::{
 };
 use parking_lot::Mutex;
 use serde::Deserialize;
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 /// A request's associated data. It is not as long as a nonce, so no answer passes for a request.
 const REQUEST: &[u8] = b"request";
-/// The page pads a request to a multiple of this, so that its length does not tell a bid's digits.
+/// Requests and answers are padded to a multiple of this, so that no length tells a bid's digits.
 const PADDING_BYTES: usize = 4 << 10;
 const MESSAGE_BYTES_MAX: usize = BODY_BYTES_MAX + 2 * PADDING_BYTES;
+/// How many reads are remembered one by one.
+const READS_MAX: usize = 4096;
 
 pub struct Channel {
     secret: [u8; 32],
     key: LessSafeKey,
     /// The highest [`Head::after`] of any request that was let change something.
     last_change: Mutex<u64>,
+    reads: Mutex<Reads>,
+}
+
+/// The reads that have been answered. Even a padded length tells something, so none is answered twice.
+#[derive(Default)]
+struct Reads {
+    /// Each one's nonce and [`Head::after`], the oldest first.
+    latest: VecDeque<([u8; NONCE_LEN], u64)>,
+    /// The highest [`Head::after`] of those that are no longer among them.
+    forgotten: Option<u64>,
+}
+
+impl Reads {
+    fn admit(&mut self, nonce: [u8; NONCE_LEN], after: u64) -> Result<(), Problem> {
+        if Some(after) <= self.forgotten || self.latest.contains(&(nonce, after)) {
+            return Err(Problem::overtaken());
+        }
+        if self.latest.len() == READS_MAX {
+            let oldest = self.latest.pop_front().map(|(_, after)| after);
+            self.forgotten = self.forgotten.max(oldest);
+        }
+        self.latest.push_back((nonce, after));
+        Ok(())
+    }
 }
 
 #[derive(Deserialize)]
@@ -56,6 +82,7 @@ impl Channel {
             secret,
             key: LessSafeKey::new(key),
             last_change: Mutex::new(0),
+            reads: Mutex::default(),
         }
     }
 
@@ -81,7 +108,11 @@ impl Channel {
     fn encrypt(&self, request: [u8; NONCE_LEN], status: StatusCode, body: &[u8]) -> Vec<u8> {
         let serial = next_serial();
         let head = serde_json::json!({"status": status.as_u16(), "serial": serial});
-        let mut buffer = [head.to_string().as_bytes(), b"\n", body].concat();
+        let mut buffer = head.to_string().into_bytes();
+        let padded_bytes = (buffer.len() + 1 + body.len()).next_multiple_of(PADDING_BYTES);
+        buffer.resize(padded_bytes - 1 - body.len(), b' ');
+        buffer.push(b'\n');
+        buffer.extend_from_slice(body);
         let nonce: [u8; NONCE_LEN] = rand::random();
         let fresh = Nonce::assume_unique_for_key(nonce);
         self.key
@@ -102,7 +133,13 @@ impl Channel {
         Ok(Position::next_for(click))
     }
 
-    async fn carry_out(&self, head: Head, body: Body, api: Next) -> Result<Response, Problem> {
+    async fn carry_out(
+        &self,
+        nonce: [u8; NONCE_LEN],
+        head: Head,
+        body: Body,
+        api: Next,
+    ) -> Result<Response, Problem> {
         let mut request = Request::builder()
             .method(head.method.as_str())
             .uri(head.path)
@@ -112,6 +149,9 @@ impl Channel {
         if !request.method().is_safe() {
             let position = self.admit_change(head.after, head.click)?;
             request.extensions_mut().insert(ConnectInfo(position));
+        } else if request.uri() != "/v1/status" {
+            // The status is how a page gets a fresh serial, so it needs none.
+            self.reads.lock().admit(nonce, head.after)?;
         }
         let response = api.run(request).await;
         // An answer is encrypted as a whole, and a stream never ends.
@@ -141,7 +181,10 @@ pub async fn translate(
     let (nonce, head, body) = channel.decrypt(&message).ok_or_else(refusal)?;
     drop(message);
 
-    let response = channel.carry_out(head, body, api).await.into_response();
+    let response = channel
+        .carry_out(nonce, head, body, api)
+        .await
+        .into_response();
     let status = response.status();
     let body = to_bytes(response.into_body(), usize::MAX).await;
     let body = body.map_err(anyhow::Error::from)?;
