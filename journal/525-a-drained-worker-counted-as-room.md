@@ -10,3 +10,6 @@ which only the other worker could get.
 **Cost.** While a worker is lost, its operator refuses a capacity that needs it. The other operators can still enact that, as in [finding 164](464-outvoted-on-room.md).
 
 **Test.** `a_worker_that_is_drained_or_lost_is_no_room` in `control`, which failed before.
+
+**After a restart.** A control node that restarted forgot which workers were lost, and counted them again for `worker_lost_ms`. After a restart it now counts a worker only once that has called.
+`a_lost_worker_is_no_room_after_its_control_node_has_restarted` fails without that. A worker that has been silent for less than `worker_lost_ms` still counts, as does one that dies just after the approval.

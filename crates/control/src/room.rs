@@ -58,7 +58,7 @@ impl Room<'_> {
         if after.memory_bytes > allowed.memory_bytes {
             return Err(format!(
                 "the shards of all deployments could take {} MiB of one worker's memory, and this operator's \
-                 `memory_mib` is {}; raise that, lower quotas with `admin limit`, or retire a deployment",
+                 `memory_mib` is {}; raise that and restart its nodes, lower quotas with `admin limit`, or retire a deployment",
                 after.memory_bytes.div_ceil(1 << 20),
                 self.worker.memory_bytes >> 20
             ));

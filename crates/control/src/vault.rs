@@ -10,7 +10,7 @@ use crate::{
     placement::{Layout, ShardKey},
 };
 use bulkhead_host::Host;
-use bulkhead_primitives::{OperatorId, SeedEpoch, Time, Window, codec};
+use bulkhead_primitives::{DeploymentId, OperatorId, SeedEpoch, Time, Window, codec};
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
     genesis::{FORMAT, Genesis, Unanimous},
@@ -47,8 +47,10 @@ pub(crate) struct Contents {
     /// When each of this operator's processes, by its address, last went on by the grace period.
     pub grace_used: BTreeMap<String, u64>,
     pub layout: Layout,
-    /// The `disk_mib` with which each worker last started, in bytes, by its address.
-    pub worker_disks: BTreeMap<String, u64>,
+    /// For each worker that a shard of a deployment has left, the first round that was not open then.
+    pub left_before: BTreeMap<(DeploymentId, String), u64>,
+    /// The memory and the disk with which each worker last started, in bytes, by its address.
+    pub worker_rooms: BTreeMap<String, (u64, u64)>,
     /// The shards that a worker has said it serves, or may have served without this disk hearing of
     /// it.
     pub served: BTreeSet<ShardKey>,

@@ -175,8 +175,8 @@ pub enum Report {
     /// All the seals that one shard still lacks, for the next block if this operator leads it. Sent
     /// once.
     Seals(Vec<CertifiedSeal>),
-    /// The `disk_mib` with which this worker has started, in bytes. Once a second.
-    Disk(u64),
+    /// The `memory_mib` and `disk_mib` with which this worker has started. Once a second.
+    Room { memory_bytes: u64, disk_bytes: u64 },
 }
 
 /// What a worker process has done since it started.

@@ -125,7 +125,7 @@ impl Node {
                 .collect(),
             motions: self.motions.status(),
             blamed: self.ledger.blamed().iter().copied().collect(),
-            worker_memory_bytes: self.context.config.policy.memory_bytes(),
+            worker_memory_bytes: self.room_of_a_worker().memory_bytes,
             worker_disk_bytes: self.room_of_a_worker().disk_bytes,
             grace_ms: self
                 .context

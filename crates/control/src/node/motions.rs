@@ -208,7 +208,7 @@ impl Node {
         let room = Room {
             ledger: &self.ledger,
             layout: &self.vault.contents.layout,
-            workers: self.usable_workers().len(),
+            workers: self.count_usable_workers(),
             worker: self.room_of_a_worker(),
             unpublished: &|deployment| self.unpublished(deployment).round,
             is_finished: &|deployment| self.is_finished(deployment),

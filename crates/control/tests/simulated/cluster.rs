@@ -197,6 +197,7 @@ impl Cluster {
             self.worker(operator, worker).boot(),
             Arc::<Mutex<Told>>::default(),
         );
+        told.lock().memory_bytes = self.policy_of(operator).memory_bytes();
         told.lock().disk_bytes = self.policy_of(operator).disk_bytes();
         self.told
             .lock()

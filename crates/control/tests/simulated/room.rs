@@ -47,12 +47,16 @@ fn deploy_taking(name: &str, disk_bytes: u64) -> Motion {
     })
 }
 
-/// Whether operator 3 refuses it for its disk. If not, that operator waits for the others.
 async fn is_refused(cluster: &Cluster, motion: Motion) -> bool {
+    is_refused_for("`disk_mib`", cluster, motion).await
+}
+
+/// Whether operator 3 refuses it for this setting. If not, that operator waits for the others.
+async fn is_refused_for(setting: &str, cluster: &Cluster, motion: Motion) -> bool {
     let approval = cluster.approve(&[3], motion);
     let host = cluster.world.host();
     match host.timeout(Duration::from_secs(5), approval).await {
-        Some(Reply::Refused { reason, .. }) if reason.contains("`disk_mib`") => true,
+        Some(Reply::Refused { reason, .. }) if reason.contains(setting) => true,
         None => false,
         Some(other) => panic!("{other:?}"),
     }
@@ -182,4 +186,52 @@ fn a_raised_disk_counts_only_once_the_worker_has_started_with_it() {
             assert!(!is_refused(cluster, motion).await);
         });
     }
+}
+
+#[test]
+fn nor_does_a_raised_memory_count_before_that() {
+    simulate(1, async |cluster| {
+        boot(cluster).await;
+        cluster.pass(5).await;
+        cluster.policy.memory_mib *= 10;
+        cluster.boot(3);
+        cluster.ready(&[3]).await;
+        let motion = deploy(Program {
+            capacity: Capacity {
+                memory_bytes: 100 * GIB,
+                ..capacity(GIB)
+            },
+            ..program()
+        });
+        assert!(
+            is_refused_for("`memory_mib`", cluster, motion.clone()).await,
+            "memory that no worker has is given out"
+        );
+
+        cluster.boot_worker(3, 0);
+        cluster.pass(5).await;
+        assert!(!is_refused_for("`memory_mib`", cluster, motion).await);
+    });
+}
+
+#[test]
+fn a_lost_worker_is_no_room_after_its_control_node_has_restarted() {
+    simulate(1, async |cluster| {
+        *cluster.configured_workers.lock() = 2;
+        cluster.boot_worker(3, 1);
+        boot(cluster).await;
+        cluster.worker(3, 1).crash();
+        cluster.pass(120).await;
+        cluster.boot(3);
+        cluster.ready(&[3]).await;
+        let motion = deploy_taking("large", 80 * GIB);
+        assert!(
+            is_refused(cluster, motion.clone()).await,
+            "one worker is promised twice"
+        );
+
+        cluster.boot_worker(3, 1);
+        cluster.pass(5).await;
+        assert!(!is_refused(cluster, motion).await);
+    });
 }

@@ -39,6 +39,7 @@ pub struct Told {
     pub conduct: Conduct,
     /// Whether it says that its counterparts do not answer.
     pub is_unreached: bool,
+    pub memory_bytes: u64,
     pub disk_bytes: u64,
     closed: Option<Window>,
 }
@@ -167,9 +168,16 @@ impl Told {
 
     fn report(&self, me: OperatorId, control: &Sender) {
         let send = |report: Report| control.send(codec::encode(&report));
-        send(Report::Alive(Counters::default()));
+        let motions = self.ledger.as_ref().map_or(0, Ledger::motions_enacted);
+        send(Report::Alive(Counters {
+            motions,
+            ..Counters::default()
+        }));
         send(self.serving());
-        send(Report::Disk(self.disk_bytes));
+        send(Report::Room {
+            memory_bytes: self.memory_bytes,
+            disk_bytes: self.disk_bytes,
+        });
         let Some((ledger, deployment)) = self
             .ledger
             .as_ref()

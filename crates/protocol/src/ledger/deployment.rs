@@ -14,7 +14,8 @@ use crate::{
 };
 use bulkhead_mpc_core::StockCursor;
 use bulkhead_primitives::{
-    AuctionId, Committee, DeploymentId, Party, PublicKey, SeedEpoch, Shard, Signed, Time, Window,
+    AuctionId, Committee, DeploymentId, OperatorId, Party, PublicKey, SeedEpoch, Shard, Signed,
+    Time, Window,
     work::{self, Work},
 };
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,8 @@ pub struct Deployment {
     first_remembered: Window,
     first_open: Window,
     first_future_round: u64,
+    /// For each operator, the first round that was not open when it last replaced a node's folder.
+    replaced_before: BTreeMap<OperatorId, u64>,
     retired: bool,
 }
 
@@ -107,6 +110,7 @@ impl Deployment {
             first_remembered: Window::first(id),
             first_open: Window::first(id),
             first_future_round: OPEN_ROUNDS,
+            replaced_before: BTreeMap::new(),
             retired: false,
         }
     }
@@ -165,6 +169,18 @@ impl Deployment {
 
     pub fn first_future_round(&self) -> u64 {
         self.first_future_round
+    }
+
+    /// Whether the operator has replaced a node's folder since a round opened that is still open.
+    /// The old node may run on, cut off, and have that round's bids taken by an old ledger.
+    pub fn is_open_to_replaced_node(&self, operator: OperatorId) -> bool {
+        let replaced_before = self.replaced_before.get(&operator);
+        replaced_before.is_some_and(|round| self.first_open.round < *round)
+    }
+
+    pub(super) fn note_replacement(&mut self, operator: OperatorId) {
+        self.replaced_before
+            .insert(operator, self.first_future_round);
     }
 
     /// Once the deployment is retired, the last round that takes bids. No later one will ever open.
