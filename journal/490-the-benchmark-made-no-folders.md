@@ -6,6 +6,6 @@
 
 **Mend.** It runs `bulkhead folder` for each node, if the release has that command.
 
-**Test.** No test in CI shows it. `benchmarks/namespaces.py loss-1 --rounds 3` started no node without the mend, and gives results with it.
+**Test.** `verify/scenarios/190-the-benchmark-starts-its-nodes.sh`, which fails without the mend. `benchmarks/namespaces.py loss-1 --rounds 3` started no node without the mend, and gives results with it.
 
 It was found by the independent check of the promises.
