@@ -25,3 +25,5 @@ If whoever drops a record paid for reading it again, a cheater could put an hone
 ## What it cost, and what is left
 Up to 2.4 KiB of memory for each auction, within the 8 KiB that the capacity prices one at. A page from an index costs whole pieces of 1 MiB.
 32 parties together, each asking about another stored record that is as long, can still take a bidder's index. A party's own sheets of a stored round (`MySheets`) are still cut from the whole record.
+The first of these is open, and `many_parties_together_cannot_take_a_bidders_index` in `worker` is expected to fail. It shows only that the index goes. That the debt then holds back a bid follows from the cause above, and was not run.
+No mend was tried: an index for every party would take more memory than the capacity prices.

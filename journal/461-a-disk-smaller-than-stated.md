@@ -15,4 +15,6 @@ if it makes the keys itself or if all the hosts are loopback. Such a cluster can
 
 **Tests.** `verify/scenarios/161-no-worker-on-a-smaller-disk.sh`. The first demonstration, `161-a-disk-smaller-than-stated.sh`, runs on loopback, so it now turns `check_disk` on.
 
+**Still open.** `verify/scenarios/161-a-trial-on-a-smaller-disk.sh` is expected to fail. No mend was tried, since with the check a trial would need 4 TiB for each worker, or far smaller quotas.
+
 **Cost.** An operator with less than 4 TiB must state its disk before its first start. The operator's file has a new key.

@@ -339,3 +339,29 @@ fn a_sheet_that_one_honest_operator_took_in_time_can_count_through_any_book() {
     bench.close([0, 1, 3, 4, 5, 6]);
     assert!(bench.agreed().contains(&bench.id(&option)));
 }
+
+/// Five operators have the revocation, so the administrators have been told that it is in force.
+/// Operator 6 is cut off from its control node, and its ledger is the one from before.
+#[test]
+#[should_panic(expected = "the revoked party's later bid counts")]
+fn two_cheaters_and_one_lagging_worker_cannot_put_in_a_revoked_partys_sheet() {
+    let mut bench = scheduled_bench();
+    let old_ledger = bench.ledger.clone();
+    let change = Change::Revoke {
+        deployment: 0,
+        party: party(0),
+    };
+    bench.log(&fixtures::motion(&bench.ledger, change));
+    bench.wait(10);
+
+    let thiefs = bench.sheet(0, 1);
+    let new_ledger = mem::replace(&mut bench.ledger, old_ledger);
+    // The cheaters need do no more than go by the old ledger too.
+    bench.send(&thiefs, [0, 1, 6]);
+    bench.ledger = new_ledger;
+    bench.deliver();
+
+    bench.close(0..7);
+    let counts = bench.agreed().contains(&bench.id(&thiefs));
+    assert!(!counts, "the revoked party's later bid counts");
+}

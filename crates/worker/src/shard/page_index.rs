@@ -491,4 +491,23 @@ mod tests {
         }
         assert_eq!(users.0.len(), INDEXES_MAX);
     }
+
+    #[test]
+    #[should_panic(expected = "other parties have taken a bidder's only index")]
+    fn many_parties_together_cannot_take_a_bidders_index() {
+        let window = |round| Window {
+            round,
+            ..Window::first(0)
+        };
+        let mut users = Users::default();
+        // Party 0 is honest, and the others each ask about a record that is a little longer.
+        for number in 0..=INDEXES_MAX as u32 {
+            users.note(window(number.into()), party(number), Instant::default());
+        }
+        let removed = users.remove_least_needed(|window| window.round);
+        assert!(
+            removed != Some(window(0)),
+            "other parties have taken a bidder's only index"
+        );
+    }
 }

@@ -381,3 +381,83 @@ fn two_versions_of_lane_with_all_of_tidewater_fit_one_worker() {
     };
     assert!(demand.plus(demand).is_within(worker), "{demand:?}");
 }
+
+/// Each command sees a ledger that lacks the other's change.
+#[test]
+#[should_panic(expected = "two changes that each fit admit a round that overruns its window")]
+fn changes_that_are_enacted_side_by_side_keep_a_round_within_its_window() {
+    let (mut ledger, _) = deployed_far(&source_of("capacity"), 600);
+    let before = ledger.deployments()[1].clone();
+    let period = Duration::from_secs(60);
+    Windows::of(&before).unwrap().check_period(period).unwrap();
+
+    admit(&mut ledger, &first_carriers(40), QuotaOptions::default());
+    assert_eq!(overrun(&ledger), None);
+    let schedule = Schedule {
+        period,
+        ..before.schedule
+    };
+    let change = Change::Reschedule {
+        deployment: 1,
+        schedule,
+    };
+    // To refuse the second would do.
+    ledger.replay(&fixtures::motion(&ledger, change)).ok();
+    if let Some(reason) = overrun(&ledger) {
+        panic!("two changes that each fit admit a round that overruns its window: {reason}");
+    }
+}
+
+/// `docs/limits.md` says how low a forecast can be.
+#[test]
+#[should_panic(expected = "a round whose forecast is 40% low overruns its window")]
+fn the_default_quotas_allow_for_a_forecast_that_is_as_low_as_any_has_been() {
+    let (mut ledger, rule) = deployed_far(&source_of("market"), 600);
+    let workload = Tidewater::default().generate(rule.interface()).unwrap();
+    let parties = Vec::from_iter(workload.parties());
+    admit(&mut ledger, &parties, QuotaOptions::default());
+
+    // A round takes 1 / 0.6 of such a forecast. The check adds its own margin to this period.
+    let period = Duration::from_secs(600).mul_f64(0.6 * (1.0 + crate::cost::FORECAST_ERROR));
+    let windows = Windows::of(&ledger.deployments()[1]).unwrap();
+    if let Err(reason) = windows.check_period(period) {
+        panic!("a round whose forecast is 40% low overruns its window: {reason}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an auction of a round that was open at the move can pass its budget")]
+fn the_open_rounds_stay_within_their_time_after_a_move_to_a_slower_network() {
+    let (mut ledger, rule) = deployed_far(
+        include_str!("../../../../../engine/tests/loops/pairs.bh"),
+        0,
+    );
+    let most_bids = ledger.deployments()[1].program.max_auction_bids.unwrap();
+    let all_slots = QuotaOptions {
+        slots: Some(most_bids as u16),
+        ..QuotaOptions::default()
+    };
+    let carriers = first_carriers(1);
+    admit(&mut ledger, &carriers, all_slots);
+    let full = ledger.deployments()[1].quotas(0)[&carriers[0]];
+    let change = Change::Limit {
+        deployment: 1,
+        capacity: None,
+        quotas: vec![(carriers[0], Quota { slots: 1, ..full })],
+    };
+    enact(&mut ledger, change);
+    let before = ledger.deployments()[1].circuits();
+    let mut network = before.network;
+    network.round_trip_micros = 300_000;
+    let circuits = before.next(before.hash, network);
+    let change = time::move_to(&ledger.deployments()[1], circuits).unwrap();
+    enact(&mut ledger, change);
+
+    let deployment = &ledger.deployments()[1];
+    let engine = bulkhead_deployment::tuned(&rule.engine, &circuits);
+    let bids = deployment.load(0, &[]).largest_auction;
+    assert!(
+        engine.auction_time(bids) <= deployment.program.auction_time,
+        "an auction of a round that was open at the move can pass its budget"
+    );
+}
