@@ -148,6 +148,8 @@ def stage(is_so, what):
 
 
 SECRET_PRICE, OPEN_PRICE = 0xA7C3_59E1_B62D_8F00, 0xD4B9_7E36_C58A_1F00
+# This goes to the agent's port as it is, so a capture that works has it.
+IN_THE_CLEAR = "the-capture-works"
 
 
 def log_everything(machines):
@@ -172,6 +174,7 @@ def planted_prices(machines, clock):
                 # A bid that is wrong is the likeliest to be quoted in a message.
                 agent.ask("PUT", f"/v1/rounds/{round_}/bids/quotes/0/1", f'{{"price": {SECRET_PRICE}, "more": }}')
                 agent.ask("PUT", f"/v1/rounds/{round_}/bids/quotes/7/1", f'{{"price": {SECRET_PRICE}}}')
+                agent.ask("GET", "/v1/status", headers={"X-Control": IN_THE_CLEAR})
                 if round_ == 0:
                     machines.kill([2])
                     for node in machines.nodes([2]):
@@ -224,10 +227,8 @@ def planted_prices(machines, clock):
     look("the control nodes' folders", on_disks(controls), secret | open_ | keys, has=seeds)
     look("the raw disks", in_files("operator-*/pool/image"), secret, has=open_)
     look("the witnesses", lambda: search.read_files(WITNESSES.glob("bulkhead-witness-*")), secret | seeds | keys)
-    # The page's port has the secret price in decimal, which shows that the capture works.
-    in_decimal = {"decimal": secret["decimal"]}
-    on_links = {name: form for name, form in secret.items() if name != "decimal"} | {"a deployment's name": b"\x06sealed"}
-    look("the packets", in_files("packets"), on_links | {"an open price": open_["varint"]} | keys, has=in_decimal)
+    on_links = secret | {"a deployment's name": b"\x06sealed"}
+    look("the packets", in_files("packets"), on_links | {"an open price": open_["varint"]} | keys, has={"control": IN_THE_CLEAR.encode()})
     if any(folder.glob("operator-*/frames-*")):
         look("the frames that workers got", in_files("operator-[235]/frames-worker"), secret | keys, has=open_)
         look("the frames that control nodes got", in_files("operator-*/frames-control"), secret | open_ | keys, has=seeds)
