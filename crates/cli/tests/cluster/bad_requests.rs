@@ -2,7 +2,7 @@
 
 use crate::{
     Running, Turn,
-    agent::{Agent, plaintext},
+    agent::{Agent, plaintext, plaintext_of},
     bulkhead, example,
 };
 use bulkhead_host::Rng;
@@ -13,6 +13,7 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
+    ops::RangeFrom,
     time::Duration,
 };
 use tempfile::TempDir;
@@ -20,6 +21,8 @@ use tempfile::TempDir;
 const BODY_BYTES_MAX: usize = 16 << 20;
 /// Unchecked, one request of the largest size took 2.3 GB.
 const MEMORY_BYTES_MAX: usize = 1 << 30;
+/// Damaged requests that reach the handlers get each of these.
+const STATUSES: [u16; 5] = [200, 400, 404, 409, 422];
 
 /// Sound requests: the line, a header, and the body.
 const REQUESTS: [[&str; 3]; 11] = [
@@ -95,24 +98,68 @@ fn status_on(mut stream: impl Read + Write, bytes: &[u8]) -> Option<u16> {
     Some(str::from_utf8(&start[9..]).unwrap().parse().unwrap())
 }
 
-/// The same requests come through the port, damaged before they are encrypted or after.
-fn damage_messages(agent: &Agent, random: &mut Rng) {
-    for serial in 1..=500 {
-        let [line, _, body] = REQUESTS.choose(random).unwrap();
-        let mut inside = plaintext(line, serial, body);
-        let is_spoiled_inside = random.random();
-        if is_spoiled_inside {
-            inside = spoiled(&inside, random);
+fn status_on_port(agent: &Agent, bytes: &[u8], timeout: Duration) -> Option<u16> {
+    let stream = TcpStream::connect(agent.host()).expect("the agent has stopped");
+    stream.set_read_timeout(Some(timeout)).unwrap();
+    status_on(stream, bytes)
+}
+
+/// How many requests go to the socket, and how many to the port.
+fn request_count() -> usize {
+    std::env::var("BULKHEAD_REQUESTS").map_or(1_500, |count| count.parse().unwrap())
+}
+
+/// The type of the body, as the page would name it.
+fn kind_in(header: &str) -> &str {
+    let kind = header.strip_prefix("Content-Type: ");
+    kind.unwrap_or("application/json")
+}
+
+/// A message with all that goes around it.
+fn posted(agent: &Agent, plaintext: Vec<u8>) -> Vec<u8> {
+    let message = agent.encrypt(plaintext);
+    request(agent, [b"POST /", b"Accept: */*", &message])
+}
+
+/// The same requests come through the port, damaged before they are put into a message or after.
+fn damage_messages(agent: &Agent, serials: &mut RangeFrom<u64>, random: &mut Rng) {
+    let mut statuses = BTreeMap::<_, usize>::new();
+    for serial in serials.take(request_count()) {
+        let [line, header, body] = *REQUESTS.choose(random).unwrap();
+        let mut parts = [line, kind_in(header), body].map(|part| part.as_bytes().to_vec());
+        let part = parts.get_mut(*[0, 0, 0, 1, 2, 2, 2, 3, 3].choose(random).unwrap());
+        let is_spoiled = part.map(|part| *part = spoiled(part, random)).is_some();
+        let [line, kind] = [&parts[0], &parts[1]].map(|part| String::from_utf8_lossy(part));
+        let inside = plaintext_of(&kind, &line, serial, &parts[2]);
+        if is_spoiled {
+            let status = agent.ask_as_page(&agent.encrypt(inside.clone()));
+            assert_ne!(status, 500, "{}", inside.escape_ascii());
+            *statuses.entry(status).or_default() += 1;
+        } else {
+            let bytes = spoiled(&posted(agent, inside), random);
+            let status = status_on_port(agent, &bytes, Duration::from_millis(50));
+            assert_ne!(status, Some(500), "{}", bytes.escape_ascii());
         }
-        let mut bytes = request(agent, [b"POST /", b"Accept: */*", &agent.encrypt(inside)]);
-        if !is_spoiled_inside {
-            bytes = spoiled(&bytes, random);
+    }
+    println!("inside messages: {statuses:?}");
+    assert!(STATUSES.iter().all(|status| statuses.contains_key(status)));
+}
+
+/// Damage anywhere in a plaintext may raise its serial, and no change is read after that. So this
+/// comes last.
+fn damage_plaintexts(agent: &Agent, serials: &mut RangeFrom<u64>, random: &mut Rng) {
+    for serial in serials.take(request_count() / 3) {
+        let [line, header, body] = *REQUESTS.choose(random).unwrap();
+        let sound = plaintext_of(kind_in(header), line, serial, body.as_bytes());
+        let inside = spoiled(&sound, random);
+        let message = agent.encrypt(inside.clone());
+        let (outer, answer) = agent.ask_port("POST /", &agent.owner(), &message);
+        if outer == 200 {
+            let inner = agent.status_inside(&message, answer);
+            assert_ne!(inner, 500, "{}", inside.escape_ascii());
+        } else {
+            assert_eq!(outer, 400, "{}", inside.escape_ascii());
         }
-        let stream = TcpStream::connect(agent.host()).expect("the agent has stopped");
-        let timeout = Duration::from_millis(50);
-        stream.set_read_timeout(Some(timeout)).unwrap();
-        let status = status_on(stream, &bytes);
-        assert_ne!(status, Some(500), "{}", bytes.escape_ascii());
     }
     let sound = agent.encrypt(plaintext("GET /v1/status", 0, ""));
     assert_eq!(agent.ask_as_page(&sound), 200);
@@ -178,7 +225,7 @@ fn bad_requests_harm_no_agent() {
     assert_eq!(bid(), 200);
 
     let (random, mut statuses) = (&mut Rng::seed_from_u64(0), BTreeMap::<_, usize>::new());
-    for _ in 0..std::env::var("BULKHEAD_REQUESTS").map_or(1_500, |count| count.parse().unwrap()) {
+    for _ in 0..request_count() {
         let mut parts = REQUESTS
             .choose(random)
             .unwrap()
@@ -198,11 +245,12 @@ fn bad_requests_harm_no_agent() {
     }
     println!("{statuses:?}");
     assert!(
-        [200, 400, 404, 409, 422]
+        STATUSES
             .iter()
             .all(|&status| statuses.contains_key(&Some(status)))
     );
-    damage_messages(&agent, random);
+    let mut serials = 1..;
+    damage_messages(&agent, &mut serials, random);
 
     for ([line, header], body) in floods() {
         let bytes = request(&agent, [line, header, &body].map(str::as_bytes));
@@ -215,6 +263,23 @@ fn bad_requests_harm_no_agent() {
             body = &body[..30]
         );
         assert!(matches!(status, Some(413 | 422)) && peak < Some(MEMORY_BYTES_MAX));
+
+        let serial = serials.next().unwrap();
+        let inside = plaintext_of(kind_in(header), line, serial, body.as_bytes());
+        let status = agent.ask_as_page(&agent.encrypt(inside));
+        let peak = peak_memory_bytes(&running);
+        println!("{status} and {peak:?} bytes after the same through the port");
+        assert!(matches!(status, 413 | 422) && peak < Some(MEMORY_BYTES_MAX));
     }
+
+    // Only its length is wrong. The agent may hang up before all of it is written.
+    let too_long = plaintext("GET /v1/status", 0, &" ".repeat(17 << 20));
+    let status = status_on_port(&agent, &posted(&agent, too_long), Duration::from_secs(300));
+    assert!(
+        matches!(status, None | Some(400)),
+        "the port has read a message of 17 MiB"
+    );
+
+    damage_plaintexts(&agent, &mut serials, random);
     assert_eq!(bid(), 200);
 }
