@@ -256,3 +256,58 @@ fn peers_that_stall_in_a_handshake_or_a_frame_keep_no_other_link_waiting() {
         assert_eq!(far.admit(LIMITS).receiver.recv().await.unwrap(), "heard");
     });
 }
+
+/// Finding 200. A client takes a link for alive while this number grows.
+#[test]
+fn a_receiver_tells_how_much_of_an_unfinished_frame_has_come() {
+    const STRETCH_BYTES: usize = 256 << 10;
+    let limits = Limits {
+        kind: LinkKind::Bidder,
+        ..LIMITS
+    };
+    on_a_host(async |host| {
+        let (server, client) = (key(0), key(1));
+        let mut listener = host.listen("127.0.0.1:0", &server).await.unwrap();
+        let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, target) = (relay.local_addr().unwrap().to_string(), listener.address());
+        // Towards the client, the relay passes one stretch each time that it is let.
+        let (let_pass, mut stretches) = tokio::sync::mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            let (mut from_client, mut to_client) = relay.accept().await.unwrap().0.into_split();
+            let stream = TcpStream::connect(target).await.unwrap();
+            let (mut from_server, mut to_server) = stream.into_split();
+            tokio::spawn(async move { copy(&mut from_client, &mut to_server).await });
+            while let Some(bytes) = stretches.recv().await {
+                let mut stretch = (&mut from_server).take(bytes);
+                copy(&mut stretch, &mut to_client).await.ok();
+            }
+        });
+        let_pass.send(STRETCH_BYTES as u64).unwrap();
+        let (near, far) = tokio::join!(
+            host.connect(&address, &client, server.public(), limits),
+            listener.accept()
+        );
+        let (mut receiver, far) = (near.unwrap().receiver, far.admit(limits));
+        assert_eq!(receiver.partial_bytes(), 0);
+        let frame = Bytes::from(vec![7; 4 * STRETCH_BYTES]);
+        assert!(far.sender.send(frame.clone()));
+
+        for passed_bytes in [STRETCH_BYTES, 2 * STRETCH_BYTES] {
+            // The handshake and an unfinished record of TLS take far less than half a stretch.
+            let counting = async {
+                while receiver.partial_bytes() < passed_bytes - STRETCH_BYTES / 2 {
+                    let outcome = host.timeout(Duration::from_millis(10), receiver.recv());
+                    assert_eq!(outcome.await, None);
+                }
+            };
+            let counted = host.timeout(Duration::from_secs(60), counting).await;
+            assert!(counted.is_some(), "bytes that have come are not counted");
+            let is_within = receiver.partial_bytes() <= passed_bytes;
+            assert!(is_within, "bytes that have not come are counted");
+            let_pass.send(STRETCH_BYTES as u64).unwrap();
+        }
+        let_pass.send(u64::MAX).unwrap();
+        assert!(receiver.recv().await.unwrap() == frame);
+        assert_eq!(receiver.partial_bytes(), 0);
+    });
+}
