@@ -7,6 +7,7 @@ After a move to the circuits for 300 ms, that carrier's auction was priced at 2,
 
 **Mend.** The program's description has the time too. `admin circuits` works the number out again for the new network, and refuses the move until `--slots` is low enough. The motion carries the new bound.
 The ledger refuses it if the slots have been raised meanwhile, and holds all later admissions and limits to it. A move to a new release on the same network is never refused for this.
+An independent review found that the ledger still enacted a move to another network that named no bound, though no command makes one. It now refuses that, and the test failed until it did.
 
 **What it does not cover.** The rounds that are open or waiting keep their slots. To refuse the move for their sake would leave them on worse circuits for the network that they really have.
 The bound never rises above that of the deployment, since the prices in memory and on disk rest on that.

@@ -140,7 +140,8 @@ pub enum Change {
         deployment: DeploymentId,
         circuits: Circuits,
         /// What the budget for an auction's time pays for on their network, in the place of the
-        /// program's `max_auction_bids`. It never counts for more than that. `None` changes nothing.
+        /// program's `max_auction_bids`. It never counts for more than that. `None` changes nothing,
+        /// and is refused if the network changes and there is a budget to keep.
         auction_bids_max: Option<u64>,
     },
 }

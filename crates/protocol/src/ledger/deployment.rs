@@ -465,6 +465,15 @@ impl Deployment {
         if *circuits != self.circuits.next(circuits.hash, circuits.network) {
             return Err(Rejection::OutOfTurn);
         }
+        // The ledger cannot price an auction, and the old bound holds only on the old network. A
+        // rehearsal has no quotas to bound.
+        let needs_bound = circuits.network != self.circuits.network
+            && self.program.max_auction_bids.is_some()
+            && self.capacity() != Capacity::UNLIMITED;
+        require_now(
+            auction_bids_max.is_some() || !needs_bound,
+            "a move to another network must name the most bids that one auction may have there",
+        )?;
         let largest_auction = self.load(self.first_future_round, &[]).largest_auction;
         require_now(
             auction_bids_max.is_none_or(|most| largest_auction <= most),

@@ -1,6 +1,11 @@
 use super::*;
-use crate::{commands::admin::time, deployment::Rule};
+use crate::{
+    commands::admin::time,
+    cost::{FORECAST_ERROR, most_bids, of_round},
+    deployment::Rule,
+};
 use bulkhead_deployment::demand::Demand;
+use bulkhead_engine::Engine;
 use bulkhead_language::Source;
 use bulkhead_protocol::{fixtures, ledger::Ledger, motion::Schedule};
 use bulkhead_workload::Tidewater;
@@ -200,6 +205,46 @@ fn overrun(ledger: &Ledger) -> Option<String> {
     Windows::of(&ledger.deployments()[1]).unwrap().overrun()
 }
 
+/// A second opinion, which shares no search with the code that sets the quotas. It is stricter than
+/// [`overrun`], since it adds the forecast's margin to the bound on one auction too.
+fn overrun_with_full_margin(engine: &Engine, deployment: &Deployment) -> Option<String> {
+    let period = deployment.schedule.period;
+    let load = deployment.load(deployment.first_future_round(), &[]);
+    // Windows that are closed by hand have no length.
+    if period == Duration::ZERO || load.largest_auction == 0 {
+        return None;
+    }
+    // The dearest round spends all the quotas on auctions that are as large as the slots allow.
+    let interface = engine.interface();
+    let mut bids_per_input = Vec::new();
+    let mut bids_per_stage = vec![0; interface.stages.len()];
+    for input in &interface.inputs {
+        let bids = most_bids(interface, input, u64::MAX)
+            .min(load.largest_auction)
+            .min(load.bids);
+        bids_per_input.push(bids as usize);
+        bids_per_stage[usize::from(input.stage)] += bids;
+    }
+    let bids = bids_per_stage.into_iter().max()?.max(1);
+    let auctions_per_shard = load.bids.div_ceil(bids);
+    let auctions = auctions_per_shard
+        .saturating_mul(deployment.program.shards.into())
+        .min(u32::MAX.into());
+    let forecast = of_round(engine, auctions as usize, &bids_per_input);
+    let forecast_s = forecast.wait.total_s;
+    // Bids can steer a rule's loops into more work than made-up ones do.
+    let total_s = forecast_s.max(engine.auction_time(load.largest_auction).as_secs_f64());
+    let period_s = period.as_secs_f64();
+    if total_s * (1.0 + FORECAST_ERROR) <= period_s {
+        return None;
+    }
+    Some(format!(
+        "the largest round that these quotas allow may not fit its window of {period_s} s: {auctions} auctions of \
+         {bids} bids take about {total_s:.0} s on the declared network. List fewer auctions, lower --bids or --slots \
+         with `admin limit`, or lengthen the period"
+    ))
+}
+
 fn with_bids(bids: u64) -> QuotaOptions {
     QuotaOptions {
         bids: Some(bids),
@@ -209,7 +254,7 @@ fn with_bids(bids: u64) -> QuotaOptions {
 
 #[test]
 fn quotas_that_could_overrun_the_window_are_refused() {
-    let (mut ledger, _) = deployed_far(&source_of("capacity"), 60);
+    let (mut ledger, rule) = deployed_far(&source_of("capacity"), 60);
     let carriers = first_carriers(40);
     let Err(refusal) = plan(&ledger.deployments()[1], &carriers, with_bids(400_000)) else {
         panic!("the quotas could overrun the window, and were admitted");
@@ -223,6 +268,7 @@ fn quotas_that_could_overrun_the_window_are_refused() {
     admit(&mut ledger, &carriers, with_bids(10_000));
     assert_eq!(overrun(&ledger), None);
     let deployment = &ledger.deployments()[1];
+    assert_eq!(overrun_with_full_margin(&rule.engine, deployment), None);
     let mut raised = Vec::from_iter(deployment.quotas(deployment.first_future_round()));
     for (_, quota) in &mut raised {
         quota.bids = 400_000;
@@ -275,17 +321,24 @@ fn no_round_within_the_default_quotas_overruns_its_window() {
     let workload = Tidewater::default().generate(rule.interface()).unwrap();
     let parties = Vec::from_iter(workload.parties());
     admit(&mut ledger, &parties, QuotaOptions::default());
-    if let Some(reason) = overrun(&ledger) {
+    let second_opinion = overrun_with_full_margin(&rule.engine, &ledger.deployments()[1]);
+    if let Some(reason) = overrun(&ledger).or(second_opinion) {
         panic!("the default quotas admit a round that overruns its window: {reason}");
     }
 }
 
 #[test]
 fn an_auction_stays_within_its_time_after_a_move_to_a_slower_network() {
-    // Its windows are closed by hand, so only the budget for an auction can refuse anything.
+    // Where windows are closed by hand, only the budget for an auction can refuse anything.
+    for period_s in [600, 0] {
+        move_to_a_slower_network(period_s);
+    }
+}
+
+fn move_to_a_slower_network(period_s: u64) {
     let (mut ledger, rule) = deployed_far(
         include_str!("../../../../../engine/tests/loops/pairs.bh"),
-        0,
+        period_s,
     );
     let most_bids = ledger.deployments()[1].program.max_auction_bids.unwrap();
     let all_slots = QuotaOptions {
@@ -314,7 +367,18 @@ fn an_auction_stays_within_its_time_after_a_move_to_a_slower_network() {
     };
     let is_enacted =
         |ledger: &mut Ledger, change| ledger.replay(&fixtures::motion(ledger, change)).is_ok();
+    let without_a_bound = Change::MoveCircuits {
+        deployment: 1,
+        circuits,
+        auction_bids_max: None,
+    };
+    assert!(
+        !is_enacted(&mut ledger, without_a_bound.clone()),
+        "a move that names no bound keeps the slots"
+    );
     enact(&mut ledger, limit(1));
+    // It would let the slots be raised again afterwards.
+    assert!(!is_enacted(&mut ledger, without_a_bound));
     let change = time::move_to(&ledger.deployments()[1], circuits).unwrap();
     // The slots may have been raised again since the motion was made.
     let mut raised_again = ledger.clone();
