@@ -5,6 +5,7 @@ import socket
 import threading
 from collections import Counter
 from contextlib import suppress
+from pathlib import Path
 
 from signatures import varint
 
@@ -61,6 +62,12 @@ def read_file(path):
                 start = os.lseek(file.fileno(), end, os.SEEK_DATA)
                 end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
                 yield from read_spans(file.fileno(), [(start, end)])
+
+
+def files_under(folder):
+    """A running node may remove a journal's folder at any moment, and `rglob` fails on that."""
+    for parent, _, names in os.walk(folder):
+        yield from (Path(parent) / name for name in names)
 
 
 def read_files(paths):

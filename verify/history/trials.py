@@ -209,7 +209,7 @@ def planted_prices(machines, clock):
         stage(size and (has is None or search.find(has, read())[0]), f"the search finds what belongs in {place}")
 
     def on_disks(nodes):
-        return lambda: search.read_files(path for node in nodes for path in machines.data(node).rglob("*"))
+        return lambda: search.read_files(path for node in nodes for path in search.files_under(machines.data(node)))
 
     def in_memory(nodes):
         return lambda: (chunk for node in nodes for chunk in search.read_memory(machines.processes[node]))
