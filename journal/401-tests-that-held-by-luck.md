@@ -57,5 +57,25 @@ An independent review found the old test wrong, and the new one as strict for it
 Those are back, and so are those of honest clocks once the script's is right again. `clocks.rs` is as it was, and could meet a second wrong clock in the same way.
 The tests in `false_offer` and `recut` now assert that their cheater did play its trick.
 
+## A later review
+An independent review read the tests that the mends of [136](436-a-reloaded-page.md), [171](471-a-round-that-overruns-its-window.md), [172](472-a-slower-network-keeps-the-slots.md) and others had changed. No seed or limit had been loosened.
+It found one trial broken, six places weaker, and one function without a test.
+
+| test | what the review found | what it is now |
+| --- | --- | --- |
+| the trial `planted-prices`, and the plant `frames` | Its proof that the capture works was a price in the clear on the agent's port, and there is none any more | A header is the proof. The packets must now lack the price in decimal too |
+| the floods of `bad_requests_harm_no_agent` | They no longer reached the port | Each goes to the socket and to the port. A sound message of 17 MiB must be refused, which fails without the port's limit |
+| its damaged messages | There were 500 for 1,500, a 500 inside an answer passed, and one damaged serial could keep all later changes from being read | There are 1,500, whose answers must have five statuses inside them and no 500. Another 500 with damage anywhere in the plaintext come last |
+| `an_agent_loses_nothing_to_crashes_and_logs_no_bid` | No price went through the port | Two do, and it fails if the plaintext is traced. The log must also lack every token and key |
+| three tests of the page | Two looked for digits in ciphertext, and one took any error for a refusal | A stranger's messages are decrypted, and must be reads. Another site must get no answer. They fail with a page that sends the bid, and with no check of the origin |
+| `no_round_within_the_default_quotas_overruns_its_window`, `quotas_that_could_overrun_the_window_are_refused` | They asked the mend's own function, which adds no margin to the bound on one auction | They ask the old check too, word for word |
+| `an_auction_stays_within_its_time_after_a_move_to_a_slower_network` | Its period had gone from 600 s to none, and its old motion was still enacted | It runs with both periods, and the old motion must be refused |
+| `a_receiver_tells_how_much_of_an_unfinished_frame_has_come` | Only the simulator's count of [200](500-a-shared-slow-line.md) was tested | A relay holds back part of a frame on a real link. It fails if the count stays at zero |
+
+One of these failed on the system as it was: the ledger enacted a move to another network that named no bound on an auction. It now refuses that.
+
+`planted-prices` also failed once by itself, when a worker removed a journal while its folder was being listed. The search now passes over a folder that has gone.
+After that, it and `strangers-at-the-agent` passed, and the plant `frames` was as due. `no-token` and `frames-in-the-log` were caught before that change. The trial still sends no price through the port, since Python has no AES-GCM of its own.
+
 ## A wrong guess
 We took the first test to fail because the leader proposed before all seven entries had come. It failed as often when every message took the same time.
