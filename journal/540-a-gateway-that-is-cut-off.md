@@ -10,4 +10,4 @@ Until then it keeps its link, since workers take bids while their control node i
 
 **Tests.** `bidders_leave_a_gateway_that_is_cut_off_from_its_control_node` and `and_one_that_is_cut_off_from_the_sibling_with_the_shard`, in the lab's `outages`, fail without the mend. The tester's script now saves all eight bids.
 
-**Cost.** The protocol has one more reply, and a link between siblings that is in use has a probe each second. While a control node is down, a busy bidder dials another of that operator's gateways every 2.5 s. If two siblings that both have shards cannot reach each other, no gateway is better, and that operator counts as faulty.
+**Cost.** The protocol has one more reply, and a link between siblings that is in use has a probe each second. While a control node is down, a busy bidder dials another of that operator's gateways every 2.5 s. If two siblings that both have shards cannot reach each other, no gateway is better. That lost bids ([261](561-siblings-that-cannot-reach-each-other.md)), as did two holes in this mend ([257](557-every-gateway-is-cut-off.md), [258](558-a-silent-gateway.md)).

@@ -34,6 +34,8 @@ struct State<Reply> {
     sent: u64,
     /// How many of the questions were probes.
     probes: u64,
+    /// Those that have been sent something again on their present links, since that was last asked.
+    reminded: BTreeSet<OperatorId>,
     round_trips: timing::RoundTrips,
     /// The longest pause before a sheet is sent again. A question is small, and waits half as long.
     resend_max: Duration,
@@ -61,6 +63,7 @@ impl<Reply> QuorumRpc<Reply> {
             asked: 0,
             sent: 0,
             probes: 0,
+            reminded: BTreeSet::new(),
             round_trips: Default::default(),
             resend_max: timing::RESEND_MAX,
             random: host.rng(),
@@ -83,6 +86,18 @@ impl<Reply> QuorumRpc<Reply> {
             question.answered.notify_one();
         }
         state.links.insert(operator, link);
+        state.reminded.remove(&operator);
+    }
+
+    /// For a frame that is no question, and is sent again because nothing came of it.
+    pub fn note_reminder(&self, operator: OperatorId) {
+        self.state.lock().reminded.insert(operator);
+    }
+
+    /// Whether the operator has had to be sent something again on its present link, since the last
+    /// call.
+    pub fn take_reminder(&self, operator: OperatorId) -> bool {
+        self.state.lock().reminded.remove(&operator)
     }
 
     pub fn disconnected(&self, operator: OperatorId) {
@@ -246,6 +261,14 @@ impl<Reply> QuorumRpc<Reply> {
 }
 
 impl<Reply> State<Reply> {
+    fn note_reminder(&mut self, number: u64) {
+        if let Some(question) = self.questions.get(&number)
+            && question.due_after.is_none()
+        {
+            self.reminded.extend(&question.awaited);
+        }
+    }
+
     fn repeat(&self, number: u64) {
         let Some(question) = self.questions.get(&number) else {
             return;
@@ -285,6 +308,7 @@ impl<Reply> Inquiry<Reply> {
                 biased;
                 () = self.answered.notified() => {}
                 () = &mut self.reminder => {
+                    self.rpc.state.lock().note_reminder(self.number);
                     self.repeat();
                     self.remind_in(self.pause * 2);
                 }
