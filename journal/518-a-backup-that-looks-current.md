@@ -11,6 +11,7 @@ shows it when it calls. For each shard the latest stamp counts, whoever has it. 
 The two earlier mechanisms are gone: an old disk does not forget its homes, and what a worker says that it serves places nothing.
 
 **What it does not cover.** Until a worker with the later copy has called, the control node goes by what it has. If that gives the shard to a live sibling, and the sibling catches up first, the shard stays there.
+It now waits for all its workers if it has reason to doubt its disk: see [finding 259](559-a-stale-copy-ends-an-incarnation.md).
 A worker writes its copy in the background, so that a disk that hangs does not stop its feed. A power cut can therefore lose the last change from that copy. A backup still forgets `bulkhead drain`.
 
 **Cost.** The feed, the vault and a worker's folder have a new format. The control node and each worker sync once more whenever a worker has caught up with a shard.

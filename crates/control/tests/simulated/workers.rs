@@ -174,6 +174,52 @@ fn a_displaced_worker_does_not_win_its_shards_back_by_calling_first() {
     });
 }
 
+/// A worker that is given a shard ends its sibling's incarnation, so even a moment is too long.
+fn a_displaced_worker_that_restarts_first_is_given_nothing(has_backup: bool) {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.pass(5).await;
+        let backup = cluster.control(3).image();
+        cluster.boot(3);
+        cluster.ready(&[3]).await;
+        lose_the_first_worker(cluster).await;
+
+        cluster.worker(3, 0).crash();
+        cluster.worker(3, 1).pause();
+        *cluster.configured_workers.lock() = 2;
+        if has_backup {
+            cluster.control(3).restore(&backup);
+        } else {
+            cluster.control(3).wipe();
+        }
+        cluster.boot(3);
+        cluster.boot_worker(3, 0);
+        let is_fed = || cluster.told(3, 0, |told| told.ledger.is_some());
+        cluster.until(is_fed).await;
+        cluster.pass(2).await;
+        assert_eq!(loads(cluster, 3), [0, 2], "a stale copy was believed");
+
+        for operator in [5, 6] {
+            cluster.worker(operator, 0).crash();
+        }
+        cluster.pass(4).await;
+        cluster.worker(3, 1).resume();
+        cluster.pass(30).await;
+        assert_eq!(loads(cluster, 3), [0, 2]);
+        cluster.ready(&[3]).await;
+    });
+}
+
+#[test]
+fn a_control_node_on_a_new_disk_hears_all_workers_before_it_gives_out_a_shard() {
+    a_displaced_worker_that_restarts_first_is_given_nothing(false);
+}
+
+#[test]
+fn one_on_a_disk_that_it_knows_to_be_old_hears_them_all_too() {
+    a_displaced_worker_that_restarts_first_is_given_nothing(true);
+}
+
 /// The backup's layout has become the true one, since the first worker has caught up under it.
 #[test]
 fn nor_does_one_that_was_away_while_a_sibling_caught_up_with_them() {
