@@ -10,4 +10,4 @@
 
 In the tester's case both workers now exit with 1, and run once the mounts are right.
 
-**Cost.** The format changes, and a worker syncs once more when it first holds a seat. A folder that has never held one is not tied to any.
+**Cost.** The format changes, and a worker syncs once more when it first holds a seat. A folder that had never held one was not tied to any: see [finding 260](560-a-replacement-in-a-siblings-place.md).

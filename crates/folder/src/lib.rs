@@ -5,8 +5,8 @@
 //!   node that took it for new would retire the good one.
 //! - A folder names its format, and from its first use its cluster and whose it is. No other node
 //!   starts on it, and no other cluster's ledger has a say over it.
-//! - A worker's folder names the seat that it last held. In another worker's place it neither claims
-//!   that one's seat nor retires.
+//! - A worker's folder names the seat that it was made for, or last held. In another worker's place it
+//!   neither claims that one's seat nor retires.
 //! - A folder syncs its generation before its node acts as the holder. So it never takes a seat
 //!   twice.
 //! - A folder that has been replaced syncs that before its node stops. So no node starts on it
@@ -107,7 +107,7 @@ pub struct Record {
     pub retired_by: Option<Generation>,
     /// `None` until a node on this folder has learnt of its cluster. It never changes afterwards.
     pub membership: Option<Membership>,
-    /// The worker's seat that it has last held, since it was admitted.
+    /// The worker's seat that it was admitted for, or has last held since.
     pub worker_seat: Option<Digest>,
 }
 
@@ -148,6 +148,15 @@ async fn write(host: &Host, record: Record) -> Result<(), Error> {
 /// starts on it. That is only for those who run a whole cluster, and start the node at once. No
 /// command makes such a folder and leaves it lying.
 pub async fn admit(host: &Host, generation: Option<Generation>) -> Result<Identity, Error> {
+    admit_for(host, generation, None).await
+}
+
+/// The same, and ties a worker's folder to its seat from the start.
+pub async fn admit_for(
+    host: &Host,
+    generation: Option<Generation>,
+    worker_seat: Option<Digest>,
+) -> Result<Identity, Error> {
     let identity = Identity {
         id: host.rng().random(),
         generation,
@@ -156,7 +165,7 @@ pub async fn admit(host: &Host, generation: Option<Generation>) -> Result<Identi
         identity,
         retired_by: None,
         membership: read(host).await?.and_then(|record| record.membership),
-        worker_seat: None,
+        worker_seat,
     };
     write(host, record).await?;
     Ok(identity)

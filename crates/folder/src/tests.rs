@@ -102,3 +102,20 @@ fn a_workers_folder_takes_a_siblings_seat_only_if_it_is_admitted_for_that() {
         assert!(matches!(admitted, Ok(Role::Claimant(_))));
     });
 }
+
+#[test]
+fn a_replacement_that_first_starts_in_a_siblings_place_does_not_take_that_seat() {
+    Simulation::new(0).run(async |world| {
+        let host = world.machine("a").boot();
+        let [own, siblings] = [3, 4].map(|byte| Digest([byte; 32]));
+        admit_for(&host, Some(2), Some(own)).await.unwrap();
+        let holder = Some(Folder {
+            generation: 1,
+            id: [9; 16],
+        });
+        let role = async |seat| open(&host).await?.learn_worker_holder(seat, holder).await;
+
+        assert!(matches!(role(siblings).await, Err(Error::OtherSeat { .. })));
+        assert!(matches!(role(own).await, Ok(Role::Claimant(_))));
+    });
+}

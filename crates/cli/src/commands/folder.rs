@@ -2,7 +2,11 @@ use crate::{disk_room, files};
 use anyhow::{Context, Result};
 use bulkhead_folder::{Error, Record};
 use bulkhead_host::{Host, Runtime, Threads};
-use bulkhead_protocol::{folder::Generation, operator::Operator};
+use bulkhead_primitives::Digest;
+use bulkhead_protocol::{
+    folder::{Generation, worker_seat},
+    operator::Operator,
+};
 use std::path::PathBuf;
 
 /// Make a node's data folder, and say which one it replaces
@@ -48,11 +52,12 @@ pub fn run(
     if index.is_some() && matches!(runtime.block_on(bulkhead_folder::read(&host)), Ok(None)) {
         disk_room::check_for_a_new_folder(&operator, &process.folder)?;
     }
-    let outcome = runtime.block_on(admit(&host, replaces))?;
+    let seat = index.map(|_| worker_seat(&process.address));
+    let outcome = runtime.block_on(admit(&host, replaces, seat))?;
     crate::print_line(format!("{} {outcome}", process.folder.display()))
 }
 
-async fn admit(host: &Host, replaces: Option<Generation>) -> Result<String> {
+async fn admit(host: &Host, replaces: Option<Generation>, seat: Option<Digest>) -> Result<String> {
     match replaces {
         Some(number) => {
             let generation = number
@@ -62,7 +67,7 @@ async fn admit(host: &Host, replaces: Option<Generation>) -> Result<String> {
             if bulkhead_folder::read(host).await?.is_some() {
                 bulkhead_worker::mark_as_old(host).await?;
             }
-            bulkhead_folder::admit(host, Some(generation)).await?;
+            bulkhead_folder::admit_for(host, Some(generation), seat).await?;
             Ok(format!("will replace folder {number} when its node starts"))
         }
         None => match bulkhead_folder::read(host).await? {
@@ -72,7 +77,7 @@ async fn admit(host: &Host, replaces: Option<Generation>) -> Result<String> {
             }) => Err(Error::Retired { by }.into()),
             Some(_) => Ok("has been made already".into()),
             None => {
-                bulkhead_folder::admit(host, Some(1)).await?;
+                bulkhead_folder::admit_for(host, Some(1), seat).await?;
                 Ok("is its node's first folder".into())
             }
         },
