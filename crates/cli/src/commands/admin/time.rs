@@ -78,18 +78,47 @@ impl<'a> Windows<'a> {
             .load(self.deployment.first_future_round(), changes)
     }
 
-    /// It spends all the quotas on auctions that are as large as the slots allow.
+    /// It spends all the quotas on auctions that are as large as the slots allow. A list may be dearer
+    /// than the others that its senders have, so each is also tried without those.
     fn largest_round(&self, load: Load) -> LargestRound {
         let Some(engine) = self.engine.as_ref().filter(|_| load.largest_auction > 0) else {
             return LargestRound::default();
         };
         let interface = engine.interface();
+        let mut lists = Vec::from_iter(interface.inputs.iter().enumerate());
+        lists.retain(|(_, input)| !interface.is_single(input));
+        let mut largest = self.round_without(engine, load, &[]);
+        for (index, list) in &lists {
+            let mut unused = Vec::new();
+            for (other_index, other) in &lists {
+                let shares_a_sender = other.senders.iter().any(|it| list.senders.contains(it));
+                if other_index != index && shares_a_sender {
+                    unused.push(*other_index);
+                }
+            }
+            if unused.is_empty() {
+                continue;
+            }
+            let round = self.round_without(engine, load, &unused);
+            if round.seconds_max > largest.seconds_max {
+                largest = round;
+            }
+        }
+        largest
+    }
+
+    /// The round that spreads the quotas evenly over all inputs but the `unused` ones.
+    fn round_without(&self, engine: &Engine, load: Load, unused: &[usize]) -> LargestRound {
+        let interface = engine.interface();
         let mut bids_per_input = Vec::new();
         let mut bids_per_stage = vec![0; interface.stages.len()];
-        for input in &interface.inputs {
-            let bids = cost::most_bids(interface, input, u64::MAX)
+        for (index, input) in interface.inputs.iter().enumerate() {
+            let mut bids = cost::most_bids(interface, input, u64::MAX)
                 .min(load.largest_auction)
                 .min(load.bids);
+            if unused.contains(&index) {
+                bids = 0;
+            }
             bids_per_input.push(bids as usize);
             bids_per_stage[usize::from(input.stage)] += bids;
         }

@@ -161,7 +161,11 @@ fn a_quota_that_was_chosen_is_not_lowered_for_newcomers() {
 /// A ledger whose deployment 1 is this rule, for operators who are 60 ms apart, with windows of so
 /// many seconds.
 fn deployed_far(text: &str, period_s: u64) -> (Ledger, Rule) {
-    let arguments = ["deploy", "--for-rtt-ms", "60", "--for-mbit", "1000"];
+    deployed_for(text, period_s, "60", "1000")
+}
+
+fn deployed_for(text: &str, period_s: u64, rtt_ms: &str, mbit: &str) -> (Ledger, Rule) {
+    let arguments = ["deploy", "--for-rtt-ms", rtt_ms, "--for-mbit", mbit];
     let compilation = Defaults::parse_from(arguments).compilation;
     let rule = compilation
         .compile(Source {
@@ -325,6 +329,52 @@ fn no_round_within_the_default_quotas_overruns_its_window() {
     if let Some(reason) = overrun(&ledger).or(second_opinion) {
         panic!("the default quotas admit a round that overruns its window: {reason}");
     }
+}
+
+/// Four carriers spend the default quotas of a 60 s window, at 20 Mbit/s, on an input that takes
+/// divisions.
+fn cost_of_divisions(cheap_inputs: usize) -> bulkhead_compiler::explain::Cost {
+    let label = "{read: sender, trust: sender}";
+    let mut text = format!(
+        "committee 7 tolerating 2; family Carrier; program r(n: u8) {{
+         input a: [{{x: u32, y: u32}}] from Carrier {label};"
+    );
+    for input in 0..cheap_inputs {
+        text += &format!("input n{input}: [bool] from Carrier {label};");
+    }
+    text += "let a = endorse a to {trust: all};
+        output s to all = declassify a.map(|o| o.x / (o.y | 1) ^ o.y / (o.x | 1)).sum() to {read: all};";
+    for input in 0..cheap_inputs {
+        text += &format!(
+            "output c{input} to all = declassify (endorse n{input} to {{trust: all}})
+             .map(|b| b.value as u32).sum() to {{read: all}};"
+        );
+    }
+    let (mut ledger, rule) = deployed_for(&(text + "}"), 60, "1", "20");
+    admit(&mut ledger, &first_carriers(4), QuotaOptions::default());
+
+    let deployment = &ledger.deployments()[1];
+    let load = deployment.load(deployment.first_future_round(), &[]);
+    let auctions = load.bids.div_ceil(load.largest_auction) as usize;
+    let mut bids_per_input = vec![0; 1 + cheap_inputs];
+    bids_per_input[0] = load.bids as usize / auctions;
+    crate::cost::of_round(&rule.engine, auctions, &bids_per_input)
+}
+
+#[test]
+#[should_panic(expected = "the default quotas admit a round that the line cannot carry")]
+fn the_line_carries_all_of_the_largest_round_within_a_window() {
+    let seconds = cost_of_divisions(0).sent_bytes / (20 * 125_000);
+    assert!(
+        seconds <= 60,
+        "the default quotas admit a round that the line cannot carry: {seconds} s"
+    );
+}
+
+#[test]
+fn cheap_inputs_buy_no_quota_for_a_dear_one() {
+    let seconds = cost_of_divisions(7).wait.total_s;
+    assert!(seconds <= 60.0, "results come after {seconds:.0} s");
 }
 
 #[test]
