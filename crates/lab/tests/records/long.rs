@@ -5,6 +5,7 @@ use bulkhead_client::{Client, Config, Focus};
 use bulkhead_lab::simulate::{Cluster, Scenario, stage};
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::ledger::Ledger;
+use bulkhead_simulator::LinkConditions;
 use bulkhead_workload::Arbitrary;
 use std::{sync::Arc, time::Duration};
 
@@ -164,6 +165,44 @@ fn an_auditor_on_a_line_that_crawls_gets_a_record() {
         let world = &cluster.world;
         world.set_line_to(&world.machine("auditor"), Some(CRAWLING_BYTES_A_SECOND));
         assert_audited_within(cluster, CRAWLING_PATIENCE, None).await;
+    });
+}
+
+/// Finding 266, which is open. Three copies of six pieces take 1,152 s, and there is time for one more.
+#[test]
+#[should_panic(expected = "the auditor has no record")]
+fn an_auditor_gives_up_no_source_whose_piece_is_still_arriving() {
+    after_a_record_of(240, 90, async |cluster| {
+        let world = &cluster.world;
+        world.set_line_to(&world.machine("auditor"), Some(CRAWLING_BYTES_A_SECOND / 4));
+        assert_audited_within(cluster, Duration::from_secs(1_536), None).await;
+    });
+}
+
+/// The same finding. Real TCP loses links on a crowded line, and here they are broken.
+#[test]
+#[should_panic(expected = "the auditor has no record")]
+fn an_auditor_on_a_line_that_crawls_and_loses_links_gets_a_record() {
+    after_a_record_of(240, 60, async |cluster| {
+        let world = &cluster.world;
+        let auditor = world.machine("auditor");
+        world.set_line_to(&auditor, Some(CRAWLING_BYTES_A_SECOND));
+        let breaking = async {
+            loop {
+                world.sleep(Duration::from_secs(25)).await;
+                auditor.set_weather(Some(LinkConditions {
+                    reset: 1.0,
+                    ..LinkConditions::CALM
+                }));
+                world.sleep(Duration::from_secs(5)).await;
+                auditor.set_weather(None);
+            }
+        };
+        tokio::select! {
+            biased;
+            () = assert_audited_within(cluster, CRAWLING_PATIENCE, None) => {}
+            () = breaking => {}
+        }
     });
 }
 
