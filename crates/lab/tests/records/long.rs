@@ -179,7 +179,7 @@ fn an_auditor_gives_up_no_source_whose_piece_is_still_arriving() {
     });
 }
 
-/// The same finding. Real TCP loses links on a crowded line, and here they are broken.
+/// The same finding. A real line that is crowded loses links, and here they are broken.
 #[test]
 #[should_panic(expected = "the auditor has no record")]
 fn an_auditor_on_a_line_that_crawls_and_loses_links_gets_a_record() {
