@@ -48,7 +48,10 @@ bug() {
 eventually() {
     local end=$((SECONDS + $1))
     until "${@:2}" >/dev/null 2>&1; do
-        [ $SECONDS -lt $end ] || return 1
+        if [ $SECONDS -ge $end ]; then
+            echo "line ${BASH_LINENO[-2]}: not within $1 s: ${*:2}" >&2
+            return 1
+        fi
         sleep 0.2
     done
 }
