@@ -8,4 +8,4 @@
 
 **Test.** `a bid that is held up does not outrank its later withdrawal`, by the page and by a program, in the browser tests. Both failed before. In the tester's script the withdrawn bid now won in none of 12, either way.
 
-**Cost.** A click gets 409 if a program used its slot after the page last heard the agent, even though the click was later. A program's earlier request still outranks a click if the agent accepts its connection only after the page's two round trips. That was not tried.
+**Cost.** A click gets 409 if a program used its slot after the page last heard the agent, even though the click was later. A program's earlier request still outranks a click if the agent accepts its connection only after the page's two round trips. That was later shown and mended ([269](569-a-click-overtook-a-backlog.md)). Findings [270](570-a-complaint-that-nobody-saw.md) and [271](571-a-stalled-question.md) also followed from this mend.

@@ -71,6 +71,8 @@ export function stringify(value) {
 const [page] = crypto.getRandomValues(new Uint32Array(1));
 let heard = 0;
 let lastQuestion = Promise.resolve();
+const QUESTION_PATIENCE_MS = 5_000;
+const QUESTION_TRIES = 18;
 
 // Throws the agent's problem with its `status`, which is 0 if nobody answered, and 401 if a stranger did.
 export async function call(path, request = {}) {
@@ -84,11 +86,16 @@ export async function call(path, request = {}) {
 }
 
 // The agent takes a change only with a higher serial than the last one had, so nobody can bring it again or late.
+// Every later click waits for this, so a question that stalls is soon given up and asked anew.
 async function hearAgent() {
-  const { serial } = await exchange("status", { after: 0 }).catch(({ status }) => {
-    throw { status, error: "nothing was sent, because the agent that opened this page does not answer" };
-  });
-  return serial;
+  for (let tries = 1; ; tries++) {
+    try {
+      return (await exchange("status", { after: 0, patienceMs: QUESTION_PATIENCE_MS })).serial;
+    } catch ({ status, hasStalled }) {
+      if (hasStalled && tries < QUESTION_TRIES) continue;
+      throw { status, error: "nothing was sent, because the agent that opened this page does not answer" };
+    }
+  }
 }
 
 async function exchange(path, { method = "GET", body = "", type = "application/json", patienceMs = 90_000, after, click }) {
@@ -99,14 +106,14 @@ async function exchange(path, { method = "GET", body = "", type = "application/j
     throw { status: 400, error: "nothing was sent, because it cannot be read" };
   });
   const error = "the agent did not answer, so it is not known whether anything was sent";
+  const signal = AbortSignal.timeout(patienceMs);
   let answer;
   try {
     const headers = { Authorization: `Bearer ${token}` };
-    const signal = AbortSignal.timeout(patienceMs);
     const response = await fetch(`http://${agent}/`, { method: "POST", body: message, headers, signal });
     answer = await response.arrayBuffer();
   } catch {
-    throw { status: 0, error };
+    throw { status: 0, error, hasStalled: signal.aborted };
   }
   const plain = await decrypt(nonce, answer).catch(() => {
     throw { status: 401, error };

@@ -55,8 +55,14 @@ function read(text) {
 
 const write = (value) => (value == null ? "" : typeof value === "string" ? value : stringify(value));
 
-// Makes a request, and says in `outcome` what went wrong.
-async function send(outcome, button, path, request, isFile = false) {
+// Stays at the top of the page until it is dismissed.
+function announce(failure) {
+  const notice = make("p", failure, " ", make("button", { onclick: () => notice.remove() }, "Dismiss"));
+  document.getElementById("failures").append(notice);
+}
+
+// Makes a request, and says in `outcome` what went wrong. If that has left the page, `what` names the request.
+async function send(what, outcome, button, path, request, isFile = false) {
   button.disabled = true;
   fill(outcome);
   try {
@@ -69,6 +75,7 @@ async function send(outcome, button, path, request, isFile = false) {
     const more = rows.length > lines.length && make("li", `… and ${show(rows.length - lines.length)} more`);
     const heading = make("p.bad", withCode(sentence(isFile ? error : (rows[0]?.error ?? error))));
     fill(outcome, heading, isFile && rows.length > 0 && make("ul", lines, more));
+    if (!outcome.isConnected) announce(`${what}: ${heading.textContent}`);
   } finally {
     button.disabled = false;
   }
@@ -266,6 +273,7 @@ export class Bidding {
   #form({ auction }, input) {
     const { round } = this.#window;
     const path = (slot) => `rounds/${round}/bids/${input.name}/${auction}/${slot}`;
+    const place = (slot) => `round ${round}, auction ${auction} (${input.name}, slot ${slot})`;
     const box = ([name, schema]) =>
       make("input", {
         name,
@@ -285,7 +293,7 @@ export class Bidding {
       event.preventDefault();
       const record = Object.fromEntries(boxes.map((box) => [box.name, read(box.value.trim())]));
       const body = stringify(input.schema.properties ? record : record.value);
-      send(outcome, button, path(slot.valueAsNumber), { method: "PUT", body });
+      send(`Your bid in ${place(slot.value)}`, outcome, button, path(slot.valueAsNumber), { method: "PUT", body });
     };
     const label = (box) => make(/^[[{]/.test(box.placeholder) ? "label.wide" : "label", box.name, box);
     const labels = [boxes.map(label), input.slots > 1 && make("label", "slot", slot)];
@@ -306,7 +314,8 @@ export class Bidding {
         slot.value = bid.slot;
         boxes[0]?.select();
       },
-      withdraw: (bid) => send(outcome, button, path(bid.slot), { method: "DELETE" }),
+      withdraw: (bid) =>
+        send(`Your withdrawal in ${place(bid.slot)}`, outcome, button, path(bid.slot), { method: "DELETE" }),
     };
   }
 
@@ -346,7 +355,7 @@ export class Bidding {
     const onsubmit = async (event) => {
       event.preventDefault();
       const request = { method: "POST", body: file.files[0], type: "text/csv" };
-      await send(outcome, button, `rounds/${round}/bids/${input.name}`, request, true);
+      await send(`Your upload to round ${round}`, outcome, button, `rounds/${round}/bids/${input.name}`, request, true);
       // A browser will not send a file that was mended after it was chosen.
       file.value = "";
     };

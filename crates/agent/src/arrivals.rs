@@ -13,7 +13,6 @@
 //! request for one of its slots has come since.
 
 use crate::problem::Problem;
-use axum::{extract::connect_info::Connected, serve::IncomingStream};
 use bulkhead_primitives::AuctionId;
 use bulkhead_protocol::ledger::OPEN_ROUNDS;
 use serde::Deserialize;
@@ -21,7 +20,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
-use tokio::{net::UnixListener, sync::watch};
+use tokio::sync::watch;
 
 /// A round, an input, an auction, and one of the party's slots there.
 pub type SlotId = (u64, u8, AuctionId, u8);
@@ -66,13 +65,6 @@ impl Position {
             Some(click) if page(self) != page(other) => click.heard < other.serial,
             _ => self.serial < other.serial,
         }
-    }
-}
-
-/// The loop that accepts connections calls this, one after another.
-impl Connected<IncomingStream<'_, UnixListener>> for Position {
-    fn connect_info(_: IncomingStream<'_, UnixListener>) -> Self {
-        Self::next()
     }
 }
 

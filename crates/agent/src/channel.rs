@@ -11,6 +11,7 @@ use crate::{
     arrivals::{Click, Position, next_serial},
     problem::Problem,
     routes::BODY_BYTES_MAX,
+    socket::Backlog,
 };
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use axum::{
@@ -36,7 +37,8 @@ pub struct Channel {
     secret: [u8; 32],
     key: LessSafeKey,
     /// The highest [`Head::after`] of any request that was let change something.
-    last_change: Mutex<u64>,
+    last_change: tokio::sync::Mutex<u64>,
+    backlog: Option<Backlog>,
     reads: Mutex<Reads>,
 }
 
@@ -75,13 +77,14 @@ struct Head {
 }
 
 impl Channel {
-    pub fn new() -> Self {
+    pub fn new(backlog: Option<Backlog>) -> Self {
         let secret: [u8; 32] = rand::random();
         let key = UnboundKey::new(&AES_256_GCM, &secret).expect("the key has the right length");
         Self {
             secret,
             key: LessSafeKey::new(key),
-            last_change: Mutex::new(0),
+            last_change: tokio::sync::Mutex::new(0),
+            backlog,
             reads: Mutex::default(),
         }
     }
@@ -122,12 +125,16 @@ impl Channel {
     }
 
     /// The page's changes are in the order of their serials, whatever connections bring them.
-    fn admit_change(&self, after: u64, click: Option<Click>) -> Result<Position, Problem> {
-        let mut last_change = self.last_change.lock();
+    async fn admit_change(&self, after: u64, click: Option<Click>) -> Result<Position, Problem> {
+        // This lock is fair, so the changes that wait below keep their order.
+        let mut last_change = self.last_change.lock().await;
         // Whoever has held the near end of a tunnel could repeat a bid, or bring it after its own
         // amendment.
         if after <= *last_change {
-            return Err(Problem::overtaken());
+            return Err(Problem::stale());
+        }
+        if let Some(backlog) = &self.backlog {
+            backlog.cleared().await;
         }
         *last_change = after;
         Ok(Position::next_for(click))
@@ -147,7 +154,7 @@ impl Channel {
             .body(body)
             .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
         if !request.method().is_safe() {
-            let position = self.admit_change(head.after, head.click)?;
+            let position = self.admit_change(head.after, head.click).await?;
             request.extensions_mut().insert(ConnectInfo(position));
         } else if request.uri() != "/v1/status" {
             // The status is how a page gets a fresh serial, so it needs none.
@@ -189,4 +196,38 @@ pub async fn translate(
     let body = to_bytes(response.into_body(), usize::MAX).await;
     let body = body.map_err(anyhow::Error::from)?;
     Ok(channel.encrypt(nonce, status, &body))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::socket::Socket;
+    use axum::serve::Listener;
+    use std::os::unix::net::UnixStream;
+
+    /// Finding 269.
+    #[tokio::test]
+    async fn a_click_comes_after_all_that_waits_at_the_socket() {
+        const WAITING: usize = 50;
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("s");
+        let listener = tokio::net::UnixListener::bind(&path).unwrap();
+        let (mut socket, backlog) = Socket::new(listener).unwrap();
+        let channel = Channel::new(Some(backlog));
+        let _programs = [(); WAITING].map(|()| UnixStream::connect(&path).unwrap());
+
+        let mut accepted = 0;
+        let accepting = async {
+            loop {
+                socket.accept().await;
+                accepted += 1;
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! {
+            position = channel.admit_change(1, None) => assert!(position.is_ok()),
+            () = accepting => {}
+        }
+        assert_eq!(accepted, WAITING, "a click has overtaken a program");
+    }
 }

@@ -21,6 +21,7 @@ mod problem;
 mod program;
 mod results;
 mod routes;
+mod socket;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -34,6 +35,7 @@ use bulkhead_client::{Config, Focus};
 use bulkhead_host::{Host, PlainListener};
 use channel::Channel;
 use guard::Guard;
+use socket::Socket;
 use std::{
     convert::Infallible,
     fs,
@@ -60,7 +62,7 @@ pub struct Agent {
     context: Arc<AgentContext>,
     config: Config,
     listener: TcpListener,
-    socket: Option<UnixListener>,
+    socket: Option<Socket>,
     guard: Arc<Guard>,
     channel: Arc<Channel>,
     notice: Notice,
@@ -77,16 +79,18 @@ impl Agent {
         let guard = Guard::new(listener.local_addr()?);
         let notice = Notice(home.into());
         // Some file systems have no sockets. The page works without one.
-        let socket = listen_privately(home)
+        let (socket, backlog) = listen_privately(home)
+            .and_then(Socket::new)
             .inspect_err(|error| tracing::warn!(%error, "cannot make {SOCKET_FILE}"))
-            .ok();
+            .ok()
+            .unzip();
         Ok(Self {
             context: Arc::new(AgentContext::new(host, &config)),
             config,
             listener,
             socket,
             guard: Arc::new(guard),
-            channel: Arc::new(Channel::new()),
+            channel: Arc::new(Channel::new(backlog)),
             notice,
         })
     }

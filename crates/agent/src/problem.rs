@@ -59,6 +59,14 @@ impl Problem {
         )
     }
 
+    /// A browser or a relay may repeat a request that has been carried out, and pass on only this answer.
+    pub fn stale() -> Self {
+        Self::new(
+            StatusCode::CONFLICT,
+            "this request came twice or late, so it is not known whether anything was sent; look at your bids, and send it again if it should stand",
+        )
+    }
+
     pub fn unreachable() -> Self {
         Self::new(
             StatusCode::SERVICE_UNAVAILABLE,
