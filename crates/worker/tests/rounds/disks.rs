@@ -3,9 +3,10 @@
 use crate::trial::{Site, Trial};
 use bulkhead_folder::Error::OtherCluster;
 use bulkhead_host::LinkKind;
-use bulkhead_primitives::OperatorId;
+use bulkhead_primitives::{OperatorId, codec};
 use bulkhead_protocol::{admin::Request, fixtures::operator_key, motion::Change, operator::Policy};
 use bulkhead_simulator::DiskImage;
+use bulkhead_worker::wire::{Greeting, MPC_LIMITS};
 use std::time::Duration;
 
 fn has_folder(site: &Site, operator: u8, folder: &str) -> bool {
@@ -281,4 +282,34 @@ fn a_finished_rule_keeps_no_links_that_take_quic_and_its_records_reach_a_new_dis
         site.serving(6).await;
     });
     assert_eq!(findings.count("record-adopted"), 2);
+}
+
+/// Finding 273, which is open. A peer's QUIC places are counted by its key, so this link would hold
+/// one that the successor needs.
+#[test]
+#[should_panic(expected = "a replaced worker keeps a link that takes QUIC")]
+fn a_replaced_worker_that_runs_on_loses_its_links() {
+    Trial::default().run(11, async |site| {
+        site.at(0, -2000).await;
+        site.worker(6, 0).shut_down();
+        let (host, peer) = (site.world.host(), &site.cluster.operators[0]);
+        let key = operator_key(OperatorId(6));
+        let connecting = host.connect(&peer.gateways[0], &key, &peer.key, MPC_LIMITS);
+        let mut old = connecting.await.unwrap();
+        old.sender.send(codec::encode(&Greeting::Mpc {
+            deployment: 0,
+            index: 0,
+        }));
+        site.world.sleep(Duration::from_secs(1)).await;
+
+        site.worker(6, 0).wipe();
+        site.start_worker(6, 0);
+        site.serving(6).await;
+        let ending = async { while old.receiver.recv().await.is_some() {} };
+        let ended = host.timeout(Duration::from_secs(30), ending).await;
+        assert!(
+            ended.is_some(),
+            "a replaced worker keeps a link that takes QUIC"
+        );
+    });
 }
