@@ -43,3 +43,14 @@ The same again, on a quiet host. Every bid was saved in every run.
 | all operators' processor time, s | 160, 165, 165 | 221, 196, 210 |
 | the busiest operator's bytes, MB | 389, 391, 392 | 388, 397, 395 |
 | its peak memory, MB | 546, 552, 574 | 590, 578, 604 |
+
+## With the mends up to finding 256
+The same again, on a quiet host. Every bid was saved in every run. ad1cfb3 has appeals and the probes between siblings, but not the mends of 257 to 261, or of 263 and later.
+
+| | bcf2bd5 | ad1cfb3 |
+| --- | --- | --- |
+| close to a verified result, p99, ms | 1,422, 1,390, 1,372 | 1,460, 1,438, 1,440 |
+| five receipts, p99, ms | 319, 320, 317 | 345, 346, 345 |
+| all operators' processor time, s | 159, 158, 159 | 184, 210, 199 |
+| the busiest operator's bytes, MB | 396, 384, 384 | 389, 408, 420 |
+| its peak memory, MB | 568, 537, 558 | 581, 597, 598 |
