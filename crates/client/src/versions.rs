@@ -20,7 +20,7 @@ use rand::RngExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
@@ -41,6 +41,10 @@ struct InShard {
     overheard: BTreeMap<OperatorId, Reservation>,
     /// Held alone while we reserve, since two attempts at once would outbid each other.
     turn: Arc<RwLock<()>>,
+    /// Alive while whoever has the turn is asking the operators.
+    asking: Weak<()>,
+    /// Held by the one attempt for each window, whether it has the turn or waits for it.
+    attempts: BTreeMap<Window, Arc<tokio::sync::Mutex<()>>>,
     /// The journal may have records that must be durable before we reserve.
     needs_sync: bool,
 }
@@ -143,8 +147,17 @@ impl Ranges {
     pub fn forget_before(&self, window: Window) {
         for range in self.ranges.lock().values_mut() {
             range.windows = range.windows.split_off(&window);
+            range.attempts = range.attempts.split_off(&window);
             range.floors = range.floors.split_off(&window.round);
         }
+    }
+
+    fn note_reserved(&self, shard: Shard, floor: u64) {
+        self.with(shard.index, |range| {
+            let last = range.floors.entry(shard.window.round).or_default();
+            *last = floor.max(*last);
+            range.windows.insert(shard.window);
+        });
     }
 
     fn with<T>(&self, index: u16, action: impl FnOnce(&mut InShard) -> T) -> T {
@@ -160,8 +173,23 @@ impl Client {
             return Ok(());
         }
         let ranges = &self.0.ranges;
-        let turn = ranges.with(shard.index, |range| range.turn.clone());
-        let _turn = turn.write().await;
+        let (attempt, turn) = ranges.with(shard.index, |range| {
+            let attempt = range.attempts.entry(shard.window).or_default();
+            (attempt.clone(), range.turn.clone())
+        });
+        let _attempt = attempt.lock().await;
+        if self.has_range(shard) {
+            return Ok(());
+        }
+        // We stay in line for the turn while we appeal, so `hold_back` and `finish_reserving` see us.
+        let _turn = tokio::select! {
+            biased;
+            turn = turn.write() => turn,
+            floor = self.appeal_out_of_turn(shard) => {
+                ranges.note_reserved(shard, floor);
+                return Ok(());
+            }
+        };
         if self.has_range(shard) {
             return Ok(());
         }
@@ -170,13 +198,23 @@ impl Client {
             self.flush().await?;
             ranges.with(shard.index, |range| range.needs_sync = false);
         }
-        let floor = self.reserve(shard).await;
-        ranges.with(shard.index, |range| {
-            let last = range.floors.entry(shard.window.round).or_default();
-            *last = floor.max(*last);
-            range.windows.insert(shard.window);
-        });
+        let asking = Arc::new(());
+        ranges.with(shard.index, |range| range.asking = Arc::downgrade(&asking));
+        let floor = self.reserve(shard, Means::Any).await;
+        ranges.note_reserved(shard, floor);
         Ok(())
+    }
+
+    /// The attempt that has the turn may never end, and its appeal moves no close but its own window's.
+    async fn appeal_out_of_turn(&self, shard: Shard) -> u64 {
+        // Until somebody asks, we may be waiting for `hold_back`, which must not be passed.
+        let is_asking = |range: &mut InShard| range.asking.strong_count() > 0;
+        loop {
+            self.0.host.sleep(self.0.rpc.timeout(timing::HEDGE)).await;
+            if self.0.ranges.with(shard.index, is_asking) {
+                return self.reserve(shard, Means::AppealOnly).await;
+            }
+        }
     }
 
     fn has_range(&self, shard: Shard) -> bool {
@@ -199,7 +237,7 @@ impl Client {
         )
     }
 
-    async fn reserve(&self, shard: Shard) -> u64 {
+    async fn reserve(&self, shard: Shard, means: Means) -> u64 {
         let index = shard.index;
         let round = shard.window.round;
         let scope = Scope::Shard {
@@ -263,7 +301,9 @@ impl Client {
             if let Some(floor) = reserving.floor() {
                 return floor;
             }
-            if let Some(wanted) = reserving.ask_anew() {
+            if means == Means::Any
+                && let Some(wanted) = reserving.ask_anew()
+            {
                 inquiry.ask_instead(&request(Some(wanted)));
             }
             if reserving.is_heard() {
@@ -279,11 +319,18 @@ impl Client {
         tracing::info!(path = "range-appealed", %shard, "too few operators grant versions");
         let appeal = Appeal::new(shard, self.party(), wanted, self.roster(), &self.0.key);
         let request = Request::Appeal(Box::new(appeal.clone()));
-        // Workers drop it until the rush is near, and must have it by the time that begins.
+        // Workers forget it when the rush is near, and must have it again by the time that begins.
         let pauses = timing::RETRY..=timing::HEARTBEAT;
         let sending = self.0.rpc.ask_all(&request, |_| false).pausing(pauses);
         Appealing { appeal, sending }
     }
+}
+
+#[derive(PartialEq)]
+enum Means {
+    Any,
+    /// This needs no turn, since no attempt of the same process outbids an appeal.
+    AppealOnly,
 }
 
 struct Appealing {

@@ -3,6 +3,7 @@
 //!
 //! A heartbeat says that its sender is able to grant, and a cheater's may be false. An appeal that stays
 //! open shows that no quorum grants, whatever they say, and `outage.rs` treats that like their silence.
+//! One that comes before the rush is near is only *early*: it is passed on too, but shows nothing.
 
 use crate::{Effect, Intake, Message, RETRY_TICKS};
 use bulkhead_primitives::{Instant, OperatorId, Party, PublicKey, Signed};
@@ -20,6 +21,8 @@ const OPENED_A_TICK_MAX: usize = 32;
 /// So many are open only in an outage. Until then, cheaters that answer slowly hold up no other appeal.
 const OPEN_MAX: usize = OPENED_A_TICK_MAX
     * (1 + timing::OUTAGE_AFTER.as_millis() / timing::INTAKE_TICK.as_millis()) as usize;
+/// Early appeals may come for every open window at once, and during another window's rush.
+const EARLY_SLOWER_BY: usize = 8;
 
 /// A party has one appeal here at most.
 #[derive(Default)]
@@ -28,14 +31,16 @@ pub(crate) struct Appeals {
     /// The parties of those that wait, in the order in which they came.
     turns: VecDeque<Party>,
     open: BTreeMap<Party, OpenAppeal>,
-    /// The same parties, each with when we first asked, oldest first.
+    /// The same parties but for the early ones, each with when we first asked, oldest first.
     opened: VecDeque<(Instant, Party)>,
+    is_rush_near: bool,
 }
 
 struct OpenAppeal {
     appeal: Appeal,
     key: PublicKey,
     opened_tick: u64,
+    is_early: bool,
     grants: BTreeMap<OperatorId, Signed<Grant>>,
 }
 
@@ -44,11 +49,22 @@ impl Appeals {
     pub fn open_since(&self) -> Option<Instant> {
         self.opened.front().map(|(since, _)| *since)
     }
+
+    /// Early appeals are forgotten when the rush comes near. A bidder that still waits sends its own again.
+    fn follow_rush(&mut self, is_near: bool) {
+        if is_near && !self.is_rush_near {
+            self.waiting.clear();
+            self.turns.clear();
+            self.open.retain(|_, open| !open.is_early);
+        }
+        self.is_rush_near = is_near;
+    }
 }
 
 impl Intake {
     /// An appeal for this shard from its own party. If it is dropped, the bidder sends it again.
     pub fn offer_appeal(&mut self, appeal: Appeal, ledger: &Ledger) {
+        self.appeals.follow_rush(self.outages.is_rush_near());
         // Honest workers cannot grant a height that the log has not reached.
         let is_reached = appeal.wanted.height() <= self.outages.height_reached(ledger);
         // One that is open keeps its place, or a bidder's next would wipe out the time that it has waited.
@@ -64,13 +80,14 @@ impl Intake {
     /// Past the close, a run of new appeals could keep us suspended.
     fn takes_appeals(&self) -> bool {
         let outages = &self.outages;
-        !self.sealing.closed && outages.is_rush_near() && outages.clock < outages.close
+        !self.sealing.closed && outages.clock < outages.close
     }
 
     pub(crate) fn tick_appeals(&mut self, ledger: &Ledger) {
         if self.sealing.closed {
             self.appeals = Appeals::default();
         }
+        self.appeals.follow_rush(self.outages.is_rush_near());
         if self.takes_appeals() {
             self.open_appeals(ledger);
         }
@@ -97,7 +114,10 @@ impl Intake {
 
     fn open_appeals(&mut self, ledger: &Ledger) {
         let appeals = &mut self.appeals;
-        for _ in 0..OPENED_A_TICK_MAX.min(OPEN_MAX - appeals.open.len()) {
+        let is_early = !appeals.is_rush_near;
+        let slower_by = if is_early { EARLY_SLOWER_BY } else { 1 };
+        let room = (OPEN_MAX / slower_by).saturating_sub(appeals.open.len());
+        for _ in 0..room.min(OPENED_A_TICK_MAX / slower_by) {
             let party = appeals.turns.pop_front();
             let Some(appeal) = party.and_then(|party| appeals.waiting.remove(&party)) else {
                 return;
@@ -111,10 +131,13 @@ impl Intake {
                 appeal,
                 key: key.clone(),
                 opened_tick: self.ticks,
+                is_early,
                 grants: BTreeMap::new(),
             };
             appeals.open.insert(party, open);
-            appeals.opened.push_back((self.outages.now, party));
+            if !is_early {
+                appeals.opened.push_back((self.outages.now, party));
+            }
         }
     }
 

@@ -106,6 +106,7 @@ pub struct Drive {
     full: Mutex<bool>,
     scratch_full: Mutex<bool>,
     hangs: Mutex<bool>,
+    sync_delay: Mutex<Duration>,
     fails_syncs: Mutex<bool>,
     fails_removals: Mutex<Option<String>>,
     flush_time_max: Mutex<Duration>,
@@ -122,6 +123,7 @@ impl Drive {
             full: Mutex::new(false),
             scratch_full: Mutex::new(false),
             hangs: Mutex::new(false),
+            sync_delay: Mutex::default(),
             fails_syncs: Mutex::new(false),
             fails_removals: Mutex::new(None),
             flush_time_max,
@@ -157,6 +159,10 @@ impl Drive {
 
     pub fn set_hanging(&self, hanging: bool) {
         *self.hangs.lock() = hanging;
+    }
+
+    pub fn set_sync_delay(&self, delay: Duration) {
+        *self.sync_delay.lock() = delay;
     }
 
     pub fn set_syncs_failing(&self, failing: bool) {
@@ -458,6 +464,10 @@ impl File for OpenFile {
 
     fn sync(&self) -> Attempt<'_, ()> {
         Box::pin(async move {
+            let delay = *self.disk.drive.sync_delay.lock();
+            if !delay.is_zero() {
+                self.disk.drive.executor.timer(delay).await;
+            }
             self.disk.flush().await?;
             self.disk.sync(&mut self.content.lock())
         })

@@ -206,6 +206,11 @@ impl Machine {
         self.0.drive.set_hanging(hanging);
     }
 
+    /// Each sync of a file takes so much longer.
+    pub fn set_sync_delay(&self, delay: Duration) {
+        self.0.drive.set_sync_delay(delay);
+    }
+
     /// While they fail, a sync writes a part at most, and the rest can be read until the power is
     /// cut. No later sync writes it. So [`Self::kill`] the process, to have the next one find it.
     pub fn set_syncs_failing(&self, failing: bool) {

@@ -28,6 +28,10 @@ struct Rush {
 impl Rush {
     /// It begins 10 s before the close.
     fn new(cheat: Cheat) -> Self {
+        Self::beginning(Duration::from_secs(10), cheat)
+    }
+
+    fn beginning(before_close: Duration, cheat: Cheat) -> Self {
         let bench = scheduled_bench();
         let grants = |it| Grants::new(Scope::of(SHARD), OperatorId(it), 0, &bench.ledger);
         let mut rush = Self {
@@ -36,7 +40,7 @@ impl Rush {
             elapsed: Duration::ZERO,
             cheat,
         };
-        while rush.elapsed < LEAD - Duration::from_secs(10) {
+        while rush.elapsed < LEAD - before_close {
             rush.tick();
         }
         rush
@@ -252,4 +256,54 @@ fn however_many_parties_appeal_they_take_turns_at_a_bounded_pace() {
         assert_eq!(rush.tick(), 5 * 32 * 7);
     }
     assert!(appeals.iter().all(|appeal| rush.has_won(appeal)));
+}
+
+#[test]
+fn an_appeal_before_the_rush_is_ruled_on_if_five_grant_and_moves_no_close_if_not() {
+    let cheats: [(Cheat, bool); 2] = [(|_, _, answer| Some(answer), true), (silent, false)];
+    for (cheat, is_granted) in cheats {
+        let mut rush = Rush::beginning(LEAD - timing::INTAKE_TICK, cheat);
+        assert!(!rush.bench.nodes[1].intake.outages.is_rush_near());
+        rush.bench.nodes[0].is_up = false;
+        let appeal = rush.appeal(0, 0, 5);
+        rush.send(&appeal);
+        assert!(rush.tick() > 0, "it is not passed on");
+        rush.run(|_| {});
+        assert_eq!(rush.has_won(&appeal), is_granted);
+        assert!(!close_has_moved(&rush.bench));
+        assert_eq!(rush.elapsed, LEAD);
+    }
+}
+
+#[test]
+fn an_early_appeal_that_is_repeated_in_the_rush_moves_the_close() {
+    let mut rush = Rush::beginning(LEAD - timing::INTAKE_TICK, silent);
+    rush.bench.nodes[0].is_up = false;
+    let appeal = rush.appeal(0, 0, 5);
+    rush.run(|rush| {
+        if !rush.has_won(&appeal) {
+            rush.send(&appeal);
+        }
+    });
+    assert!(close_has_moved(&rush.bench));
+}
+
+/// Finding 264. Operator 0 is away.
+#[test]
+#[should_panic(expected = "the bidder has no range, and there is no close to move")]
+fn a_bid_in_a_round_that_is_closed_by_hand_needs_no_grant_of_the_cheaters() {
+    let mut rush = Rush::beginning(LEAD, silent);
+    rush.bench = Bench::on(fixtures::ledger(1), 0);
+    rush.bench.nodes[0].is_up = false;
+    let appeal = rush.appeal(0, 0, 5);
+    let mut asked = 0;
+    for _ in 0..100 {
+        rush.send(&appeal);
+        asked += rush.tick();
+    }
+    assert!(asked > 0);
+    assert!(
+        rush.has_won(&appeal),
+        "the bidder has no range, and there is no close to move"
+    );
 }

@@ -2,15 +2,11 @@
 //! rule A3 of `docs/protocol.md`.
 
 use super::{ShardServer, intake_driver::IntakeEvent};
-use crate::{latest::Latest, wire::Note};
+use crate::wire::Note;
 use bulkhead_intake::Message;
-use bulkhead_primitives::{OperatorId, Party, Window};
+use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::appeal::{Answer, Appeal};
-use std::{collections::BTreeMap, mem, sync::Arc};
-
-/// The answers that wait for the journal of grants, by who asked. A later one replaces an earlier.
-#[derive(Default)]
-pub struct UnsyncedAnswers(Latest<BTreeMap<(OperatorId, Window, Party), Answer>>);
+use std::sync::Arc;
 
 impl ShardServer {
     pub(super) fn answer_appeal(&self, asker: OperatorId, appeal: &Appeal) {
@@ -34,20 +30,14 @@ impl ShardServer {
         if let Answer::Granted(_) = answer {
             self.known_grants.add(appeal.party, &appeal.wanted);
         }
-        self.unsynced_answers
-            .0
-            .update(|answers| answers.insert((asker, window, appeal.party), answer));
+        self.known_grants
+            .answer_appeal_when_synced((asker, window, appeal.party), answer);
     }
 }
 
 pub async fn send_answers(server: Arc<ShardServer>) {
-    let unsynced = &server.unsynced_answers.0;
     loop {
-        unsynced.until(|answers| !answers.is_empty()).await;
-        let answers = unsynced.update(mem::take);
-        if server.known_grants.sync().await.is_none() {
-            return;
-        }
+        let answers = server.known_grants.take_synced_answers().await;
         for ((asker, window, party), answer) in answers {
             let answer = Box::new(answer);
             if asker != server.worker.me {

@@ -3,10 +3,11 @@
 //! A grant may be all that shows a bidder's process that another has taken higher versions. So none is
 //! told of before it is synced. What an old or empty disk lacks comes back by `grant_recovery`.
 
-use crate::{Error, gateway::Account};
+use crate::{Error, gateway::Account, latest::Latest};
 use bulkhead_host::{Condition, DiskError, Host, Journal};
-use bulkhead_primitives::{DeploymentId, Instant, Party, codec};
+use bulkhead_primitives::{DeploymentId, Instant, OperatorId, Party, Window, codec};
 use bulkhead_protocol::{
+    appeal::Answer,
     bidder::Reply,
     versions::{HighestGrants, Reservation, Reserved},
 };
@@ -22,6 +23,9 @@ use tokio::sync::{Notify, mpsc, oneshot};
 const RECORDS_A_PARTY: usize = 4;
 const SPARE_RECORDS: usize = 256;
 
+/// Answers to appeals, by who asked. A later one replaces an earlier.
+type AppealAnswers = BTreeMap<(OperatorId, Window, Party), Answer>;
+
 /// The grants that a worker knows of in one shard, on their way to its disk or on it.
 #[derive(Default)]
 pub struct KnownGrants {
@@ -30,6 +34,7 @@ pub struct KnownGrants {
     /// To the task that syncs.
     waiters: OnceLock<mpsc::UnboundedSender<oneshot::Sender<()>>>,
     has_more: Notify,
+    synced_answers: Latest<AppealAnswers>,
     /// Of the sync that is under way.
     pub sync_began: Mutex<Option<Instant>>,
 }
@@ -40,6 +45,7 @@ struct Batch {
     grants: HighestGrants,
     /// To `Reserve`. A party's later one replaces its earlier.
     answers: BTreeMap<Party, (Arc<Account>, Box<Reserved>)>,
+    appeal_answers: AppealAnswers,
 }
 
 impl KnownGrants {
@@ -74,6 +80,19 @@ impl KnownGrants {
         self.has_more.notify_one();
     }
 
+    /// The answer joins the next sync, so its grant must have been added.
+    pub fn answer_appeal_when_synced(&self, to: (OperatorId, Window, Party), answer: Answer) {
+        self.next.lock().appeal_answers.insert(to, answer);
+        self.has_more.notify_one();
+    }
+
+    /// Waits for answers to appeals that may be sent.
+    pub async fn take_synced_answers(&self) -> AppealAnswers {
+        let synced = &self.synced_answers;
+        synced.until(|answers| !answers.is_empty()).await;
+        synced.update(mem::take)
+    }
+
     /// Waits until all that has been added is durable. `None` if the shard is no longer served here.
     pub async fn sync(&self) -> Option<()> {
         let (waiter, synced) = oneshot::channel();
@@ -98,6 +117,8 @@ impl KnownGrants {
             for (account, answer) in batch.answers.into_values() {
                 account.tell(&Reply::Reserved(answer));
             }
+            self.synced_answers
+                .update(|answers| answers.extend(batch.appeal_answers));
             for waiter in waiting {
                 waiter.send(()).ok();
             }
