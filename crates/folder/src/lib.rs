@@ -193,6 +193,10 @@ impl OwnFolder {
         if record.membership.is_some_and(|it| it.owner != owner) {
             return Err(Error::OtherOwner);
         }
+        // A folder that was made for a worker has no membership until its first use.
+        if record.worker_seat.is_some() && matches!(owner, Owner::Control(_)) {
+            return Err(Error::OtherOwner);
+        }
         if let Some(by) = record.retired_by {
             return Err(Error::Retired { by });
         }

@@ -119,3 +119,38 @@ fn a_replacement_that_first_starts_in_a_siblings_place_does_not_take_that_seat()
         assert!(matches!(role(own).await, Ok(Role::Claimant(_))));
     });
 }
+
+#[test]
+fn nor_does_it_take_the_control_nodes() {
+    Simulation::new(0).run(async |world| {
+        let host = world.machine("a").boot();
+        let seat = Digest([3; 32]);
+        admit_for(&host, Some(2), Some(seat)).await.unwrap();
+        let as_control = OwnFolder::open(&host, Owner::control(&key(0))).await;
+        assert!(matches!(as_control, Err(Error::OtherOwner)));
+        assert!(open(&host).await.is_ok());
+    });
+}
+
+/// Finding 275, which is open. The backup is from before the first ceremony ended, so the node ends it again.
+#[test]
+#[should_panic(expected = "the folder has lost its admission")]
+fn a_backup_from_the_first_ceremony_keeps_its_admission() {
+    Simulation::new(0).run(async |world| {
+        let host = world.machine("a").boot();
+        admit(&host, Some(3)).await.unwrap();
+        let mut folder = OwnFolder::open(&host, Owner::control(&key(0)))
+            .await
+            .unwrap();
+        folder.become_founder().await.unwrap();
+        let holder = Some(Folder {
+            generation: 2,
+            id: [9; 16],
+        });
+        let role = folder.learn_holder(holder).await;
+        assert!(
+            matches!(role, Ok(Role::Claimant(_))),
+            "the folder has lost its admission"
+        );
+    });
+}
