@@ -66,7 +66,12 @@ def read_file(path):
 
 def files_under(folder):
     """A running node may remove a journal's folder at any moment, and `rglob` fails on that."""
-    for parent, _, names in os.walk(folder):
+
+    def unless_gone(error):
+        if not isinstance(error, FileNotFoundError):
+            raise error
+
+    for parent, _, names in os.walk(folder, onerror=unless_gone):
         yield from (Path(parent) / name for name in names)
 
 
