@@ -97,3 +97,29 @@ impl Connected<IncomingStream<'_, Socket>> for Position {
         Self::next()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use axum::serve::Listener;
+    use futures::FutureExt;
+
+    /// Finding 277, which is open. All that came before the click is accepted at once.
+    #[tokio::test]
+    #[should_panic(expected = "the click still waits")]
+    async fn a_click_does_not_wait_for_connections_that_come_after_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("socket");
+        let listener = tokio::net::UnixListener::bind(&path).unwrap();
+        let (mut socket, backlog) = Socket::new(listener).unwrap();
+        let mut click = Box::pin(backlog.cleared());
+        for _ in 0..10_000 {
+            if (&mut click).now_or_never().is_some() {
+                return;
+            }
+            let _program = UnixStream::connect(&path).await.unwrap();
+            socket.accept().await;
+        }
+        panic!("the click still waits");
+    }
+}
