@@ -12,3 +12,6 @@
 
 **Still open.** If the cheaters grant the workers nothing either, there are only four grants until the seventh operator is back. Signing on four is unsafe (finding 187), and a round that is closed by hand has no close to move. To have `admin close` wait for open appeals was not tried.
 `a_bid_in_a_round_that_is_closed_by_hand_needs_no_grant_of_the_cheaters` in `intake` is expected to fail.
+
+**Two tests lost their bite.** `reserve_at_three`, in the client's tests, left its process running for long enough to appeal, and so every worker learnt the range that only three were meant to have.
+The planted bugs `grants-left-behind` and `grants-unwatched` were then missed. That process now ends before it appeals.
