@@ -15,3 +15,4 @@
 
 **Two tests lost their bite.** `reserve_at_three`, in the client's tests, left its process running for long enough to appeal, and so every worker learnt the range that only three were meant to have.
 The planted bugs `grants-left-behind` and `grants-unwatched` were then missed. That process now ends before it appeals.
+An independent review found the old helper wrong and the new one as strict, but noted that it did not check its premise. It now asserts that just three operators have the range.
