@@ -25,6 +25,7 @@ PATCHES = {path.stem: path for path in sorted((ROOT / "verify/mutants").glob("*.
 # With fuzz, a patch whose context has changed "applies" at its old line number, wherever that now is.
 PATCH = ["patch", "--force", "--fuzz=0", "--no-backup-if-mismatch", "-p1", "-i"]
 CORES_FOR_A_COPY = 8
+DISK_FOR_A_COPY = 6 * 2**30
 
 
 def copy_tree(tree):
@@ -40,11 +41,17 @@ def copy_tree(tree):
             copy.unlink()
 
 
+def own_builds(folder, names):
+    """Those of `names` that come from the project's crates. A test's program is named after its file, and has no suffix."""
+    tests = [name for name in names if Path(folder).name == "deps" and "." not in name]
+    return [*tests, *shutil.ignore_patterns("incremental", "examples", "*bulkhead*", "*.o")(folder, names)]
+
+
 def borrow_libraries(tree):
     """A new copy starts with the libraries that the project has built. Its own crates it must build itself."""
     built, copy = ROOT / "target/debug", tree / "target/debug"
     if built.exists() and not copy.exists():
-        shutil.copytree(built, copy, ignore=shutil.ignore_patterns("incremental", "*bulkhead*", "*.o"))
+        shutil.copytree(built, copy, ignore=own_builds)
 
 
 def check_of(name):
@@ -71,7 +78,8 @@ class Copy:
         if self.deadline is not None and not self.owes_a_verdict:
             timeout = max(0, self.deadline - time.monotonic())
         # A build folder that is shared would put a planted bug into somebody else's binaries.
-        environment = {**os.environ, "CARGO_TARGET_DIR": str(self.tree / "target")}
+        # Incremental builds would keep gigabytes in each copy.
+        environment = {**os.environ, "CARGO_TARGET_DIR": str(self.tree / "target"), "CARGO_INCREMENTAL": "0"}
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
         with subprocess.Popen(command, cwd=self.tree, env=environment, start_new_session=True, **pipes) as process:
             try:
@@ -125,11 +133,16 @@ def grouped_by_check(names):
     return deque(groups.values())
 
 
+def copies_that_fit(folder):
+    """As many as the cores and the free disk allow, and at least one."""
+    return max(1, min(os.cpu_count() // CORES_FOR_A_COPY, shutil.disk_usage(folder).free // DISK_FOR_A_COPY))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--only", nargs="+", choices=PATCHES, default=PATCHES, metavar="NAME", help=", ".join(PATCHES))
     parser.add_argument("--tree", type=Path, default=ROOT / "target/bugs", help="where the copies are kept and built")
-    parser.add_argument("--copies", type=int, default=max(1, os.cpu_count() // CORES_FOR_A_COPY), help="bugs at once")
+    parser.add_argument("--copies", type=int, help="bugs at once; by default, as many as the cores and the disk allow")
     parser.add_argument("--within", type=int, metavar="SECONDS", help="stop then, and name the bugs that were not tried")
     parser.add_argument("--apply-only", action="store_true", help="only check that every patch still applies")
     arguments = parser.parse_args()
@@ -147,7 +160,8 @@ def main():
         deadline = time.monotonic() + arguments.within
         groups.rotate(int(subprocess.check_output(["git", "rev-parse", "--short", "HEAD"], cwd=ROOT), 16))
     folder = arguments.tree.resolve()
-    numbers = range(min(arguments.copies, len(groups)))
+    folder.mkdir(parents=True, exist_ok=True)
+    numbers = range(min(arguments.copies or copies_that_fit(folder), len(groups)))
     copies = [Copy(folder / str(number), deadline, owes_a_verdict=number == 0) for number in numbers]
     first_groups = [groups.popleft() for _ in copies]
     verdicts = {}
