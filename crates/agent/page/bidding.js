@@ -21,6 +21,7 @@ const RELIST_EMPTY_MS = 1_000;
 // Another folder of the party may bid without the agent hearing of it.
 const RECHECK_MS = 15_000;
 const COMPLAINTS_SHOWN = 200;
+const WRONG_BID = 422;
 
 // An input that is not a record has the one field `value`, as in a CSV file.
 const fieldsOf = (input) => Object.entries(input.schema.properties ?? { value: input.schema });
@@ -61,21 +62,23 @@ function announce(failure) {
   document.getElementById("failures").append(notice);
 }
 
-// Makes a request, and says in `outcome` what went wrong. If that has left the page, `what` names the request.
+// Makes a request. What went wrong is said in `outcome`, and at the top of the page under the name `what`.
 async function send(what, outcome, button, path, request, isFile = false) {
   button.disabled = true;
   fill(outcome);
   try {
     const sent = await call(`${path}?wait_ms=0`, request);
     if (isFile) fill(outcome, `${count(sent.bids, "bid")} signed. The table shows their receipts.`);
-  } catch ({ error, rows = [] }) {
+  } catch ({ status, error, rows = [] }) {
     const lines = rows
       .slice(0, COMPLAINTS_SHOWN)
       .map((it) => make("li", make("b", `Line ${it.row}: `), withCode(it.error)));
     const more = rows.length > lines.length && make("li", `… and ${show(rows.length - lines.length)} more`);
     const heading = make("p.bad", withCode(sentence(isFile ? error : (rows[0]?.error ?? error))));
     fill(outcome, heading, isFile && rows.length > 0 && make("ul", lines, more));
-    if (!outcome.isConnected) announce(`${what}: ${heading.textContent}`);
+    // The form may be hidden, or go at any moment. It is enough only for a mistake in what was just typed there.
+    const isSeenMistake = status === WRONG_BID && outcome.checkVisibility();
+    if (!isSeenMistake) announce(`${what}: ${heading.textContent}`);
   } finally {
     button.disabled = false;
   }
