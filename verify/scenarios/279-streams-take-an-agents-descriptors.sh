@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# A program leaves 300 streams of results open at an agent that may have 256 descriptors. The agent must outlive the next result.
-# Open: the agent has exited
+# A program leaves 300 streams of results open at an agent that may have 256 descriptors. The agent must take a bid, and outlive the next result.
 . "$(dirname "$0")/lib.sh"
 site
 up || exit 2
@@ -23,11 +22,15 @@ open('streams-are-open', 'w')
 time.sleep(600)" &
 pids[streams]=$!
 eventually 60 test -e streams-are-open || exit 2
-has_all_descriptors() { [ "$(ls "/proc/${pids[agent]}/fd" | wc -l)" -ge 256 ]; }
-eventually 20 has_all_descriptors
+# This comes after all the streams.
+ask rounds/0/bids/offers/0/0 -X DELETE --max-time 60 >/dev/null || bug "a withdrawal was not taken"
 
 $B admin close lane --round 0 >/dev/null
 timeout 120 $B bidder shipper-0 --round 0 results >/dev/null || exit 2
 has_exited() { ! kill -0 "${pids[agent]}"; }
-if eventually 60 has_exited 2>/dev/null; then bug "the agent has exited: $(tail -n 1 agent.log)"; fi
+has_result() { ask rounds/0/results --max-time 5 | grep -q auctions; }
+eventually 60 has_result || bug "the agent gives no result"
+# The last thing that it writes for a round.
+eventually 60 compgen -G 'carrier-0/archive-*/bids-0.json' || bug "the agent has not archived its bids"
+if has_exited 2>/dev/null; then bug "the agent has exited: $(tail -n 1 agent.log)"; fi
 exit $STATUS

@@ -126,6 +126,8 @@ impl Channel {
 
     /// The page's changes are in the order of their serials, whatever connections bring them.
     async fn admit_change(&self, after: u64, click: Option<Click>) -> Result<Position, Problem> {
+        // Asked for at once, so that several changes wait side by side.
+        let cleared = self.backlog.as_ref().map(Backlog::cleared);
         // This lock is fair, so the changes that wait below keep their order.
         let mut last_change = self.last_change.lock().await;
         // Whoever has held the near end of a tunnel could repeat a bid, or bring it after its own
@@ -133,10 +135,16 @@ impl Channel {
         if after <= *last_change {
             return Err(Problem::stale());
         }
-        if let Some(backlog) = &self.backlog {
-            backlog.cleared().await;
-        }
+        // Also if it is refused below, or a repeat could send what was called unsent.
         *last_change = after;
+        if let Some(cleared) = cleared
+            && !cleared.await
+        {
+            return Err(Problem::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "nothing was sent, because the agent cannot accept its programs' connections, which may be earlier; try again",
+            ));
+        }
         Ok(Position::next_for(click))
     }
 

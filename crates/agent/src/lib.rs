@@ -13,6 +13,7 @@ mod arrivals;
 mod bidder;
 mod bids;
 mod channel;
+mod connections;
 mod guard;
 mod orders;
 mod page;
@@ -55,7 +56,7 @@ use tokio::net::{TcpListener, UnixListener};
 const SOCKET_FILE: &str = "agent.sock";
 /// In the bidder's folder. It has no address and no secret in it.
 const PAGE_FILE: &str = "page.html";
-/// On the port, which other users of the machine can reach. The socket has no limit.
+/// On the port, which other users of the machine can reach.
 const CONNECTIONS_MAX: usize = 512;
 
 pub struct Agent {
@@ -153,9 +154,9 @@ fn listen_privately(home: &Path) -> io::Result<UnixListener> {
         .join(hiding_place.path().file_name().unwrap_or_default())
         .join("s");
     // A socket's path has about 100 bytes at most. On Linux an open folder has a short name too.
-    let socket = UnixListener::bind(&draft).or_else(|_| {
+    let socket = socket::listen(&draft).or_else(|_| {
         let folder = fs::File::open(hiding_place.path())?;
-        UnixListener::bind(format!("/proc/self/fd/{}/s", folder.as_raw_fd()))
+        socket::listen(format!("/proc/self/fd/{}/s", folder.as_raw_fd()))
     })?;
     fs::set_permissions(&draft, private(0o600))?;
     fs::rename(&draft, home.join(SOCKET_FILE))?;
