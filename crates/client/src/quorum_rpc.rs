@@ -180,9 +180,11 @@ impl<Reply> QuorumRpc<Reply> {
 
     /// Asks again whatever was due when the windows before `open` closed.
     pub fn repeat_overdue(&self, open: Window) {
-        let state = self.state.lock();
+        let state = &mut *self.state.lock();
         for (number, question) in &state.questions {
             if question.due_after.is_some_and(|window| window < open) {
+                // Until now a repeat was no sign that a gateway leaves us waiting.
+                state.reminded.extend(&question.awaited);
                 state.repeat(*number);
             }
         }
