@@ -10,4 +10,5 @@
 
 **Cost.** Such a bid waits half a second more. An attempt for a window that is over goes on appealing, once a second, until it gets its turn and a quorum grants.
 
-**Seen by a reading, and not tried.** A process that finds a sheet of its party above its range still waits for every attempt under way, also for one that cannot end.
+**What remains.** A process that finds a sheet of its party above its range still waits for every attempt under way, also for one that cannot end. A developer later tried that in the simulator, with one operator silent, two that granted nothing, and no ruling.
+The checked list of bids did not come in 20 s, after which an agent answers 503. It came once all answered again, after the close too. That breaks no promise: it takes three faulty operators, and the same three had the same effect by withholding the party's sheets.

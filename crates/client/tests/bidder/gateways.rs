@@ -2,6 +2,11 @@
 
 use crate::{A_WHILE, exchange::*, set_reserves, test, versions::owner_and_sibling};
 use bulkhead_client::{Client, Fate};
+use bulkhead_primitives::{OperatorId, Party};
+use bulkhead_protocol::{
+    limits::Quota,
+    motion::{Bidder, Change},
+};
 use bulkhead_simulator::Machine;
 use std::time::Duration;
 
@@ -60,5 +65,67 @@ fn a_silent_gateway_does_not_hold_up_the_search_for_a_better_one() {
         let silent = exchange.node(5, 1);
         silent.crash_silently();
         assert_bids_are_saved_soon(&exchange, &[stale, silent, good]).await;
+    });
+}
+
+/// Admits a party while five operators' workers are cut off from their control nodes: all of them, or
+/// only those without a shard.
+async fn admit_during_a_cut(exchange: &Exchange, are_all_cut: bool) -> Party {
+    exchange.world.sleep(A_WHILE).await;
+    let statuses = exchange.admin.statuses(Duration::from_secs(1)).await;
+    for operator in 0..5 {
+        let control = exchange.node(operator, 0);
+        for (number, status) in (1..).zip(&statuses[&OperatorId(operator)].workers) {
+            if are_all_cut || status.shards.is_empty() {
+                let worker = exchange.node(operator, number);
+                exchange.world.cut(&control, &worker);
+                exchange.world.cut(&worker, &control);
+            }
+        }
+    }
+    exchange.world.sleep(A_WHILE).await;
+    let party = Party {
+        number: 1,
+        ..CARRIER
+    };
+    let bidder = Bidder {
+        party,
+        key: party_key(party).public().clone(),
+        quota: Quota::UNLIMITED,
+    };
+    let admission = Change::Admit {
+        deployment: 0,
+        bidders: vec![bidder],
+    };
+    exchange.admin.change(admission).await.unwrap();
+    party
+}
+
+/// Finding 282.
+#[test]
+fn workers_that_are_cut_off_deny_no_admission() {
+    test(|exchange| async move {
+        let party = admit_during_a_cut(&exchange, true).await;
+        let host = exchange.machine(party).boot();
+        let starting = Client::start(host.clone(), exchange.config(party));
+        let outcome = host.timeout(A_WHILE, starting).await;
+        assert!(outcome.is_none(), "an admitted party is told otherwise");
+    });
+}
+
+/// Finding 282. Every operator has a worker that knows the party.
+#[test]
+fn and_their_siblings_take_the_new_partys_bid() {
+    test(|exchange| async move {
+        let party = admit_during_a_cut(&exchange, false).await;
+        for price in 0..40 {
+            let bidding = async {
+                let host = exchange.machine(party).boot();
+                let carrier = Client::start(host, exchange.config(party)).await;
+                send(&carrier.unwrap(), offer(0, price)).await
+            };
+            let fate = exchange.world.host().timeout(SOON, bidding).await;
+            assert_eq!(fate, Some(Fate::Saved));
+        }
     });
 }
