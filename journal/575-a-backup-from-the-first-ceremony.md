@@ -1,12 +1,16 @@
-# A backup from the first ceremony loses its admission (finding 275, open)
+# A backup from the first ceremony lost its admission (finding 275)
 
-**How it shows.** A developer ran unused seeds in the simulator. In seed 9500115, at 2e7940f4, a control node whose folder had been replaced was put back on a backup from before the cluster was founded, and that was admitted anew.
+**How it showed.** A developer ran unused seeds in the simulator. In seed 9500115, at 2e7940f4, a control node whose folder had been replaced was put back on a backup from before the cluster was founded, and that was admitted anew.
 It exited with 3, as a folder that has been replaced. Nothing was lost.
 
-**Cause.** By the log and a reading, the node ends the first ceremony again, and a node that has taken part in it makes its folder the founder's, which is number 1. That overwrites the admission.
+**Cause.** The backup had signed the genesis, so its node ended the first ceremony again. A node that had taken part in it always made its folder the founder's, which is number 1. That overwrote the admission.
 
-**Until it is mended.** Run `bulkhead folder --replaces` once more, as the error says. That has not been tried.
+**Mend.** With each outcome that it signs, a node saves the id that its folder has. The folder becomes the founder's only if it still has that id. One that has been admitted since keeps its admission, and claims its seat like any old disk.
+A folder that is replaced or admitted again while the ceremony waits signs afterwards, and so still becomes the founder's.
 
-**What is left to try.** No mend has been built. The admission cannot simply stay: a folder that was replaced during the ceremony must become the founder's, or too few could vote. The folder could keep both, and fall back on the admission if the log names a later holder.
+It was not chosen to keep both identities and fall back on the admission: a founder's folder could then take the seat back from its own successor.
 
-**Test.** `a_backup_from_the_first_ceremony_keeps_its_admission`, in `folder`, is expected to fail.
+**Cost.** The vault's format has one more field. If three operators admit their folders again between signing and the ceremony's end, they count as three old disks, and the cluster must be founded anew. No bid exists by then.
+
+**Tests.** In `control`, `a_backup_from_the_first_ceremony_keeps_its_admission` fails without the mend. It has seven nodes, and replaces the test of that name in `folder`, which called `become_founder` itself.
+`folders_that_are_admitted_again_before_they_sign_become_the_founders` passes with and without it.

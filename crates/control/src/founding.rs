@@ -28,6 +28,7 @@ use bulkhead_folder::OwnFolder;
 use bulkhead_primitives::{OperatorId, Statement, codec};
 use bulkhead_protocol::{
     admin::{Reply, Request, Status},
+    folder::FolderId,
     genesis::{FORMAT, Genesis, Unanimous},
 };
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,8 @@ const OUTCOMES_MAX: usize = 64;
 pub(crate) struct Progress {
     draw: Draw,
     signed: Vec<Outcome>,
+    /// The id that our folder had when we signed the last of those.
+    signed_on: FolderId,
     locked: Option<Unanimous<Genesis>>,
 }
 
@@ -81,6 +84,7 @@ pub(crate) async fn found(
     let progress = vault.contents.founding.clone().unwrap_or_else(|| Progress {
         draw: Draw::new(context.committee, context.me, &mut context.host.rng()),
         signed: Vec::new(),
+        signed_on: folder.id(),
         locked: None,
     });
     let everybody = context.committee.operators().collect();
@@ -94,6 +98,7 @@ pub(crate) async fn found(
 
     let mut founding = Founding {
         context,
+        folder: folder.id(),
         endpoint,
         vault,
         progress,
@@ -108,10 +113,13 @@ pub(crate) async fn found(
         .progress
         .outcome_of(&genesis.statement)
         .map(|outcome| outcome.seeds.clone());
+    let signed_on = founding.progress.signed_on;
     let workers = founding.workers;
     folder.join(genesis.statement.id()).await?;
     let took_part = seeds.is_some();
-    if took_part {
+    // A folder that has been admitted again since it signed may be a backup, and the founder's seat
+    // long gone. It claims the seat that it was admitted for, like any old disk.
+    if took_part && signed_on == folder.id() {
         folder.become_founder().await?;
     }
     vault.contents.founding = None;
@@ -145,6 +153,7 @@ impl Progress {
 
 struct Founding<'a> {
     context: &'a NodeContext,
+    folder: FolderId,
     endpoint: &'a mut Endpoint,
     vault: &'a mut Vault,
     progress: Progress,
@@ -270,6 +279,7 @@ impl Founding<'_> {
                 return Ok(());
             }
             self.progress.signed.push(outcome);
+            self.progress.signed_on = self.folder;
             self.save().await?;
         }
         let roster = genesis

@@ -228,7 +228,7 @@ impl OwnFolder {
         }
     }
 
-    /// For a control node that has taken part in the first ceremony.
+    /// For a control node that has signed the genesis since this folder was last admitted.
     pub async fn become_founder(&mut self) -> Result<(), Error> {
         self.record.identity = Identity {
             id: Folder::FOUNDER.id,

@@ -131,26 +131,3 @@ fn nor_does_it_take_the_control_nodes() {
         assert!(open(&host).await.is_ok());
     });
 }
-
-/// Finding 275, which is open. The backup is from before the first ceremony ended, so the node ends it again.
-#[test]
-#[should_panic(expected = "the folder has lost its admission")]
-fn a_backup_from_the_first_ceremony_keeps_its_admission() {
-    Simulation::new(0).run(async |world| {
-        let host = world.machine("a").boot();
-        admit(&host, Some(3)).await.unwrap();
-        let mut folder = OwnFolder::open(&host, Owner::control(&key(0)))
-            .await
-            .unwrap();
-        folder.become_founder().await.unwrap();
-        let holder = Some(Folder {
-            generation: 2,
-            id: [9; 16],
-        });
-        let role = folder.learn_holder(holder).await;
-        assert!(
-            matches!(role, Ok(Role::Claimant(_))),
-            "the folder has lost its admission"
-        );
-    });
-}
