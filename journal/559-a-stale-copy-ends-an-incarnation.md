@@ -11,6 +11,8 @@ Homes are still learnt and announced at once, so a worker that serves a shard go
 **What it does not cover.** The doubt is not on the disk. A control node that restarts during the wait believes what it has learnt so far, as it believes a backup that nothing shows to be old.
 To wait after every start would close that, and would hold up an operator's restarted workers after any power cut while one sibling is away. A true holder that is silent for longer than `worker_lost_ms` is lost, as at any other time.
 
+The restart is mended as [finding 281](581-a-restart-ended-the-wait-for-the-workers.md).
+
 **Cost.** If such a control node misses one of its workers, it and the others that have shards are not ready for `worker_lost_ms`, and one that has restarted serves nothing for that long.
 
 **Tests.** In `control`: `a_control_node_on_a_new_disk_hears_all_workers_before_it_gives_out_a_shard` and `one_on_a_disk_that_it_knows_to_be_old_hears_them_all_too`, which both failed before. In the tester's case the bid is now saved.

@@ -15,7 +15,7 @@
 //! No one disk is believed about where a shard is, since any may be a backup. Every worker keeps a
 //! copy of the homes and shows it when it calls, and for each shard the latest [`Stamp`] counts.
 //! Once our own disk has proved new or old, no worker starts on an old shard before all have called,
-//! or have had the time to.
+//! or have had the time to. A restart begins that wait anew.
 
 use bulkhead_deployment::demand::Demand;
 use bulkhead_primitives::{DeploymentId, Instant};

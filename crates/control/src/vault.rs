@@ -47,6 +47,9 @@ pub(crate) struct Contents {
     /// When each of this operator's processes, by its address, last went on by the grace period.
     pub grace_used: BTreeMap<String, u64>,
     pub layout: Layout,
+    /// This disk has been found to be new or old, and not all workers have since had the chance to say
+    /// where the shards are.
+    pub doubts_homes: bool,
     /// For each worker that a shard of a deployment has left, the first round that was not open then.
     pub left_before: BTreeMap<(DeploymentId, String), u64>,
     /// The memory and the disk with which each worker last started, in bytes, by its address.

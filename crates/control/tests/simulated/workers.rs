@@ -220,6 +220,41 @@ fn one_on_a_disk_that_it_knows_to_be_old_hears_them_all_too() {
     a_displaced_worker_that_restarts_first_is_given_nothing(true);
 }
 
+/// By its second start, the disk has homes and the log has recorded it.
+#[test]
+fn a_restart_does_not_end_the_wait_for_the_workers() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.pass(5).await;
+        lose_the_first_worker(cluster).await;
+
+        cluster.worker(3, 0).crash();
+        cluster.worker(3, 1).pause();
+        *cluster.configured_workers.lock() = 2;
+        cluster.control(3).wipe();
+        for _ in 0..3 {
+            cluster.boot(3);
+            cluster.boot_worker(3, 0);
+            let is_fed = || cluster.told(3, 0, |told| told.ledger.is_some());
+            cluster.until(is_fed).await;
+            cluster.pass(2).await;
+            assert_eq!(loads(cluster, 3), [0, 2], "a stale copy was believed");
+        }
+        cluster.worker(3, 1).resume();
+        cluster.ready(&[3]).await;
+        assert_eq!(loads(cluster, 3), [0, 2]);
+
+        // Once all have been heard, a sibling that is away holds nobody up.
+        cluster.worker(3, 0).crash();
+        cluster.boot(3);
+        cluster.boot_worker(3, 1);
+        let is_fed = || cluster.told(3, 1, |told| told.ledger.is_some());
+        cluster.until(is_fed).await;
+        cluster.pass(1).await;
+        assert_eq!(loads(cluster, 3)[1], 2, "the doubt has outlasted the wait");
+    });
+}
+
 /// The backup's layout has become the true one, since the first worker has caught up under it.
 #[test]
 fn nor_does_one_that_was_away_while_a_sibling_caught_up_with_them() {
