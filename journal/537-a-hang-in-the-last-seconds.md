@@ -17,3 +17,10 @@ A hang that begins in the last second can still move nothing, and nor does a cra
 
 ## The test
 `even_if_they_only_begin_to_hang_in_the_last_seconds`, in the lab's `outages`, has hangs that begin from 3.5 s to 1.1 s before the close. It fails without the mend.
+
+## What is left is no outage
+A developer later tried hangs that begin in the last second, in the simulator, with one seed. One from 0.9 s before the close moved it. Those from 0.8 s, 0.6 s and 0.4 s did not, and bids that new processes gave 0.3 s before the close were refused, and their bidders told so.
+No hang cost a bid that was given 0.1 s or more before it began.
+
+This was not given a number. Such a hang takes less than 1 s of the rush, and an outage is one of 2 s (P24). A wait for five operators' word at each close would see it, but would promise a bidder nothing more: a hang that ends just at the close would cost the same bids, and move nothing either.
+`disks_that_begin_to_hang_in_the_last_second_cost_no_bid_from_before_it`, in the lab's `outages`, checks that no more than that second is lost.
