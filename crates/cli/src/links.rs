@@ -208,6 +208,7 @@ pub mod tests {
             published: None,
             serials: Default::default(),
             motions_in_force: 0,
+            is_closed_by_hand: false,
         };
         let worker = WorkerStatus {
             address: "a:7001".into(),

@@ -185,7 +185,7 @@ impl Status {
 #[serde(rename_all = "kebab-case")]
 pub enum Hindrance {
     DiskHangs,
-    /// It hears too few peers to make a quorum with them.
+    /// It hears or reaches too few peers to make a quorum with them.
     NoQuorum,
 }
 
@@ -253,6 +253,8 @@ pub struct DeploymentStatus {
     pub serials: Serials,
     /// How many of the log's motions have reached the workers of a quorum of operators.
     pub motions_in_force: u64,
+    /// Whether this operator's administrator has closed `open`. The others may not have.
+    pub is_closed_by_hand: bool,
 }
 
 impl DeploymentStatus {

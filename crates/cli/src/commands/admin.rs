@@ -124,7 +124,7 @@ enum Action {
         #[arg(long)]
         round: Option<u64>,
     },
-    /// Close a window now
+    /// Close a window now, or as soon as the windows before it have closed
     Close {
         /// The name under which the program is deployed
         deployment: String,
@@ -197,14 +197,31 @@ pub fn run(arguments: Arguments) -> Result<()> {
         is_alone: admin.operators().len() >= quorum,
         admin,
     };
+    let (notice, afterwards) = if matches!(action, Action::Close { .. }) {
+        let enough = session.admin.committee().one_honest();
+        (
+            format!(
+                "This closes the window at your operators, for good. Once {enough} operators have closed it, all do."
+            ),
+            "`bulkhead status` shows which operators have closed the window".into(),
+        )
+    } else {
+        (
+            format!(
+                "This is done once the administrators of {quorum} operators have asked for it."
+            ),
+            format!(
+                "It may still be done: an approval stands for {APPROVAL_ROUNDS} more rounds, or until its control node restarts"
+            ),
+        )
+    };
     if !session.is_alone {
-        eprintln!("This is done once the administrators of {quorum} operators have asked for it.");
+        eprintln!("{notice}");
     }
     let outcome = runtime.block_on(host.timeout(timeout, session.act(action)));
     let done = outcome.with_context(|| {
         format!(
-            "not done after {} s; it takes {quorum} operators that are up and approve. It may still be done: \
-             an approval stands for {APPROVAL_ROUNDS} more rounds, or until its control node restarts",
+            "not done after {} s; it takes {quorum} operators that are up and approve. {afterwards}",
             timeout.as_secs()
         )
     })?;
@@ -453,6 +470,17 @@ impl AdminSession {
             );
         }
 
+        // An operator cannot take a close back, and it closes all earlier windows too. So a wrong
+        // round must come to nothing if the command is given up.
+        if deployment.first_open() < window {
+            eprintln!(
+                "Round {}, stage {stage} is not yet the earliest open window. Nothing is asked until it is.",
+                window.round
+            );
+        }
+        while self.find(name).await?.0.first_open() < window {
+            self.host.sleep(POLL).await;
+        }
         self.admin.close(window).await;
         // Only control nodes have answered, and one that loses its disk forgets what it was asked.
         if let Some(round) = round {

@@ -162,7 +162,7 @@ fn phase(status: &Status) -> String {
         Phase::Ready => match status.hindrance {
             None => "ready".into(),
             Some(Hindrance::DiskHangs) => "its disk hangs".into(),
-            Some(Hindrance::NoQuorum) => "hears too few peers for a quorum".into(),
+            Some(Hindrance::NoQuorum) => "hears or reaches too few peers for a quorum".into(),
         },
     }
 }
@@ -238,6 +238,9 @@ fn deployment(status: &DeploymentStatus, now: Time) -> String {
             " (an outage moved its close by {} s)",
             close_moved_ms.div_ceil(1_000)
         );
+    }
+    if status.is_closed_by_hand {
+        state += " (this operator's administrator has closed it)";
     }
     let results = match published {
         Some(Window { round, stage, .. }) => format!("results up to round {round}, stage {stage}"),

@@ -84,7 +84,7 @@ impl Node {
     fn hindrance(&self) -> Option<Hindrance> {
         if self.context.host.is_disk_hanging() {
             Some(Hindrance::DiskHangs)
-        } else if self.is_cut_off() {
+        } else if self.is_cut_off() || self.is_unheard() {
             Some(Hindrance::NoQuorum)
         } else {
             None
@@ -154,6 +154,7 @@ impl Node {
         } else {
             Some(last_close.unix_micros)
         };
+        let closes_it = |window: &Window| window.deployment == deployment.id && *window >= open;
         DeploymentStatus {
             id: deployment.id,
             name: deployment.program.name.clone(),
@@ -168,6 +169,7 @@ impl Node {
             published: self.series.get(&deployment.id).and_then(Series::published),
             serials: deployment.serials(),
             motions_in_force: self.motions_in_force(deployment),
+            is_closed_by_hand: self.vault.contents.closed.iter().any(closes_it),
         }
     }
 
