@@ -5,10 +5,10 @@ Beside two operators that were down, every bid was lost. Three such administrato
 
 **Cause.** A close by hand is no motion. Like a clock, it acts on its own operator at once and for good, and on all earlier windows too. The command sent it for any round that was near, and described it as a motion.
 
-**Mend.** The command asks for nothing until the window is the earliest open one, and says that it waits. So a wrong round comes to nothing if the command is given up. It says what a close does, and `status` shows one that its own operator has made.
+**Mend.** An administrator that speaks for fewer than five operators asks for nothing until the window is the earliest open one, and says that it waits. So a wrong round comes to nothing if the command is given up. It says what a close does, and `status` shows one that its own operator has made.
 
 That three operators close a window is the design (P23), as it is with clocks: two may cheat, so five cannot be waited for. The guide to running said five of every `admin` command, and now names this exception.
 
 **Test.** `verify/scenarios/283-a-close-of-a-later-round.sh` showed both bugs without the mend.
 
-**Cost.** One command no longer closes several rounds. The status has one more field.
+**Cost.** Separate administrators must close rounds one by one. One that has five keys can still close several, at all those operators alike. The status has one more field.

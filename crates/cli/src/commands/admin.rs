@@ -124,7 +124,9 @@ enum Action {
         #[arg(long)]
         round: Option<u64>,
     },
-    /// Close a window now, or as soon as the windows before it have closed
+    /// Close a window now
+    ///
+    /// With the keys of a quorum, it closes the windows before it too. With fewer, it waits for those.
     Close {
         /// The name under which the program is deployed
         deployment: String,
@@ -470,16 +472,16 @@ impl AdminSession {
             );
         }
 
-        // An operator cannot take a close back, and it closes all earlier windows too. So a wrong
-        // round must come to nothing if the command is given up.
-        if deployment.first_open() < window {
+        // An operator cannot take a close back, and it closes all earlier windows too. So one
+        // administrator's wrong round would keep its operator out of windows that stay open.
+        if !self.is_alone && deployment.first_open() < window {
             eprintln!(
                 "Round {}, stage {stage} is not yet the earliest open window. Nothing is asked until it is.",
                 window.round
             );
-        }
-        while self.find(name).await?.0.first_open() < window {
-            self.host.sleep(POLL).await;
+            while self.find(name).await?.0.first_open() < window {
+                self.host.sleep(POLL).await;
+            }
         }
         self.admin.close(window).await;
         // Only control nodes have answered, and one that loses its disk forgets what it was asked.
