@@ -1,0 +1,56 @@
+//! Making a link to a peer that is seconds away (finding 292).
+
+use bulkhead_host::{Limits, LinkKind, Runtime, Threads};
+use bulkhead_primitives::SecretKey;
+use std::{io, net::SocketAddr, sync::Arc, thread, time::Duration};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+};
+
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Counterpart,
+    frame_bytes: 1024,
+    queue_bytes: 1024,
+};
+
+/// On loopback TCP connects at once, so a slow lookup stands for its round trip. A relay holds up TLS.
+fn is_linked(tcp_time: Duration, tls_time: Duration) -> bool {
+    let resolver = move |address: &str| {
+        thread::sleep(tcp_time);
+        let address = address.replace("far", "127.0.0.1").parse::<SocketAddr>();
+        Ok(vec![address.map_err(io::Error::other)?])
+    };
+    let runtime = Runtime::with_resolver(Threads { light: 2, heavy: 1 }, Arc::new(resolver))
+        .expect("threads");
+    let host = runtime.host_without_disk();
+    runtime.block_on(async {
+        let [us, peer] = [0, 1].map(|number| SecretKey::from_seed(&[number; 32]));
+        let mut listener = host.listen("127.0.0.1:0", &peer).await.expect("a port");
+        let target = listener.address();
+        let _accepting = host.spawn(async move { listener.accept().await });
+        let relay = TcpListener::bind("127.0.0.1:0").await.expect("a port");
+        let name = format!("far:{}", relay.local_addr().expect("an address").port());
+        let clock = host.clone();
+        let _relaying = host.spawn(async move {
+            let (mut near, _) = relay.accept().await?;
+            clock.sleep(tls_time).await;
+            copy_bidirectional(&mut near, &mut TcpStream::connect(target).await?).await
+        });
+        let link = host.connect(&name, &us, peer.public(), LIMITS).await;
+        link.is_ok()
+    })
+}
+
+#[test]
+fn each_round_trip_of_a_handshake_has_its_own_time() {
+    let round_trip = Duration::from_millis(5_200);
+    assert!(is_linked(round_trip, round_trip));
+}
+
+#[test]
+#[should_panic(expected = "no link is made over a round trip of 12 s")]
+fn a_link_is_made_however_far_its_peer_is() {
+    let is_linked = is_linked(Duration::ZERO, Duration::from_secs(12));
+    assert!(is_linked, "no link is made over a round trip of 12 s");
+}
