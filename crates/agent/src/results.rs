@@ -19,7 +19,7 @@ pub struct Results {
     round: u64,
     stage: u8,
     proof: Proof,
-    /// Those in which this party bid, is a parameter or gets an output, in this stage or an earlier one; or all, with `--all`.
+    /// Those in which this party bid, is a parameter, gets an output or is named by a public output or an abort, in this stage or an earlier one; or all, with `--all`.
     auctions: Vec<AuctionResult>,
 }
 

@@ -57,7 +57,8 @@ pub enum Request {
         after: Option<SheetId>,
     },
     /// Answered once the operator has signed the window's head, with every auction in which the
-    /// party has a bid in the agreed set, is a parameter or gets an output, and with these besides.
+    /// party has a bid in the agreed set, is a parameter, gets an output or is named by the public
+    /// outcome, and with these besides.
     Watch {
         shard: Shard,
         also: Interest,

@@ -1,4 +1,5 @@
-//! Finding 174. A party is told how an auction ends, even if it has no bid in that window.
+//! Findings 174, 284 and 287. A party is told how an auction ends, even if it has no bid in that
+//! window, and is not told of auctions that do not concern it.
 
 use crate::{exchange::*, test_with};
 use bulkhead_client::{Client, Ending, Fate, Focus, Order};
@@ -109,5 +110,46 @@ fn a_winner_from_an_earlier_round_is_told_that_it_has_won_again() {
             let won = (1, json!({"winner": "carrier-0"}));
             assert_eq!(told(&carrier, window).await, [won], "in round {round}");
         }
+    });
+}
+
+const NAMING: &str = "
+committee 7 tolerating 2;
+family Carrier;
+family Shipper;
+
+program naming(shipper: Shipper, lane: u32) {
+    input choice: party? from shipper {read: sender, trust: sender};
+    let choice = endorse choice to {trust: all};
+    let open = declassify (if lane < 2 { choice } else { None }) to {read: all};
+    if let Some(party) = open {
+        if lane == 1 {
+            abort party;
+        }
+    }
+    output winner to all = open;
+    output own to shipper = declassify choice to {read: shipper};
+}";
+
+/// The shipper names the carrier in each auction. It wins the first, and is guilty in the second. In
+/// the third only the shipper may know that it was named.
+#[test]
+fn a_party_without_a_bid_is_told_where_a_public_outcome_names_it_and_nowhere_else() {
+    let setup = Setup {
+        source: NAMING,
+        auctions: (0..3).map(|lane| vec![SHIPPER.to_word(), lane]).collect(),
+        ..Setup::default()
+    };
+    test_with(setup, |exchange| async move {
+        let shipper = exchange.client(SHIPPER).await;
+        for auction in 0..3 {
+            let choice = first_input(auction, json!("carrier-0"));
+            assert_eq!(send(&shipper, choice).await, Fate::Saved);
+        }
+        let won = json!([{"winner": "carrier-0"}, null]);
+        assert_eq!(
+            exchange.results(&exchange.client(CARRIER).await).await,
+            [(0, won), (1, json!("abort"))]
+        );
     });
 }

@@ -36,12 +36,10 @@ pub struct ResultIndex {
 
 impl ResultIndex {
     pub fn new(server: &ShardServer, results: Arc<Results>, mut bidders: Audience) -> Self {
-        if server.program.form.state_key.is_some() {
-            match &server.engine {
-                Ok(engine) => bidders.add_remembered(&results, engine),
-                // We cannot read whom an outcome names, and a party must not miss its own.
-                Err(_) => bidders.is_everybody = true,
-            }
+        match &server.engine {
+            Ok(engine) => bidders.add_publicly_named(&results, engine),
+            // We cannot read whom an outcome names, and a party must not miss its own.
+            Err(_) => bidders.is_everybody = true,
         }
         Self {
             audience: bidders.with(&results, &server.program.form),
@@ -122,8 +120,8 @@ pub struct Results {
     long_pages: Mutex<BTreeMap<u32, Bytes>>,
 }
 
-/// For each party, the auctions in which it has a bid, is a parameter or gets an output. With
-/// persistent state, also those whose public outcome names it.
+/// For each party, the auctions in which it has a bid, is a parameter or gets an output, and
+/// those whose public outcome names it.
 ///
 /// Bids choose the recipients, who need not even be admitted. So its size follows the number of
 /// such pairs, which the capacity pays for, and never the number of parties times that of auctions.
@@ -131,7 +129,7 @@ pub struct Results {
 pub struct Audience {
     /// The places of each party's bids, in any order.
     bids: BTreeMap<Party, Vec<u32>>,
-    /// Each parameter and recipient, with the place of its auction. Sorted.
+    /// Each parameter, recipient and publicly named party, with the place of its auction. Sorted.
     named: Vec<(Party, u32)>,
     /// Whether any auction may concern any party.
     is_everybody: bool,
@@ -150,8 +148,9 @@ impl Audience {
         }
     }
 
-    /// Persistent state can make a winner, or a guilty party, of one that last bid in an earlier round.
-    fn add_remembered(&mut self, results: &Results, engine: &Engine) {
+    /// A winner or a guilty party need not have a bid: another's bid, a constant or persistent state
+    /// can name it. Only what every party may read is looked at, so being sent a result shows nothing.
+    fn add_publicly_named(&mut self, results: &Results, engine: &Engine) {
         for (index, result) in (0..).zip(&results.auctions) {
             let mut parties = match &result.outcome {
                 Outcome::Result { public, .. } => engine.public_parties(public).unwrap_or_default(),
