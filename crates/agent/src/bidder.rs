@@ -120,6 +120,7 @@ impl AgentContext {
         self.bidder.send_replace(Some(bidder.clone()));
         tokio::select! {
             biased;
+            error = bidder.client.stopped() => Err(error.into()),
             never = bidder.client.stay_ready() => Ok(never),
             outcome = bidder.follow_results(start.unread) => outcome,
         }

@@ -78,6 +78,39 @@ fn the_same_request_again_leaves_one_bid_in_force() {
         });
 }
 
+/// Finding 285. Nothing can be saved any more, and only an agent that has ended is started again.
+#[test]
+fn an_agent_ends_as_soon_as_a_write_has_failed() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let exchange = Exchange::open(world).await;
+            let machine = exchange.machine(CARRIER);
+            let host = machine.boot();
+            let config = exchange.config(CARRIER);
+            let context = AgentContext::new(host.clone(), &config);
+            let attending = context.attend(config, home.path(), Focus::OWN);
+            let failing = async {
+                let agent = context.bidder().await.ok().unwrap();
+                assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+                machine.set_syncs_failing(true);
+                let amendment = vec![exchange::offer(0, 300)];
+                agent.client.submit(WINDOW, amendment).await.ok();
+                host.sleep(TIMEOUT).await;
+            };
+            tokio::select! {
+                biased;
+                Err(error) = attending => assert!(machine.are_syncs_failing(), "{error:#}"),
+                () = failing => panic!("the agent lingers"),
+            }
+
+            machine.set_syncs_failing(false);
+            let agent = start(&exchange, home.path()).await;
+            assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
+        });
+}
+
 #[test]
 fn a_bid_that_another_process_outranks_is_not_shown_as_saved() {
     let home = tempfile::tempdir().unwrap();

@@ -192,6 +192,11 @@ impl JournalHandle {
         });
     }
 
+    /// Ends once the disk has failed.
+    pub async fn failed(&self) {
+        self.0.closed().await;
+    }
+
     fn send(&self, command: JournalCommand) {
         // A failed disk shows where it matters: nothing that waits for a sync is ever done.
         self.0.send(command).ok();
