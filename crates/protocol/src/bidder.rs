@@ -30,6 +30,10 @@ use std::{ops::Range, time::Duration};
 /// The largest request that a gateway takes.
 pub const REQUEST_BYTES_MAX: usize = 4 << 20;
 
+/// A [`Request::Watch`] that names more auctions than this may be answered with all of the shard's,
+/// since the worker need not keep so long a list.
+pub const EXACT_WATCH_MAX: usize = 1 << 10;
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// The first message on a link: which deployment it is for. The link's key says which party.

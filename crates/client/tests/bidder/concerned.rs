@@ -1,7 +1,7 @@
 //! Findings 174, 284 and 287. A party is told how an auction ends, even if it has no bid in that
 //! window, and is not told of auctions that do not concern it.
 
-use crate::{exchange::*, test_with};
+use crate::{A_WHILE, exchange::*, test_with};
 use bulkhead_client::{Client, Ending, Fate, Focus, Order};
 use bulkhead_primitives::Window;
 use serde_json::{Value as Json, json};
@@ -151,5 +151,49 @@ fn a_party_without_a_bid_is_told_where_a_public_outcome_names_it_and_nowhere_els
             exchange.results(&exchange.client(CARRIER).await).await,
             [(0, won), (1, json!("abort"))]
         );
+    });
+}
+
+/// The list of the first stage's auctions is longer than a worker keeps for a round that it has
+/// forgotten.
+#[test]
+fn results_that_are_read_late_have_the_same_auctions() {
+    const FIRST_BIDS: u32 = 1_030;
+    const JOINED_LATER: u32 = 1_035;
+    let setup = Setup {
+        source: STAGES,
+        auctions: vec![Vec::new(); 1_040],
+        ..Setup::default()
+    };
+    test_with(setup, |exchange| async move {
+        let carrier = exchange.client(CARRIER).await;
+        let middle = Window { stage: 1, ..WINDOW };
+        let openings = (0..FIRST_BIDS).map(|auction| first_input(auction, json!(5)));
+        let second = Order {
+            input: 1,
+            ..first_input(JOINED_LATER, json!(5))
+        };
+        for (window, orders) in [(WINDOW, openings.collect()), (middle, vec![second])] {
+            for ticket in carrier.submit(window, orders).await.unwrap() {
+                assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
+            }
+            exchange.admin.close(window).await;
+        }
+        let last = middle.next(3);
+        exchange.admin.close(last).await;
+        let at_once = told(&carrier, last).await;
+        let auctions = at_once.iter().map(|(auction, _)| *auction);
+        assert!(auctions.eq((0..FIRST_BIDS).chain([JOINED_LATER])));
+
+        let mut window = last;
+        while window.round < 8 {
+            window = window.next(3);
+            exchange.admin.close(window).await;
+            told(&carrier, window).await;
+        }
+        exchange.world.sleep(A_WHILE).await;
+        let late = told(&exchange.client(CARRIER).await, last).await;
+        assert_eq!(late.len(), at_once.len());
+        assert_eq!(late, at_once);
     });
 }
