@@ -3,10 +3,9 @@
 use crate::trial::{Site, Trial};
 use bulkhead_folder::Error::OtherCluster;
 use bulkhead_host::LinkKind;
-use bulkhead_primitives::{OperatorId, codec};
+use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{admin::Request, fixtures::operator_key, motion::Change, operator::Policy};
 use bulkhead_simulator::DiskImage;
-use bulkhead_worker::wire::{Greeting, MPC_LIMITS};
 use std::time::Duration;
 
 fn has_folder(site: &Site, operator: u8, folder: &str) -> bool {
@@ -284,32 +283,67 @@ fn a_finished_rule_keeps_no_links_that_take_quic_and_its_records_reach_a_new_dis
     assert_eq!(findings.count("record-adopted"), 2);
 }
 
-/// Finding 273, which is open. A peer's QUIC places are counted by its key, so this link would hold
-/// one that the successor needs.
+/// Takes the place of operator 0's worker, and gives the kinds of link that operator 6 dials there.
+async fn kinds_dialled_by_operator_6(site: &Site) -> Vec<LinkKind> {
+    let host = site.worker(0, 0).boot();
+    let address = site.worker_config(0, 0).address;
+    let key = operator_key(OperatorId(0));
+    let mut listener = host.listen(&address, &key).await.unwrap();
+    let mut kinds = Vec::new();
+    let listening = async {
+        loop {
+            let incoming = listener.accept().await;
+            let is_wanted = *incoming.peer() == site.cluster.operators[6].key;
+            if is_wanted && !kinds.contains(&incoming.kind()) {
+                kinds.push(incoming.kind());
+            }
+        }
+    };
+    host.timeout(Duration::from_secs(10), listening).await;
+    kinds
+}
+
+/// A peer's places for QUIC are counted by the operator's key, so the successor needs these.
 #[test]
-#[should_panic(expected = "a replaced worker keeps a link that takes QUIC")]
-fn a_replaced_worker_that_runs_on_loses_its_links() {
+fn a_replaced_worker_that_runs_on_gives_up_the_links_that_take_quic() {
     Trial::default().run(11, async |site| {
         site.at(0, -2000).await;
-        site.worker(6, 0).shut_down();
-        let (host, peer) = (site.world.host(), &site.cluster.operators[0]);
+        let old = site.worker(6, 0);
+        old.give_up_addresses();
+        site.world.cut(&old, &site.control(6));
+        site.world.cut(&site.control(6), &old);
+        let successor = site.world.machine("successor");
+        let host = successor.boot();
+        bulkhead_folder::admit(&host, Some(2)).await.unwrap();
         let key = operator_key(OperatorId(6));
-        let connecting = host.connect(&peer.gateways[0], &key, &peer.key, MPC_LIMITS);
-        let mut old = connecting.await.unwrap();
-        old.sender.send(codec::encode(&Greeting::Mpc {
-            deployment: 0,
-            index: 0,
-        }));
-        site.world.sleep(Duration::from_secs(1)).await;
-
-        site.worker(6, 0).wipe();
-        site.start_worker(6, 0);
+        let worker = bulkhead_worker::run(host.clone(), site.worker_config(6, 0), key);
+        host.spawn(worker).detach();
+        site.world.sleep(Duration::from_secs(10)).await;
         site.serving(6).await;
-        let ending = async { while old.receiver.recv().await.is_some() {} };
-        let ended = host.timeout(Duration::from_secs(30), ending).await;
-        assert!(
-            ended.is_some(),
-            "a replaced worker keeps a link that takes QUIC"
-        );
+        site.world.sleep(Duration::from_secs(30)).await;
+
+        successor.crash();
+        assert_eq!(kinds_dialled_by_operator_6(site).await, [LinkKind::Archive]);
+        site.start_worker(0, 0);
+    });
+}
+
+/// With two others dead, no round is cleared without it.
+#[test]
+fn one_that_was_only_cut_off_for_as_long_computes_again() {
+    Trial::default().run(12, async |site| {
+        site.at(0, -2000).await;
+        for operator in [4, 5] {
+            site.kill(operator);
+        }
+        let worker = site.worker(6, 0);
+        let peers = Vec::from_iter((0..4).map(|operator| site.worker(operator, 0)));
+        for peer in &peers {
+            site.world.cut(peer, &worker);
+        }
+        site.world.sleep(Duration::from_secs(60)).await;
+        for peer in &peers {
+            site.world.mend(peer, &worker);
+        }
     });
 }
