@@ -13,3 +13,4 @@ The peers do not end the old links themselves. A successor dials before the log 
 
 **Tests.** In `worker`, `a_replaced_worker_that_runs_on_gives_up_the_links_that_take_quic` fails without the mend. It runs a real worker on the old machine, and replaces a test that held a bare link and expected the peer to end it.
 `one_that_was_only_cut_off_for_as_long_computes_again` passes with and without it. The simulator has no QUIC, so they show the kinds of link and not the transport.
+The tester's case was run once with the mend, and the successor had QUIC to all six while the old machine ran on.

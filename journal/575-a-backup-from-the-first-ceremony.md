@@ -13,4 +13,4 @@ It was not chosen to keep both identities and fall back on the admission: a foun
 **Cost.** The vault's format has one more field. If three operators admit their folders again between signing and the ceremony's end, they count as three old disks, and the cluster must be founded anew. No bid exists by then.
 
 **Tests.** In `control`, `a_backup_from_the_first_ceremony_keeps_its_admission` fails without the mend. It has seven nodes, and replaces the test of that name in `folder`, which called `become_founder` itself.
-`folders_that_are_admitted_again_before_they_sign_become_the_founders` passes with and without it.
+`folders_that_are_admitted_again_before_they_sign_become_the_founders` passes with and without it. Seed 9500115 passes, but it had come to do so without the mend too.
