@@ -219,7 +219,6 @@ fn an_appeal_waits_for_two_syncs_at_most() {
 }
 
 #[test]
-#[should_panic(expected = "appeals have moved the close")]
 fn appeals_move_no_close_if_a_sync_takes_less_than_an_outage() {
     assert_no_close_moves_if_three_operators_syncs_take(Duration::from_millis(1_500));
 }
