@@ -3,8 +3,12 @@
 //! Frames sent while there is no connection wait for the next attempt at one, and are dropped if it
 //! fails, so a dead peer costs no memory. [`Event::Connected`] is the cue to send again what
 //! matters.
+//!
+//! A link of the kind [`LinkKind::Archive`] has a connection only while it has something to send.
 
-use crate::{Host, Limits, Sender, Task, backend::Connection, outbox::FRAME_OVERHEAD_BYTES};
+use crate::{
+    Host, Limits, LinkKind, Sender, Task, backend::Connection, outbox::FRAME_OVERHEAD_BYTES,
+};
 use bulkhead_primitives::{PublicKey, SecretKey};
 use bytes::Bytes;
 use rand::RngExt;
@@ -15,6 +19,8 @@ const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// A connection that has taken so many frames was in use, however soon it broke.
 const BUSY_FRAMES: u64 = 64;
+/// An archive's connection ends once it has been given no frame for so long, or for twice that at most.
+const IDLE_MAX: Duration = Duration::from_secs(10);
 
 /// Whom to keep a link to.
 #[derive(Clone)]
@@ -149,6 +155,11 @@ impl<From: Copy + Send + Sync + 'static> Dialler<From> {
         let mut random = self.host.rng();
         let mut pause = PAUSE_MIN;
         while !self.outbox.is_closed() {
+            if limits.kind == LinkKind::Archive && self.outbox.unwritten_bytes() == 0 {
+                // The last connection's writer may not have ended yet, and take the wake-up.
+                self.host.timeout(PAUSE_MAX, self.outbox.filled()).await;
+                continue;
+            }
             match self
                 .host
                 .backends()
@@ -212,6 +223,17 @@ impl<From: Copy + Send + Sync + 'static> Dialler<From> {
             biased;
             outcome = reading => outcome,
             outcome = writing => outcome,
+            () = self.until_idle(), if self.dial.limits.kind == LinkKind::Archive => Ok(()),
+        }
+    }
+
+    async fn until_idle(&self) {
+        loop {
+            let taken = self.outbox.frames_taken();
+            self.host.sleep(IDLE_MAX).await;
+            if self.outbox.unwritten_bytes() == 0 && self.outbox.frames_taken() == taken {
+                return;
+            }
         }
     }
 }

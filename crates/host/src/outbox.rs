@@ -207,6 +207,11 @@ impl Sender {
         }
     }
 
+    /// For the one task that writes, or that dials while none does.
+    pub(crate) async fn filled(&self) {
+        self.holding(|_| 1).await;
+    }
+
     /// For the one task that writes.
     async fn holding(&self, frames: impl Fn(&Queue) -> usize) {
         poll_fn(|context| {

@@ -46,6 +46,7 @@ struct Batch {
     /// To `Reserve`. A party's later one replaces its earlier.
     answers: BTreeMap<Party, (Arc<Account>, Box<Reserved>)>,
     appeal_answers: AppealAnswers,
+    closes_journal: bool,
 }
 
 impl KnownGrants {
@@ -93,6 +94,12 @@ impl KnownGrants {
         synced.update(mem::take)
     }
 
+    /// Gives the journal's descriptor back after the next sync. Another grant opens it again.
+    pub fn close_journal(&self) {
+        self.next.lock().closes_journal = true;
+        self.has_more.notify_one();
+    }
+
     /// Waits until all that has been added is durable. `None` if the shard is no longer served here.
     pub async fn sync(&self) -> Option<()> {
         let (waiter, synced) = oneshot::channel();
@@ -114,6 +121,9 @@ impl KnownGrants {
             *self.sync_began.lock() = Some(journal.host.now());
             journal.save(&batch.grants).await?;
             *self.sync_began.lock() = None;
+            if batch.closes_journal {
+                journal.journal = None;
+            }
             for (account, answer) in batch.answers.into_values() {
                 account.tell(&Reply::Reserved(answer));
             }

@@ -40,6 +40,14 @@ impl Reach {
         }
     }
 
+    /// For as long as we ask nobody, all are counted on.
+    fn excuse_all(&self, now: Instant) {
+        for moment in self.answered.lock().values_mut() {
+            *moment = now;
+        }
+        self.unanswered_probes.update(|count| *count = 0);
+    }
+
     fn count_recent(&self, now: Instant) -> usize {
         let answered = self.answered.lock();
         let recent = answered
@@ -69,6 +77,11 @@ pub async fn keep_asking(server: Arc<ShardServer>) {
     let worker = &server.worker;
     loop {
         worker.host.sleep(timing::REACH_PROBE).await;
+        // It gives no more receipts, and questions would keep its links connected.
+        if server.is_finished(&worker.view()) {
+            server.reach.excuse_all(worker.host.now());
+            continue;
+        }
         let probes = &server.reach.unanswered_probes;
         probes.update(|count| *count = count.saturating_add(1));
         for peer in worker.roster.committee().peers(worker.me) {

@@ -303,6 +303,26 @@ async fn kinds_dialled_by_operator_6(site: &Site) -> Vec<LinkKind> {
     kinds
 }
 
+/// Each link takes a descriptor at both ends, and there is no end to the rules that a cluster may retire.
+#[test]
+fn a_finished_rule_keeps_no_links_and_is_still_served() {
+    let trial = Trial {
+        rounds: 2,
+        ..Trial::default()
+    };
+    trial.run(13, async |site| {
+        site.at(0, -1000).await;
+        retire(site).await;
+        site.at(1, 60_000).await;
+        site.serving(6).await;
+        assert_eq!(kinds_dialled_by_operator_6(site).await, []);
+
+        site.worker(0, 0).wipe();
+        site.start_worker(0, 0);
+        site.serving(0).await;
+    });
+}
+
 /// A peer's places for QUIC are counted by the operator's key, so the successor needs these.
 #[test]
 fn a_replaced_worker_that_runs_on_gives_up_the_links_that_take_quic() {
@@ -322,8 +342,10 @@ fn a_replaced_worker_that_runs_on_gives_up_the_links_that_take_quic() {
         site.serving(6).await;
         site.world.sleep(Duration::from_secs(30)).await;
 
-        successor.crash();
+        // It keeps the address, and dials nobody.
+        successor.pause();
         assert_eq!(kinds_dialled_by_operator_6(site).await, [LinkKind::Archive]);
+        successor.resume();
         site.start_worker(0, 0);
     });
 }
