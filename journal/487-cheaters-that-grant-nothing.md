@@ -28,7 +28,7 @@ With five, or with a rival's higher number, the worker has something that the bi
 - A range that was won below some worker's start rests on that worker's recovery of grants (W3), and no longer on its start as well.
 
 Cheaters can still delay a reservation by about 2 s without moving the close, as they can make any gap that is shorter than an outage. If 640 parties appeal at once, the last waits 2 s more for its turn.
-**They can also still withhold other answers that a process needs before it signs**, which is [finding 230](530-cheaters-that-withhold-other-answers.md).
+They could also withhold other answers that a process needs before it signs, which was [finding 230](530-cheaters-that-withhold-other-answers.md).
 
 ## The tests
 In the lab's `outages`, `two_cheaters_that_grant_nothing_beside_one_dead_operator_cost_no_bid` was expected to fail, and now passes as it was written. The three after it have cheaters that grant the workers nothing, that grant to one worker alone,

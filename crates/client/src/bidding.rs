@@ -16,7 +16,8 @@ use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
     sheet::{Bid, Header, SHEET_BYTES_MAX, Sheet, SheetId},
-    versions,
+    timing,
+    versions::{self, VersionRange},
 };
 use futures::future::{join, join_all};
 use rand::RngExt;
@@ -109,6 +110,14 @@ struct Setting {
     pad_keys: Arc<PadKeys>,
 }
 
+/// How long to wait for a quorum to show the party's sheets.
+#[derive(PartialEq)]
+enum Patience {
+    /// Cheaters may withhold them while an operator is away, and that moves no close.
+    Short,
+    Endless,
+}
+
 /// The sheets that carry some orders.
 #[derive(Default)]
 struct Signing {
@@ -125,12 +134,17 @@ impl Client {
             self.0.journal.open(round);
         }
         let (epoch, listing) = self.listing(round, auctions).await;
-        self.pad_keys(epoch).await;
+        let window = Window {
+            round,
+            ..Window::first(self.0.welcome.deployment)
+        };
+        let shards = || self.shards_of_round(window).into_iter().collect();
+        self.pad_keys(epoch, shards).await;
         auctions.iter().all(|auction| listing.contains_key(auction))
     }
 
     /// Fetches all that it takes to sign in this window and to choose versions there. After it, a
-    /// [`Self::submit`] for auctions that have been seen listed waits for no operator, unless
+    /// [`Self::submit`] for auctions that have been seen listed needs no operator, unless
     /// another process of the party has reserved versions since.
     pub async fn take_stock(&self, window: Window) {
         let shards = (0..self.program().shards).map(|index| window.shard(index));
@@ -147,7 +161,7 @@ impl Client {
             return;
         }
         let of_every_stage = self.shards_of_round(window).into_iter();
-        join_all(of_every_stage.map(|shard| self.recover(shard))).await;
+        join_all(of_every_stage.map(|shard| self.recover(shard, Patience::Short))).await;
         // A sheet that was taken back may have cost us a range.
         for shard in shards {
             if !self.0.ranges.is_reserved(shard) {
@@ -193,7 +207,9 @@ impl Client {
             .map(|order| window.shard(self.program().shard_of(order.auction)))
             .collect();
         let (epoch, listing) = self.listing(window.round, &auctions).await;
-        let (pad_keys, secured) = join(self.pad_keys(epoch), self.secure_ranges(&shards)).await;
+        let shard_of = |auction: &AuctionId| window.shard(self.program().shard_of(*auction));
+        let pad_keys = self.pad_keys(epoch, || auctions.iter().map(shard_of).collect());
+        let (pad_keys, secured) = join(pad_keys, self.secure_ranges(&shards)).await;
         secured?;
         let pad_keys = pad_keys.ok_or(Error::Expired(window))?;
         let setting = Arc::new(Setting {
@@ -207,7 +223,13 @@ impl Client {
         // Most of the work needs no register, so calls may overlap in it.
         let drafts = setting.draft_all(orders).await?;
 
-        join_all(shards.iter().map(|shard| self.recover(*shard))).await;
+        let recover = |shard: &Shard| self.recover(*shard, Patience::Short);
+        let has_read = join_all(shards.iter().map(recover)).await;
+        let origin = if has_read.contains(&false) {
+            Origin::ChosenUnread
+        } else {
+            Origin::Chosen
+        };
 
         let mut register = self.0.register.clone().lock_owned().await;
         // A sheet that was taken back may have cost us a range.
@@ -217,7 +239,7 @@ impl Client {
             register = self.0.register.clone().lock_owned().await;
         }
         let sign = move || {
-            let signing = setting.sign(drafts, &mut register)?;
+            let signing = setting.sign(drafts, origin, &mut register)?;
             Ok(setting.client.post(window.round, signing, &mut register))
         };
         if is_light {
@@ -275,21 +297,33 @@ impl Client {
     /// No process can know that its disk is current, so before it first chooses a version in a
     /// shard it takes back the sheets that the operators hold under its own signature. Every saved
     /// sheet is with one of any quorum. So it can show them, and knows of versions that a caller
-    /// gave. It does so again after another process has reserved.
-    async fn recover(&self, shard: Shard) {
+    /// gave. It does so again after another process has reserved. False if it has given up.
+    async fn recover(&self, shard: Shard, patience: Patience) -> bool {
         let floor = self.0.ranges.floor(shard);
         let mut register = self.0.register.lock().await;
         if floor > 0 {
             register.first_floors.entry(shard.index).or_insert(floor);
         }
         if self.has_all_sheets(shard, &register) {
-            return;
+            return true;
         }
         let held = register.sheet_ids(shard.window);
         // The register is not held meanwhile, or a slow operator would hold up bids that need none
         // of this.
         drop(register);
-        self.take_back(shard, held).await;
+        let taking_back = self.take_back(shard, held);
+        if patience == Patience::Endless {
+            taking_back.await;
+            return true;
+        }
+        let wait = self.0.rpc.timeout(timing::HEDGE);
+        self.0.host.timeout(wait, taking_back).await.is_some()
+    }
+
+    /// Takes back what [`Self::take_stock`] has not waited for.
+    pub(crate) async fn recover_round(&self, window: Window) {
+        let shards = self.shards_of_round(window).into_iter();
+        join_all(shards.map(|shard| self.recover(shard, Patience::Endless))).await;
     }
 
     /// Takes back what this folder lacks of a round, so that [`Self::sheets`] has the sheets of the
@@ -466,7 +500,13 @@ impl Setting {
         })
     }
 
-    fn sign(&self, mut drafts: Vec<Draft>, register: &mut Register) -> Result<Signing, Error> {
+    /// `origin` is that of a sheet whose versions we choose.
+    fn sign(
+        &self,
+        mut drafts: Vec<Draft>,
+        origin: fn(VersionRange) -> Origin,
+        register: &mut Register,
+    ) -> Result<Signing, Error> {
         let mut signing = Signing::default();
         // Read while we hold the register, so that nothing in it comes from a later range of ours.
         let floors = self.client.0.ranges.floors(self.window.round);
@@ -506,8 +546,12 @@ impl Setting {
         let rows_max = self.rows_max();
         for ((shard, _), mut pile) in piles {
             for rows in pile.chunks_mut(rows_max) {
-                let sheet =
-                    Arc::new(self.fill(self.window.shard(shard), rows, &mut register.random));
+                let sheet = Arc::new(self.fill(
+                    self.window.shard(shard),
+                    rows,
+                    origin,
+                    &mut register.random,
+                ));
                 let orders = rows.iter().flat_map(|row| &row.orders);
                 signing
                     .orders_by_sheet
@@ -647,7 +691,13 @@ impl Setting {
     }
 
     /// Encrypts and signs the rows as one sheet.
-    fn fill(&self, shard: Shard, rows: &mut [Row], random: &mut Rng) -> SheetWithValues {
+    fn fill(
+        &self,
+        shard: Shard,
+        rows: &mut [Row],
+        origin: fn(VersionRange) -> Origin,
+        random: &mut Rng,
+    ) -> SheetWithValues {
         let mut plaintext = Vec::new();
         let mut secret = Vec::new();
         for prepared in rows.iter().filter_map(|row| row.prepared.as_ref()) {
@@ -672,7 +722,7 @@ impl Setting {
         SheetWithValues {
             id: sheet.id(genesis),
             sheet,
-            origin: range.map_or(Origin::Given, Origin::Chosen),
+            origin: range.map_or(Origin::Given, origin),
             values: rows.iter_mut().map(|row| row.value.take()).collect(),
         }
     }

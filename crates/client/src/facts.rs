@@ -7,12 +7,17 @@ use crate::{
 };
 use bulkhead_host::Host;
 use bulkhead_mpc_core::{HeldPadKeys, PadKeys, output_keys};
-use bulkhead_primitives::{Committee, SeedEpoch, Window, codec};
+use bulkhead_primitives::{Committee, SeedEpoch, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request, Welcome},
+    facts_appeal::AgreedFacts,
     timing,
 };
-use std::{collections::btree_map::Entry, sync::Arc};
+use std::{
+    collections::{BTreeSet, btree_map::Entry},
+    pin::pin,
+    sync::Arc,
+};
 
 /// Honest operators that are behind in the log deny what is true, so a denial must last before the
 /// user is told. Even then it is advice and never a verdict: asking again is always safe.
@@ -47,15 +52,19 @@ enum KeysVerdict {
 
 impl Client {
     /// Fetched once an epoch, and kept on disk for good. `None` if a quorum say that the epoch's
-    /// seeds are gone.
-    pub(crate) async fn pad_keys(&self, epoch: SeedEpoch) -> Option<Arc<PadKeys>> {
+    /// seeds are gone. They are wanted for `shards`, which are of a round in that epoch.
+    pub(crate) async fn pad_keys(
+        &self,
+        epoch: SeedEpoch,
+        shards: impl Fn() -> BTreeSet<Shard>,
+    ) -> Option<Arc<PadKeys>> {
         if let Some(keys) = self.kept_pad_keys(epoch) {
             return Some(keys);
         }
         let committee = self.committee();
         let host = &self.0.host;
         let give_up = host.now() + timing::SUSPECT_AFTER;
-        let judge = |answers: &Answers<Reply>| {
+        let judge = |answers: &Answers<Reply>, facts: Option<&AgreedFacts>| {
             let mut held = Vec::new();
             for (operator, reply) in answers {
                 if let Reply::PadKeys { keys, .. } = &**reply
@@ -65,7 +74,8 @@ impl Client {
                 }
             }
             let shown = held.iter().map(|(operator, keys)| (*operator, keys));
-            if let Some(keys) = PadKeys::agreed(committee, shown) {
+            let matching = || facts?.pad_keys(&held, self.roster());
+            if let Some(keys) = PadKeys::agreed(committee, shown).or_else(matching) {
                 return Some(KeysVerdict::Agreed(Arc::new(keys)));
             }
             // As with a welcome, operators that are only behind deny it too, so a denial must last.
@@ -77,8 +87,27 @@ impl Client {
         };
         let is_answer =
             move |reply: &Reply| matches!(reply, Reply::PadKeys { epoch: of, .. } if *of == epoch);
-        let inquiry = self.0.rpc.ask_all(&Request::PadKeys { epoch }, is_answer);
-        let KeysVerdict::Agreed(keys) = inquiry.until(judge).await else {
+        let mut inquiry = self.0.rpc.ask_all(&Request::PadKeys { epoch }, is_answer);
+        let mut appeal = pin!(self.appeal_for_facts(shards));
+        let mut answers = Answers::new();
+        let mut facts = None;
+        let verdict = loop {
+            // Workers rule on one appeal of a party at a time, so calls must not each wait for their own.
+            let kept = self.0.pad_keys_kept.notified();
+            if let Some(keys) = self.kept_pad_keys(epoch) {
+                return Some(keys);
+            }
+            tokio::select! {
+                biased;
+                () = kept => {}
+                agreed = &mut appeal, if facts.is_none() => facts = Some(agreed),
+                (operator, reply) = inquiry.next() => drop(answers.insert(operator, reply)),
+            }
+            if let Some(verdict) = judge(&answers, facts.as_ref()) {
+                break verdict;
+            }
+        };
+        let KeysVerdict::Agreed(keys) = verdict else {
             return None;
         };
         self.keep_pad_keys(epoch, &keys);
@@ -93,6 +122,7 @@ impl Client {
         if let Entry::Vacant(entry) = self.0.pad_keys.lock().entry(epoch) {
             self.0.journal.keep_pad_keys(epoch, keys.clone());
             entry.insert(keys.clone());
+            self.0.pad_keys_kept.notify_waiters();
         }
     }
 

@@ -66,6 +66,18 @@ pub enum Origin {
     Given,
     /// The sheet was taken back from the operators, since this folder lacked it.
     TakenBack,
+    /// As `Chosen`, but before a quorum had shown the party's sheets. Its fate waits for those.
+    ChosenUnread(VersionRange),
+}
+
+impl Origin {
+    /// The range under which a process on this folder chose its versions.
+    pub(crate) fn range(self) -> Option<VersionRange> {
+        match self {
+            Self::Chosen(range) | Self::ChosenUnread(range) => Some(range),
+            Self::Given | Self::TakenBack => None,
+        }
+    }
 }
 
 /// Names the journals of one party in one deployment of one cluster, so that others may share its

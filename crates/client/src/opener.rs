@@ -16,7 +16,7 @@ use futures::{
     future::{Shared, try_join_all},
 };
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 use tokio::sync::Notify;
 
 /// So many results are opened by one heavy task. Fewer are opened on the spot.
@@ -44,7 +44,7 @@ impl Opener {
             .spawn(async move { asker.keys_to_outputs(window, epoch).await })
             .shared();
         let bidder = client.clone();
-        let fetching = async move { drop(bidder.pad_keys(epoch).await) };
+        let fetching = async move { drop(bidder.pad_keys(epoch, BTreeSet::new).await) };
         Self {
             _fetching_pad_keys: client.0.host.spawn(fetching),
             client,

@@ -14,7 +14,10 @@ impl Client {
     /// agreed, but only as far as the operators take bids. `None` before there is a calendar, and
     /// after a retired rule's last round.
     pub fn current_window(&self) -> Option<(Window, Time)> {
-        let calendar = self.known_calendar()?;
+        self.current_window_by(&self.known_calendar()?)
+    }
+
+    pub(crate) fn current_window_by(&self, calendar: &Calendar) -> Option<(Window, Time)> {
         let open = calendar.open;
         let stages = self.program().form.stages;
         if calendar.retired_before(open.round).is_some() {
@@ -67,13 +70,13 @@ impl Client {
         self.fetch_ahead(open.round).await;
         self.take_stock(open).await;
         let next = open.next(self.program().form.stages);
-        if calendar.retired_before(next.round).is_some() {
-            return;
+        if calendar.retired_before(next.round).is_none() {
+            if next.round > open.round {
+                self.fetch_ahead(next.round).await;
+            }
+            self.get_ready(next.round, &[]).await;
         }
-        if next.round > open.round {
-            self.fetch_ahead(next.round).await;
-        }
-        self.get_ready(next.round, &[]).await;
+        self.recover_round(open).await;
     }
 
     /// Fetches the auctions that this party can bid in. A long listing is worth that only to one

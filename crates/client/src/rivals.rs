@@ -112,10 +112,11 @@ impl Rivals {
         Rivalry::Unknown
     }
 
-    /// A version beyond the range goes on from one that a caller gave, as another process's may too.
-    pub async fn conclude(&self, shard: Shard, rivalry: Rivalry, is_beyond_range: bool) -> Finding {
+    /// The grants say nothing of a version that a caller gave. So the party's sheets must be read if ours
+    /// goes on from one, as another process's may too, or if it was chosen before we had read them.
+    pub async fn conclude(&self, shard: Shard, rivalry: Rivalry, must_read: bool) -> Finding {
         match rivalry {
-            Rivalry::RuledOut if !is_beyond_range => Finding::NoRival,
+            Rivalry::RuledOut if !must_read => Finding::NoRival,
             // Once the set is agreed, five operators show every sheet in it, and no other can count.
             Rivalry::Shown if !self.is_agreed(shard).await => Finding::HigherRange,
             _ => self.read_sheets(shard).await,

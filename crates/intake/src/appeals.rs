@@ -1,20 +1,24 @@
-//! Passing on the [appeals](bulkhead_protocol::appeal) of bidders that get no range of versions: rules
-//! A2 and A4 of `docs/protocol.md`.
+//! Passing on the [appeals](bulkhead_protocol::appeal) of bidders that get no range of versions, or
+//! [no calendar or pad keys](bulkhead_protocol::facts_appeal): rules A2, A4 and A6 of `docs/protocol.md`.
 //!
 //! A heartbeat says that its sender is able to grant, and a cheater's may be false. An appeal that stays
-//! open shows that no quorum grants, whatever they say, and `outage.rs` treats that like their silence.
+//! open shows that no quorum answers, whatever they say, and `outage.rs` treats that like their silence.
 //! One that comes before the rush is near is only *early*: it is passed on too, but shows nothing.
 
 use crate::{Effect, Intake, Message, RETRY_TICKS};
-use bulkhead_primitives::{Instant, OperatorId, Party, PublicKey, Signed};
+use bulkhead_primitives::{Instant, OperatorId, Party, PublicKey, Shard, Signed};
 use bulkhead_protocol::{
     appeal::{Answer, Appeal, Grant, Ruling, standing_quorum},
-    bidder::Reply,
+    bidder::{Calendar, Reply},
+    facts_appeal::{Facts, FactsAppeal},
     incarnation::Scope,
     ledger::Ledger,
     timing,
 };
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, VecDeque},
+};
 
 /// Bidders must not be able to make honest workers slow to answer, for that would move the close.
 const OPENED_A_TICK_MAX: usize = 32;
@@ -24,10 +28,10 @@ const OPEN_MAX: usize = OPENED_A_TICK_MAX
 /// Early appeals may come for every open window at once, and during another window's rush.
 const EARLY_SLOWER_BY: usize = 8;
 
-/// A party has one appeal here at most.
+/// A party has one appeal here at most, of either kind.
 #[derive(Default)]
 pub(crate) struct Appeals {
-    waiting: BTreeMap<Party, Appeal>,
+    waiting: BTreeMap<Party, Waiting>,
     /// The parties of those that wait, in the order in which they came.
     turns: VecDeque<Party>,
     open: BTreeMap<Party, OpenAppeal>,
@@ -36,12 +40,49 @@ pub(crate) struct Appeals {
     is_rush_near: bool,
 }
 
+enum Waiting {
+    Range(Box<Appeal>),
+    Facts(FactsAppeal),
+}
+
 struct OpenAppeal {
-    appeal: Appeal,
-    key: PublicKey,
+    matter: Matter,
     opened_tick: u64,
     is_early: bool,
-    grants: BTreeMap<OperatorId, Signed<Grant>>,
+}
+
+/// What is asked, and the latest answer of each operator.
+enum Matter {
+    Range {
+        appeal: Box<Appeal>,
+        key: Box<PublicKey>,
+        grants: BTreeMap<OperatorId, Signed<Grant>>,
+    },
+    Facts {
+        appeal: FactsAppeal,
+        answers: BTreeMap<OperatorId, Signed<Facts>>,
+    },
+}
+
+impl Waiting {
+    /// `None` if honest peers would not answer it.
+    fn open(self, ledger: &Ledger) -> Option<Matter> {
+        Some(match self {
+            Self::Range(appeal) => Matter::Range {
+                key: Box::new(appeal.signer(ledger)?.clone()),
+                appeal,
+                grants: BTreeMap::new(),
+            },
+            Self::Facts(appeal) => Matter::Facts {
+                appeal,
+                answers: BTreeMap::new(),
+            },
+        })
+    }
+}
+
+fn calendar_of(shard: Shard, ledger: &Ledger) -> Option<Calendar> {
+    ledger.deployment(shard.window.deployment).map(Calendar::of)
 }
 
 impl Appeals {
@@ -64,14 +105,23 @@ impl Appeals {
 impl Intake {
     /// An appeal for this shard from its own party. If it is dropped, the bidder sends it again.
     pub fn offer_appeal(&mut self, appeal: Appeal, ledger: &Ledger) {
-        self.appeals.follow_rush(self.outages.is_rush_near());
         // Honest workers cannot grant a height that the log has not reached.
-        let is_reached = appeal.wanted.height() <= self.outages.height_reached(ledger);
+        if appeal.wanted.height() <= self.outages.height_reached(ledger) {
+            self.queue_appeal(appeal.party, Waiting::Range(Box::new(appeal)));
+        }
+    }
+
+    /// The same for the calendar and the pad keys.
+    pub fn offer_facts_appeal(&mut self, appeal: FactsAppeal) {
+        self.queue_appeal(appeal.party, Waiting::Facts(appeal));
+    }
+
+    fn queue_appeal(&mut self, party: Party, appeal: Waiting) {
+        self.appeals.follow_rush(self.outages.is_rush_near());
         // One that is open keeps its place, or a bidder's next would wipe out the time that it has waited.
-        if !is_reached || !self.takes_appeals() || self.appeals.open.contains_key(&appeal.party) {
+        if !self.takes_appeals() || self.appeals.open.contains_key(&party) {
             return;
         }
-        let party = appeal.party;
         if self.appeals.waiting.insert(party, appeal).is_none() {
             self.appeals.turns.push_back(party);
         }
@@ -92,22 +142,39 @@ impl Intake {
             self.open_appeals(ledger);
         }
         let scope = Scope::of(self.seat.shard);
+        let calendar = LazyCell::new(|| calendar_of(self.seat.shard, ledger).map(|it| it.digest()));
         for open in self.appeals.open.values() {
             if !(self.ticks - open.opened_tick).is_multiple_of(RETRY_TICKS) {
                 continue;
             }
             for operator in ledger.roster().committee().operators() {
-                let grant = open.grants.get(&operator);
-                let granted_in = grant.map(|it| it.statement.incarnations[operator.index()]);
-                if granted_in >= Some(ledger.incarnation(scope, operator)) {
-                    continue;
+                let is_me = operator == self.seat.me;
+                match &open.matter {
+                    Matter::Range { appeal, grants, .. } => {
+                        let grant = grants.get(&operator);
+                        let granted_in =
+                            grant.map(|it| it.statement.incarnations[operator.index()]);
+                        if granted_in >= Some(ledger.incarnation(scope, operator)) {
+                            continue;
+                        }
+                        self.effects.push(if is_me {
+                            Effect::WantOwnGrant(appeal.clone())
+                        } else {
+                            Effect::ToPeer(operator, Message::WantGrant(appeal.clone()))
+                        });
+                    }
+                    Matter::Facts { appeal, answers } => {
+                        // Our own is asked for each time, since our ledger may have caught up with the rest.
+                        if is_me {
+                            self.effects.push(Effect::WantOwnFacts(*appeal));
+                        } else if answers.get(&operator).map(|it| it.statement.calendar)
+                            != *calendar
+                        {
+                            self.effects
+                                .push(Effect::ToPeer(operator, Message::WantFacts(*appeal)));
+                        }
+                    }
                 }
-                let appeal = Box::new(open.appeal.clone());
-                self.effects.push(if operator == self.seat.me {
-                    Effect::WantOwnGrant(appeal)
-                } else {
-                    Effect::ToPeer(operator, Message::WantGrant(appeal))
-                });
             }
         }
     }
@@ -118,21 +185,17 @@ impl Intake {
         let slower_by = if is_early { EARLY_SLOWER_BY } else { 1 };
         let room = (OPEN_MAX / slower_by).saturating_sub(appeals.open.len());
         for _ in 0..room.min(OPENED_A_TICK_MAX / slower_by) {
-            let party = appeals.turns.pop_front();
-            let Some(appeal) = party.and_then(|party| appeals.waiting.remove(&party)) else {
+            let Some(party) = appeals.turns.pop_front() else {
                 return;
             };
-            // Honest peers would not answer it.
-            let Some(key) = appeal.signer(ledger) else {
+            let waiting = appeals.waiting.remove(&party);
+            let Some(matter) = waiting.and_then(|appeal| appeal.open(ledger)) else {
                 continue;
             };
-            let party = appeal.party;
             let open = OpenAppeal {
-                appeal,
-                key: key.clone(),
+                matter,
                 opened_tick: self.ticks,
                 is_early,
-                grants: BTreeMap::new(),
             };
             appeals.open.insert(party, open);
             if !is_early {
@@ -157,28 +220,60 @@ impl Intake {
         ledger: &Ledger,
     ) {
         let roster = ledger.roster();
-        let Some(open) = self.appeals.open.get_mut(&party) else {
+        let matter = self.appeals.open.get_mut(&party).map(|it| &mut it.matter);
+        let Some(Matter::Range {
+            appeal,
+            key,
+            grants,
+        }) = matter
+        else {
             return;
         };
         let ruling = match answer {
             Answer::Outbid(rival) => {
-                let is_outbid = open.appeal.is_outbid_by(&rival, roster, &open.key);
+                let is_outbid = appeal.is_outbid_by(&rival, roster, key);
                 is_outbid.then_some(Ruling::Outbid(rival))
             }
             Answer::Granted(grant) => {
-                if grant.signer != from || !open.appeal.is_granted_by(&grant, roster) {
+                if grant.signer != from || !appeal.is_granted_by(&grant, roster) {
                     return;
                 }
-                open.grants.insert(from, grant);
-                standing_quorum(&open.grants, roster).map(Ruling::Granted)
+                grants.insert(from, grant);
+                standing_quorum(grants, roster).map(Ruling::Granted)
             }
         };
-        let Some(ruling) = ruling else {
+        if let Some(ruling) = ruling {
+            self.end_appeal(party, Reply::Ruling(self.seat.shard, ruling));
+        }
+    }
+
+    /// What our own worker has answered to [`Effect::WantOwnFacts`].
+    pub fn take_own_facts(&mut self, facts: Signed<Facts>, ledger: &Ledger) {
+        self.take_facts(self.seat.me, facts, ledger);
+        self.advance(ledger);
+    }
+
+    /// As in [`Self::take_answer`], only a ruling that its bidder will accept ends the appeal.
+    pub(crate) fn take_facts(&mut self, from: OperatorId, facts: Signed<Facts>, ledger: &Ledger) {
+        let roster = ledger.roster();
+        let party = facts.statement.appeal.party;
+        let matter = self.appeals.open.get_mut(&party).map(|it| &mut it.matter);
+        let Some(Matter::Facts { appeal, answers }) = matter else {
             return;
         };
+        if facts.signer != from || !appeal.is_answered_by(&facts, roster) {
+            return;
+        }
+        answers.insert(from, facts);
+        let calendar = calendar_of(self.seat.shard, ledger);
+        if let Some(ruling) = calendar.and_then(|it| appeal.ruling(it, answers, roster)) {
+            self.end_appeal(party, Reply::FactsRuling(Box::new(ruling)));
+        }
+    }
+
+    fn end_appeal(&mut self, party: Party, ruling: Reply) {
         self.appeals.open.remove(&party);
         self.appeals.opened.retain(|(_, other)| *other != party);
-        let reply = Reply::Ruling(self.seat.shard, ruling);
-        self.effects.push(Effect::ToBidder(party, reply));
+        self.effects.push(Effect::ToBidder(party, ruling));
     }
 }

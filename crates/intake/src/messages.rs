@@ -4,6 +4,7 @@ use crate::{Heartbeat, RollCall};
 use bulkhead_primitives::{OperatorId, Party, Signed};
 use bulkhead_protocol::{
     appeal::{Answer, Appeal},
+    facts_appeal::{Facts, FactsAppeal},
     incarnation::Incarnation,
     seal::{AvailabilityAck, Seal},
     sheet::{Sheet, SheetId},
@@ -18,7 +19,7 @@ pub struct BookName {
     pub incarnation: Incarnation,
 }
 
-/// Only sightings, seals, acks, grants and reports of an outage are signed. The rest is believed as far as its sender
+/// Only sightings, seals, acks, answers to appeals and reports of an outage are signed. The rest is believed as far as its sender
 /// is, or is checked against a seal.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -56,6 +57,9 @@ pub enum Message {
     /// The worker answers this itself, since its grants are for every window.
     WantGrant(Box<Appeal>),
     Answer(Party, Box<Answer>),
+    /// The worker answers this too, since it has the seeds.
+    WantFacts(FactsAppeal),
+    Facts(Box<Signed<Facts>>),
 }
 
 /// "Any receipt that I have given without showing your new incarnation is for a sheet in this much

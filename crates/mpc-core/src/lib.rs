@@ -69,7 +69,7 @@ pub use coalition::Coalition;
 pub use evidence::Evidence;
 pub use gf2p126::Gf2p126;
 pub use kernel::Cpu;
-pub use pads::{CarryPads, HeldPadKeys, PadCache, PadKeys, PadShares};
+pub use pads::{CarryPads, HeldPadKeys, PadCache, PadKeyHashes, PadKeys, PadShares};
 pub use plaintext::PlaintextBackend;
 pub use prss::{Holders, RandomBits, Seed, Seeds, WrongSeeds};
 pub use shares::{Rows, Shares};

@@ -25,6 +25,10 @@ use std::{
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldPadKeys(pub(crate) Vec<Key>);
 
+/// The hash of each of one operator's [`HeldPadKeys`]. They open nothing, so any operator may see them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PadKeyHashes(Vec<Digest>);
+
 /// All of a party's pad keys or output keys, for one deployment and epoch.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<Key>")]
@@ -74,6 +78,45 @@ impl HeldPadKeys {
         let index = Holders::including(committee, operator).position(|other| other == holders)?;
         self.0.get(index)
     }
+
+    /// `context` must name the party, so that a guess at a key can be tried on that party's alone.
+    pub fn hashes(&self, context: &Digest) -> PadKeyHashes {
+        PadKeyHashes(self.0.iter().map(|key| hash_of(key, context)).collect())
+    }
+}
+
+fn hash_of(key: &Key, context: &Digest) -> Digest {
+    Digest::of("pad key", &(context, key))
+}
+
+impl PadKeyHashes {
+    /// Whether there is one for each seed that an operator holds.
+    pub fn is_whole(&self, committee: Committee) -> bool {
+        self.0.len() == Holders::including(committee, OperatorId(0)).count()
+    }
+
+    /// The hash of each seed's key, if these are a quorum's and no two of them differ on a seed. A quorum
+    /// has t + 1 holders of every seed, so the hashes are then the true ones.
+    pub fn agreed(
+        committee: Committee,
+        stated: &BTreeMap<OperatorId, &Self>,
+    ) -> Option<BTreeMap<Holders, Digest>> {
+        if stated.len() < committee.quorum() {
+            return None;
+        }
+        let mut agreed = BTreeMap::new();
+        for (operator, hashes) in stated {
+            if !committee.contains(*operator) || !hashes.is_whole(committee) {
+                return None;
+            }
+            for (holders, hash) in Holders::including(committee, *operator).zip(&hashes.0) {
+                if agreed.entry(holders).or_insert(*hash) != hash {
+                    return None;
+                }
+            }
+        }
+        Some(agreed)
+    }
 }
 
 impl PadKeys {
@@ -103,6 +146,27 @@ impl PadKeys {
                 .copied()
                 .find(|key| support(key) >= committee.one_honest())?;
             keys.push(agreed.clone());
+        }
+        Some(Self(keys))
+    }
+
+    /// Takes each key from any one holder, by the hashes that [a quorum agree on](PadKeyHashes::agreed).
+    /// Any t + 1 honest operators' answers suffice.
+    pub fn matching(
+        committee: Committee,
+        answers: &[(OperatorId, HeldPadKeys)],
+        hashes: &BTreeMap<Holders, Digest>,
+        context: &Digest,
+    ) -> Option<Self> {
+        let mut keys = Vec::new();
+        for holders in Holders::all(committee) {
+            let true_hash = *hashes.get(&holders)?;
+            let mut offered = answers
+                .iter()
+                .filter_map(|(operator, held)| held.key(committee, *operator, holders));
+            // Under a false key, the party's bids would be decrypted to other values.
+            let key = offered.find(|key| hash_of(key, context) == true_hash)?;
+            keys.push(key.clone());
         }
         Some(Self(keys))
     }

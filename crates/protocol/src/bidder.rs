@@ -8,9 +8,10 @@
 use crate::{
     appeal::{Appeal, Ruling},
     close::Moves,
+    facts_appeal::{FactsAppeal, FactsRuling},
     genesis::Genesis,
     incarnation::{NewIncarnation, Scope},
-    ledger::OPEN_ROUNDS,
+    ledger::{Deployment, OPEN_ROUNDS},
     log,
     motion::{Program, Schedule},
     page::PieceName,
@@ -105,8 +106,10 @@ pub enum Request {
     EarlyOutputKeys,
     /// The gateway asks its control node. It keeps only a party's latest question.
     Log(log::Question),
-    /// For a range that `Reserve` has not brought in time. It is heeded only in the shard's rush.
+    /// For a range that `Reserve` has not brought in time. It moves a close only in the shard's rush.
     Appeal(Box<Appeal>),
+    /// The same for what `Calendar` or `PadKeys` has not brought.
+    FactsAppeal(FactsAppeal),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -226,6 +229,8 @@ pub enum Reply {
     CutOff,
     /// To `Appeal`.
     Ruling(Shard, Ruling),
+    /// To `FactsAppeal`.
+    FactsRuling(Box<FactsRuling>),
 }
 
 /// What never changes about a party's membership of a deployment.
@@ -252,6 +257,19 @@ pub struct Calendar {
 }
 
 impl Calendar {
+    pub fn of(deployment: &Deployment) -> Self {
+        Self {
+            open: deployment.first_open(),
+            schedule: deployment.schedule,
+            moves: deployment.moves().clone(),
+            last_round: deployment.last_round(),
+        }
+    }
+
+    pub fn digest(&self) -> Digest {
+        Digest::of("calendar", self)
+    }
+
     /// The deployment's last round, if `round` comes after it and so will never open.
     pub fn retired_before(&self, round: u64) -> Option<u64> {
         self.last_round.filter(|last| *last < round)

@@ -5,6 +5,7 @@ use crate::{
     appeal::{Grant, appeal_digest},
     bidder::{self, Selection, selection_digest},
     close::OutageReport,
+    facts_appeal::{Facts, FactsAppeal},
     feed::{Feed, Report},
     folder::{Folder, Identity, NewGeneration, worker_seat},
     genesis::{FORMAT, Genesis, NewEpoch},
@@ -59,6 +60,7 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<ShardResult>();
     vectors.statement::<Head>();
     vectors.statement::<Grant>();
+    vectors.statement::<Facts>();
 
     vectors.digest("id of a genesis", sample::<Genesis>().id());
     vectors.digest("id of a motion", sample::<Motion>().id());
@@ -77,6 +79,10 @@ fn golden_vectors_are_unchanged() {
         reservation_digest(&GENESIS, sample(), 1, [2; 16]),
     );
     vectors.digest("appeal", appeal_digest(&GENESIS, sample(), &sample()));
+    vectors.digest("appeal for facts", sample::<FactsAppeal>().digest(&GENESIS));
+    vectors.digest("calendar", sample::<bidder::Calendar>().digest());
+    let held = sample::<bulkhead_mpc_core::HeldPadKeys>();
+    vectors.value("hashes of pad keys", &held.hashes(&GENESIS));
     vectors.digest("carry", sample::<Carry>().digest());
     vectors.digest("leaf of a shard result", sample::<ShardResult>().leaf());
     vectors.digest("link to a head", sample::<Head>().link());

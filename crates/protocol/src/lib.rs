@@ -21,6 +21,7 @@ pub mod bidder;
 pub mod circuits;
 pub mod close;
 pub mod erasure;
+pub mod facts_appeal;
 pub mod feed;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;

@@ -4,9 +4,12 @@ use super::{
     slow_clock::{CLOSE, LEAD, close_has_moved, scheduled_bench},
     *,
 };
-use bulkhead_primitives::Digest;
+use bulkhead_mpc_core::Seeds;
+use bulkhead_primitives::{Committee, Digest, Signed};
 use bulkhead_protocol::{
     appeal::{Answer, Grant, Ruling},
+    bidder::Calendar,
+    facts_appeal::{Facts, FactsAppeal},
     fixtures::bidder_key,
     limits::Quota,
     motion::Bidder,
@@ -17,12 +20,16 @@ use std::mem;
 /// What a cheater tells an asker, in place of its true answer.
 type Cheat = fn(&Ledger, OperatorId, Answer) -> Option<Answer>;
 
+/// The same for an appeal for facts.
+type FactsCheat = fn(&Ledger, OperatorId, Signed<Facts>) -> Option<Signed<Facts>>;
+
 /// The intakes, and what their workers have granted.
 struct Rush {
     bench: Bench,
     workers: Vec<(Grants, HighestGrants)>,
     elapsed: Duration,
     cheat: Cheat,
+    facts_cheat: FactsCheat,
 }
 
 impl Rush {
@@ -39,6 +46,7 @@ impl Rush {
             bench,
             elapsed: Duration::ZERO,
             cheat,
+            facts_cheat: |_, _, _| None,
         };
         while rush.elapsed < LEAD - before_close {
             rush.tick();
@@ -79,6 +87,10 @@ impl Rush {
                     self.answer(from, to, appeal);
                     continue;
                 }
+                Message::WantFacts(appeal) => {
+                    self.state_facts(from, to, *appeal);
+                    continue;
+                }
                 // They side with whatever does the most harm.
                 Message::Heartbeat(heartbeat) if from.0 >= 5 => {
                     if self.bench.nodes[0].is_up {
@@ -113,6 +125,34 @@ impl Rush {
             let intake = &mut nodes[asker.index()].intake;
             intake.take_answer(operator, appeal.party, answer, ledger);
         }
+    }
+
+    fn state_facts(&mut self, asker: OperatorId, operator: OperatorId, appeal: FactsAppeal) {
+        let Bench { nodes, ledger, .. } = &mut self.bench;
+        if !nodes[operator.index()].is_up {
+            return;
+        }
+        let mut facts = Some(facts(ledger, operator, appeal, 1));
+        if operator.0 >= 5 {
+            facts = facts.and_then(|facts| (self.facts_cheat)(ledger, asker, facts));
+        }
+        if let Some(facts) = facts {
+            nodes[asker.index()]
+                .intake
+                .take_facts(operator, facts, ledger);
+        }
+    }
+
+    fn send_for_facts(&mut self, appeal: FactsAppeal) {
+        for node in &mut self.bench.nodes[..5] {
+            node.intake.offer_facts_appeal(appeal);
+        }
+    }
+
+    fn has_facts(&self, appeal: &FactsAppeal) -> bool {
+        let roster = self.bench.ledger.roster();
+        let mut rulings = self.bench.facts_rulings.iter();
+        rulings.any(|ruling| ruling.check(appeal, roster).is_some())
     }
 
     /// `bidders` acts before each tick. An operator that is away is back 3 s after the close.
@@ -306,4 +346,82 @@ fn a_bid_in_a_round_that_is_closed_by_hand_needs_no_grant_of_the_cheaters() {
         rush.has_won(&appeal),
         "the bidder has no range, and there is no close to move"
     );
+}
+
+/// The true seeds are those of `master` 1.
+fn facts(ledger: &Ledger, operator: OperatorId, appeal: FactsAppeal, master: u64) -> Signed<Facts> {
+    let seeds = Seeds::dealt(Digest::ZERO, Committee::Seven, 0, master);
+    let held = seeds[operator.index()].pad_keys(0, appeal.party);
+    let calendar = Calendar::of(ledger.deployment(0).unwrap());
+    let facts = appeal.answer(&calendar, &held, ledger.roster());
+    fixtures::sign(ledger, operator, facts)
+}
+
+fn facts_appeal(bidder: u32, nonce: u8) -> FactsAppeal {
+    FactsAppeal {
+        shard: SHARD,
+        party: party(bidder),
+        nonce: [nonce; 16],
+    }
+}
+
+const USELESS_FACTS: [FactsCheat; 6] = [
+    |_, _, _| None,
+    |ledger, _, it| Some(facts(ledger, it.signer, it.statement.appeal, 2)),
+    |ledger, _, it| Some(facts(ledger, it.signer, facts_appeal(0, 255), 1)),
+    |ledger, _, mut it| {
+        it.statement.calendar = Digest::ZERO;
+        Some(fixtures::sign(ledger, it.signer, it.statement))
+    },
+    |ledger, _, mut it| {
+        it.statement.pad_keys = codec::decode(&codec::encode(&Vec::<Digest>::new())).unwrap();
+        Some(fixtures::sign(ledger, it.signer, it.statement))
+    },
+    |_, _, mut it| {
+        it.signature = bidder_key(party(0)).sign(&Digest::ZERO);
+        Some(it)
+    },
+];
+
+/// As [`outcome`], for an appeal for facts.
+fn facts_outcome(cheat: FactsCheat) -> (bool, bool) {
+    let mut rush = Rush::new(silent);
+    rush.facts_cheat = cheat;
+    rush.bench.nodes[0].is_up = false;
+    let appeal = facts_appeal(0, 0);
+    let mut has_won = false;
+    rush.run(|rush| {
+        if !rush.has_facts(&appeal) {
+            rush.send_for_facts(appeal);
+        }
+        has_won |= rush.elapsed < LEAD && rush.has_facts(&appeal);
+    });
+    assert!(rush.has_facts(&appeal));
+    (has_won, close_has_moved(&rush.bench))
+}
+
+#[test]
+fn a_bidder_has_its_facts_or_the_close_moves() {
+    assert_eq!(facts_outcome(|_, _, it| Some(it)), (true, false));
+    assert!(facts_outcome(|_, asker, it| (asker.0 == 3).then_some(it)).0);
+    for (number, cheat) in USELESS_FACTS.into_iter().enumerate() {
+        assert_eq!(facts_outcome(cheat), (false, true), "cheat {number}");
+    }
+}
+
+/// All five honest operators are up, and the cheaters say that they are unable.
+#[test]
+fn appeals_for_facts_move_no_close_and_delay_none() {
+    for cheat in USELESS_FACTS {
+        let mut rush = Rush::new(silent);
+        rush.facts_cheat = cheat;
+        let mut turn = 0;
+        rush.run(|rush| {
+            turn += 1;
+            rush.send_for_facts(facts_appeal(0, turn));
+        });
+        assert!(!close_has_moved(&rush.bench));
+        assert_eq!(rush.elapsed, LEAD);
+        assert!(rush.has_facts(&facts_appeal(0, 1)));
+    }
 }

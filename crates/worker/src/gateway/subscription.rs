@@ -4,20 +4,8 @@
 use super::{Account, Gateway};
 use bulkhead_host::Sender;
 use bulkhead_primitives::{DeploymentId, codec};
-use bulkhead_protocol::{
-    bidder::{Calendar, Reply},
-    ledger::Deployment,
-};
+use bulkhead_protocol::bidder::{Calendar, Reply};
 use std::{collections::BTreeMap, sync::Arc};
-
-pub fn calendar(deployment: &Deployment) -> Calendar {
-    Calendar {
-        open: deployment.first_open(),
-        schedule: deployment.schedule,
-        moves: deployment.moves().clone(),
-        last_round: deployment.last_round(),
-    }
-}
 
 /// Tells a new link how things stand. It must be among the account's outlets already, so that it
 /// misses no change.
@@ -25,7 +13,7 @@ pub(super) fn open(gateway: &Gateway, account: &Account, link: &Sender) {
     // `announce` holds this lock too, so what it sends cannot be overtaken by something older from
     // here.
     let _accounts = gateway.accounts.lock();
-    let frame = codec::encode(&Reply::Calendar(calendar(
+    let frame = codec::encode(&Reply::Calendar(Calendar::of(
         gateway.worker.view().deployment(account.deployment),
     )));
     account.charge(frame.len());
@@ -37,7 +25,7 @@ pub(super) async fn announce(gateway: Arc<Gateway>) {
     let mut view = gateway.worker.view();
     loop {
         for deployment in view.ledger.deployments() {
-            let calendar = calendar(deployment);
+            let calendar = Calendar::of(deployment);
             if announced.get(&deployment.id) == Some(&calendar) {
                 continue;
             }

@@ -1,11 +1,15 @@
 //! Answering the [appeals](bulkhead_protocol::appeal) that a counterpart or our own intake passes on:
-//! rule A3 of `docs/protocol.md`.
+//! rules A3 and A6 of `docs/protocol.md`.
 
 use super::{ShardServer, intake_driver::IntakeEvent};
-use crate::wire::Note;
+use crate::{wire::Note, worker::Worker};
 use bulkhead_intake::Message;
-use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::appeal::{Answer, Appeal};
+use bulkhead_primitives::{OperatorId, Signed};
+use bulkhead_protocol::{
+    appeal::{Answer, Appeal},
+    bidder::Calendar,
+    facts_appeal::FactsAppeal,
+};
 use std::sync::Arc;
 
 impl ShardServer {
@@ -32,6 +36,36 @@ impl ShardServer {
         }
         self.known_grants
             .answer_appeal_when_synced((asker, window, appeal.party), answer);
+    }
+
+    pub(super) fn state_facts(&self, asker: OperatorId, appeal: FactsAppeal) {
+        let window = appeal.shard.window;
+        // A round has no seed epoch before it opens.
+        let Some(mailbox) = self.mailbox(window) else {
+            return;
+        };
+        if appeal.shard != self.shard(window) {
+            return;
+        }
+        let view = self.worker.view();
+        let deployment = view.deployment(self.deployment);
+        let Some(seeds) = view.seeds.get(&deployment.epoch_of(window.round)) else {
+            return;
+        };
+        let Worker {
+            roster, me, key, ..
+        } = &*self.worker;
+        let held = seeds.pad_keys(deployment.id, appeal.party);
+        let facts = appeal.answer(&Calendar::of(deployment), &held, roster);
+        let facts = Box::new(Signed::new(facts, roster, *me, key));
+        if asker == *me {
+            mailbox
+                .intake_driver
+                .send(IntakeEvent::OwnFacts(facts))
+                .ok();
+        } else {
+            self.tell(asker, &Note::Intake(window, Message::Facts(facts)));
+        }
     }
 }
 
