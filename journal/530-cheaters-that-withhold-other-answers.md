@@ -20,6 +20,9 @@ Without five for 2 s the worker is out of touch.
 
 **The party's own sheets** are waited for for half a second. The process then signs, marks the sheet as *unread* on its disk, and reads them before the verdict.
 
+**A fourth way** was found by a reading, and has only a unit test. Cheaters keep the log's last entries from all but one operator, a process asks for a range at that height, and that operator goes away. The party's next process must appeal
+above that range, and no honest worker that is up can heed it. So V1 now heeds a start only if four operators have reached it, as A1 did. `an_appeal_heeds_no_start_that_only_cheaters_and_one_other_have_reached` in `protocol` asks that of both.
+
 | what lost | why |
 | --- | --- |
 | Put the hashes into the grant of a range | A command that only reads would have to reserve, and so contest the bids of its party's agent |

@@ -418,8 +418,7 @@ impl<'a> Reserving<'a> {
         if self.heights.len() < committee.quorum() {
             return None;
         }
-        // Cheaters alone could name a height that the log has not reached, which nobody grants.
-        let height = self.highest_start(committee.one_honest())?;
+        let height = self.highest_start()?;
         let number = self.taken.saturating_add(1).max(height << COUNT_BITS);
         // Whoever has granted our appeal grants nothing below it.
         let number = number.max(self.appealed);
@@ -441,15 +440,17 @@ impl<'a> Reserving<'a> {
         if self.appealed > self.rivals {
             return None;
         }
-        // Cheaters may have kept the log's last entries from all but the operator that is now away.
-        let height = self.highest_start(self.roster.committee().one_honest() + 1);
+        let height = self.highest_start();
         let lowest = height.unwrap_or(0) << COUNT_BITS;
         self.appealed = self.rivals.saturating_add(1).max(lowest);
         Some(self.sign(self.appealed))
     }
 
-    /// The highest start that so many operators have reached.
-    fn highest_start(&self, operators: usize) -> Option<u64> {
+    /// The highest start that two honest operators have reached. Cheaters may keep the log's last entries
+    /// from all but one, which then goes away. No worker that is up could heed an appeal at that height,
+    /// and a later process of the party would have to go above what we have signed.
+    fn highest_start(&self) -> Option<u64> {
+        let operators = self.roster.committee().one_honest() + 1;
         let mut heights: Vec<u64> = self.heights.values().map(|(_, height)| *height).collect();
         heights.sort_unstable();
         let reached = *heights.iter().nth_back(operators - 1)?;
@@ -656,7 +657,7 @@ mod tests {
             };
             reserving.hear(OperatorId(operator), &answer);
         }
-        assert_eq!(reserving.ask_anew().unwrap().height(), 9);
+        assert_eq!(reserving.ask_anew().unwrap().height(), 3);
         assert_eq!(reserving.appeal_anew().unwrap().height(), 3);
         assert_eq!(reserving.appeal_anew(), None);
     }
