@@ -348,6 +348,39 @@ fn a_bid_in_a_round_that_is_closed_by_hand_needs_no_grant_of_the_cheaters() {
     );
 }
 
+/// Why finding 264 stays open. Operators 1 to 4 have an open appeal, and put off their administrators'
+/// close for as long as one likes. The cheaters close, and so does operator 0 when it is back.
+#[test]
+fn neither_a_range_nor_a_wait_for_appeals_would_get_that_bid_in() {
+    for has_range in [false, true] {
+        let mut rush = Rush::beginning(LEAD, silent);
+        rush.bench = Bench::on(fixtures::ledger(1), 0);
+        rush.bench.nodes[0].is_up = false;
+        rush.bench.close(5..7);
+        let appeal = rush.appeal(0, 0, 5);
+        let sheet = rush.bench.sheet(0, 1);
+        for _ in 0..50 {
+            rush.send(&appeal);
+            if has_range {
+                rush.bench.send(&sheet, 1..5);
+            }
+            rush.tick();
+        }
+        let waiting = &rush.bench.nodes[1..5];
+        assert!(waiting.iter().all(|node| !node.intake.is_closed()));
+
+        rush.bench.nodes[0].is_up = true;
+        rush.bench.close([0]);
+        for _ in 0..50 {
+            rush.tick();
+            if has_range || rush.has_won(&appeal) {
+                rush.bench.send(&sheet, 0..5);
+            }
+        }
+        assert!(rush.bench.agreed().is_empty());
+    }
+}
+
 /// The true seeds are those of `master` 1.
 fn facts(ledger: &Ledger, operator: OperatorId, appeal: FactsAppeal, master: u64) -> Signed<Facts> {
     let seeds = Seeds::dealt(Digest::ZERO, Committee::Seven, 0, master);
