@@ -43,3 +43,4 @@ To list a party's bids still takes five operators, and so does a verdict. Both c
 In the lab's `outages`, `two_cheaters_that_give_no_pad_keys_beside_one_dead_operator_cost_no_bid` and the one after it were expected to fail, and now pass as they were written. The two after those have cheaters that withhold everything from the bidders,
 and answer no worker, or one alone. The client's `withheld` has the calendar, forged and replayed rulings, two false keys against two true ones, many calls at once, and an unread sheet across a restart.
 The intake's `appeals` has six useless answers, each of which moves the close beside a dead operator, and none of which does among five honest ones.
+The planted bugs `pad-key-hash-unchecked` and `unread-sheet-saved` take out the two checks that keep a result right.
