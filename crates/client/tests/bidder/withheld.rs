@@ -2,7 +2,8 @@
 
 use crate::{A_WHILE, exchange::*, set_reserves, test, won};
 use bulkhead_client::{Client, Fate, Order};
-use bulkhead_primitives::{Digest, OperatorId};
+use bulkhead_mpc_core::Seeds;
+use bulkhead_primitives::{Committee, Digest, OperatorId, codec};
 use bulkhead_protocol::{
     bidder::Reply,
     facts_appeal::FactsRuling,
@@ -128,11 +129,9 @@ fn a_bid_is_encrypted_under_the_true_keys_although_the_cheaters_agree_on_false_o
             set_reserves(&exchange, 500).await;
             let lie: Lie = Arc::new(move |operator, reply| match reply {
                 Reply::PadKeys { .. } if operator.0 == away => None,
-                Reply::PadKeys { epoch, keys } if cheaters.contains(&operator.0) => {
-                    let mut keys = keys.to_vec();
-                    let start = keys.len() - 15 * 16;
-                    keys[start..].fill(7);
-                    let keys = keys.into();
+                Reply::PadKeys { epoch, .. } if cheaters.contains(&operator.0) => {
+                    let made_up = Seeds::dealt(Digest::ZERO, Committee::Seven, epoch, 1);
+                    let keys = codec::encode(&made_up[operator.index()].pad_keys(0, CARRIER));
                     Some(Reply::PadKeys { epoch, keys })
                 }
                 reply => Some(reply),
