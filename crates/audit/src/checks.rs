@@ -14,7 +14,7 @@ use bulkhead_protocol::{
     ledger::{Deployment, Ledger},
     record::Record,
     results::AuctionResult,
-    sheet::SheetId,
+    sheet::{Sheet, SheetId},
     standing::{BidEntry, resolve},
 };
 use serde::Serialize;
@@ -174,7 +174,7 @@ impl Findings {
 
 /// The record has been verified, so each index in a book is that of a sheet.
 fn thinly_held(record: &Record, ledger: &Ledger, engine: &Engine) -> Vec<ThinlyHeld> {
-    let mut holders = vec![BTreeSet::new(); record.sheets.len()];
+    let mut holders = vec![BTreeSet::new(); record.sheets.len() + record.struck_sheets.len()];
     for (book, seal) in record.books.iter().zip(&record.seals) {
         for index in book {
             holders[*index as usize].insert(seal.signer);
@@ -211,7 +211,15 @@ fn check_shard(
         record.seals == ledger.seals(shard),
         "its seals are not the first in the log"
     );
-    for sheet in &record.sheets {
+    let is_struck = |sheet: &Sheet| {
+        let id = sheet.id(ledger.roster().genesis());
+        ledger.strikes(shard, sheet.header.party, &id)
+    };
+    ensure!(
+        record.struck_sheets.iter().all(is_struck) && !record.sheets.iter().any(is_struck),
+        "its struck sheets are not those that the log's revocations keep out"
+    );
+    for sheet in record.sheets.iter().chain(&record.struck_sheets) {
         ensure!(
             sheet.header.shard == shard,
             "it has a sheet of another shard"

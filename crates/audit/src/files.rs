@@ -3,7 +3,7 @@
 //! ```text
 //! record.json                       the genesis, the deployment, and where the log ends
 //! log.jsonl                         one line for each lot of final blocks
-//! d0-r0-s0-0/certificate.json       one shard's head, seals and books
+//! d0-r0-s0-0/certificate.json       one shard's head, seals, books and struck sheets
 //! d0-r0-s0-0/sheets.jsonl           its agreed set
 //! d0-r0-s0-0/results.jsonl          its results, in order of auction
 //! ```
@@ -141,8 +141,10 @@ impl PublicRecord {
         for Record {
             publication,
             seals,
+            struck,
             books,
             sheets,
+            struck_sheets,
             results,
             carry,
         } in &self.shards
@@ -157,7 +159,10 @@ impl PublicRecord {
             });
             file(
                 folder.join("certificate.json"),
-                line(gloss, &(publication, seals, books, carry)),
+                line(
+                    gloss,
+                    &(publication, seals, struck, struck_sheets, books, carry),
+                ),
             )?;
             file(
                 folder.join("sheets.jsonl"),
@@ -196,15 +201,17 @@ fn result_line(engine: &Engine, result: &AuctionResult) -> Result<String> {
 fn read_shard(record: &Path, shard: Shard) -> Result<Record> {
     let folder = record.join(shard.to_string());
     let certificate = read_lines(&folder.join("certificate.json"))?.pop();
-    let (publication, seals, books, carry) =
+    let (publication, seals, struck, struck_sheets, books, carry) =
         certificate.with_context(|| format!("{shard} has no certificate"))?;
     let sheets = read_lines(&folder.join("sheets.jsonl"))?;
     let results = read_lines(&folder.join("results.jsonl"))?;
     Ok(Record {
         publication,
         seals,
+        struck,
         books,
         sheets,
+        struck_sheets,
         results,
         carry,
     })

@@ -129,6 +129,8 @@ impl LedgerJudge {
             Entry::Motion(_) | Entry::Epoch(_) | Entry::Seal(_) | Entry::MoveClose(_) => {
                 Effect::Joint
             }
+            // Each operator has one for each revocation and open shard, and the ledger bounds its length.
+            Entry::PartySeal(_) => Effect::Joint,
             // There is one for each cheater, ever.
             Entry::Evidence(_) => Effect::Joint,
         }

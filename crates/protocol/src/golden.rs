@@ -13,6 +13,7 @@ use crate::{
     ledger::{Entry, Snapshot},
     log,
     motion::{Approval, Motion},
+    party_seal::PartySeal,
     receipt::Promise,
     record::{Carry, Record},
     results::{AuctionResult, Head, ShardResult},
@@ -56,6 +57,7 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<Sighting>();
     vectors.statement::<Seal>();
     vectors.statement::<AvailabilityAck>();
+    vectors.statement::<PartySeal>();
     vectors.statement::<Continuation>();
     vectors.statement::<ShardResult>();
     vectors.statement::<Head>();
@@ -73,7 +75,7 @@ fn golden_vectors_are_unchanged() {
         "prefix of a book",
         &BookPrefix::of(&sample::<[Digest; 2]>()),
     );
-    vectors.digest("agreed set", agreed_set_digest(&[sample()]));
+    vectors.digest("agreed set", agreed_set_digest(&[sample()], sample()));
     vectors.digest(
         "reservation of versions",
         reservation_digest(&GENESIS, sample(), 1, [2; 16]),

@@ -7,7 +7,7 @@
 //! - A bidder sends a [`sheet`] to every operator, and gathers a [`receipt`] from five. An operator
 //!   gives one only on a [`sighting`] from three, which shows that the sheet came in time.
 //! - At the [`close`] each operator's [`seal`] goes into the log. The first five fix the agreed
-//!   set.
+//!   set. A [`party_seal`] does the same for one party's sheets, when it is revoked.
 //! - The operators compute the [`results`] from the [`standing`] bids, and five sign them.
 //! - Anyone may fetch the [`log`] and the [`record`] of it all.
 //!
@@ -37,6 +37,7 @@ pub mod log;
 pub mod motion;
 pub mod operator;
 pub mod page;
+pub mod party_seal;
 pub mod receipt;
 pub mod record;
 pub mod result_view;

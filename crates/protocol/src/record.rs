@@ -28,7 +28,7 @@ pub const PIECE_BYTES: usize = 1 << 20;
 /// answers with an empty piece of the same number, behind the pieces that were asked for earlier. So
 /// the asker learns cheaply who has a record, and whether a piece is lost or only slow.
 pub const FIRST_PROBE: u32 = 1 << 31;
-/// The publication and the seals, with which a record opens, take no more than this.
+/// The publication, the seals and the name of the struck sheets, with which a record opens, take no more than this.
 pub const OPENING_BYTES_MAX: usize = 16 << 10;
 /// The longest encoding of a list's length.
 const LENGTH_BYTES_MAX: u64 = 10;
@@ -42,10 +42,14 @@ pub struct Record {
     pub publication: Publication,
     /// In the order of the log.
     pub seals: Vec<Signed<Seal>>,
-    /// The book under each seal, as indexes into `sheets`.
+    /// Names the ids of `struck_sheets`.
+    pub struck: BookPrefix,
+    /// The book under each seal, as indexes into `sheets` followed by `struck_sheets`.
     pub books: Vec<Vec<u32>>,
     /// The agreed set.
     pub sheets: Vec<Sheet>,
+    /// Those in the books that a [revocation](crate::party_seal) keeps out of it, by rising id.
+    pub struck_sheets: Vec<Sheet>,
     /// In order of auction.
     pub results: Vec<AuctionResult>,
     pub carry: Carry,
@@ -54,6 +58,7 @@ pub struct Record {
 /// The size of those parts of a record that are equally long in every copy.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordSize {
+    /// The struck ones too.
     pub sheets: u64,
     /// Of all the sheets' encodings.
     pub sheets_bytes: u64,
@@ -170,15 +175,15 @@ impl Piece {
             return false;
         }
         let opening = &self.bytes[..self.bytes.len().min(OPENING_BYTES_MAX)];
-        let Ok(((publication, seals), _)) =
-            codec::decode_start::<(Publication, Vec<Signed<Seal>>)>(opening)
+        let Ok(((publication, seals, struck), _)) =
+            codec::decode_start::<(Publication, Vec<Signed<Seal>>, BookPrefix)>(opening)
         else {
             return false;
         };
         let cleared = &publication.cleared;
         // The record of another shard or window is certified too.
         if cleared.shard != shard
-            || agreed_set_digest(&seals) != cleared.agreed_set
+            || agreed_set_digest(&seals, struck) != cleared.agreed_set
             || !publication.verify(roster)
         {
             return false;
@@ -186,6 +191,7 @@ impl Piece {
         let bytes_max = OPENING_BYTES_MAX as u64
             + books_bytes_max(&seals)
             + cleared.record.sheets_bytes
+            + LENGTH_BYTES_MAX
             + cleared.record.results_bytes;
         u64::from(self.of) <= bytes_max.div_ceil(PIECE_BYTES as u64)
     }
@@ -219,8 +225,8 @@ impl Record {
         self.publication.cleared.shard
     }
 
-    /// Checks every byte against the certified head, and gives the names of the sheets in their
-    /// order. Any ledger will do that has admitted the bidders, even one that has forgotten the
+    /// Checks every byte against the certified head, and gives the names of the agreed sheets in
+    /// their order. Any ledger will do that has admitted the bidders, even one that has forgotten the
     /// window.
     pub fn verify(
         &self,
@@ -228,15 +234,21 @@ impl Record {
         random: &mut impl CryptoRng,
     ) -> Result<Vec<SheetId>, Flaw> {
         let genesis = ledger.roster().genesis();
+        // Otherwise a copy could move a sheet from the one list to the other.
+        if self.struck_sheets.len() != self.struck.sheets as usize {
+            return Err(Flaw::Sheets);
+        }
         let sheets: Vec<_> = self
             .sheets
             .iter()
+            .chain(&self.struck_sheets)
             .map(|sheet| SignedId::of(sheet, genesis))
             .collect();
         self.verify_with(&sheets, ledger, random)
     }
 
     /// The same for a record whose sheets were too many to keep, and of which only these are left.
+    /// The struck ones come last, and the caller has seen that they are as many as `struck` says.
     pub fn verify_with(
         &self,
         sheets: &[SignedId],
@@ -248,7 +260,7 @@ impl Record {
         let require = |holds: bool, flaw| if holds { Ok(()) } else { Err(flaw) };
         require(self.publication.verify(roster), Flaw::Uncertified)?;
         require(
-            agreed_set_digest(&self.seals) == cleared.agreed_set,
+            agreed_set_digest(&self.seals, self.struck) == cleared.agreed_set,
             Flaw::Seals,
         )?;
         require(
@@ -256,12 +268,14 @@ impl Record {
             Flaw::Results,
         )?;
         require(self.carry.digest() == cleared.carry, Flaw::Carry)?;
-        let ids: Vec<_> = sheets.iter().map(|sheet| sheet.id).collect();
+        let mut ids: Vec<_> = sheets.iter().map(|sheet| sheet.id).collect();
         require(self.is_union_of_books(&ids), Flaw::Sheets)?;
         require(
             self.is_signed_by_bidders(sheets, ledger, random),
             Flaw::Unsigned,
         )?;
+        let struck = ids.split_off(ids.len().saturating_sub(self.struck.sheets as usize));
+        require(BookPrefix::of(&struck) == self.struck, Flaw::Sheets)?;
         Ok(ids)
     }
 

@@ -4,7 +4,7 @@
 //! it took them. At the close it signs the book's length and hash. That seal enters the log once
 //! five operators hold every sheet under it, and a shard's agreed set is the union of its first
 //! five seals. Five receipts and five seals share an honest operator, so every saved sheet is in
-//! the set.
+//! the set. A revoked party's later sheets are [struck](crate::party_seal) out of it.
 
 use crate::{incarnation::Incarnation, sheet::SheetId};
 use bulkhead_primitives::{Digest, OperatorId, Shard, Signed, Statement};
@@ -63,7 +63,8 @@ pub struct CertifiedSeal {
     pub acks: Vec<Signed<AvailabilityAck>>,
 }
 
-/// Names the agreed set that these seals make, in the order of the log.
-pub fn agreed_set_digest(seals: &[Signed<Seal>]) -> Digest {
-    Digest::of("agreed set", seals)
+/// Names the agreed set that these seals make, in the order of the log, without the
+/// [struck](crate::party_seal) sheets, in the order of their ids.
+pub fn agreed_set_digest(seals: &[Signed<Seal>], struck: BookPrefix) -> Digest {
+    Digest::of("agreed set", &(seals, struck))
 }

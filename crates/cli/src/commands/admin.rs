@@ -281,12 +281,14 @@ impl AdminSession {
                 party: name,
             } => {
                 let (deployment, interface) = self.find(&deployment).await?;
+                let party = party(&interface, &name)?;
                 let revocation = Change::Revoke {
                     deployment: deployment.id,
-                    party: party(&interface, &name)?,
+                    party,
                 };
                 self.enact(&deployment, revocation).await?;
                 self.until_in_force(deployment.id).await?;
+                self.until_party_is_sealed(deployment.id, party).await?;
                 Ok(format!("revoked {name}"))
             }
             Action::List {
@@ -593,6 +595,25 @@ impl AdminSession {
                 self.admin.committee().quorum()
             );
             in_force().await;
+        }
+        Ok(())
+    }
+
+    /// Until then, two cheaters and one worker that lags could make a later sheet count.
+    async fn until_party_is_sealed(&self, deployment: DeploymentId, party: Party) -> Result<()> {
+        let mut pause = timing::BACKOFF_MIN;
+        while !self.ledger().await?.is_party_sealed(deployment, party) {
+            self.host.sleep(pause).await;
+            if pause < timing::BACKOFF_MAX {
+                pause *= 2;
+                if pause >= timing::BACKOFF_MAX {
+                    eprintln!(
+                        "The log has the change. It is in force once {} operators have listed the \
+                         party's sheets in each open shard; `bulkhead status` shows which are down.",
+                        self.admin.committee().quorum()
+                    );
+                }
+            }
         }
         Ok(())
     }

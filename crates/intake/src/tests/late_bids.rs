@@ -343,7 +343,6 @@ fn a_sheet_that_one_honest_operator_took_in_time_can_count_through_any_book() {
 /// Five operators have the revocation, so the administrators have been told that it is in force.
 /// Operator 6 is cut off from its control node, and its ledger is the one from before.
 #[test]
-#[should_panic(expected = "the revoked party's later bid counts")]
 fn two_cheaters_and_one_lagging_worker_cannot_put_in_a_revoked_partys_sheet() {
     let mut bench = scheduled_bench();
     let old_ledger = bench.ledger.clone();

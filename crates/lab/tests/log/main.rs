@@ -7,6 +7,7 @@ mod outrun;
 mod party_audit;
 mod renewal;
 mod replayed_motion;
+mod revoked;
 mod split_founding;
 mod stale_admin;
 mod stale_workers;

@@ -78,7 +78,7 @@ impl Meddler for Swell {
             Some(Lie::TrueOpening) => record.seals,
         };
         tracing::info!(path = "swollen-record");
-        let start = codec::encode(&(record.publication, seals, EMPTY_BOOKS));
+        let start = codec::encode(&(record.publication, seals, record.struck, EMPTY_BOOKS));
         vec![Message::Note(Self::false_piece(piece.shard, 0, &start))]
     }
 }

@@ -9,6 +9,7 @@ use crate::{
     close::{MoveClose, Moves},
     limits::Capacity,
     motion::{Program, Schedule, Serials},
+    party_seal::PartySeals,
     seal::Seal,
     stock::{Continuation, Continuations},
 };
@@ -59,6 +60,7 @@ pub struct Deployment {
     /// Every key of persistent state that any round has listed. Its state is kept for good.
     state_keys: Arc<BTreeSet<Vec<u64>>>,
     seals: BTreeMap<Shard, Vec<Signed<Seal>>>,
+    pub(super) party_seals: BTreeMap<Shard, Arc<BTreeMap<Party, Arc<PartySeals>>>>,
     continuations: BTreeMap<Shard, Continuations>,
     /// The epoch of the rounds from each of these on.
     epochs: BTreeMap<u64, SeedEpoch>,
@@ -105,6 +107,7 @@ impl Deployment {
             listings: BTreeMap::new(),
             state_keys: Arc::default(),
             seals: BTreeMap::new(),
+            party_seals: BTreeMap::new(),
             continuations: BTreeMap::new(),
             epochs: BTreeMap::from([(0, epoch)]),
             first_remembered: Window::first(id),
@@ -636,6 +639,7 @@ impl Deployment {
     pub(super) fn forget_before(&mut self, window: Window) {
         self.first_remembered = window.clamp(self.first_remembered, self.first_open);
         self.seals = self.seals.split_off(&self.first_remembered.shard(0));
+        self.party_seals = self.party_seals.split_off(&self.first_remembered.shard(0));
         self.continuations = self
             .continuations
             .split_off(&self.first_remembered.shard(0));

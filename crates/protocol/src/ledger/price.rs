@@ -21,6 +21,7 @@ pub(super) enum Kind {
     MoveClose,
     Seat,
     Continuation,
+    PartySeal,
 }
 
 impl Kind {
@@ -36,6 +37,8 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         Some(Kind::Seal) => 5,
         // One signature, and a map of positions to decode and hash.
         Some(Kind::Continuation) => 4,
+        // One signature, and a list of ids that its length pays for.
+        Some(Kind::PartySeal) => 4,
         // One signature, but an operator may restart at will, and each restart goes to every
         // worker.
         Some(Kind::Incarnation | Kind::Seat) => 16,

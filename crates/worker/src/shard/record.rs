@@ -10,7 +10,7 @@ use bulkhead_protocol::{
     page,
     record::{OPENING_BYTES_MAX, PIECE_BYTES, Record, RecordSize, books_bytes_max},
     results::Publication,
-    seal::Seal,
+    seal::{BookPrefix, Seal},
     sheet::{SHEET_BYTES_MAX, Sheet, SheetId},
 };
 use bytes::Bytes;
@@ -52,7 +52,8 @@ impl EncodedRecord {
         results: &Results,
         spool: Spool,
     ) -> Result<Self, DiskError> {
-        let indexes = agreed.sheets.iter().map(|(index, _)| *index as usize);
+        let booked = agreed.sheets.iter().chain(&agreed.struck);
+        let indexes = booked.map(|(index, _)| *index as usize);
         let mut numbers = vec![0u32; indexes.clone().max().map_or(0, |last| last + 1)];
         for (number, index) in (0..).zip(indexes) {
             numbers[index] = number;
@@ -66,9 +67,12 @@ impl EncodedRecord {
             record: Self::new(agreed.shard, spool),
             buffer: Vec::new(),
         };
-        writer.write(&(publication, &agreed.seals, books, agreed.sheets.len()));
-        for (_, sheet) in &agreed.sheets {
-            writer.write::<Sheet>(&*sheet.read()?);
+        writer.write(&(publication, &agreed.seals, agreed.struck_name(), books));
+        for sheets in [&agreed.sheets, &agreed.struck] {
+            writer.write(&sheets.len());
+            for (_, sheet) in sheets {
+                writer.write::<Sheet>(&*sheet.read()?);
+            }
         }
         writer.write(&results.auctions.len());
         for result in &results.auctions {
@@ -78,16 +82,24 @@ impl EncodedRecord {
         Ok(writer.finish())
     }
 
-    /// Gives the sheets to `take` one by one, and returns the rest.
-    /// All but the publication and the seals may be a cheater's, so no part may be longer than
-    /// those two allow. This is heavy work.
-    pub fn read(&self, mut take: impl FnMut(Sheet)) -> Result<Record, Unreadable> {
+    /// Gives the agreed sheets to `take` one by one, and returns the rest, with no sheets at all.
+    /// All but the opening may be a cheater's, so no part may be longer than that allows. This is
+    /// heavy work.
+    pub fn read(&self, take: impl FnMut(Sheet)) -> Result<Record, Unreadable> {
+        self.read_with_struck(take, drop)
+    }
+
+    pub fn read_with_struck(
+        &self,
+        mut take: impl FnMut(Sheet),
+        mut take_struck: impl FnMut(Sheet),
+    ) -> Result<Record, Unreadable> {
         let mut reader = Reader {
             pieces: self.pieces.iter(),
             buffer: Vec::new(),
             start: 0,
         };
-        let (publication, seals): (Publication, Vec<Signed<Seal>>) =
+        let (publication, seals, struck): (Publication, Vec<Signed<Seal>>, BookPrefix) =
             reader.next(OPENING_BYTES_MAX)?;
         let size = publication.cleared.record;
         let (books, sheets): (_, u64) = reader.next(books_bytes_max(&seals) as usize)?;
@@ -96,6 +108,14 @@ impl EncodedRecord {
         }
         for _ in 0..sheets {
             take(reader.next(2 * SHEET_BYTES_MAX as usize)?);
+        }
+        // Otherwise a copy could move a sheet from the one list to the other.
+        let struck_sheets: u64 = reader.next(OPENING_BYTES_MAX)?;
+        if struck_sheets != u64::from(struck.sheets) || struck_sheets > size.sheets - sheets {
+            return Err(Unreadable::Malformed);
+        }
+        for _ in 0..struck_sheets {
+            take_struck(reader.next(2 * SHEET_BYTES_MAX as usize)?);
         }
         let results_bytes = size.results_bytes as usize;
         reader.fill(results_bytes.saturating_add(1))?;
@@ -109,8 +129,10 @@ impl EncodedRecord {
         Ok(Record {
             publication,
             seals,
+            struck,
             books,
             sheets: Vec::new(),
+            struck_sheets: Vec::new(),
             results,
             carry,
         })
@@ -133,11 +155,11 @@ impl EncodedRecord {
 /// The size of the record that [`EncodedRecord::of`] will make of these.
 pub fn size_of(agreed: &AgreedSet, results: &Results) -> RecordSize {
     let mut sheets_bytes = 0;
-    for (_, sheet) in &agreed.sheets {
+    for (_, sheet) in agreed.sheets.iter().chain(&agreed.struck) {
         sheets_bytes += u64::from(sheet.summary().encoded_bytes);
     }
     RecordSize {
-        sheets: agreed.sheets.len() as u64,
+        sheets: (agreed.sheets.len() + agreed.struck.len()) as u64,
         sheets_bytes,
         results_bytes: codec::encoded_bytes(&(&results.auctions, &results.carry)) as u64,
     }

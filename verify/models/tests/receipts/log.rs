@@ -1,6 +1,6 @@
 //! The log, as a small value that stands for a real [`Ledger`].
 
-use crate::{COMMITTEE, OPERATORS, SHARD, memo::Memo};
+use crate::{COMMITTEE, OPERATORS, SHARD, memo::Memo, process::SHEET_ID};
 use bulkhead_primitives::{OperatorId, Time};
 use bulkhead_protocol::{
     close::{Cause, MoveClose, OutageReport},
@@ -8,6 +8,7 @@ use bulkhead_protocol::{
     incarnation::Incarnation,
     ledger::{Entry, Ledger, WindowState},
     motion::{Change, Schedule},
+    party_seal::PartySeal,
     seal::{AvailabilityAck, BookPrefix, Seal},
 };
 use std::{
@@ -33,6 +34,10 @@ pub struct Log {
     pub has_close_moved: bool,
     /// The incarnation in which each operator sealed a book without the sheet.
     pub empty_seals: [Option<Incarnation>; OPERATORS],
+    /// The sheet's party is revoked.
+    pub is_revoked: bool,
+    /// Like `empty_seals`, for the party seals.
+    pub empty_lists: [Option<Incarnation>; OPERATORS],
 }
 
 impl Log {
@@ -49,6 +54,15 @@ impl Log {
                     .apply(&fixtures::motion(&ledger, by_the_clock))
                     .unwrap();
             }
+            if self.is_revoked {
+                let revocation = Change::Revoke {
+                    deployment: 0,
+                    party: fixtures::party(0),
+                };
+                ledger
+                    .apply(&fixtures::motion(&ledger, revocation))
+                    .unwrap();
+            }
             if self.has_close_moved {
                 ledger.apply(&move_close(&ledger)).unwrap();
             }
@@ -57,6 +71,11 @@ impl Log {
                     if incarnation > 0 {
                         ledger
                             .apply(&fixtures::restart(&ledger, SHARD, operator))
+                            .unwrap();
+                    }
+                    if self.empty_lists[operator.index()] == Some(incarnation) {
+                        ledger
+                            .apply(&empty_list(&ledger, operator, incarnation))
                             .unwrap();
                     }
                     if self.empty_seals[operator.index()] == Some(incarnation) {
@@ -115,6 +134,24 @@ impl Log {
         Some(self)
     }
 
+    /// `None` if the real ledger refuses the party seal.
+    pub fn with_empty_list(mut self, signer: OperatorId, incarnation: Incarnation) -> Option<Self> {
+        static VERDICTS: LazyLock<Memo<(Log, OperatorId, Incarnation), bool>> =
+            LazyLock::new(Memo::default);
+        let is_taken = VERDICTS.get((self, signer, incarnation), || {
+            let ledger = self.ledger();
+            let entry = empty_list(&ledger, signer, incarnation);
+            ledger.allows(&entry).is_ok()
+        });
+        self.empty_lists[signer.index()] = Some(incarnation);
+        is_taken.then_some(self)
+    }
+
+    /// Whether the real ledger keeps the sheet out of the agreed set, whoever seals it.
+    pub fn strikes_sheet(self) -> bool {
+        self.is_revoked && self.ledger().strikes(SHARD, fixtures::party(0), &SHEET_ID)
+    }
+
     /// Whether the real ledger has fixed the window, which is then without the sheet.
     pub fn is_agreed(self) -> bool {
         self.ledger().deployment(0).unwrap().stand(SHARD.window) != WindowState::Open
@@ -143,6 +180,16 @@ fn move_close(ledger: &Ledger) -> Entry {
         shard: SHARD,
         reports,
     })
+}
+
+fn empty_list(ledger: &Ledger, signer: OperatorId, incarnation: Incarnation) -> Entry {
+    let seal = PartySeal {
+        shard: SHARD,
+        party: fixtures::party(0),
+        incarnation,
+        sheets: Vec::new(),
+    };
+    Entry::PartySeal(fixtures::sign(ledger, signer, seal))
 }
 
 /// With all the acks that it needs.

@@ -13,6 +13,9 @@
 //! In a third, the window has no clock, and any operator may miss the close. A sheet is then in time
 //! only if it exists while at most one honest operator has closed.
 //!
+//! In a fourth, the window stays open, and the party may be revoked at any time. No saved sheet may
+//! then be struck.
+//!
 //! The cheater does the worst that it can: it gives a receipt that nothing voids, reports an empty
 //! book, and seals one. It gives its sighting to whom and when it likes. In each state, the search
 //! also tries what a process would do with a book of the cheater's that has the sheet.
@@ -72,6 +75,8 @@ enum Bug {
     CheaterAloneSights,
     /// A peer answers a roll call although it has closed.
     ClosedPeerAnswers,
+    /// A process that knows of the revocation gives a receipt for a sheet in its book.
+    ReceiptAfterTheRevocation,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -118,6 +123,11 @@ enum Action {
     CloseMoves,
     OldProcessSeals(usize),
     CheaterSeals,
+    Revoke,
+    /// Its party seal, which lacks the sheet, goes into the log.
+    List(usize),
+    OldProcessLists(usize),
+    CheaterLists,
     Report {
         from: usize,
         to: usize,
@@ -143,6 +153,8 @@ struct Intakes {
     bug: Option<Bug>,
     sightings: Sightings,
     is_by_hand: bool,
+    /// Party seals take the place of seals and moves.
+    is_revoking: bool,
 }
 
 /// When the cheater's sighting reaches a process that has the sheet.
@@ -217,6 +229,7 @@ impl Intakes {
             bug,
             sightings: Sightings::AtOnce,
             is_by_hand: false,
+            is_revoking: false,
         }
     }
 
@@ -225,6 +238,15 @@ impl Intakes {
             bug,
             sightings: Sightings::Delayed,
             is_by_hand: true,
+            is_revoking: false,
+        }
+    }
+
+    fn revoking(bug: Option<Bug>, sightings: Sightings) -> Self {
+        Self {
+            sightings,
+            is_revoking: true,
+            ..Self::with(bug)
         }
     }
 
@@ -243,6 +265,7 @@ impl Intakes {
     fn may_close_move(&self, state: &State) -> bool {
         let log = &state.log;
         !self.is_by_hand
+            && !self.is_revoking
             && self.has_faults_left(state)
             && !log.has_close_moved
             && log.with_moved_close().is_some()
@@ -279,13 +302,24 @@ impl Intakes {
         Some(())
     }
 
+    fn log_list(state: &mut State, process: &Process) -> Option<()> {
+        let summary = &process.summary;
+        if !summary.has_empty_list {
+            return None;
+        }
+        state.log = state.log.with_empty_list(summary.me, summary.incarnation)?;
+        Some(())
+    }
+
     fn take_receipt(&self, state: &mut State, step: &Step) {
         let summary = &step.process.summary;
         let mut receipt = step.receipt;
-        if self.bug == Some(Bug::ReceiptAfterTheSeal)
-            && summary.empty_seals.is_some()
-            && summary.is_closed
-        {
+        let is_forced = match self.bug {
+            Some(Bug::ReceiptAfterTheSeal) => summary.empty_seals.is_some() && summary.is_closed,
+            Some(Bug::ReceiptAfterTheRevocation) => summary.is_open() && summary.has_sheet_in_book,
+            _ => false,
+        };
+        if is_forced {
             receipt = Some(Receipt {
                 signer: summary.me,
                 incarnation: Some(summary.incarnation),
@@ -322,7 +356,9 @@ impl Intakes {
         {
             actions.push(Action::SendSightingToOldProcess(index));
         }
-        if state.log.empty_seals[index].is_none() {
+        if self.is_revoking {
+            actions.extend([Action::List(index), Action::OldProcessLists(index)]);
+        } else if state.log.empty_seals[index].is_none() {
             actions.push(Action::Seal(index));
         }
         if self.may_close_move(state) || self.is_by_hand {
@@ -332,11 +368,11 @@ impl Intakes {
             actions.push(Action::CatchUpWithLog(index));
         }
         if left_behind.is_some() {
-            actions.extend([
-                Action::SendSheetToOldProcess(index),
-                Action::OldProcessSeals(index),
-                Action::Inherit(index),
-            ]);
+            actions.push(Action::SendSheetToOldProcess(index));
+            if !self.is_revoking {
+                actions.push(Action::OldProcessSeals(index));
+            }
+            actions.push(Action::Inherit(index));
         }
 
         let peers = (0..HONEST).filter(|peer| *peer != index);
@@ -402,6 +438,9 @@ impl Model for Intakes {
         }
         if self.may_close_move(state) {
             actions.push(Action::CloseMoves);
+        }
+        if self.is_revoking {
+            actions.extend([Action::Revoke, Action::CheaterLists]);
         }
         for index in 0..HONEST {
             self.actions_of(state, index, actions);
@@ -475,6 +514,12 @@ impl Model for Intakes {
             Action::CheaterSeals => {
                 state.log = state.log.with_empty_seal(CHEATER, 0, state.log.moves())?
             }
+            Action::Revoke => state.log.is_revoked = true,
+            Action::List(index) => Self::log_list(&mut state, &before.operators[index].process)?,
+            Action::OldProcessLists(index) => {
+                Self::log_list(&mut state, before.operators[index].left_behind.as_ref()?)?;
+            }
+            Action::CheaterLists => state.log = state.log.with_empty_list(CHEATER, 0)?,
             Action::Report { from, to } => {
                 let question = Input::AskedForReport(id(to), before.log.incarnations[to]);
                 let outage_status = state.give(from, question).outage_status?;
@@ -549,9 +594,9 @@ impl Model for Intakes {
             let summary = &operator.process.summary;
             summary.empty_seals.is_some() && !summary.is_closed && summary.has_sheet_in_book
         }
-        vec![
+        let mut properties = vec![
             Property::always(COUNTS, |_, state: &State| {
-                !(state.is_saved && state.log.is_agreed())
+                !(state.is_saved && (state.log.is_agreed() || state.log.strikes_sheet()))
             }),
             Property::always(IS_KEPT, |_, state: &State| {
                 !state.is_saved || state.processes().any(|it| it.summary.has_sheet_on_disk)
@@ -567,7 +612,29 @@ impl Model for Intakes {
                         .processes()
                         .any(|it| it.takes_cheaters_sheet(can_forge))
             }),
-            // These show that the search gets to where it could fail.
+        ];
+        // These show that the search gets to where it could fail.
+        if self.is_revoking {
+            properties.extend([
+                Property::sometimes(
+                    "a booked sheet is struck after all the restarts",
+                    |model: &Self, state: &State| {
+                        state.log.empty_lists[0] == Some(model.faults_max())
+                            && state.log.strikes_sheet()
+                            && state.processes().any(|it| it.summary.has_sheet_in_book)
+                    },
+                ),
+                Property::sometimes(
+                    "a saved sheet is missing from a list",
+                    |_, state: &State| {
+                        state.is_saved
+                            && state.log.empty_lists[..HONEST].iter().any(Option::is_some)
+                    },
+                ),
+            ]);
+            return properties;
+        }
+        properties.extend([
             Property::sometimes(
                 "a window is agreed after all the restarts",
                 |model: &Self, state: &State| {
@@ -589,7 +656,8 @@ impl Model for Intakes {
             Property::sometimes("an heir is handed a saved sheet", |_, state: &State| {
                 state.is_saved && state.operators.iter().any(has_inherited_sheet)
             }),
-        ]
+        ]);
+        properties
     }
 }
 
@@ -609,6 +677,19 @@ fn nor_is_it_however_late_the_sightings_come() {
 #[test]
 fn nor_in_a_window_that_is_closed_by_hand_where_no_late_sheet_counts_whoever_misses_the_close() {
     search_everything(Intakes::by_hand(None));
+}
+
+#[test]
+fn nor_is_it_struck_when_its_party_is_revoked() {
+    search_everything(Intakes::revoking(None, Sightings::Delayed));
+}
+
+#[test]
+fn a_receipt_after_the_revocation_is_for_a_sheet_that_is_struck() {
+    let search = Intakes::revoking(Some(Bug::ReceiptAfterTheRevocation), Sightings::Delayed)
+        .checker()
+        .finish_when(HasDiscoveries::AnyOf([COUNTS].into()));
+    search.spawn_bfs().join().assert_any_discovery(COUNTS);
 }
 
 fn search_everything(model: Intakes) {

@@ -36,7 +36,7 @@ static SHEET: LazyLock<Sheet> = LazyLock::new(|| {
     )
 });
 
-static SHEET_ID: LazyLock<SheetId> =
+pub static SHEET_ID: LazyLock<SheetId> =
     LazyLock::new(|| SHEET.id(Log::default().ledger().roster().genesis()));
 
 /// What a worker makes of its disk when it starts.
@@ -94,6 +94,8 @@ pub struct Summary {
     pub is_closed: bool,
     /// The counts of moves under which it has first and last sealed a book without the sheet.
     pub empty_seals: Option<[u64; 2]>,
+    /// It has signed a party seal without the sheet.
+    pub has_empty_list: bool,
 }
 
 impl Summary {
@@ -218,6 +220,7 @@ struct Driver {
     journal: Vec<Bytes>,
     recovery: Recovery,
     empty_seals: Option<[u64; 2]>,
+    has_empty_list: bool,
     receipt: Option<Receipt>,
     outage_status: Option<OutageStatus>,
     roll_call: Option<RollCall>,
@@ -261,6 +264,7 @@ impl Driver {
                 heard: [None; OPERATORS],
             },
             empty_seals: None,
+            has_empty_list: false,
             receipt: None,
             outage_status: None,
             roll_call: None,
@@ -426,6 +430,7 @@ impl Driver {
                 let first = self.empty_seals.map_or(moves, |[first, _]| first);
                 self.empty_seals = Some([first, moves]);
             }
+            Effect::PartySeal(seal) => self.has_empty_list |= seal.statement.sheets.is_empty(),
             Effect::ToPeer(_, Message::Report(report)) => {
                 let has_sheet = report.my_sheets > 0;
                 self.outage_status = Some(OutageStatus {
@@ -493,6 +498,7 @@ impl Driver {
             has_sheet_on_disk: self.has_handed_sheet_over,
             is_closed: self.intake.is_closed(),
             empty_seals: self.empty_seals,
+            has_empty_list: self.has_empty_list,
         };
         Step {
             process: Process {

@@ -1,0 +1,104 @@
+//! The ledger's rules for a [`PartySeal`].
+
+use super::{Ledger, Rejection, WindowState, require};
+use crate::{
+    incarnation::Scope,
+    party_seal::{PARTY_SEAL_SHEETS_MAX, PartySeal, PartySeals},
+    sheet::SheetId,
+};
+use bulkhead_primitives::{DeploymentId, Party, Shard, Signed, Window};
+use std::sync::Arc;
+
+impl Ledger {
+    /// Whether the sheet is left out of the agreed set, although a sealed book may have it. That is
+    /// final once the shard is fixed.
+    pub fn strikes(&self, shard: Shard, party: Party, sheet: &SheetId) -> bool {
+        let Some(logged) = self.party_seals(shard, party) else {
+            return false;
+        };
+        // Fewer lists than a quorum's may all lack a sheet that is saved.
+        self.is_quorum(logged) && !logged.sheets.contains(sheet)
+    }
+
+    /// Whether the party is revoked, and no sheet that it makes from now on can count anywhere.
+    pub fn is_party_sealed(&self, deployment: DeploymentId, party: Party) -> bool {
+        let Some(deployment) = self.deployment(deployment) else {
+            return false;
+        };
+        let admission = deployment.admission(party);
+        if admission.is_none_or(|it| it.until_round.is_none()) {
+            return false;
+        }
+        let indexes = 0..deployment.program.shards;
+        let shards_of = |window: Window| indexes.clone().map(move |index| window.shard(index));
+        let mut shards = deployment.windows().flat_map(shards_of);
+        shards.all(|shard| !self.wants_party_seals(shard, party))
+    }
+
+    /// Whether the party is revoked, and a sheet that it makes now could still count in the shard.
+    pub fn wants_party_seals(&self, shard: Shard, party: Party) -> bool {
+        let Some(deployment) = self.deployment(shard.window.deployment) else {
+            return false;
+        };
+        let until_round = deployment.admission(party).and_then(|it| it.until_round);
+        if until_round.is_none_or(|until| shard.window.round >= until) {
+            return false;
+        }
+        // Once the shard is fixed, bidders are being told which sheets count.
+        let is_fixed = self.seals(shard).len() == self.roster.committee().quorum();
+        if is_fixed || deployment.stand(shard.window) != WindowState::Open {
+            return false;
+        }
+        let logged = self.party_seals(shard, party);
+        logged.is_none_or(|logged| !self.is_quorum(logged))
+    }
+
+    pub(super) fn allows_party_seal(&self, signed: &Signed<PartySeal>) -> Result<(), Rejection> {
+        let seal = &signed.statement;
+        let deployment = self.known(seal.shard.window.deployment)?;
+        let program = &deployment.program;
+        require(
+            seal.shard.window.stage < program.form.stages && seal.shard.index < program.shards,
+            "there is no such shard",
+        )?;
+        // The first quorum of different signers decides, and no later list may add to theirs.
+        if !self.wants_party_seals(seal.shard, seal.party) {
+            return Err(Rejection::OutOfTurn);
+        }
+        let logged = self.party_seals(seal.shard, seal.party);
+        if logged.is_some_and(|logged| logged.signers.contains(&signed.signer)) {
+            return Err(Rejection::Repeated);
+        }
+        // As for a seal: only the process that holds the shard speaks for the operator's book.
+        if seal.incarnation != self.incarnation(Scope::of(seal.shard), signed.signer) {
+            return Err(Rejection::Superseded);
+        }
+        // A book may have all that every operator could have given receipts for.
+        let admission = deployment.admission(seal.party);
+        let quota = admission.and_then(|it| it.quota(seal.shard.window.round));
+        let operators = self.roster.committee().size() as u64;
+        let sheets_max = quota.map_or(0, |quota| quota.sheets.saturating_mul(operators));
+        require(
+            seal.sheets.len() as u64 <= sheets_max.min(PARTY_SEAL_SHEETS_MAX),
+            "the list is too long",
+        )
+    }
+
+    pub(super) fn add_party_seal(&mut self, signed: &Signed<PartySeal>) {
+        let seal = &signed.statement;
+        let deployment = &mut self.state.deployments[seal.shard.window.deployment as usize];
+        let of_shard = deployment.party_seals.entry(seal.shard).or_default();
+        let logged = Arc::make_mut(Arc::make_mut(of_shard).entry(seal.party).or_default());
+        logged.signers.insert(signed.signer);
+        logged.sheets.extend(&seal.sheets);
+    }
+
+    fn party_seals(&self, shard: Shard, party: Party) -> Option<&PartySeals> {
+        let deployment = self.deployment(shard.window.deployment)?;
+        Some(deployment.party_seals.get(&shard)?.get(&party)?)
+    }
+
+    fn is_quorum(&self, logged: &PartySeals) -> bool {
+        logged.signers.len() == self.roster.committee().quorum()
+    }
+}

@@ -1,0 +1,39 @@
+//! Which of a revoked party's sheets count in the rounds that were open.
+//!
+//! A worker that lags does not know of a revocation, so with two cheaters it can sight and book a
+//! sheet that is signed at any later time. Nothing in that sheet's sightings or books tells it from
+//! one that was saved before. So the log fixes the party's sheets at once, as the seals fix
+//! everybody's at the close: each operator lists those in its book, and gives the party no more
+//! receipts. Five receipts and five lists share an honest operator, so every saved sheet is listed.
+//!
+//! A list needs no acks, since it brings no sheet into the agreed set. It only keeps one from being
+//! *struck* out of it.
+
+use crate::{incarnation::Incarnation, sheet::SheetId};
+use bulkhead_primitives::{OperatorId, Party, Shard, Statement};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The longest list, whatever the party's quota. It takes half of what the log allows an entry.
+pub const PARTY_SEAL_SHEETS_MAX: u64 = 1 << 14;
+
+/// "I give this party no more receipts from my book, and all that I gave are for these sheets."
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartySeal {
+    pub shard: Shard,
+    pub party: Party,
+    pub incarnation: Incarnation,
+    pub sheets: Vec<SheetId>,
+}
+
+impl Statement for PartySeal {
+    const DOMAIN: &'static str = "party seal";
+}
+
+/// What the ledger keeps of one party's seals in one shard.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartySeals {
+    pub signers: BTreeSet<OperatorId>,
+    /// The union of their lists.
+    pub sheets: BTreeSet<SheetId>,
+}
