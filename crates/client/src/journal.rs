@@ -27,6 +27,9 @@ const LAZY_SYNC: Duration = Duration::from_secs(2);
 /// Sheets that come closer together than this share a sync, a frame to each operator, and often a
 /// receipt. A sheet that comes alone does not wait.
 const SYNC_SPACING: Duration = Duration::from_millis(8);
+/// Each open journal takes a descriptor, and a folder may have any number of rounds that are not
+/// marked as read.
+const OPEN_JOURNALS_MAX: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum JournalRecord {
@@ -228,20 +231,32 @@ enum Wakeup {
 pub(crate) struct JournalWriter {
     names: JournalNames,
     journals: BTreeMap<u64, Journal>,
+    /// The journals of these rounds are open.
     unsynced: BTreeSet<u64>,
+    first_round: Option<u64>,
 }
 
 impl JournalWriter {
-    pub fn new(names: JournalNames, journals: BTreeMap<u64, Journal>) -> Self {
+    pub fn new(names: JournalNames) -> Self {
         Self {
             names,
-            journals,
+            journals: BTreeMap::new(),
             unsynced: BTreeSet::new(),
+            first_round: None,
         }
     }
 
+    /// Takes a journal that has just been read. The latest rounds come first.
+    pub fn adopt(&mut self, round: u64, journal: Journal) {
+        self.first_round = Some(round);
+        if self.journals.len() < OPEN_JOURNALS_MAX {
+            self.journals.insert(round, journal);
+        }
+    }
+
+    /// The earliest round that was adopted.
     pub fn first_round(&self) -> Option<u64> {
-        self.journals.keys().next().copied()
+        self.first_round
     }
 
     pub async fn run(
@@ -311,6 +326,9 @@ impl JournalWriter {
     }
 
     async fn journal(&mut self, round: u64) -> Result<&mut Journal, DiskError> {
+        if self.journals.len() >= OPEN_JOURNALS_MAX && !self.journals.contains_key(&round) {
+            self.close_earliest().await?;
+        }
         match self.journals.entry(round) {
             Entry::Occupied(entry) => Ok(entry.into_mut()),
             Entry::Vacant(entry) => {
@@ -318,6 +336,16 @@ impl JournalWriter {
                 Ok(entry.insert(journal))
             }
         }
+    }
+
+    async fn close_earliest(&mut self) -> Result<(), DiskError> {
+        // Closing a journal drops the records that have not been synced.
+        if let Some((round, mut journal)) = self.journals.pop_first()
+            && self.unsynced.remove(&round)
+        {
+            journal.sync().await?;
+        }
+        Ok(())
     }
 
     async fn sync(&mut self) -> Result<(), DiskError> {
