@@ -8,8 +8,8 @@
 //! - A lost worker's shards go to the least loaded of its siblings.
 //! - A draining worker's shards go likewise, and a worker with two shards more than a sibling gives
 //!   one up. Before such a move we give notice, and if the way is not clear we withdraw it for a
-//!   random time. It also waits until the shard is served where it is: after two moves in a row, no
-//!   disk has all of it.
+//!   random time. A move that only evens out the load also waits until the shard is served where it
+//!   is: after two moves in a row, no disk has all of it.
 //! - No shard moves to a worker that has not the memory and the disk for it beside its own.
 //!
 //! No one disk is believed about where a shard is, since any may be a backup. Every worker keeps a
@@ -192,14 +192,12 @@ impl Layout {
         match survey.workers.iter().find(|(worker, _)| worker == home)?.1 {
             Health::Lost => Some((target, true)),
             Health::Awaited => None,
+            // It may never catch up. Its disk is still there to hand over what it has.
+            Health::Alive if self.draining.contains(home) => Some((target, false)),
             Health::Alive if !(survey.is_at_home)(shard) => None,
             Health::Alive => {
                 let is_overloaded = self.load(home) > self.load(target) + 1;
-                if self.draining.contains(home) || is_overloaded {
-                    Some((target, false))
-                } else {
-                    None
-                }
+                is_overloaded.then_some((target, false))
             }
         }
     }
@@ -429,16 +427,11 @@ mod tests {
     }
 
     #[test]
-    fn a_shard_that_is_still_rebuilding_moves_only_if_its_worker_is_lost() {
-        assert_eq!(
-            loads_when(
-                &[("a", Alive), ("b", Alive), ("c", Alive)],
-                &["b"],
-                true,
-                false
-            ),
-            [3, 3, 0]
-        );
+    fn a_shard_that_is_still_rebuilding_moves_only_if_its_worker_is_lost_or_drained() {
+        let workers = [("a", Alive), ("b", Alive), ("c", Alive)];
+        assert_eq!(loads_when(&workers, &[], true, false), [3, 3, 0]);
+        assert_eq!(loads_when(&workers, &["b"], false, false), [3, 3, 0]);
+        assert_eq!(loads_when(&workers, &["b"], true, false), [3, 0, 3]);
         assert_eq!(
             loads_when(&[("a", Lost), ("b", Alive)], &[], true, false),
             [0, 6]
