@@ -41,7 +41,7 @@ pub struct Arguments {
     #[command(flatten)]
     access: Access,
     /// How long to wait for the other operators. This operator's approval then stands for 100 more
-    /// rounds, or until its control node restarts
+    /// rounds, or until the log has recorded a restart of its control node
     #[arg(long = "patience", global = true, value_name = "SECONDS", default_value = "120", value_parser = seconds)]
     timeout: Duration,
     #[command(subcommand)]
@@ -213,7 +213,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 "This is done once the administrators of {quorum} operators have asked for it."
             ),
             format!(
-                "It may still be done: an approval stands for {APPROVAL_ROUNDS} more rounds, or until its control node restarts"
+                "It may still be done: an approval stands for {APPROVAL_ROUNDS} more rounds, or until the log has recorded a restart of its control node"
             ),
         )
     };

@@ -7,7 +7,7 @@ use crate::{
 };
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
-    admin::{Reply, Request},
+    admin::{Phase, Reply, Request},
     fixtures::{bidder_key, party},
     limits::Quota,
     motion::{APPROVAL_ROUNDS, Bidder, Change, Motion, Schedule},
@@ -225,5 +225,73 @@ fn a_node_that_is_cut_off_does_not_tell_its_administrator_that_it_has_caught_up(
             panic!("a status was asked for");
         };
         assert!(status.deployments[0].last_round.is_some());
+    });
+}
+
+/// Nothing but the log can end a signature that others hold. So the node must not look as if it had.
+#[test]
+fn a_restarted_node_neither_declines_nor_says_ready_while_its_old_approval_stands() {
+    simulate(1, async |cluster| {
+        cluster.start().await;
+        let four = [0, 1, 2, 6];
+        assert_eq!(approve_for_a_while(cluster, &four, RETIRE).await, None);
+        let ours = cluster.control(6);
+        for peer in 0..6 {
+            cluster.world.cut(&ours, &cluster.control(peer));
+            cluster.world.cut(&cluster.control(peer), &ours);
+        }
+        cluster.boot(6);
+        assert_eq!(approve_for_a_while(cluster, &[6], RETIRE).await, None);
+        assert_ne!(cluster.status(6).phase, Phase::Ready);
+
+        // The approval of operator 6 is among the five.
+        cluster.enact(&[3], RETIRE).await;
+        for peer in 0..6 {
+            cluster.world.mend(&ours, &cluster.control(peer));
+            cluster.world.mend(&cluster.control(peer), &ours);
+        }
+        cluster.ready(&[6]).await;
+        assert!(cluster.status(6).deployments[0].last_round.is_some());
+    });
+}
+
+#[test]
+fn one_that_says_ready_has_taken_its_approval_back() {
+    simulate(1, async |cluster| {
+        cluster.start().await;
+        let four = [0, 1, 2, 6];
+        assert_eq!(approve_for_a_while(cluster, &four, RETIRE).await, None);
+        cluster.boot(6);
+        cluster.ready(&[6]).await;
+        assert_eq!(approve_for_a_while(cluster, &[3], RETIRE).await, None);
+    });
+}
+
+/// Without `--round`, each administrator's schedule names the round that is open when it asks.
+#[test]
+fn administrators_who_give_one_time_across_a_close_are_each_told_the_fate_of_their_own_schedule() {
+    simulate(1, async |cluster| {
+        cluster.start().await;
+        let period = Duration::from_secs(20_000);
+        let close = cluster.world.now() + period;
+        let from = |round| Schedule {
+            round,
+            close,
+            period,
+        };
+        let early = async |operator| cluster.approve(&[operator], reschedule(0, from(0))).await;
+        let late = async {
+            cluster.pass(2).await;
+            cluster.clear(&ALL, 0).await;
+            cluster.enact(&ALL[2..], reschedule(0, from(1))).await;
+        };
+        let (replies, ()) = futures::join!(join_all([0, 1].map(early)), late);
+        let is_declined = |reply: &Reply| matches!(reply, Reply::Declined { .. });
+        assert!(replies.iter().all(is_declined), "{replies:?}");
+
+        let again = cluster.approve(&ALL, reschedule(0, from(0))).await;
+        assert!(is_declined(&again), "{again:?}");
+        cluster.pass(5).await;
+        assert_eq!(schedule(cluster), from(1));
     });
 }
