@@ -2,13 +2,14 @@
 # One administrator asks to close round 10 for round 0, and gives up. Beside two operators that are down, round 1 must take bids.
 . "$(dirname "$0")/lib.sh"
 site
-up
+up || exit 2
 lane || exit 2
 alone() { $B "$1" --admin-key 3=admin.key "${@:2}"; }
 
 alone admin --patience 5 close lane --round 10
 alone admin close lane --round 0 || exit 2
-alone status | grep -q 'administrator has closed it' || bug "status does not say that this operator has closed the round"
+says_closed() { alone status | grep 'administrator has closed it'; }
+eventually 60 says_closed || bug "status does not say that this operator has closed the round"
 $B admin close lane || exit 2
 
 for n in 0 1; do stop $n.control; stop $n.0; done

@@ -18,6 +18,6 @@ timeout 120 $B bidder carrier-0 --round 0 results >/dev/null || exit 2
 
 count() { ls -l "/proc/${pids[0.0]}/fd" | grep -c "$1"; }
 # A worker with no shard has five sockets, and one shard's links would be twelve more.
-has_let_go() { [ "$(count socket:)" -lt 12 ] && [ "$(count grants-)" = 0 ]; }
+has_let_go() { [ "$(count socket:)" -gt 0 ] && [ "$(count socket:)" -lt 12 ] && [ "$(count grants-)" = 0 ]; }
 eventually 120 has_let_go 2>/dev/null || bug "finished shards keep descriptors: $(count socket:) sockets and $(count grants-) journals"
 exit $STATUS

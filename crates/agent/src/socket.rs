@@ -184,6 +184,7 @@ mod tests {
         while UnixStream::connect(&path).await.is_ok() {
             earlier += 1;
         }
+        assert!(earlier > 0);
         let mut click = Box::pin(backlog.cleared());
         // The last of them has no position until the call that gives it has returned.
         for _ in 0..earlier {

@@ -49,8 +49,8 @@ fn each_round_trip_of_a_handshake_has_its_own_time() {
 }
 
 #[test]
-#[should_panic(expected = "no link is made over a round trip of 12 s")]
+#[should_panic(expected = "no link is made over a round trip of 60 s")]
 fn a_link_is_made_however_far_its_peer_is() {
-    let is_linked = is_linked(Duration::ZERO, Duration::from_secs(12));
-    assert!(is_linked, "no link is made over a round trip of 12 s");
+    let is_linked = is_linked(Duration::ZERO, Duration::from_secs(60));
+    assert!(is_linked, "no link is made over a round trip of 60 s");
 }

@@ -255,6 +255,27 @@ fn a_restarted_node_neither_declines_nor_says_ready_while_its_old_approval_stand
     });
 }
 
+/// Finding 293, which cannot be mended: its peers cannot know of the restart.
+#[test]
+#[should_panic(expected = "an approval from before a restart has counted")]
+fn a_restart_takes_an_approval_back_even_while_the_node_is_cut_off() {
+    simulate(1, async |cluster| {
+        cluster.start().await;
+        approve_for_a_while(cluster, &[0, 1, 2, 6], RETIRE).await;
+        let ours = cluster.control(6);
+        for peer in 0..6 {
+            cluster.world.cut(&ours, &cluster.control(peer));
+            cluster.world.cut(&cluster.control(peer), &ours);
+        }
+        cluster.boot(6);
+        let outcome = approve_for_a_while(cluster, &[3], RETIRE).await;
+        assert_eq!(
+            outcome, None,
+            "an approval from before a restart has counted"
+        );
+    });
+}
+
 #[test]
 fn one_that_says_ready_has_taken_its_approval_back() {
     simulate(1, async |cluster| {

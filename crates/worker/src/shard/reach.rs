@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Questions are counted and not time, so that a process that stood still asks before it gives up.
-const UNANSWERED_PROBES_MAX: u32 = 15;
+const UNANSWERED_PROBES_MAX: u32 = 8;
 
 pub struct Reach {
     /// When each counterpart last answered.

@@ -340,7 +340,7 @@ fn a_replaced_worker_that_runs_on_gives_up_the_links_that_take_quic() {
         host.spawn(worker).detach();
         site.world.sleep(Duration::from_secs(10)).await;
         site.serving(6).await;
-        site.world.sleep(Duration::from_secs(30)).await;
+        site.world.sleep(Duration::from_secs(20)).await;
 
         // It keeps the address, and dials nobody.
         successor.pause();
