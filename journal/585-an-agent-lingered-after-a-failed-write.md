@@ -8,4 +8,4 @@
 
 **Test.** `an_agent_ends_as_soon_as_a_write_has_failed`, in `crates/agent/src/tests.rs`, fails without the mend. In the tester's case the agent ends, is started again, and saves the withdrawal.
 
-**Cost.** The request that met the failure may get no answer in place of a 500. Until the agent is started again, nobody resends its pending sheets.
+**Cost.** The request that met the failure may get no answer in place of a 500. Until the agent is started again, nobody resends its pending sheets. That became [finding 296](596-an-agent-ended-and-could-not-start.md).

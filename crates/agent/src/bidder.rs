@@ -2,7 +2,7 @@
 //! listed.
 
 use crate::{
-    archive::Archive, arrivals::Arrivals, problem::Problem, program::Description, results,
+    archive::Archive, arrivals::Arrivals, page, problem::Problem, program::Description, results,
 };
 use anyhow::Result;
 use axum::http::StatusCode;
@@ -17,6 +17,7 @@ use bulkhead_protocol::{
 };
 use std::{
     convert::Infallible,
+    io::{self, Write},
     path::Path,
     sync::{
         Arc,
@@ -61,6 +62,13 @@ pub struct Bidder {
     /// The first window whose results the agent is still waiting for. Those of earlier ones are in
     /// the archive, or are fetched when they are asked for.
     pub awaited: watch::Sender<Window>,
+}
+
+/// Writes as much as a start does, to a file that has no name.
+fn try_a_start(home: &Path) -> io::Result<()> {
+    let mut file = tempfile::tempfile_in(home)?;
+    file.write_all(page::as_one_file().as_bytes())?;
+    file.sync_all()
 }
 
 impl AgentContext {
@@ -120,9 +128,23 @@ impl AgentContext {
         self.bidder.send_replace(Some(bidder.clone()));
         tokio::select! {
             biased;
-            error = bidder.client.stopped() => Err(error.into()),
+            error = self.restart_would_help(&bidder.client, home) => Err(error.into()),
             never = bidder.client.stay_ready() => Ok(never),
             outcome = bidder.follow_results(start.unread) => outcome,
+        }
+    }
+
+    /// Ends once the journal has failed and a new agent could start. Until then only this one can
+    /// resend the sheets that are pending.
+    async fn restart_would_help(&self, client: &Client, home: &Path) -> Error {
+        let error = client.stopped().await;
+        loop {
+            let home = home.to_owned();
+            let tried = self.host.compute(move || try_a_start(&home)).await;
+            if tried.is_ok() {
+                return error;
+            }
+            self.host.sleep(timing::HEARTBEAT).await;
         }
     }
 
