@@ -141,14 +141,53 @@ impl<'a> Reader<'a> {
         Ok(get(self.bytes(width(scalar))?, scalar))
     }
 
-    /// Every row takes a byte at least, so a false length runs out of bytes before it runs out of
-    /// memory.
-    pub fn value(&mut self, ty: Type) -> Result<Value, Error> {
-        let Some(depth) = ty.depth.checked_sub(1) else {
-            return self.word(ty.scalar).map(Value::Word);
+    /// Every row takes a byte at least, so a false length soon runs out of bytes.
+    pub fn encoded(&mut self, ty: Type) -> Result<Encoded<'a>, Error> {
+        let start = self.0;
+        if let Some(depth) = ty.depth.checked_sub(1) {
+            for _ in 0..self.word(Scalar::COUNT)? {
+                self.encoded(Type { depth, ..ty })?;
+            }
+        } else {
+            self.bytes(width(ty.scalar))?;
+        }
+        let bytes = &start[..start.len() - self.0.len()];
+        Ok(Encoded { ty, bytes })
+    }
+}
+
+/// The bytes of one whole value. They can be looked through in place, where a [`Value`] would take
+/// many times their room.
+#[derive(Clone, Copy)]
+pub struct Encoded<'a> {
+    ty: Type,
+    bytes: &'a [u8],
+}
+
+impl Encoded<'_> {
+    /// Zero for a list.
+    pub fn word(self) -> u64 {
+        match self.ty.depth {
+            0 => get(self.bytes, self.ty.scalar),
+            _ => 0,
+        }
+    }
+
+    /// None for a scalar.
+    pub fn rows(self) -> impl Iterator<Item = Self> {
+        let mut reader = Reader(self.bytes);
+        let count = match self.ty.depth {
+            0 => 0,
+            _ => reader.word(Scalar::COUNT).unwrap_or(0),
         };
-        (0..self.word(Scalar::COUNT)?)
-            .map(|_| self.value(Type { depth, ..ty }))
-            .collect()
+        let depth = self.ty.depth.saturating_sub(1);
+        (0..count).map_while(move |_| reader.encoded(Type { depth, ..self.ty }).ok())
+    }
+
+    pub fn decode(self) -> Value {
+        match self.ty.depth {
+            0 => Value::Word(self.word()),
+            _ => self.rows().map(Self::decode).collect(),
+        }
     }
 }

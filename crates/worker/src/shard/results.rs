@@ -152,12 +152,10 @@ impl Audience {
     /// can name it. Only what every party may read is looked at, so being sent a result shows nothing.
     fn add_publicly_named(&mut self, results: &Results, engine: &Engine) {
         for (index, result) in (0..).zip(&results.auctions) {
-            let mut parties = match &result.outcome {
+            let parties = match &result.outcome {
                 Outcome::Result { public, .. } => engine.public_parties(public).unwrap_or_default(),
-                Outcome::Abort { guilty } => vec![*guilty],
+                Outcome::Abort { guilty } => [*guilty].into(),
             };
-            parties.sort_unstable();
-            parties.dedup();
             self.named
                 .extend(parties.into_iter().map(|party| (party, index)));
         }
