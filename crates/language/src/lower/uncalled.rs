@@ -1,4 +1,5 @@
-//! Checks the functions that no call has reached, as far as their parameters' types allow.
+//! Checks the functions that no call has reached, as far as their parameters' types allow, and the
+//! constants that have the name of a library function.
 //!
 //! A parameter whose type is written in full gets a *stand-in*: a value of that type, of which
 //! nothing more is known. Any other parameter gets no value, like a variable whose definition had
@@ -30,8 +31,9 @@ pub enum StandIns {
 impl<'a> Lowerer<'a> {
     /// Must come after the program has been taken out of the builder.
     pub fn check_uncalled(&mut self, items: &'a [Item]) {
-        self.work = WORK_MAX - UNCALLED_WORK_MAX;
         let called = std::mem::take(&mut self.called);
+        self.check_constants_with_library_names(items);
+        self.work = WORK_MAX - UNCALLED_WORK_MAX;
         for item in items {
             if let Item::Function { function, .. } = item
                 && !called.contains(&function.body.span)
@@ -41,6 +43,22 @@ impl<'a> Lowerer<'a> {
                 self.interface.outputs.clear();
                 self.stand_ins = StandIns::Numbers;
                 self.at_top_level(|this| this.check_without_arguments(function));
+            }
+        }
+    }
+
+    /// Such a constant must not be a function. Only its value shows that, and a call of its name
+    /// goes to the library without a look at the value, so each is lowered here, used or not.
+    fn check_constants_with_library_names(&mut self, items: &'a [Item]) {
+        for item in items {
+            if let Item::Constant { name, .. } = item
+                && self.globals.clash_with_std(&name.node, name.span).is_some()
+            {
+                self.builder = Builder::new();
+                self.running = None;
+                self.interface.outputs.clear();
+                self.at_top_level(|this| this.step(name.span, |this| this.name(&name.node)))
+                    .ok();
             }
         }
     }
