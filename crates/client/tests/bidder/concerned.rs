@@ -1,10 +1,12 @@
-//! Findings 174, 284 and 287. A party is told how an auction ends, even if it has no bid in that
-//! window, and is not told of auctions that do not concern it.
+//! Findings 174, 284, 287 and 295. A party is told how an auction ends, even if it has no bid in
+//! that window, and is not told of auctions that do not concern it.
 
 use crate::{A_WHILE, exchange::*, test_with};
 use bulkhead_client::{Client, Ending, Fate, Focus, Order};
 use bulkhead_primitives::Window;
+use futures::future::join_all;
 use serde_json::{Value as Json, json};
+use std::time::Duration;
 
 const STAGES: &str = "
 committee 7 tolerating 2;
@@ -195,5 +197,45 @@ fn results_that_are_read_late_have_the_same_auctions() {
         let late = told(&exchange.client(CARRIER).await, last).await;
         assert_eq!(late.len(), at_once.len());
         assert_eq!(late, at_once);
+    });
+}
+
+/// Finding 295, which is open. An answer does not say which question it is to, so one reader's
+/// answer to a long list passes for another's to the question of which auctions are its own.
+#[test]
+#[should_panic(expected = "a reader was told of auctions that do not concern it")]
+fn readers_of_one_old_window_at_once_have_the_same_auctions() {
+    const BIDS: u32 = 1_030;
+    let setup = Setup {
+        source: STAGES,
+        auctions: vec![Vec::new(); 1_040],
+        ..Setup::default()
+    };
+    test_with(setup, |exchange| async move {
+        let carrier = exchange.client(CARRIER).await;
+        let openings = (0..BIDS).map(|auction| first_input(auction, json!(5)));
+        for ticket in carrier.submit(WINDOW, openings.collect()).await.unwrap() {
+            assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
+        }
+        let mut window = WINDOW;
+        while window.round < 8 {
+            exchange.admin.close(window).await;
+            told(&carrier, window).await;
+            window = window.next(3);
+        }
+        exchange.world.sleep(A_WHILE).await;
+
+        let late = exchange.client(CARRIER).await;
+        let read_after = async |millis| {
+            exchange.world.sleep(Duration::from_millis(millis)).await;
+            told(&late, Window { stage: 2, ..WINDOW }).await
+        };
+        for answer in join_all((0..30).step_by(2).map(read_after)).await {
+            assert_eq!(
+                answer.len(),
+                BIDS as usize,
+                "a reader was told of auctions that do not concern it"
+            );
+        }
     });
 }
