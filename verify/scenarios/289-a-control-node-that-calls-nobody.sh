@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Operator 3's control node calls its peers through relays, which are then ended. The peers can call it, so it hears them all, and none hears it.
+# Operator 3's control node calls its peers through relays, which then stall, and later end. The peers can call it, so it hears them all, and none hears it.
 . "$(dirname "$0")/lib.sh"
 site
 mapfile -t ports < <(python3 -c "
@@ -34,7 +34,12 @@ up || exit 2
 is_ready() { $B status --admin-key 3=admin.key; }
 eventually 60 is_ready || exit 2
 
-stop relays
 says_why() { is_ready | grep 'too few peers for a quorum' && ! is_ready; }
+kill -STOP "${pids[relays]}"
+eventually 90 says_why || bug "a control node whose links have stalled says that it is ready"
+kill -CONT "${pids[relays]}"
+eventually 90 is_ready || bug "it is not ready again"
+
+stop relays
 eventually 60 says_why || bug "a control node that no peer hears says that it is ready"
 exit $STATUS

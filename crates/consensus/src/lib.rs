@@ -139,6 +139,8 @@ pub struct Status {
     /// To the slowest of the nearest quorum, with passing delays left out. `None` until so many
     /// have answered.
     pub round_trip: Option<Duration>,
+    /// Whether a quorum answers our heartbeats, however slowly. A link can stall without ending.
+    pub is_answered: bool,
 }
 
 /// What a peer says of itself, and how quickly.

@@ -15,6 +15,8 @@ const SAMPLES: usize = 4;
 const EARLY_FRAMES_MAX: usize = 32;
 /// How long we ignore a peer that sent a forgery, so that checking its next one is a rare expense.
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
+/// Longer than any round trip over which a link can be made.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(15);
 
 pub(crate) struct Peers {
     committee: Committee,
@@ -140,6 +142,12 @@ impl Peers {
             .values()
             .filter_map(|peer| peer.round_trips.iter().min().copied());
         self.slowest_needed(quickest)
+    }
+
+    pub fn is_answered(&self, now: Instant) -> bool {
+        let waits = self.peers.values().filter_map(|peer| peer.round_trip(now));
+        self.slowest_needed(waits)
+            .is_some_and(|wait| wait < ANSWER_TIME_MAX)
     }
 
     pub fn round_trips(&self) -> RoundTrips {
