@@ -34,7 +34,7 @@ above that range, and no honest worker that is up can heed it. So V1 now heeds a
 - A request, a reply, two notes, a signed statement, and one more origin of a sheet in a bidder's journal. The format stays 11.
 - An appeal costs each worker up to seven signatures made and seven checked, and no sync.
 - A worker that lacks a round's seeds cannot answer, so it counts as unable while such an appeal is open.
-- Cheaters can make each of a new process's three appeals take about 2.5 s without moving the close. While they withhold its sheets, each call that signs or prepares waits half a second.
+- Cheaters can make each of a new process's three appeals take about 2.5 s without moving the close. While they withhold its sheets, a process waits half a second for each reading. At first every call did, with a reading of its own, which was [finding 298](598-a-reading-that-was-never-remembered.md).
 - A sheet that is signed unread is contested by a version above 65,535 that a caller of `Client::replay` gave, where it used to go above it. On a line so slow that a reading takes over half a second, the sheets are read again for the verdict.
 
 To list a party's bids still takes five operators, and so does a verdict. Both come once the seventh is back, and the bid counts meanwhile.

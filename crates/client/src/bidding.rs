@@ -11,15 +11,18 @@ use crate::{
     submitter::Command,
 };
 use bulkhead_engine::{Participant, PreparedBid};
-use bulkhead_host::Rng;
+use bulkhead_host::{Rng, Task};
 use bulkhead_mpc_core::PadKeys;
-use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
+use bulkhead_primitives::{AuctionId, Instant, SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
     sheet::{Bid, Header, SHEET_BYTES_MAX, Sheet, SheetId},
     timing,
     versions::{self, VersionRange},
 };
-use futures::future::{join, join_all};
+use futures::{
+    FutureExt,
+    future::{Shared, join, join_all},
+};
 use rand::RngExt;
 use serde_json::Value as Json;
 use std::{
@@ -83,6 +86,18 @@ pub(crate) struct Register {
     recovered: BTreeMap<Shard, u64>,
     /// The floor of our first range, by the index of the shard.
     first_floors: BTreeMap<u16, u64>,
+    /// The last reading that [`Client::recover`] has begun in each shard.
+    readings: BTreeMap<Shard, Reading>,
+}
+
+/// A taking back of the party's sheets, which goes on whether or not anybody waits for it.
+#[derive(Clone)]
+struct Reading {
+    /// That of our latest range, when it began.
+    floor: u64,
+    /// No bid waits for it beyond this.
+    due: Instant,
+    task: Shared<Task>,
 }
 
 /// An order that is ready for a sheet.
@@ -297,7 +312,7 @@ impl Client {
     /// No process can know that its disk is current, so before it first chooses a version in a
     /// shard it takes back the sheets that the operators hold under its own signature. Every saved
     /// sheet is with one of any quorum. So it can show them, and knows of versions that a caller
-    /// gave. It does so again after another process has reserved. False if it has given up.
+    /// gave. It does so again after another process has reserved. False if it lacks them still.
     async fn recover(&self, shard: Shard, patience: Patience) -> bool {
         let floor = self.0.ranges.floor(shard);
         let mut register = self.0.register.lock().await;
@@ -307,17 +322,54 @@ impl Client {
         if self.has_all_sheets(shard, &register) {
             return true;
         }
-        let held = register.sheet_ids(shard.window);
+        // On a slow line, a reading for each call would leave no room for the bids.
+        let under_way = register.readings.get(&shard).filter(|reading| {
+            reading.floor == self.latest_floor(shard)
+                && reading.task.clone().now_or_never().is_none()
+        });
+        let is_joined = under_way.is_some();
+        let reading = under_way
+            .cloned()
+            .unwrap_or_else(|| self.begin_reading(shard, register.sheet_ids(shard.window)));
+        register.readings.insert(shard, reading.clone());
         // The register is not held meanwhile, or a slow operator would hold up bids that need none
         // of this.
         drop(register);
-        let taking_back = self.take_back(shard, held);
-        if patience == Patience::Endless {
-            taking_back.await;
-            return true;
+        let due = match patience {
+            Patience::Short => reading.due,
+            Patience::Endless => Instant::NEVER,
+        };
+        tokio::select! {
+            biased;
+            () = reading.task => {}
+            () = self.0.host.sleep_until(due) => return false,
         }
-        let wait = self.0.rpc.timeout(timing::HEDGE);
-        self.0.host.timeout(wait, taking_back).await.is_some()
+        // One that began before this call may be older than another process's range.
+        !is_joined || self.has_all_sheets(shard, &*self.0.register.lock().await)
+    }
+
+    fn begin_reading(&self, shard: Shard, known: BTreeSet<SheetId>) -> Reading {
+        let floor = self.latest_floor(shard);
+        let own_sheets = self.0.own_sheets.clone();
+        // Operators that withhold the sheets must not keep a dropped client running.
+        let client = Arc::downgrade(&self.0);
+        let read = async move {
+            let fresh = own_sheets.at_operators(shard, known).await;
+            if let Some(client) = client.upgrade() {
+                Self(client).take_in(shard, floor, fresh).await;
+            }
+        };
+        Reading {
+            floor,
+            due: self.0.host.now() + self.0.rpc.timeout(timing::HEDGE),
+            task: self.0.host.spawn(read).shared(),
+        }
+    }
+
+    fn latest_floor(&self, shard: Shard) -> u64 {
+        // The first round is served by every range.
+        let first = Window::first(shard.window.deployment);
+        self.0.ranges.floor(first.shard(shard.index))
     }
 
     /// Takes back what [`Self::take_stock`] has not waited for.
@@ -381,14 +433,18 @@ impl Client {
     }
 
     /// Journals and follows the sheets that the operators hold, other than those that are `known`.
-    ///
-    /// If one has a version above our range, we give that range up. The next is above all that had
-    /// been reserved by now, so a version that is above that one too belongs to no range.
     async fn take_back(&self, shard: Shard, known: BTreeSet<SheetId>) {
+        let floor_before = self.latest_floor(shard);
+        let fresh = self.0.own_sheets.at_operators(shard, known).await;
+        self.take_in(shard, floor_before, fresh).await;
+    }
+
+    /// Records a reading that began when our latest range had this floor.
+    ///
+    /// If a sheet has a version above our range, we give that range up. The next is above all that had
+    /// been reserved by now, so a version that is above that one too belongs to no range.
+    async fn take_in(&self, shard: Shard, floor_before: u64, mut fresh: Vec<Arc<SheetWithValues>>) {
         let ranges = &self.0.ranges;
-        // The first round is served by every range, so this is the floor of our latest.
-        let floor_before = ranges.floor(Window::first(shard.window.deployment).shard(shard.index));
-        let mut fresh = self.0.own_sheets.at_operators(shard, known).await;
         let bids = fresh.iter().flat_map(|it| &it.sheet.header.bids);
         let highest = bids.map(|bid| bid.version).max().unwrap_or(0);
         let is_above = |floor| highest.saturating_sub(floor) > versions::RANGE;
@@ -637,7 +693,7 @@ impl Setting {
             Ordering::Less => highest.checked_add(1),
             // What follows is the range of the next process.
             Ordering::Equal => None,
-            // A caller gave this version, and no range covers it: see `take_back`. An earlier
+            // A caller gave this version, and no range covers it: see `take_in`. An earlier
             // process may have gone on from it too, in a sheet that a cheater hides, and the jump
             // keeps us off that one.
             Ordering::Greater => {
@@ -735,6 +791,7 @@ impl Register {
             signed: BTreeMap::new(),
             recovered: BTreeMap::new(),
             first_floors: BTreeMap::new(),
+            readings: BTreeMap::new(),
         }
     }
 
@@ -757,6 +814,7 @@ impl Register {
     pub fn forget_before(&mut self, window: Window) {
         self.signed = self.signed.split_off(&(window, 0, 0, 0));
         self.recovered = self.recovered.split_off(&window.shard(0));
+        self.readings = self.readings.split_off(&window.shard(0));
     }
 
     /// What has been signed in one slot: each sheet, and the row in it.

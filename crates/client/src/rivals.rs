@@ -24,17 +24,30 @@ use bulkhead_protocol::{
     timing,
     versions::{Confirming, VersionRange},
 };
+use parking_lot::Mutex;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
 };
 
 pub(crate) struct Rivals {
     pub own_sheets: Arc<OwnSheets>,
     pub ranges: Arc<Ranges>,
     pub subscription: Arc<Subscription>,
+    pub readings: Mutex<BTreeMap<Shard, Weak<Readings>>>,
+}
+
+/// The readings for verdicts in one shard. They take turns, and each serves all who asked before it began.
+#[derive(Default)]
+pub(crate) struct Readings {
+    begun: AtomicU64,
+    /// The number of the last that ended, and what it found.
+    last: tokio::sync::Mutex<(u64, Vec<Arc<SheetWithValues>>)>,
 }
 
 /// Whether the workers show that another process has reserved above a sheet's range.
@@ -129,7 +142,23 @@ impl Rivals {
 
     async fn read_sheets(&self, shard: Shard) -> Finding {
         tracing::info!(path = "range-unconfirmed", %shard, "looking for another process's bids");
-        Finding::Sheets(self.own_sheets.at_operators(shard, BTreeSet::new()).await)
+        let readings = self.readings_in(shard);
+        let too_early = readings.begun.load(SeqCst);
+        let mut last = readings.last.lock().await;
+        if last.0 <= too_early {
+            let number = readings.begun.fetch_add(1, SeqCst) + 1;
+            let sheets = self.own_sheets.at_operators(shard, BTreeSet::new()).await;
+            *last = (number, sheets);
+        }
+        Finding::Sheets(last.1.clone())
+    }
+
+    fn readings_in(&self, shard: Shard) -> Arc<Readings> {
+        let mut all = self.readings.lock();
+        all.retain(|_, readings| readings.strong_count() > 0);
+        let readings = all.get(&shard).and_then(Weak::upgrade).unwrap_or_default();
+        all.insert(shard, Arc::downgrade(&readings));
+        readings
     }
 }
 

@@ -11,8 +11,9 @@ use bulkhead_protocol::{
 };
 use futures::future::join_all;
 use std::{
+    collections::BTreeSet,
     sync::{
-        Arc, OnceLock,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -189,7 +190,7 @@ fn a_sheet_that_was_signed_unread_is_not_saved_below_a_version_that_a_caller_gav
             let mut carrier = exchange.client_hearing(CARRIER, lie.clone()).await;
             let host = exchange.world.host();
             let signing = host.timeout(PATIENCE, carrier.submit(WINDOW, vec![offer(0, 400)]));
-            signing.await.expect("it waits for its sheets").unwrap();
+            let unread = signing.await.expect("it waits for its sheets").unwrap()[0].sheet;
             exchange.world.sleep(A_WHILE).await;
             if does_it_restart {
                 drop(carrier);
@@ -200,11 +201,62 @@ fn a_sheet_that_was_signed_unread_is_not_saved_below_a_version_that_a_caller_gav
 
             is_withheld.store(false, Relaxed);
             exchange.world.sleep(2 * PATIENCE).await;
-            let fate = carrier.sheets(0).await.unwrap()[0].fate;
-            assert_eq!(fate, Some(Fate::Contested));
+            let sheets = carrier.sheets(0).await.unwrap();
+            let ours = sheets.iter().find(|it| it.sheet.id == unread).unwrap();
+            assert_eq!(ours.fate, Some(Fate::Contested));
             set_reserves(&exchange, 500).await;
             assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
             assert_eq!(exchange.results(&carrier).await, [(0, won(500))]);
         });
     }
+}
+
+/// Finding 298. A reading is told from others by the cursor with which it starts at operator 1.
+#[test]
+fn bids_share_a_slow_reading_and_wait_for_it_once() {
+    test(|exchange| async move {
+        let earlier = exchange.client(CARRIER).await;
+        assert_eq!(send(&earlier, offer(0, 900)).await, Fate::Saved);
+        drop(earlier);
+
+        let is_withheld = Arc::new(AtomicBool::new(true));
+        let readings = Arc::new(Mutex::new(BTreeSet::new()));
+        let (withheld, seen) = (is_withheld.clone(), readings.clone());
+        let lie: Lie = Arc::new(move |operator, reply| match (operator.0, &reply) {
+            (0 | 5 | 6, Reply::MySheets { .. }) if withheld.load(Relaxed) => None,
+            (1, Reply::MySheets { after, .. }) => {
+                seen.lock().unwrap().insert(*after);
+                Some(reply)
+            }
+            _ => Some(reply),
+        });
+        let count = || readings.lock().unwrap().len();
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        carrier.take_stock(WINDOW).await;
+        exchange.world.sleep(A_WHILE).await;
+        let of_stock = count();
+
+        let host = exchange.world.host();
+        let bid = async |price| {
+            carrier.take_stock(WINDOW).await;
+            carrier.submit(WINDOW, vec![offer(0, price)]).await.unwrap()
+        };
+        let mut tickets = Vec::new();
+        for price in 400..420 {
+            let signed = host.timeout(Duration::from_millis(250), bid(price)).await;
+            tickets.extend(signed.expect("it waits for its sheets again"));
+        }
+        exchange.world.sleep(A_WHILE).await;
+        assert_eq!(count(), of_stock + 1, "one reading for all verdicts");
+
+        is_withheld.store(false, Relaxed);
+        for ticket in tickets {
+            assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
+        }
+        exchange.world.sleep(2 * PATIENCE).await;
+        let so_far = count();
+        assert!(so_far <= of_stock + 2);
+        assert_eq!(send(&carrier, offer(0, 300)).await, Fate::Saved);
+        assert_eq!(count(), so_far, "the reading is recorded");
+    });
 }
