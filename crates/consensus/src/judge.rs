@@ -25,6 +25,12 @@ pub trait Judge: Send {
     /// What this entry would do if it came next.
     fn effect(&self, entry: &[u8]) -> Effect;
 
+    /// Whether the entry is of a kind that comes long and in numbers, and that no round waits for.
+    /// Those are repeated slowly, and a block takes few of them.
+    fn is_bulk(&self, _entry: &[u8]) -> bool {
+        false
+    }
+
     /// Whether an entry that had an effect at an earlier point would still have it.
     fn still_counts(&self, entry: &[u8]) -> bool;
 

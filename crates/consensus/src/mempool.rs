@@ -19,6 +19,12 @@ const NOT_JOINT_MAX: usize = 256;
 const REMEMBERED_MAX: usize = 8192;
 /// An entry is sent again after 2, 4 and 8 heartbeats, and then after every 8.
 const RESEND_HEARTBEATS_MAX: u32 = 8;
+/// Repeats share the line with votes. If they filled it, nothing would become final, and so they
+/// would never end. So [bulk](Judge::is_bulk) is sent again at a bounded rate, all together.
+const BULK_RESEND_BYTES_PER_HEARTBEAT: usize = 16 << 10;
+/// A block that has this much bulk takes no more. A full block needs seconds to
+/// leave over a slow line, by when its view is over and the next leader sends the same entries.
+const BULK_BYTES_ENOUGH_FOR_A_BLOCK: usize = 64 << 10;
 
 pub(crate) struct Mempool {
     me: OperatorId,
@@ -47,7 +53,9 @@ struct Waiting {
     entry: Bytes,
     /// Void only while its sender's log is ahead of ours.
     effect: Effect,
+    is_bulk: bool,
     heartbeats: u32,
+    heartbeats_since_sent: usize,
 }
 
 /// What the node makes of entries, at its tip.
@@ -88,6 +96,7 @@ impl Waiting {
 struct Draft<Admit> {
     entries: Vec<Bytes>,
     room: usize,
+    bulk_bytes: usize,
     taken: BTreeSet<Digest>,
     admit: Admit,
 }
@@ -97,6 +106,17 @@ impl<Admit: FnMut(&[u8], Effect) -> bool> Draft<Admit> {
         if weight(entry) <= self.room && self.taken.insert(digest) && (self.admit)(entry, effect) {
             self.room -= weight(entry);
             self.entries.push(entry.clone());
+        }
+    }
+
+    fn add_waiting(&mut self, waiting: &Waiting) {
+        if waiting.is_bulk && self.bulk_bytes >= BULK_BYTES_ENOUGH_FOR_A_BLOCK {
+            return;
+        }
+        let room = self.room;
+        self.add(waiting.digest, &waiting.entry, waiting.effect);
+        if waiting.is_bulk {
+            self.bulk_bytes += room - self.room;
         }
     }
 
@@ -111,7 +131,7 @@ impl<Admit: FnMut(&[u8], Effect) -> bool> Draft<Admit> {
             }
             let weight = weight(&waiting.entry);
             if weight <= self.room - room_for_others {
-                self.add(waiting.digest, &waiting.entry, waiting.effect);
+                self.add_waiting(waiting);
                 continue;
             }
             left_out.get_or_insert(waiting);
@@ -196,8 +216,10 @@ impl Mempool {
         let waiting = Waiting {
             digest,
             effect: screen.judge.effect(&entry),
+            is_bulk: screen.judge.is_bulk(&entry),
             entry,
             heartbeats: 0,
+            heartbeats_since_sent: 0,
         };
         // A sender that is ahead of us may know better, so its entry is judged once more.
         if waiting.effect == Effect::Void && tip <= screen.tip {
@@ -288,6 +310,7 @@ impl Mempool {
         let mut draft = Draft {
             entries: Vec::new(),
             room: BLOCK_BYTES_MAX,
+            bulk_bytes: 0,
             taken,
             admit,
         };
@@ -309,9 +332,15 @@ impl Mempool {
                 oversized.push(left_out);
             }
         }
-        draft.add_from(&self.accounts[self.me.index()], draft.room);
+        // Peers' bulk must not keep out ours.
+        let ours = &self.accounts[self.me.index()];
+        let our_bulk = || ours.ready().filter(|waiting| waiting.is_bulk);
+        if our_bulk().count() > 0 && !our_bulk().any(|it| draft.entries.contains(&it.entry)) {
+            draft.bulk_bytes = 0;
+        }
+        draft.add_from(ours, draft.room);
         for waiting in oversized {
-            draft.add(waiting.digest, &waiting.entry, waiting.effect);
+            draft.add_waiting(waiting);
         }
         draft.entries
     }
@@ -323,14 +352,26 @@ impl Mempool {
             .map(|waiting| &waiting.entry)
     }
 
+    /// Whether we have submitted this entry before, and it still waits.
+    pub fn is_ours(&self, entry: &[u8]) -> bool {
+        let ours = &self.accounts[self.me.index()];
+        ours.digests.contains(&entry_digest(entry))
+    }
+
     /// Counts a heartbeat, and gives those of our entries that are due to be sent again.
     pub fn overdue(&mut self) -> Vec<Bytes> {
         let mut entries = Vec::new();
-        for waiting in &mut self.accounts[self.me.index()].queue {
+        let queue = &mut self.accounts[self.me.index()].queue;
+        let bulk = queue.iter().filter(|waiting| waiting.is_bulk);
+        let bulk_bytes: usize = bulk.map(|waiting| waiting.entry.len()).sum();
+        let bulk_pause = bulk_bytes.div_ceil(BULK_RESEND_BYTES_PER_HEARTBEAT);
+        for waiting in queue {
+            waiting.heartbeats_since_sent += 1;
             waiting.heartbeats = waiting.heartbeats.wrapping_add(1);
             let is_due = matches!(waiting.heartbeats, 2 | 4)
                 || waiting.heartbeats.is_multiple_of(RESEND_HEARTBEATS_MAX);
-            if is_due {
+            if is_due && (!waiting.is_bulk || waiting.heartbeats_since_sent >= bulk_pause) {
+                waiting.heartbeats_since_sent = 0;
                 entries.push(waiting.entry.clone());
             }
         }
@@ -351,6 +392,33 @@ mod tests {
         judge: &Credulous,
         would_carry: &|_, _| true,
     };
+
+    const BULK: Screen = Screen {
+        judge: &LongIsBulk,
+        ..ANY
+    };
+
+    struct LongIsBulk;
+
+    impl Judge for LongIsBulk {
+        fn follow(&mut self, _: &Final) {}
+
+        fn effect(&self, _: &[u8]) -> Effect {
+            Effect::Joint
+        }
+
+        fn is_bulk(&self, entry: &[u8]) -> bool {
+            entry.len() > 1000
+        }
+
+        fn still_counts(&self, _: &[u8]) -> bool {
+            true
+        }
+
+        fn try_after(&self, _: &[&Block]) -> crate::Trial {
+            Box::new(|_| Effect::Joint)
+        }
+    }
 
     fn settled_at(view: View, entries: Vec<Bytes>) -> Final {
         let parent = BlockRef {
@@ -379,6 +447,46 @@ mod tests {
         assert_eq!(pool.len(), 0);
         pool.add(PEER, 5, entry, Instant::default(), &ANY);
         assert_eq!(pool.len(), 1);
+    }
+
+    #[test]
+    fn bulk_entries_are_sent_again_at_a_bounded_rate_and_hold_up_no_short_one() {
+        let mut pool = Mempool::new(Committee::Seven, ME);
+        let seal = Bytes::from_static(b"seal");
+        let lists = (0..8).map(|index| Bytes::from(vec![index; 171_000]));
+        for entry in lists.chain([seal.clone()]) {
+            assert!(pool.add(ME, 0, entry, Instant::default(), &BULK));
+        }
+        let (mut long, mut seal_sent_at) = (Vec::new(), Vec::new());
+        for heartbeat in 1..=200 {
+            for entry in pool.overdue() {
+                if entry == seal {
+                    seal_sent_at.push(heartbeat);
+                } else {
+                    long.push(entry[0]);
+                }
+            }
+            assert!(long.len() * 171_000 <= heartbeat * BULK_RESEND_BYTES_PER_HEARTBEAT);
+        }
+        assert_eq!(seal_sent_at[..4], [2, 4, 8, 16]);
+        assert_eq!(long, [0, 1, 2, 3, 4, 5, 6, 7].repeat(2));
+    }
+
+    #[test]
+    fn bulk_entries_go_one_to_a_block_and_keep_out_neither_a_short_one_nor_the_leaders() {
+        let mut pool = Mempool::new(Committee::Seven, ME);
+        let add = |pool: &mut Mempool, from, entry: Vec<u8>| {
+            assert!(pool.add(OperatorId(from), 0, entry.into(), Instant::default(), &BULK));
+            let block = pool.fill_block(Vec::new(), BTreeSet::new(), |_, _| true);
+            block.iter().map(Bytes::len).collect::<Vec<_>>()
+        };
+        for index in 0..12 {
+            let list = vec![index; 171_000];
+            assert_eq!(add(&mut pool, 1 + index / 2, list), [171_000]);
+        }
+        assert_eq!(add(&mut pool, 6, b"seal".to_vec()), [171_000, 4]);
+        let largest = vec![0; ENTRY_BYTES_MAX];
+        assert_eq!(add(&mut pool, 0, largest), [171_000, 4, ENTRY_BYTES_MAX]);
     }
 
     #[test]

@@ -171,6 +171,10 @@ impl Judge for LedgerJudge {
         self.effect_of(&entry, bytes.len())
     }
 
+    fn is_bulk(&self, bytes: &[u8]) -> bool {
+        matches!(codec::decode(bytes), Ok(Entry::PartySeal(_)))
+    }
+
     fn still_counts(&self, bytes: &[u8]) -> bool {
         codec::decode(bytes).is_ok_and(|entry| self.ledger.allows(&entry).is_ok())
     }
@@ -247,6 +251,20 @@ mod tests {
             assert_eq!(judge.effect(&padded), Effect::Void);
             assert_eq!(judge.try_after(&[])(&padded), Effect::Void);
         }
+    }
+
+    #[test]
+    fn a_party_seal_is_bulk_and_a_seal_is_not() {
+        let judge = judge();
+        let list = bulkhead_protocol::party_seal::PartySeal {
+            shard: Window::first(0).shard(0),
+            party: bulkhead_protocol::fixtures::party(0),
+            incarnation: 0,
+            sheets: Vec::new(),
+        };
+        let list = Entry::PartySeal(sign(&judge.ledger, CHEATER, list));
+        assert!(judge.is_bulk(&codec::encode(&list)));
+        assert!(!judge.is_bulk(&codec::encode(&seal(&judge))));
     }
 
     #[test]

@@ -120,6 +120,10 @@ impl Judge for ByMark {
         }
     }
 
+    fn is_bulk(&self, entry: &[u8]) -> bool {
+        entry.starts_with(b"bulk")
+    }
+
     fn still_counts(&self, _: &[u8]) -> bool {
         true
     }

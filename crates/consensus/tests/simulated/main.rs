@@ -7,6 +7,7 @@ mod cluster;
 mod epochs;
 mod filter;
 mod growth;
+mod repeats;
 
 use bulkhead_consensus::{ENTRY_BYTES_MAX, Timing};
 use bulkhead_simulator::{LinkConditions, Simulation};
