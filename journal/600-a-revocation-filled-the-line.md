@@ -11,7 +11,7 @@ A leader adds no more bulk to a block that has 64 KiB, except that others' never
 
 A first version did this for every long entry. `a_lot_of_large_motions_is_stored_and_read_in_pieces` then no longer got the long lot that it needs, so other entries are left as they were.
 
-**Tests.** These failed with the mend taken out. That was seen with its first version, when they marked entries by length.
+**Tests.** These failed with the mend taken out.
 - `a_long_entry_that_is_submitted_again_and_again_does_not_fill_the_line`, in the simulator of `consensus`.
 - `bulk_entries_are_sent_again_at_a_bounded_rate_and_hold_up_no_short_one` and `bulk_entries_go_one_to_a_block_and_keep_out_neither_a_short_one_nor_the_leaders`, in its `mempool`.
 
