@@ -54,3 +54,14 @@ The same again, on a quiet host. Every bid was saved in every run. ad1cfb3 has a
 | all operators' processor time, s | 159, 158, 159 | 184, 210, 199 |
 | the busiest operator's bytes, MB | 396, 384, 384 | 389, 408, 420 |
 | its peak memory, MB | 568, 537, 558 | 581, 597, 598 |
+
+## With the mends up to finding 299
+The same again, on a quiet host. Every bid was saved in every run. edfcdbc lacks only the mends of 298, 300 and later.
+
+| | bcf2bd5 | edfcdbc |
+| --- | --- | --- |
+| close to a verified result, p99, ms | 1,427, 1,412, 1,393 | 1,462, 1,418, 1,435 |
+| five receipts, p99, ms | 318, 318, 319 | 342, 345, 347 |
+| all operators' processor time, s | 161, 175, 159 | 198, 199, 189 |
+| the busiest operator's bytes, MB | 390, 399, 385 | 401, 387, 391 |
+| its peak memory, MB | 581, 547, 554 | 587, 583, 586 |

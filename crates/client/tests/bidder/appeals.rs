@@ -222,3 +222,32 @@ fn an_appeal_waits_for_two_syncs_at_most() {
 fn appeals_move_no_close_if_a_sync_takes_less_than_an_outage() {
     assert_no_close_moves_if_three_operators_syncs_take(Duration::from_millis(1_500));
 }
+
+/// Finding 301. No answer can come in under 2 s.
+#[test]
+fn nor_if_the_operators_are_a_second_apart() {
+    test(|exchange| async move {
+        set_reserves(&exchange, 500).await;
+        let host = exchange.world.host();
+        let close = host.wall_clock() + Duration::from_secs(60);
+        close_at(&exchange, close).await;
+        exchange.world.set_distances(|from, to| {
+            let site = |name: &str| name.strip_prefix("operator-")?.chars().next();
+            let is_far = site(from)
+                .zip(site(to))
+                .is_some_and(|(from, to)| from != to);
+            Duration::from_secs(is_far.into())
+        });
+        host.sleep_until_wall_clock(close - Duration::from_secs(14))
+            .await;
+        bid(&exchange, 400, true).await;
+        host.sleep_until_wall_clock(close + Duration::from_secs(10))
+            .await;
+        let paths = exchange.world.paths();
+        assert!(paths.contains_key("range-appealed"));
+        assert!(
+            !paths.contains_key("close-moved"),
+            "an appeal has moved the close"
+        );
+    });
+}
