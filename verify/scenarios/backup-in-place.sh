@@ -10,6 +10,15 @@ bid() { $B bidder "$1" --round 0 bid "$2" 0 "$3" | grep -q saved; }
 bid shipper-0 terms "$TERMS" || exit 2
 bid carrier-1 offers '{"linehaul": 800, "fuel": 0, "transit": 9}' || exit 2
 
+# Three control nodes that have forgotten a vote are three faulty operators, and nothing is promised to go on. So the log must be at rest.
+log_states() { $B status | grep -o 'final up to .* entries waiting'; }
+is_at_rest() {
+    local before=$(log_states)
+    sleep 2
+    [ "$(log_states)" = "$before" ] && [ "$(wc -l <<<"$before")" = 7 ] &&
+        [ "$(uniq <<<"$before" | wc -l)" = 1 ] && [[ $before == *' 0 entries waiting'* ]]
+}
+eventually 90 is_at_rest || exit 2
 signal STOP 0 1 2
 for n in 0 1 2; do mkdir backup-$n; cp -a operator-$n/{control,worker-0} backup-$n; done
 signal CONT 0 1 2
