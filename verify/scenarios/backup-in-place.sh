@@ -1,6 +1,7 @@
 #!/bin/bash
 # Three operators' backups are copied over their files in place, with no reboot, while the two others that have a saved bid are
 # paused. The restored nodes must wait for those two, and the bid must win.
+# Only the workers lose data: no control node forgets a vote.
 . "$(dirname "$0")/lib.sh"
 site
 up
@@ -10,15 +11,6 @@ bid() { $B bidder "$1" --round 0 bid "$2" 0 "$3" | grep -q saved; }
 bid shipper-0 terms "$TERMS" || exit 2
 bid carrier-1 offers '{"linehaul": 800, "fuel": 0, "transit": 9}' || exit 2
 
-# Three control nodes that have forgotten a vote are three faulty operators, and nothing is promised to go on. So the log must be at rest.
-log_states() { $B status | grep -o 'final up to .* entries waiting'; }
-is_at_rest() {
-    local before=$(log_states)
-    sleep 2
-    [ "$(log_states)" = "$before" ] && [ "$(wc -l <<<"$before")" = 7 ] &&
-        [ "$(uniq <<<"$before" | wc -l)" = 1 ] && [[ $before == *' 0 entries waiting'* ]]
-}
-eventually 90 is_at_rest || exit 2
 signal STOP 0 1 2
 for n in 0 1 2; do mkdir backup-$n; cp -a operator-$n/{control,worker-0} backup-$n; done
 signal CONT 0 1 2
@@ -27,7 +19,16 @@ stop 5.0; stop 6.0
 bid carrier-0 offers "$OFFER" || exit 2
 
 signal STOP 3 4
-for n in 0 1 2; do stop $n.control; stop $n.0; cp -a backup-$n/. operator-$n; done
+for n in 0 1 2; do
+    stop $n.control; stop $n.0
+    # An idle log votes whenever its leader looks slow. Three control nodes that have forgotten a vote may wait for good.
+    if ! diff -r backup-$n/control/journal-log-votes-* operator-$n/control/journal-log-votes-* &>/dev/null; then
+        echo "operator $n has voted since its backup"
+        rm -r backup-$n/control
+        cp -a operator-$n/control backup-$n
+    fi
+    cp -a backup-$n/. operator-$n
+done
 for n in 0 1 2; do start $n control; start $n 0; done
 start 5 0; start 6 0
 has_gone_on_or_waits() { grep -qE 'control-(wary|grace|witnessed|disk-old)' operator-2/control.log; }
