@@ -17,6 +17,7 @@ use bulkhead_protocol::{
     genesis::{Cluster, Genesis, Unanimous},
     log::{Answer, Question},
     motion::{Change, Motion},
+    timing,
 };
 use rand::RngExt;
 use std::{
@@ -431,7 +432,11 @@ impl LogSource for Admin {
     async fn ask_about_log(&self, operator: OperatorId, question: Question) -> Answer {
         let is_answer =
             move |reply: &Reply| matches!(reply, Reply::Log(its, _) if *its == question);
-        let mut inquiry = self.rpc.ask([operator], &Request::Log(question), is_answer);
+        // Each repeat may cost a large answer.
+        let mut inquiry = self
+            .rpc
+            .ask([operator], &Request::Log(question), is_answer)
+            .pausing(timing::RESEND_MIN..=timing::RESEND_MAX);
         loop {
             if let Reply::Log(_, answer) = &*inquiry.next().await.1 {
                 return answer.clone();

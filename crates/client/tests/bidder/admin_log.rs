@@ -8,7 +8,6 @@ use std::time::Duration;
 
 /// Finding 303. Each repeat of a question is answered with a whole page.
 #[test]
-#[should_panic(expected = "a question about the log was repeated")]
 fn it_does_not_ask_again_while_an_answer_is_on_its_way() {
     test(|exchange| async move {
         let (world, admin) = (&exchange.world, &exchange.admin);
