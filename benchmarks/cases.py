@@ -57,6 +57,10 @@ def all_cases():
     for rule in RULES:
         # A bid that is still on its way at the close cannot be saved, so the margin grows by the delay.
         cases[f"1s-{rule}"] = Case(rule, VERY_FAR, margin_ms=1_250)
+    # A round that is cleared as one, on one machine too.
+    for fault, options in FAULTS.items():
+        cases[f"60ms-fleet-{fault}"] = Case("fleet", f"{APART} {options}")
+        cases[f"fleet-{fault}"] = Case("fleet", f"{WINDOW} {options}")
     cases["60ms-sheet"] = Case("lane", APART, sheet_bids=45_000)
 
     # What wide gates and the processor's instructions buy, and what they cost.

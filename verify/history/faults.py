@@ -64,6 +64,11 @@ def each(kind, operators, when):
     return " ".join(f"{kind}:{operator}{when}" for operator in operators)
 
 
+def one_shard_each(kind, when):
+    """Operators 0 to 4 each lose the worker of another shard. Every shard keeps six, and only two operators are whole."""
+    return each(kind, [f"{n}.{n}" for n in range(5)], when)
+
+
 # Half of a round's sheets are due in its last 0.75 s, and clearing takes the first few tenths after its close.
 SCHEDULES = [
     Schedule("healthy", "lane", 1, ""),
@@ -158,7 +163,23 @@ SCHEDULES = [
              many_faulty=True),
     Schedule("quic-far-storing", "budget", 4, "lie:0 wipe:3@result0+1 kill:all@result1+1 rollback:5@result2+1",
              f"{FAR} --quic --workers 2", many_faulty=True),
+    # The first shows how long the wait is without a fault. No shard has more than one, so no close may move.
+    Schedule("five-shards", "lane", 2, "", f"{FAR} --workers 5"),
+    Schedule("five-shards-killed", "lane", 2, one_shard_each("kill", "@0"), f"{FAR} --workers 5"),
+    Schedule("five-shards-paused", "lane", 2, one_shard_each("pause", "@0+12"), f"{FAR} --workers 5"),
+    Schedule("five-shards-wiped", "lane", 2, "lie:6 " + one_shard_each("wipe", "@-0.3+4"), f"{FAR} --workers 5"),
+    # Shard 0 clears the whole group, and the others only take sheets.
+    Schedule("fleet-wipes", "fleet", 3, "lie:4 wipe:1.0@0.1+1 wipe:1.2@14.6+1 rollback:1@30+1", "--workers 3"),
+    Schedule("fleet-cut-off", "fleet", 2, "isolate:2.1@-0.5+6 pause:5.0@0.1+4 kill:all@15.2+2", f"{FAR} --workers 2", many_faulty=True),
+    # Postings are sent as a round opens, which is just after the close before it, and listed just after its own.
+    Schedule("posted-kills", "lane", 4, "omit:3 kill:leader@0+2 wipe:5@15.1+1 rollback:5@30.1+1", "--posted --workers 2"),
+    Schedule("posted-blackouts", "lane", 4, "two-faced:2 blackout:all@0.3+2 partition:0,1,4@19+4", f"{FAR} --posted --workers 2",
+             many_faulty=True),
 ]
+# What `--best` plays: each mechanism under its worst faults, in a few minutes with `--small --jobs 3`.
+BEST = """full-speed all-killed-in-the-rush leaders rolling-wipes single-workers shards-partitioned state-and-wipes
+killed-after-results far-blackout quic-far-storing five-shards five-shards-killed five-shards-paused five-shards-wiped
+fleet-wipes fleet-cut-off posted-kills posted-blackouts""".split()
 
 
 def call(command, log):
@@ -200,6 +221,7 @@ def conditions(schedule, struck_us, out):
     """What history.py is told of the run."""
     faults = list(schedule.parsed())
     options = ["--many-faulty"] * schedule.many_faulty
+    options += ["--posted"] * ("--posted" in schedule.options)
     cheaters = [operator for kind, operator, _, _ in faults if kind in CHEATS]
     if cheaters:
         options += ["--cheaters", ",".join(cheaters)]
@@ -268,6 +290,8 @@ def try_schedule(schedule, folder, arguments):
     history = [sys.executable, CHECKS / "history.py", out, "--workload", workload, *window]
     history += ["--crowded"] * arguments.crowded
     code, said = call(history + revived + conditions(schedule, struck_us, out), log)
+    longest_ms = json.loads((out / "report.json").read_text())["close_to_result_ms"]["max"]
+    said += f", longest wait {longest_ms / 1_000:.2f} s"
     if FAR in schedule.options:
         said += f", {count_midway(struck_us, out)} faults between a close and its results"
     if audit_code:
@@ -280,6 +304,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--bin", type=Path, default=ROOT / "target/release", help="where the two binaries are")
     parser.add_argument("--only", nargs="+", choices=names, default=names, metavar="NAME", help=", ".join(names))
+    parser.add_argument("--best", action="store_const", const=BEST, dest="only", help="only the most telling schedules")
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time; each wants some 16 cores in its rush")
     parser.add_argument("--out", type=Path, help="where runs are made [default: a new temporary folder]")
     # --small gains a run that fits CI. It is off because the promises are made at full load. Turn it on for a quick

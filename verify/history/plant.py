@@ -16,6 +16,7 @@ U32_MAX = 2**32 - 1
 # For each rule: the input to plant in, fields that win, and fields that lose.
 PLANTS = {
     "lane": ("offers", [1, 0, 0], [U32_MAX, 0, 255]),
+    "fleet": ("offers", [1, 0, 0], [U32_MAX, 0, 255]),
     "capacity": ("offers", [1, 255], [U32_MAX, 0]),
     "market": ("asks", [1, 255], [U32_MAX, 0]),
     "tender": ("offers", [1], [U32_MAX]),

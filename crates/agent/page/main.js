@@ -1,10 +1,16 @@
 // Follows the agent's status, and has each view fetch what has changed.
 
-import { call } from "./api.js";
+import { call, isRemote, keepTo } from "./api.js";
+import { Awards } from "./awards.js";
 import { Bidding } from "./bidding.js";
-import { fill, make, pips, roundName } from "./parts.js";
+import { Colleagues } from "./colleagues.js";
+import { fill, make, names, pips, roundName } from "./parts.js";
+import { Posting } from "./posting.js";
+import { loadPreferences } from "./preferences.js";
 import { Results } from "./results.js";
 import { showRule } from "./rule.js";
+import { Standing, standingInputs } from "./standing.js";
+import { Successor } from "./successor.js";
 
 const PAUSE_MS = 250;
 const STATUS_PATIENCE_MS = 5_000;
@@ -23,23 +29,52 @@ function showView(name) {
   if (name === "results") byId("news").hidden = true;
 }
 
-async function start(needed) {
+async function start(needed, colleague) {
   program = await call("program");
+  keepTo(program.deployment);
+  await loadPreferences();
   document.title = `${program.name} · ${program.party} · Bulkhead`;
   fill(byId("title"), program.name);
-  fill(byId("identity"), `You are ${program.party}. Bids are sealed on this machine.`);
+  fill(byId("identity"), identity(colleague));
+  document.body.classList.toggle("read-only", colleague?.read_only === true);
   showRule(byId("rule"), program);
   const onNews = () => (byId("news").hidden = !byId("results").hidden);
   views = [
-    new Bidding(byId("bidding"), program, needed),
+    ...tradingViews(needed),
     new Results(byId("results"), program, needed, onNews),
+    new Awards(byId("awards"), program),
+    new Colleagues(byId("colleagues")),
+    new Successor(byId("successor"), byId("offer"), program),
   ];
   document.querySelector("nav").hidden = false;
   document.querySelector("nav").onclick = ({ target }) => {
     const name = target.closest("button")?.dataset.view;
     if (name) showView(name);
   };
-  showView("bidding");
+  showView(program.posted_parameters ? "posting" : "bidding");
+}
+
+// The board, and those of its neighbours that this party has a use for.
+function tradingViews(needed) {
+  let standing;
+  const beginStanding = (limits) => {
+    showView("standing");
+    standing.begin(limits);
+  };
+  const mayStand = standingInputs(program).length > 0;
+  const board = new Bidding(byId("bidding"), program, needed, mayStand && beginStanding);
+  standing = mayStand && new Standing(byId("standing"), program, board);
+  const posting = program.posted_parameters && new Posting(byId("posting"), program, needed);
+  document.querySelector("[data-view=standing]").hidden = !standing;
+  document.querySelector("[data-view=posting]").hidden = !posting;
+  return [board, standing, posting].filter(Boolean);
+}
+
+function identity(colleague) {
+  const party = names.has(program.party) ? `${names.get(program.party)} (${program.party})` : program.party;
+  if (!colleague) return `You are ${party}. Bids are sealed on this machine.`;
+  const may = colleague.read_only ? "You can only look." : "Bids are sealed on the agent's machine.";
+  return `You are ${colleague.name}, for ${party}. ${may}`;
 }
 
 function showTrouble(heading, advice) {
@@ -86,9 +121,11 @@ function showCountdown() {
 async function look() {
   try {
     const status = await call("status", { patienceMs: STATUS_PATIENCE_MS });
+    // The owner has accepted a new version of the rule, and all that is shown is of the old one.
+    if (program && status.deployment && status.deployment !== program.deployment) return location.reload();
     showStatus(status);
     const isWelcomed = status.window || status.last_round !== null;
-    if (isWelcomed) starting ??= start(status.operators.needed).catch(() => (starting = null));
+    if (isWelcomed) starting ??= start(status.operators.needed, status.colleague).catch(() => (starting = null));
     for (const view of views ?? []) {
       view.following ??= view
         .follow(status)
@@ -100,11 +137,13 @@ async function look() {
     if (problem.status === 401) {
       showTrouble(
         "This page is not signed in.",
-        "Open the address that the agent printed when it last started.",
+        isRemote()
+          ? "Ask the agent's owner for a new link."
+          : "Open the address that the agent printed when it last started.",
       );
     } else {
       showTrouble(
-        "The agent on this machine does not answer.",
+        `The agent ${isRemote() ? "" : "on this machine "}does not answer.`,
         "Saved bids stay saved. Start it again to go on.",
       );
     }

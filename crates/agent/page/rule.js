@@ -2,11 +2,11 @@
 
 import { fill, make, withCode } from "./parts.js";
 
-const card = (heading, ...children) => make("div.card.stack", make("h2", heading), children);
+export const card = (heading, ...children) => make("div.card.stack", make("h2", heading), children);
 
-const item = (text) => make("li", withCode(text));
+export const item = (text) => make("li", withCode(text));
 
-const release = ({ line, text, content, sway_heading: heading, swayed_by: swayedBy }) =>
+export const release = ({ line, text, content, sway_heading: heading, swayed_by: swayedBy }) =>
   make(
     "li",
     withCode(text),
@@ -17,11 +17,12 @@ const release = ({ line, text, content, sway_heading: heading, swayed_by: swayed
 
 // A long comment wraps, and its end must not pass for a line of code.
 function withCommentMarked(line) {
-  const start = line.indexOf("//");
-  return start < 0 ? [line] : [line.slice(0, start), make("i.faint", line.slice(start))];
+  // A `//` inside a string begins no comment.
+  const [code] = line.match(/^(?:"(?:[^"\\]|\\.)*"|(?!\/\/).)*/s);
+  return code === line ? [line] : [code, make("i.faint", line.slice(code.length))];
 }
 
-export function showRule(element, { releases, public_anyway: anyway, assumption, source, hash }) {
+export function showRule(element, { description, releases, public_anyway: anyway, assumption, source, hash }) {
   const marked = new Set(releases.map(({ line }) => line));
   const lines = source
     .trimEnd()
@@ -37,6 +38,11 @@ export function showRule(element, { releases, public_anyway: anyway, assumption,
       card("What is public in any case", make("ul", anyway.map(item))),
       card("What is taken on trust", make("p", assumption)),
     ),
-    card("The program", make("pre", lines), make("p.faint", "Compiled, its hash is ", make("code", hash))),
+    card(
+      "The program",
+      description && make("p", make("span.faint", "Its author says: "), description),
+      make("pre", lines),
+      make("p.faint", "Compiled, its hash is ", make("code", hash)),
+    ),
   );
 }

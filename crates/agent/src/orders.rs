@@ -6,7 +6,7 @@ use bulkhead_client::{Listing, Order};
 use bulkhead_language::interface::{Interface, Shape};
 use bulkhead_language::table;
 use bulkhead_primitives::Party;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, de::DeserializeOwned};
 use serde_json::Value;
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
@@ -48,23 +48,31 @@ fn at_most(most: usize, count: usize, what: &str) -> Result<(), Problem> {
 /// Comes before any parsing.
 pub fn check_size(text: &[u8]) -> Result<(), Problem> {
     // A value follows each of these, so their number bounds what the parser will allocate.
-    let values = text.iter().filter(|byte| b",[{".contains(byte)).count();
+    let values = text.iter().filter(|byte| b",;\t[{".contains(byte)).count();
     at_most(VALUES_MAX, values, "values")
 }
 
 pub fn from_json(text: &[u8]) -> Result<Rows, Problem> {
+    json_rows(text, "bids")
+}
+
+pub fn json_rows<T: DeserializeOwned>(text: &[u8], what: &str) -> Result<table::Rows<T>, Problem> {
     let items: Vec<Value> = serde_json::from_slice(text)
-        .map_err(|error| Problem::invalid(format!("expected a JSON array of bids: {error}")))?;
-    at_most(ROWS_MAX, items.len(), "bids")?;
+        .map_err(|error| Problem::invalid(format!("expected a JSON array of {what}: {error}")))?;
+    at_most(ROWS_MAX, items.len(), what)?;
     let read = |item| serde_json::from_value(item).map_err(|error| error.to_string());
     Ok(items.into_iter().map(read).enumerate().collect())
 }
 
-pub fn from_csv(text: &[u8], shape: &Shape) -> Result<Rows, Problem> {
+pub fn check_lines(text: &[u8], what: &str) -> Result<(), Problem> {
     let lines = text
         .split(|byte| b"\r\n".contains(byte))
         .filter(|line| !line.is_empty());
-    at_most(ROWS_MAX, lines.skip(1).count(), "bids")?;
+    at_most(ROWS_MAX, lines.skip(1).count(), what)
+}
+
+pub fn from_csv(text: &[u8], shape: &Shape) -> Result<Rows, Problem> {
+    check_lines(text, "bids")?;
     let rows = table::bids(text, shape).map_err(Problem::invalid)?;
     let new = |table::Bid {
                    auction,
@@ -99,6 +107,7 @@ pub fn check(
 ) -> Result<Vec<Order>, Problem> {
     let declared = &interface.inputs[usize::from(input)];
     let name = &declared.name;
+    let known = listing.iter().map(|(number, words)| (*number, &words[..]));
     let mut taken = BTreeMap::new();
     let mut order = |row,
                      NewBid {
@@ -114,6 +123,13 @@ pub fn check(
             return Err(format!(
                 "{} may not give `{name}` in auction {auction}",
                 interface.party_name(party)
+            ));
+        } else if declared.of_group
+            && let first = interface.first_of_group(auction, parameters, known.clone())
+            && first != auction
+        {
+            return Err(format!(
+                "`{name}` belongs to the group, and is sent to its first auction, {first}"
             ));
         } else if declared.slots == 1 && slot != 0 {
             return Err(format!("`{name}` has only slot 0"));
@@ -148,7 +164,7 @@ pub fn check(
         }
     }
     if !complaints.is_empty() {
-        return Err(Problem::in_rows(complaints));
+        return Err(Problem::in_rows("bid", complaints));
     }
     if orders.is_empty() {
         return Err(Problem::invalid("there are no bids in it"));

@@ -15,7 +15,7 @@ pub struct Problem {
     #[serde(skip)]
     status: StatusCode,
     error: String,
-    /// Every bid that is wrong.
+    /// Every bid or posting that is wrong.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     rows: Vec<Complaint>,
 }
@@ -40,11 +40,12 @@ impl Problem {
         Self::new(StatusCode::UNPROCESSABLE_ENTITY, error)
     }
 
-    pub fn in_rows(rows: Vec<Complaint>) -> Self {
+    /// `what` is `bid` or `posting`.
+    pub fn in_rows(what: &str, rows: Vec<Complaint>) -> Self {
         let wrong = if rows.len() == 1 {
-            "a bid is".into()
+            format!("a {what} is")
         } else {
-            format!("{} bids are", rows.len())
+            format!("{} {what}s are", rows.len())
         };
         Self {
             rows,

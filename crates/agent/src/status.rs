@@ -1,6 +1,11 @@
 //! How things stand: whether the cluster answers, and which window takes bids.
 
-use crate::bidder::{AgentContext, Bidder};
+use crate::{
+    bidder::{AgentContext, Bidder},
+    guard::Caller,
+    postings,
+    tokens::Colleague,
+};
 use bulkhead_primitives::{Committee, Time, Window};
 use bulkhead_protocol::timing;
 use serde::Serialize;
@@ -13,6 +18,8 @@ pub struct Status {
     operators: Operators,
     /// Null until the operators have first answered, and again once a retired rule's last round is over.
     window: Option<OpenWindow>,
+    /// The first round for which auctions can still be posted. Null if this party may not post, or no such round will open.
+    posting_round: Option<u64>,
     /// Null unless the rule is retired. No round after this one will open.
     last_round: Option<u64>,
     /// The last window whose results can be asked for.
@@ -20,6 +27,14 @@ pub struct Status {
     /// Changes whenever the status of some bid may have, and when a link to an operator is new. News of
     /// another folder's bid can be lost, so only a list shows which bids stand.
     bids_revision: u64,
+    /// The id of the latest award, or 0.
+    latest_award: u64,
+    /// The version of the rule under which the agent bids. Null until the operators have answered.
+    deployment: Option<String>,
+    /// A new version that waits for the owner's acceptance.
+    successor: Option<String>,
+    /// Whose token this request had. Null for the owner.
+    colleague: Option<Colleague>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -60,7 +75,7 @@ struct PastWindow {
 }
 
 impl AgentContext {
-    pub fn status(&self) -> Status {
+    pub fn status(&self, caller: Caller) -> Status {
         let bidder = self.bidder.borrow().clone();
         let bidder = bidder.as_deref();
         let cluster = match bidder {
@@ -77,16 +92,34 @@ impl AgentContext {
                 needed: Committee::of_size(self.operators).map_or(0, Committee::quorum),
             },
             window: bidder.and_then(Bidder::open_window),
+            posting_round: bidder.and_then(Bidder::posting_round),
             last_round: bidder.and_then(Bidder::last_round),
             latest_results: bidder
                 .and_then(|bidder| bidder.awaited.borrow().previous(bidder.stages()))
                 .map(|Window { round, stage, .. }| PastWindow { round, stage }),
             bids_revision: self.bids_revision.load(Relaxed),
+            latest_award: self.awards.latest(),
+            deployment: bidder.map(|bidder| bidder.description.deployment.clone()),
+            successor: bidder
+                .and_then(|bidder| bidder.upgrade.offer())
+                .map(|offer| offer.deployment.clone()),
+            colleague: match caller {
+                Caller::Owner => None,
+                Caller::Colleague(colleague) => Some(colleague),
+            },
         }
     }
 }
 
 impl Bidder {
+    fn posting_round(&self) -> Option<u64> {
+        self.interface().check_poster(self.client.party()).ok()?;
+        let (window, _) = self.client.current_window()?;
+        let round = postings::first_round_from(window);
+        let is_retired = self.last_round().is_some_and(|last| round > last);
+        if is_retired { None } else { Some(round) }
+    }
+
     fn open_window(&self) -> Option<OpenWindow> {
         let (window, close) = self.client.current_window()?;
         let closes_in_ms = if close == Time::NEVER {

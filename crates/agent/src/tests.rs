@@ -29,7 +29,7 @@ fn launch(exchange: &Exchange, home: &Path) -> Arc<AgentContext> {
     let host = exchange.machine(CARRIER).boot();
     let config = exchange.config(CARRIER);
     let home = home.to_owned();
-    let context = Arc::new(AgentContext::new(host.clone(), &config));
+    let context = Arc::new(AgentContext::open(host.clone(), &config, &home).unwrap());
     let attending = context.clone();
     host.spawn(async move { attending.attend(config, &home, Focus::OWN).await })
         .detach();

@@ -61,6 +61,11 @@ pub fn create(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<Publ
 
 /// Gives the folder's lock too.
 pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
+    Ok((read(folder)?, files::lock(folder)?))
+}
+
+/// For a command that leaves the folder's journals alone, and so may run beside its agent.
+pub fn read(folder: &Path) -> Result<Config> {
     let file = folder.join(SETTINGS);
     let shown = folder.display();
     ensure!(
@@ -73,9 +78,8 @@ pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
         deployment,
         cluster,
     } = files::read_toml(&file)?;
-    let lock = files::lock(folder)?;
     let key = files::read_key(&folder.join(KEY))?;
-    Ok((Config::new(cluster, deployment, key), lock))
+    Ok(Config::new(cluster, deployment, key))
 }
 
 /// A note counts only if this matches. The file may be damaged, or the folder may have served another

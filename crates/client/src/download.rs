@@ -18,7 +18,7 @@ use bulkhead_primitives::{AuctionId, Committee, Instant, OperatorId, Shard, code
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     page::{self, PAGE_BYTES, PIECE_BYTES_MAX, PieceName},
-    results::{ProvedResults, ShardResult},
+    results::ProvedResults,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -46,7 +46,7 @@ impl Room {
     }
 }
 
-type Fetched = Result<(ShardResult, Vec<Opened>), Error>;
+type Fetched = Result<Vec<Opened>, Error>;
 
 #[derive(Clone, Default)]
 struct Page {
@@ -71,7 +71,6 @@ pub(crate) struct Download {
 }
 
 impl Download {
-    /// With no results to fetch there is one empty page, which shows the head.
     pub fn new(
         opener: Arc<Opener>,
         shard: Shard,
@@ -200,8 +199,8 @@ impl Download {
     }
 }
 
-/// One page from one operator. Its pieces cannot be mixed with another's, whose head may have other
-/// signers.
+/// One page from one operator. Its pieces are not mixed with another's, since only a whole page can
+/// be checked.
 struct Attempt {
     opener: Arc<Opener>,
     shard: Shard,
@@ -215,13 +214,12 @@ impl Attempt {
             if let Some(excerpt) = self.fetch().await {
                 // A valid proof may be of other results than those that we asked for.
                 let shown = excerpt.results.iter().map(|result| &result.auction);
-                let is_as_asked = excerpt.attestation.cleared.shard == self.shard
-                    && shown.eq(&self.page.auctions);
+                let is_as_asked =
+                    excerpt.cleared.shard == self.shard && shown.eq(&self.page.auctions);
                 let valid = is_as_asked && self.opener.verify(&excerpt);
                 self.opener.report(self.operator, &excerpt, valid);
                 if valid {
-                    let opened = self.opener.open_all(excerpt.results).await?;
-                    return Ok((excerpt.attestation.cleared, opened));
+                    return self.opener.open_all(excerpt.results).await;
                 }
             }
             // It may be honest, and have restarted between two pieces.

@@ -78,7 +78,7 @@ impl HeadVotes {
             signer,
             signature,
         };
-        // An operator sends the same signature for every shard, and it is checked only once.
+        // An operator sends the same signature with every answer, and it is checked only once.
         if signer != from || self.votes.get(&signer) == Some(&vote) || !vote.verify(roster) {
             return None;
         }

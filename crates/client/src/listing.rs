@@ -14,6 +14,7 @@ use bulkhead_primitives::{AuctionId, Committee, Digest, OperatorId, SeedEpoch};
 use bulkhead_protocol::{
     bidder::{Interest, Listed, Reply, Request, Selection, selection_digest},
     input_schema::SenderRole,
+    limits::Quota,
     page::listing_page_length,
     timing,
 };
@@ -42,6 +43,7 @@ pub type Listing = BTreeMap<AuctionId, Arc<[u64]>>;
 /// What has been learnt of one round. A listing only grows, so none of it goes stale.
 pub(crate) struct Known {
     epoch: SeedEpoch,
+    strict_quota: Option<Quota>,
     auctions: Listing,
     /// For `All` and `NamingMe`: every such auction below this number is here.
     searched: BTreeMap<Interest, AuctionId>,
@@ -68,7 +70,10 @@ impl Client {
 
     /// How many auctions are listed so far, once the round takes bids.
     pub(crate) async fn count_auctions(&self, round: u64) -> u32 {
-        self.ask_everyone(round, Vec::new(), Wait::ForQuorum).await
+        let listed = self.ask_everyone(round, Vec::new(), Wait::ForQuorum).await;
+        // Those who answered first may be behind those who told us of the round's postings.
+        let known = self.0.listed_with_postings.lock().get(&round).copied();
+        listed.max(known.unwrap_or(0))
     }
 
     /// The auctions that are listed so far, once the round takes bids. Auctions that are asked for
@@ -167,6 +172,12 @@ impl Client {
         }
     }
 
+    /// What this party must not sign beyond. It comes with the [`Self::listing`], and is forgotten
+    /// only once the round is over.
+    pub(crate) fn strict_quota(&self, round: u64) -> Option<Quota> {
+        self.0.listings.lock().get(&round)?.strict_quota
+    }
+
     fn recall(&self, round: u64, auctions: &[AuctionId]) -> Option<(SeedEpoch, Listing)> {
         let listings = self.0.listings.lock();
         let known = listings.get(&round)?;
@@ -247,6 +258,7 @@ impl Client {
             .await;
         let nothing = Known {
             epoch: agreed.epoch,
+            strict_quota: agreed.strict_quota,
             auctions: Listing::new(),
             searched: BTreeMap::new(),
         };
@@ -396,6 +408,7 @@ impl Known {
 /// What t + 1 operators say of a round.
 struct Agreed {
     epoch: SeedEpoch,
+    strict_quota: Option<Quota>,
     listed: u32,
     /// Rising.
     auctions: Vec<Listed>,
@@ -412,12 +425,13 @@ impl Agreed {
 }
 
 fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
-    let mut epochs = Vec::new();
+    let mut settings = Vec::new();
     let mut counts = Vec::new();
     let mut claims: Vec<&Listed> = Vec::new();
     for reply in answers.values() {
         let Reply::Auctions {
             epoch,
+            strict_quota,
             listed,
             auctions,
             ..
@@ -427,12 +441,12 @@ fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
         };
         // An operator that names an auction twice must not count twice.
         if auctions.is_sorted_by(|earlier, later| earlier.0 < later.0) {
-            epochs.push(*epoch);
+            settings.push((*epoch, *strict_quota));
             claims.extend(auctions);
         }
         counts.push(*listed);
     }
-    let epoch = repeated(epochs, committee.one_honest())?;
+    let (epoch, strict_quota) = repeated(settings, committee.one_honest())?;
     counts.sort_unstable();
     // An honest operator has listed at least as many as the (t + 1)th highest count.
     let listed = counts[counts.len() - committee.one_honest()];
@@ -446,6 +460,7 @@ fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
     }
     Some(Agreed {
         epoch,
+        strict_quota,
         listed,
         auctions,
     })

@@ -1,7 +1,7 @@
 //! A running account of what a client sends and gets.
 
 use crate::{Fate, SheetWithValues};
-use bulkhead_primitives::{Digest, OperatorId, Party, Shard, Time};
+use bulkhead_primitives::{OperatorId, Party, Shard, Time};
 use bulkhead_protocol::{
     receipt::Receipt,
     sheet::{Refusal, SheetId},
@@ -61,19 +61,16 @@ pub enum Event {
         /// Its new close.
         close: Time,
     },
-    /// An operator sent some of a shard's results. A mere table of contents is not reported.
+    /// An operator sent some of a shard's results. A mere table of contents is not reported, nor
+    /// are results that the client has already.
     Excerpt {
         /// The operator that answered.
         operator: OperatorId,
         /// The shard that the answer is about.
         shard: Shard,
-        /// The [link](bulkhead_protocol::results::Head::link) of the head that the operator showed,
-        /// which may be a false one.
-        head: Digest,
         /// How many auctions' results the answer held.
         results: usize,
-        /// Whether the client accepted the answer. One that only repeats verified results is
-        /// accepted without a check of its own.
+        /// Whether the client accepted the answer.
         valid: bool,
     },
 }

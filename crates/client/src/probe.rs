@@ -3,10 +3,10 @@
 //! A machine that loses power closes no connection, and forgets who was waiting for what. A bidder
 //! that only listens would never find out. But thousands of bidders wait at any time, so they must
 //! not all keep asking every operator. A waiting bidder therefore asks just one operator for its
-//! calendar every two seconds, each in turn. If that one does not answer, or says that a window
-//! which the bidder waits for has closed, the bidder calls the roll of all operators, once a
-//! second, until a quorum say that all is well. How long an operator has to answer follows the
-//! measured round trip.
+//! calendar every two seconds, each in turn. If that one does not answer, the bidder calls the roll
+//! of all operators, once a second, until a quorum do. How long an operator has to answer follows
+//! the measured round trip. If it hears that a window which it waits for has closed, it asks again
+//! for the results. No more than that, since the operators are then at their busiest.
 //!
 //! An idle bidder asks less often still. That is one that has no sheet in the round, and waits only
 //! for a close that the schedule puts well ahead. It is back at the full pace before the closing
@@ -25,7 +25,7 @@ use bulkhead_protocol::{
 use parking_lot::Mutex;
 use rand::RngExt;
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
     sync::{
         Arc,
@@ -38,11 +38,15 @@ use tokio::sync::Notify;
 const PROBE_PAUSES: RangeInclusive<Duration> = Duration::from_millis(1500)..=Duration::from_secs(2);
 const IDLE_PROBE_PAUSE: Duration = Duration::from_secs(15);
 
-/// The operators that have left a roll call unanswered, for as long as it lacks a quorum. Their
+/// The operators that are silent while the bidder cannot do without them. Their
 /// [connections](crate::connection) are eager.
 #[derive(Default)]
 pub(crate) struct Unresponsive {
+    /// Those that have left a roll call unanswered, for as long as it lacks a quorum.
     operators: Mutex<BTreeSet<OperatorId>>,
+    /// Those that have said nothing of a certified window, while too few speak for some shard. A
+    /// quorum of gateways may answer the roll and yet have lost that shard's workers.
+    missed: Mutex<BTreeMap<Window, BTreeSet<OperatorId>>>,
     changed: Notify,
     /// When the roll call began, if one is under way.
     called: Mutex<Option<Instant>>,
@@ -52,7 +56,17 @@ pub(crate) struct Unresponsive {
 
 impl Unresponsive {
     pub fn includes(&self, operator: OperatorId) -> bool {
-        self.operators.lock().contains(&operator)
+        let is_missed = self.missed.lock().values().any(|it| it.contains(&operator));
+        is_missed || self.operators.lock().contains(&operator)
+    }
+
+    pub fn set_missed(&self, window: Window, operators: BTreeSet<OperatorId>) {
+        self.missed.lock().insert(window, operators);
+        self.changed.notify_waiters();
+    }
+
+    pub fn clear_missed(&self, window: Window) {
+        self.missed.lock().remove(&window);
     }
 
     /// Waits until the operator is among the unresponsive.
@@ -114,23 +128,15 @@ impl Prober {
             last_probe = self.host.now();
             let reachable = self.rpc.reachable();
             turn += 1;
-            if reachable.len() >= self.committee.quorum()
-                && self.seems_well(reachable[turn % reachable.len()]).await
-            {
-                continue;
+            let mut open = None;
+            if reachable.len() >= self.committee.quorum() {
+                open = self.probe(reachable[turn % reachable.len()]).await;
             }
-            loop {
-                let open = self.call_roll().await;
-                if !self.is_overdue(open) {
-                    break;
-                }
-                tracing::debug!("asking again for the results of a window that has closed");
-                self.rpc.repeat_overdue(open);
-                self.host.sleep(timing::HEARTBEAT).await;
-                if !self.is_overdue(open) {
-                    break;
-                }
-            }
+            let open = match open {
+                Some(open) => open,
+                None => self.call_roll().await,
+            };
+            self.rpc.repeat_overdue(open);
         }
     }
 
@@ -148,31 +154,27 @@ impl Prober {
         !is_idle || now.since(last_probe) >= IDLE_PROBE_PAUSE
     }
 
-    fn is_overdue(&self, open: Window) -> bool {
-        self.rpc
-            .first_awaited()
-            .is_some_and(|awaited| awaited < open)
-    }
-
-    async fn seems_well(&self, operator: OperatorId) -> bool {
-        let Some(link) = self.rpc.link(operator) else {
-            return false;
-        };
+    /// The window that the operator says is open. `None` if its link seems to have died.
+    async fn probe(&self, operator: OperatorId) -> Option<Window> {
+        let link = self.rpc.link(operator)?;
         let asked = self.host.now();
         let timeout = self.rpc.timeout(timing::HEARTBEAT);
         let mut probe = self
             .rpc
             .probe([operator], &Request::Calendar, is_calendar)
             .pausing(2 * timeout..=2 * timeout);
-        let Some((_, reply)) = self.host.timeout(timeout, probe.next()).await else {
-            return false;
-        };
+        let (_, reply) = self.host.timeout(timeout, probe.next()).await?;
         self.rpc
             .note_round_trip(operator, self.host.now().since(asked));
         // If the answer came on a new link, the probe has found a dead one, and the others may be
         // dead too.
-        !link.is_closed()
-            && matches!(&*reply, Reply::Calendar(calendar) if !self.is_overdue(calendar.open))
+        if link.is_closed() {
+            return None;
+        }
+        match &*reply {
+            Reply::Calendar(calendar) => Some(calendar.open),
+            _ => None,
+        }
     }
 
     /// Waits until a quorum have answered. Gives a window before which an honest operator has seen

@@ -1,8 +1,8 @@
 //! Putting one question to every operator, and hearing the answers as they come.
 //!
 //! A question is asked again on every new connection, and at growing intervals, until its asker
-//! drops it. Each operator has room for one unread answer of each kind, so no operator can crowd
-//! out another.
+//! drops it. Each operator has its own room for unread answers of each kind, usually for one, so no
+//! operator can crowd out another.
 
 use bulkhead_host::{Host, Rng, Sender, backend::Sleep};
 use bulkhead_primitives::{Committee, OperatorId, Window, codec};
@@ -49,6 +49,8 @@ struct Question<Reply> {
     awaited: BTreeSet<OperatorId>,
     /// Oldest first.
     unread: Vec<(OperatorId, Arc<Reply>)>,
+    /// For each operator and kind of answer.
+    unread_max: usize,
     has_reconnected: bool,
     /// An answer is due once this window has closed.
     due_after: Option<Window>,
@@ -210,9 +212,15 @@ impl<Reply> QuorumRpc<Reply> {
             if question.awaited.contains(&from) && (question.is_answer)(&reply) {
                 // A newer answer replaces an unread one of its kind, so a flood takes no memory.
                 let kind = discriminant(&*reply);
-                question.unread.retain(|(operator, older)| {
-                    *operator != from || discriminant(&**older) != kind
-                });
+                let is_alike = |(operator, older): &(OperatorId, Arc<Reply>)| {
+                    *operator == from && discriminant(&**older) == kind
+                };
+                let unread = &mut question.unread;
+                if unread.iter().filter(|it| is_alike(it)).count() >= question.unread_max
+                    && let Some(oldest) = unread.iter().position(is_alike)
+                {
+                    unread.remove(oldest);
+                }
                 question.unread.push((from, reply.clone()));
                 question.answered.notify_one();
             }
@@ -239,6 +247,7 @@ impl<Reply> QuorumRpc<Reply> {
             is_answer: Box::new(is_answer),
             awaited: operators.into_iter().collect(),
             unread: Vec::new(),
+            unread_max: 1,
             has_reconnected: false,
             due_after: None,
             answered: answered.clone(),
@@ -329,6 +338,14 @@ impl<Reply> Inquiry<Reply> {
     pub fn due_after(self, window: Window) -> Self {
         if let Some(question) = self.rpc.state.lock().questions.get_mut(&self.number) {
             question.due_after = Some(window);
+        }
+        self
+    }
+
+    /// Makes room for an answer that comes in so many frames.
+    pub fn keeping_unread(self, unread_max: usize) -> Self {
+        if let Some(question) = self.rpc.state.lock().questions.get_mut(&self.number) {
+            question.unread_max = unread_max;
         }
         self
     }

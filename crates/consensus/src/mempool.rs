@@ -31,7 +31,6 @@ pub(crate) struct Mempool {
     accounts: Vec<Account>,
     /// The view in which each recent entry last became final.
     settled: BTreeMap<Digest, View>,
-    settled_order: VecDeque<(View, Digest)>,
     /// Entries that became final up to this view may be missing from `settled`.
     forgotten: View,
 }
@@ -160,7 +159,6 @@ impl Mempool {
             me,
             accounts,
             settled: BTreeMap::new(),
-            settled_order: VecDeque::new(),
             forgotten: 0,
         }
     }
@@ -274,15 +272,18 @@ impl Mempool {
         }
         self.settled
             .extend(digests.iter().map(|&digest| (digest, view)));
-        self.settled_order
-            .extend(digests.iter().map(|&digest| (view, digest)));
-        let excess = self.settled_order.len().saturating_sub(REMEMBERED_MAX);
-        for (view, digest) in self.settled_order.drain(..excess) {
-            if self.settled.get(&digest) == Some(&view) {
-                self.settled.remove(&digest);
-            }
-            self.forgotten = view;
+        if self.settled.len() > REMEMBERED_MAX {
+            self.forget_oldest();
         }
+    }
+
+    /// It forgets a quarter at once, so that one pass serves for many blocks, and the entries need
+    /// not be kept a second time in order of age.
+    fn forget_oldest(&mut self) {
+        let mut views: Vec<View> = self.settled.values().copied().collect();
+        let last_to_forget = views.len() - REMEMBERED_MAX * 3 / 4 - 1;
+        self.forgotten = *views.select_nth_unstable(last_to_forget).1;
+        self.settled.retain(|_, view| *view > self.forgotten);
     }
 
     pub fn submitters_of_any_but(&self, taken: &BTreeSet<Digest>) -> Vec<OperatorId> {
@@ -494,8 +495,11 @@ mod tests {
         let mut pool = Mempool::new(Committee::Seven, ME);
         for view in 1..=10_000 {
             pool.settle(&settled_at(view, vec![view.to_string().into()]));
+            assert!(pool.settled.len() <= 8192);
         }
-        assert_eq!((pool.settled.len(), pool.settled_order.len()), (8192, 8192));
+        let remembered = BTreeSet::from_iter(pool.settled.values().copied());
+        assert!(remembered.len() >= 6144);
+        assert!(remembered.into_iter().eq(pool.forgotten + 1..=10_000));
     }
 
     #[test]

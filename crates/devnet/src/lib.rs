@@ -5,6 +5,7 @@
 //! - [`local`] is a cluster of real processes on this machine.
 //! - [`run`] puts the two together, and writes the [`history`], the [`report`], and the public
 //!   record, which [`bulkhead_audit`] checks.
+//! - [`staffing`] says how many processes a run needs to stay within the limit on open files.
 //! - A [`slice`](mod@slice) is one machine's share of a generated load.
 
 pub mod history;
@@ -14,3 +15,4 @@ mod progress;
 pub mod report;
 pub mod run;
 pub mod slice;
+pub mod staffing;

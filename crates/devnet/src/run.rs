@@ -1,9 +1,9 @@
 //! One whole run: start a cluster, play a workload, stop the cluster, and write down what happened.
 
 use crate::{
-    history::History,
+    history::{self, History},
     local::{self, Launcher, Layout, LocalCluster, Size},
-    play::{Happening, Listener, Outcome, Play, Script, clients_max, play_workload},
+    play::{Happening, Hiring, Listener, Outcome, Play, Script, clients_max, play_workload},
     progress::Progress,
     report::{Report, Usage},
 };
@@ -11,13 +11,13 @@ use anyhow::{Context, Result, bail, ensure};
 use bulkhead_audit::PublicRecord;
 use bulkhead_client::{Admin, Event, Fate};
 use bulkhead_engine::Engine;
-use bulkhead_host::{Host, Runtime, Threads};
+use bulkhead_host::{Host, Runtime, Threads, open_file_limit};
 use bulkhead_primitives::{OperatorId, SecretKey, Time};
 use bulkhead_protocol::{
     admin::Phase, circuits::Cost, genesis::Cluster, motion::Program, operator::Policy,
     sheet::SheetId,
 };
-use bulkhead_workload::{ResultRow, Workload};
+use bulkhead_workload::{ResultRow, Row, Workload};
 use futures::{
     FutureExt,
     channel::oneshot,
@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
+    ffi::OsString,
     fs,
     net::Ipv4Addr,
     path::{Path, PathBuf},
@@ -47,6 +48,12 @@ pub struct Run {
     pub venue: Venue,
     pub window: Option<Duration>,
     pub singly: bool,
+    /// See [`Play::posted`].
+    pub posted: bool,
+    /// How many other processes play the parties. See [`crate::staffing`].
+    pub players: usize,
+    /// Starts the players, and the nodes of a local cluster.
+    pub launcher: Launcher,
     pub timeout: Duration,
 }
 
@@ -55,7 +62,6 @@ pub enum Venue {
         address: Ipv4Addr,
         workers: u16,
         policy: Policy,
-        launcher: Launcher,
     },
     Running {
         cluster: Cluster,
@@ -107,6 +113,11 @@ pub trait Director {
     fn bidder_host(&self, _scene: &Scene, host: Host) -> Host {
         host
     }
+
+    /// The arguments with which `player` does the same in another process, or `None` if it cannot.
+    fn player_arguments(&self) -> Option<Vec<OsString>> {
+        Some(Vec::new())
+    }
 }
 
 /// Lets a run be.
@@ -136,16 +147,21 @@ impl Run {
         let (closes, first_close) = oneshot::channel();
         let results = (workload.auctions.len() * workload.interface.stages.len()) as u64;
         let first = Script::parties(&**workload).first().copied();
+        let hiring = self.hiring(director, &scratch);
+        // The listener hears only of this process's parties.
+        let is_heard_of = |row: &&Row| hiring.is_none() || Some(row.party) == first;
+        let bids = workload.rows.iter().filter(is_heard_of).count() as u64;
         let audience = Arc::new(Audience {
             history: History::default(),
-            progress: Progress::new(workload.rows.len() as u64, results, first),
+            progress: Progress::new(bids, results, first),
             first_close: Mutex::new(Some(closes)),
             rounds_heard: watch::Sender::default(),
             saved: Mutex::default(),
         });
+        let history_file = self.out.join("history.jsonl");
         let writer = audience
             .history
-            .write_to(&self.out.join("history.jsonl"), self.engine.clone())?;
+            .write_to(&history_file, self.engine.clone())?;
 
         let runtime = Arc::new(Runtime::new(client_threads())?);
         let outcome = runtime.block_on(async {
@@ -175,13 +191,30 @@ impl Run {
         let history = writer.finish();
         let (outcome, record, cost, usage, crashed) = outcome?;
         history?;
+        if let Some(hiring) = hiring {
+            history::merge_into(&history_file, &hiring.histories())
+                .context("cannot merge the players' histories")?;
+        }
+        let mut saved: BTreeSet<_> = audience.saved.lock().iter().copied().collect();
+        saved.extend(&outcome.played.saved_elsewhere);
         let finished = self.write_out(outcome, &record, cost, usage, crashed)?;
-        let saved: BTreeSet<_> = audience.saved.lock().iter().copied().collect();
         ensure!(
             saved == record.sheet_ids(),
             "the sheets that were saved are not those in the agreed sets"
         );
         Ok(finished)
+    }
+
+    fn hiring(&self, director: &dyn Director, scratch: &Path) -> Option<Hiring> {
+        if self.players == 0 {
+            return None;
+        }
+        Some(Hiring {
+            count: self.players,
+            launcher: self.launcher.clone(),
+            arguments: director.player_arguments()?,
+            folder: scratch.join("bidders"),
+        })
     }
 
     /// Removes what an earlier run left, and gives the folder for the nodes' and bidders' disks.
@@ -228,7 +261,6 @@ impl Run {
                 address,
                 workers,
                 policy,
-                launcher,
             } => {
                 let key = SecretKey::generate(&mut host.rng());
                 let size = Size {
@@ -242,7 +274,7 @@ impl Run {
                     size,
                     *policy,
                     key.public(),
-                    launcher.clone(),
+                    self.launcher.clone(),
                 )?;
                 (
                     Admin::of_all(&host, local.cluster(), &key)?,
@@ -299,7 +331,9 @@ impl Run {
             engine: self.engine.clone(),
             window: self.window,
             singly: self.singly,
-            clients_max: clients_max(scene.admin.committee().size()),
+            posted: self.posted,
+            clients_max: clients_max(open_file_limit(), scene.admin.committee().size()),
+            players: self.hiring(director, scratch),
             timeout: self.timeout,
             listener,
         };
@@ -374,7 +408,7 @@ impl Audience {
     fn listener(self: Arc<Self>, host: Host) -> Listener {
         Arc::new(move |happening| {
             match &happening {
-                Happening::Closes { window, at } if (window.round, window.stage) == (0, 0) => {
+                Happening::Closes { window, at } if window.stage == 0 => {
                     if let Some(first_close) = self.first_close.lock().take() {
                         first_close.send(*at).ok();
                     }

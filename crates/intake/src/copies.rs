@@ -559,11 +559,11 @@ impl Intake {
             };
             // A sheet under a seal in the log counts, so no allowance may keep it out.
             if !is_sealed {
-                let summary = Summary::of(&sheet);
-                if !peer.fetched.has_room(summary, allowance, ledger) {
+                let summary = Summary::of(&sheet, self.store.shards);
+                if !peer.fetched.has_room(&summary, allowance, ledger) {
                     continue;
                 }
-                peer.fetched.add(summary);
+                peer.fetched.add(&summary);
             }
             let index = self.keep(sheet);
             self.keep_sightings(index, sightings);

@@ -49,11 +49,11 @@ impl Intake {
     }
 
     pub(crate) fn keep_late_sheet(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
-        let summary = Summary::of(&sheet);
+        let summary = Summary::of(&sheet, self.store.shards);
         let is_wanted = self.wants_late_sheet(&sheet.id())
-            && self.objection(summary, &self.late.usage, ledger).is_none();
+            && self.objection(&summary, &self.late.usage, ledger).is_none();
         if is_wanted && self.store.spool.reserve(kept::memory_bytes(&sheet)) {
-            self.late.usage.add(summary);
+            self.late.usage.add(&summary);
             self.late.sheets.insert(sheet.id(), sheet);
         }
     }

@@ -37,7 +37,7 @@ pub struct Arguments {
 enum Abuse {
     /// Open all the links that a party may have to one operator, ask, and never read, until stopped
     Deaf { operator: usize },
-    /// Use up a quota with bids of arbitrary content, in the first stage of shard 0
+    /// Use up a quota with bids of arbitrary content, in the first stage
     Fill(Fill),
 }
 
@@ -235,11 +235,13 @@ impl Fill {
                 round: self.round,
                 ..Window::first(welcome.deployment)
             }
-            .shard(0),
+            .shard(welcome.program.intake_shard(party)),
             party,
             salt: [0; 16],
             clear: vec![0; bids.len() * form.plaintext_bytes].into(),
             bids,
+            postings: Vec::new(),
+            terms: Vec::new(),
         };
         Ok(Sheet::sign(
             header,

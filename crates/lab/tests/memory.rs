@@ -22,8 +22,8 @@ const WEIGHINGS: [(u64, [u8; 2]); 2] = [(40, [0, 1]), (200, [2, 3])];
 /// What a process may keep of each round for good, such as its index in an index.
 const ROUND_BYTES_MAX: i64 = 1 << 10;
 
-/// The log remembers its last 8,192 entries, in a map and a queue. This run has fewer.
-const REMEMBERED_ENTRY_BYTES: i64 = 96;
+/// The log remembers up to 8,192 entries, in a map. This run has fewer.
+const REMEMBERED_ENTRY_BYTES: i64 = 64;
 
 /// What the log's two caches hold, to judge by its disk: the last volume of about a megabyte, and
 /// the latest entries. Both take hundreds of rounds to fill, so it is the log's own tests that show

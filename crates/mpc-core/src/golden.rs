@@ -73,10 +73,12 @@ fn pin_seeds(vectors: &mut Vectors, seeds: &Seeds) {
     for domain in [
         PadDomain::Sheet { header: &GENESIS },
         PadDomain::Output { window, auction: 9 },
+        PadDomain::OutputSalt { window, auction: 9 },
     ] {
         let name = match domain {
             PadDomain::Sheet { .. } => "sheet",
             PadDomain::Output { .. } => "output",
+            PadDomain::OutputSalt { .. } => "salt of the output",
         };
         vectors.bytes(
             &format!("first counter of the {name} pad"),

@@ -10,7 +10,7 @@
 use crate::{
     Holders, Rows, Seeds,
     gf8::Gf8,
-    prf::{Key, Streams},
+    prf::{GROUP_BYTES, Key, Streams},
     prf_domain::{PadDomain, PrfDomain},
 };
 use bulkhead_primitives::{AuctionId, Committee, DeploymentId, Digest, OperatorId, Party, Window};
@@ -32,7 +32,7 @@ pub struct PadKeyHashes(Vec<Digest>);
 /// All of a party's pad keys or output keys, for one deployment and epoch.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<Key>")]
-pub struct PadKeys(Vec<Key>);
+pub struct PadKeys(pub(crate) Vec<Key>);
 
 impl TryFrom<Vec<Key>> for PadKeys {
     type Error = &'static str;
@@ -193,10 +193,42 @@ impl PadKeys {
 impl PadShares {
     /// Appends shares of the bytes that [`PadKeys::encrypt`] turned into `ciphertext`.
     pub fn share_sheet(&self, header: &Digest, ciphertext: &[u8], to: &mut Rows) {
-        let planes = to.grow(ciphertext.len());
-        // The ciphertext is public, and a public bit is shared as itself in plane 0.
-        planes[0].copy_from_slice(ciphertext);
-        self.0.add_to(PadDomain::Sheet { header }.start(), planes);
+        self.share_parts(header, [(0, ciphertext)], to);
+    }
+
+    /// The same for some parts of a sheet's ciphertext, each with its offset there. It is quickest
+    /// if the offsets rise.
+    pub fn share_parts<'a>(
+        &self,
+        header: &Digest,
+        parts: impl IntoIterator<Item = (usize, &'a [u8])>,
+        to: &mut Rows,
+    ) {
+        let start = PadDomain::Sheet { header }.start();
+        // The group of the pad that was drawn last, which neighbouring parts share.
+        let mut drawn = None;
+        let mut pad = [[0; GROUP_BYTES]; 3];
+        for (mut offset, mut ciphertext) in parts {
+            while !ciphertext.is_empty() {
+                let group = offset / GROUP_BYTES;
+                if drawn != Some(group) {
+                    pad = self.0.group_of_shares(start, group);
+                    drawn = Some(group);
+                }
+                let within = offset % GROUP_BYTES;
+                let (now, later) = ciphertext.split_at(ciphertext.len().min(GROUP_BYTES - within));
+                let planes = to.grow(now.len());
+                // The ciphertext is public, and a public bit is shared as itself in plane 0.
+                planes[0].copy_from_slice(now);
+                for (plane, pad) in planes.into_iter().zip(&pad) {
+                    for (byte, pad) in plane.iter_mut().zip(&pad[within..]) {
+                        *byte ^= pad;
+                    }
+                }
+                offset += now.len();
+                ciphertext = later;
+            }
+        }
     }
 
     /// Puts on these shares the pad that [`PadKeys::open_output`] takes off.

@@ -10,6 +10,8 @@ use crate::{
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
 
+/// What one draw gives of each plane.
+pub(crate) const GROUP_BYTES: usize = 8 * GROUP_WORDS;
 /// A bidder has a key for every seed.
 const KEYS_MAX: usize = 21;
 
@@ -86,13 +88,22 @@ impl Streams {
             .encrypt(start + Ciphers::STEP * group as u128, &mut into.0);
     }
 
+    /// The three planes of one group of the shares that begin at `start`.
+    pub fn group_of_shares(&self, start: u128, group: usize) -> [[u8; GROUP_BYTES]; 3] {
+        let mut planes = [[0; GROUP_BYTES]; 3];
+        let [first, second, third] = &mut planes;
+        let group_start = start + Ciphers::STEP * group as u128;
+        self.add_to(group_start, [first, second, third]);
+        planes
+    }
+
     /// Adds the shares that begin at `start` to planes of equal length.
     pub fn add_to<const PLANES: usize>(&self, start: u128, mut planes: [&mut [u8]; PLANES]) {
         vectorised(
             #[inline(always)]
             || {
                 let mut draw = Draw::EMPTY;
-                for (group, offset) in (0..planes[0].len()).step_by(8 * GROUP_WORDS).enumerate() {
+                for (group, offset) in (0..planes[0].len()).step_by(GROUP_BYTES).enumerate() {
                     self.draw(start, group, &mut draw);
                     for (index, plane) in planes.iter_mut().enumerate() {
                         let pad = self.weights.plane(index, &draw);

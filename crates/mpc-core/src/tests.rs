@@ -87,6 +87,23 @@ fn a_ciphertext_turns_into_shares_of_its_plaintext() {
 }
 
 #[test]
+fn scattered_parts_of_a_ciphertext_turn_into_shares_of_those_parts() {
+    let everyone = Everyone::new(Committee::Seven);
+    let plain: Vec<u8> = (0..1000).map(|index| (index % 251) as u8).collect();
+    let mut sealed = plain.clone();
+    pad_keys(&everyone).encrypt(&Digest::ZERO, &mut sealed);
+    // Within one group of the pad, across two, empty, across three, and back at the start.
+    let parts = [5..10, 190..195, 300..300, 380..600, 0..5];
+    let share = |seeds: &Seeds, rows: &mut Rows| {
+        let ciphertexts = parts.iter().map(|part| (part.start, &sealed[part.clone()]));
+        let pads = seeds.pad_shares(0, PARTY);
+        pads.share_parts(&Digest::ZERO, ciphertexts, rows);
+    };
+    let expected = parts.clone().map(|part| &plain[part]).concat();
+    assert_eq!(reveal_rows(&everyone, share), expected);
+}
+
+#[test]
 fn a_recipient_can_take_off_its_output_pad() {
     let everyone = Everyone::new(Committee::Seven);
     let window = Window::first(0);

@@ -24,6 +24,7 @@ pub const QUOTA: Quota = Quota {
     bids: 40,
     sheets: 20,
     slots: 256,
+    postings: 10,
 };
 /// Room for two parties more than are admitted.
 pub const CAPACITY: Capacity = Capacity {
@@ -63,6 +64,7 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
     })
     .expect("a committee's keys");
     let offers = InputSpec {
+        of_group: false,
         stage: 0,
         senders: vec![SenderRole::Role(0)],
         slots: 256,
@@ -70,6 +72,7 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         ciphertext_bytes: 4,
     };
     let terms = InputSpec {
+        of_group: false,
         senders: vec![SenderRole::Parameter(0)],
         slots: 1,
         ..offers.clone()
@@ -80,11 +83,13 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         options: Bytes::new(),
         hash: Digest::ZERO,
         form: InputSchema {
+            group_key: None,
             stages: 1,
             parameters: 1,
             party_words: vec![0],
             state_key: None,
             inputs: vec![offers, terms],
+            poster: None,
         },
         first_circuits: Circuits {
             serial: CircuitsSerial(0),
@@ -238,6 +243,8 @@ pub fn header(shard: Shard, party: Party, version: u64) -> Header {
         salt: [0; 16],
         bids,
         clear: Bytes::new(),
+        postings: Vec::new(),
+        terms: Vec::new(),
     }
 }
 

@@ -14,11 +14,11 @@ pub const PAGE_BYTES: u64 = 1 << 20;
 /// A Merkle path has at most 32 digests, so the proof for this many results is no larger than a
 /// page.
 const PAGE_RESULTS_MAX: usize = 1024;
-/// No honest piece is larger: a page, its proof, and the certified head.
+/// No honest piece is larger: a page, and its proofs.
 pub const PIECE_BYTES_MAX: usize = 2 * PAGE_BYTES as usize + (64 << 10);
 
-/// Every operator sends an excerpt of this size.
-const SMALL_EXCERPT_BYTES: u64 = 4 << 10;
+/// Every operator sends excerpts of this size, over all shards of a window.
+pub const SMALL_EXCERPT_BYTES: u64 = 4 << 10;
 /// What one operator sends a bidder unasked, over all shards of a window. A gateway's queue holds
 /// two such.
 const UNASKED_BYTES: u64 = 3 << 20;
@@ -41,7 +41,7 @@ impl Delivery {
     /// For results of this total [size](crate::result_view::ResultView::size_bytes), in a
     /// deployment of so many shards.
     pub fn of(size_bytes: u64, shards: u16) -> Self {
-        if size_bytes <= SMALL_EXCERPT_BYTES {
+        if size_bytes <= SMALL_EXCERPT_BYTES / u64::from(shards) {
             Self::FromAll
         } else if size_bytes <= unasked_bytes_max(shards) {
             Self::FromAssigned

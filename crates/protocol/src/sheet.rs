@@ -1,10 +1,15 @@
-//! A bid sheet: some of one party's bids for one shard, encrypted and signed.
+//! A bid sheet: some of one party's bids and postings in one window, encrypted and signed.
 //!
 //! The same bytes go to every operator, and each turns them into its own shares. So a bidder cannot
 //! deal inconsistent shares, any one copy is the whole bid, and there is nothing left to withhold
 //! after the close.
 
-use crate::ledger::{Admission, Ledger, WindowState};
+use crate::{
+    ledger::{Admission, Ledger, WindowState},
+    motion::Program,
+    posting::Posting,
+    terms::Terms,
+};
 use bulkhead_primitives::{
     AuctionId, Digest, Party, PublicKey, SecretKey, SeedEpoch, Shard, Signature, verify_together,
 };
@@ -30,11 +35,66 @@ pub struct Header {
     pub bids: Vec<Bid>,
     /// The plaintext part of each bid that is not a withdrawal, one after another.
     pub clear: Bytes,
+    /// Auctions for the next round. Strictly rising in reference, then version.
+    pub postings: Vec<Posting>,
+    /// Bids in the auctions that the party posted for this round. Strictly rising. Their values
+    /// follow those of `bids`.
+    pub terms: Vec<Terms>,
 }
 
 impl Header {
     pub fn digest(&self, genesis: &Digest) -> Digest {
         Digest::of("sheet header", &(genesis, self))
+    }
+
+    fn check_postings(&self, program: &Program) -> Result<(), Refusal> {
+        if self.postings.is_empty() {
+            return Ok(());
+        }
+        let is_first_stage = self.shard.window.stage == 0;
+        let name = |posting: &Posting| (posting.reference, posting.version);
+        let in_order = self
+            .postings
+            .is_sorted_by(|earlier, later| name(earlier) < name(later));
+        if !is_first_stage || !in_order {
+            return Err(Refusal::Malformed);
+        }
+        let schema = &program.form;
+        let mut posted = self.postings.iter().flat_map(|it| &it.parameters);
+        if !schema.may_post(self.party)
+            || !posted.all(|parameters| schema.allows_posting(self.party, parameters))
+        {
+            return Err(Refusal::MayNotPost);
+        }
+        Ok(())
+    }
+
+    /// Gives the lengths of their plaintext and their ciphertext.
+    fn check_terms(&self, program: &Program) -> Result<(usize, usize), Refusal> {
+        if !self.terms.is_sorted_by(|earlier, later| earlier < later) {
+            return Err(Refusal::Malformed);
+        }
+        let mut plaintext_bytes = 0;
+        let mut ciphertext_bytes = 0;
+        for terms in &self.terms {
+            let Some(input) = program.form.inputs.get(usize::from(terms.input)) else {
+                return Err(Refusal::MayNotPost);
+            };
+            // The compiler's labels assume that an input comes only from its declared senders.
+            let is_sender =
+                program.form.may_post(self.party) && input.may_come_from_poster(self.party);
+            if !is_sender || input.stage != self.shard.window.stage {
+                return Err(Refusal::MayNotPost);
+            }
+            plaintext_bytes += input.plaintext_bytes;
+            ciphertext_bytes += input.ciphertext_bytes;
+        }
+        Ok((plaintext_bytes, ciphertext_bytes))
+    }
+
+    /// How many rows have a value or a withdrawal.
+    pub fn bids_and_terms(&self) -> usize {
+        self.bids.len() + self.terms.len()
     }
 }
 
@@ -86,7 +146,7 @@ pub enum Refusal {
     WrongProgram,
     #[error("the sheet was encrypted with the pad keys of another epoch")]
     WrongEpoch,
-    #[error("auction {0} is not listed in this shard")]
+    #[error("auction {0} is not listed")]
     UnknownAuction(AuctionId),
     #[error(
         "the party may not give input {input} in slot {slot} of auction {auction} at this stage"
@@ -103,10 +163,10 @@ pub enum Refusal {
     #[error("the sheet is not signed by its party's key")]
     BadSignature,
     #[error(
-        "the sheet would take the party past its quota of {0} bids in this shard of the window"
+        "the sheet would take the party past its quota of {0} bids in the auctions of one shard"
     )]
     OverBidQuota(u64),
-    #[error("the party has used up its quota of {0} sheets in this shard of the window")]
+    #[error("the party has used up its quota of {0} sheets in the window")]
     OverSheetQuota(u64),
     #[error("the party's admission has been revoked, so it gets no more receipts")]
     NoMoreReceipts,
@@ -114,6 +174,14 @@ pub enum Refusal {
     BeyondSlots(u16),
     #[error("the party is admitted from round {0} on, since the rounds before it had no room")]
     AdmittedFrom(u64),
+    #[error(
+        "the program does not let the party post auctions, or none with these parameters or inputs"
+    )]
+    MayNotPost,
+    #[error("the sheet would take the party past its quota of {0} postings in the round")]
+    OverPostingQuota(u64),
+    #[error("the party's sheets go to another shard")]
+    WrongShard,
 }
 
 impl Refusal {
@@ -127,7 +195,10 @@ impl Refusal {
     pub fn is_objection(self) -> bool {
         matches!(
             self,
-            Self::OverBidQuota(_) | Self::OverSheetQuota(_) | Self::NoMoreReceipts
+            Self::OverBidQuota(_)
+                | Self::OverSheetQuota(_)
+                | Self::OverPostingQuota(_)
+                | Self::NoMoreReceipts
         )
     }
 
@@ -158,7 +229,9 @@ impl Sheet {
     pub fn weight_bytes(&self) -> u64 {
         let bids_bytes = size_of::<Bid>() * self.header.bids.len();
         let values_bytes = self.header.clear.len() + self.sealed.len();
-        (FIXED_BYTES + bids_bytes + values_bytes) as u64
+        let postings_bytes: usize = self.header.postings.iter().map(Posting::weight_bytes).sum();
+        let terms_bytes = size_of::<Terms>() * self.header.terms.len();
+        (FIXED_BYTES + bids_bytes + values_bytes + postings_bytes + terms_bytes) as u64
     }
 
     /// Checks everything but the signature, which is cheaper to check in company.
@@ -208,6 +281,10 @@ impl Sheet {
         let quota = admission
             .quota(window.round)
             .ok_or(Refusal::AdmittedFrom(admission.first_quota().0))?;
+        // The party has its quota in this shard alone.
+        if program.intake_shard(*party) != *index {
+            return Err(Refusal::WrongShard);
+        }
         if self.header.program != program.hash {
             return Err(Refusal::WrongProgram);
         }
@@ -217,13 +294,17 @@ impl Sheet {
         }
         let slot_id = |bid: &Bid| (bid.auction, bid.input, bid.slot, bid.version);
         let in_order = bids.is_sorted_by(|earlier, later| slot_id(earlier) < slot_id(later));
-        if bids.is_empty() || !in_order || self.weight_bytes() > SHEET_BYTES_MAX {
+        let is_empty = self.header.bids_and_terms() == 0 && self.header.postings.is_empty();
+        if is_empty || !in_order || self.weight_bytes() > SHEET_BYTES_MAX {
             return Err(Refusal::Malformed);
         }
+        self.header.check_postings(program)?;
 
         let auctions = deployment.auctions(window.round);
-        let mut plaintext_bytes = 0;
-        let mut ciphertext_bytes = 0;
+        let (mut plaintext_bytes, mut ciphertext_bytes) = self.header.check_terms(program)?;
+        if !self.header.terms.is_empty() && quota.slots == 0 {
+            return Err(Refusal::BeyondSlots(0));
+        }
         for &Bid {
             auction,
             input,
@@ -235,10 +316,6 @@ impl Sheet {
             let Some(parameters) = auctions.get(auction as usize) else {
                 return Err(Refusal::UnknownAuction(auction));
             };
-            // A sheet goes to one shard, which computes only its own auctions.
-            if program.shard_of(auction) != *index {
-                return Err(Refusal::UnknownAuction(auction));
-            }
             let may_not_give = Refusal::MayNotGive {
                 auction,
                 input,
@@ -252,6 +329,10 @@ impl Sheet {
             }
             // The compiler's labels assume that an input comes only from its declared senders.
             if !form.may_come_from(*party, parameters) {
+                return Err(may_not_give);
+            }
+            // A group's input has one address, so that its versions replace each other.
+            if form.of_group && !deployment.is_first_of_group(window.round, auction) {
                 return Err(may_not_give);
             }
             // The check of the largest auction at admission rests on this.

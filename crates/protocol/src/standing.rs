@@ -3,8 +3,17 @@
 //! A party's highest version in a slot stands, unless it is a withdrawal. A party with two sheets
 //! in the set that give the same version in the same slot has equivocated, and none of its bids in
 //! that auction stands. What else follows from that is for the program to say.
+//!
+//! An input that belongs to a group of auctions is resolved apart from all others. Dropping an
+//! equivocator's bid there could lift a limit that it had set itself, so a bid of zeros stands.
+//!
+//! A party that has [overdrawn](crate::limits::QUOTAS_MAX) its quota counts as an equivocator in
+//! every auction in which it has a line. Nothing of its stands in the whole round, so it needs no
+//! zeros either, which could be as many as its lines.
 
+use crate::input_schema::InputSchema;
 use bulkhead_primitives::Party;
+use std::collections::BTreeSet;
 
 /// One line of one sheet, in one auction. Lines sort in bidder order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +52,57 @@ pub fn resolve<Content>(
         }
     }
     equivocators
+}
+
+/// A bid that stands.
+pub enum Stands<'a, Content> {
+    Sent(&'a BidEntry<Content>),
+    /// In slot 0, for a party that equivocated on this input of a group.
+    Zeros {
+        party: Party,
+        input: u8,
+    },
+}
+
+/// As [`resolve`], for a program that may have inputs of a group. The bids of each input come in
+/// bidder order. Returns, rising, those who equivocated on the auction's own inputs or are
+/// `overdrawn`.
+pub fn resolve_in<Content: Copy>(
+    schema: &InputSchema,
+    lines: &[BidEntry<Content>],
+    overdrawn: &BTreeSet<Party>,
+    mut stands: impl FnMut(Stands<Content>),
+) -> Vec<Party> {
+    let is_of_group = |line: &BidEntry<Content>| schema.inputs[usize::from(line.input)].of_group;
+    let is_special =
+        |line: &BidEntry<Content>| is_of_group(line) || overdrawn.contains(&line.party);
+    if schema.group_key.is_none() || !lines.iter().any(is_special) {
+        return resolve(lines, |line| stands(Stands::Sent(line)));
+    }
+    let mut equivocators = BTreeSet::new();
+    let mut of_group = Vec::new();
+    let mut own = Vec::new();
+    for line in lines {
+        if overdrawn.contains(&line.party) {
+            equivocators.insert(line.party);
+        } else if is_of_group(line) {
+            of_group.push(*line);
+        } else {
+            own.push(*line);
+        }
+    }
+    for given in
+        of_group.chunk_by(|one, other| (one.party, one.input) == (other.party, other.input))
+    {
+        for party in resolve(given, |line| stands(Stands::Sent(line))) {
+            stands(Stands::Zeros {
+                party,
+                input: given[0].input,
+            });
+        }
+    }
+    equivocators.extend(resolve(&own, |line| stands(Stands::Sent(line))));
+    equivocators.into_iter().collect()
 }
 
 #[cfg(test)]

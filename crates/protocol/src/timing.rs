@@ -24,6 +24,9 @@ pub const BACKOFF_MAX: Duration = Duration::from_secs(2);
 pub const RETRY: Duration = Duration::from_millis(250);
 /// How long one source has to send something large, before another is asked as well.
 pub const HEDGE: Duration = Duration::from_millis(500);
+/// How long after a window is agreed a sibling has to end its stream of bids, before other operators
+/// are asked for them as well. It may first have to fetch sheets, and ask a second source.
+pub const MANIFEST_WAIT: Duration = HEDGE.saturating_mul(2);
 /// How long a sheet waits for receipts before it is sent again. The wait doubles each time up to
 /// [`RESEND_MAX`], so that a cluster that is merely busy is not made busier.
 pub const RESEND_MIN: Duration = Duration::from_secs(2);

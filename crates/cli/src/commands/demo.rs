@@ -1,6 +1,6 @@
 use super::run::Options;
 use crate::playground::Playground;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bulkhead_audit::PublicRecord;
 use bulkhead_devnet::{local, run::Finished};
 use bulkhead_language::Source;
@@ -8,8 +8,9 @@ use bulkhead_primitives::Party;
 use bulkhead_workload::{Tidewater, compare, evaluate};
 use std::{
     io::Write,
+    net::SocketAddr,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 const LANE: Source = Source {
@@ -17,8 +18,14 @@ const LANE: Source = Source {
     text: include_str!("../../../../examples/lane.bh"),
 };
 
+const FREIGHT: Source = Source {
+    path: "freight.bh",
+    text: include_str!("../../../../examples/freight.bh"),
+};
+
 /// With `--serve`, so few that the user can win.
 const RIVAL_BIDS: u32 = 6;
+const SECONDS_IN_A_DAY: u64 = 24 * 60 * 60;
 const PERIOD: Duration = Duration::from_secs(60);
 
 /// Clear one round of made-up freight auctions on this machine, and check it
@@ -28,7 +35,8 @@ const PERIOD: Duration = Duration::from_secs(60);
 /// run in plaintext.
 ///
 /// With --serve it keeps the cluster running instead, and prints the address of a page on which you
-/// bid against made-up rivals. A window then lasts 60 seconds, unless --window says otherwise.
+/// trade loads with made-up companies under examples/freight.bh. A window then lasts 60 seconds,
+/// unless --window says otherwise.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// How many auctions
@@ -56,7 +64,7 @@ struct Serving {
     /// bidders' folders
     #[arg(long, conflicts_with_all = ["cluster", "singly", "cold"])]
     serve: bool,
-    /// Serve this program instead of lane
+    /// Serve this program instead of freight
     #[arg(long, value_name = "FILE", requires = "serve")]
     rule: Option<PathBuf>,
     /// Whom you play, such as shipper-0 [default: the first member of the program's first family]
@@ -65,6 +73,9 @@ struct Serving {
     /// The port through which the page reaches its agent [default: any that is free]
     #[arg(long, requires = "serve")]
     port: Option<u16>,
+    /// Also serve colleagues with a token, over TLS, as in 192.168.1.20:7443
+    #[arg(long, value_name = "ADDRESS:PORT", requires = "serve")]
+    listen: Option<SocketAddr>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -95,7 +106,7 @@ fn serve(
 ) -> Result<()> {
     let rule = match &serving.rule {
         Some(file) => options.compilation.compile_file(file)?,
-        None => options.compilation.compile(LANE)?,
+        None => options.compilation.compile(FREIGHT)?,
     };
     let interface = rule.interface();
     let party = match &serving.party {
@@ -108,15 +119,22 @@ fn serve(
         },
     };
     if serving.rule.is_none() {
-        eprintln!("To win, try a linehaul of 150 cents for each mile, with fuel 40 and transit 4.");
+        eprintln!(
+            "Loads go for about $2.40 a mile with fuel, and an hour for each 40 miles is quick enough."
+        );
     }
-    let program = options
-        .compilation
-        .describe(&interface.name, &rule, options.workers.into());
+    let program =
+        options
+            .compilation
+            .describe(&interface.name, &rule, options.workers.unwrap_or(1).into());
+    ensure!(
+        serving.listen.is_none_or(|it| !it.ip().is_unspecified()),
+        "give --listen the address by which colleagues reach this machine"
+    );
     let port = serving.port.unwrap_or(0);
     let period = options.window.unwrap_or(PERIOD);
     let folder = folder.into();
-    let workers = options.workers;
+    let workers = options.workers.unwrap_or(1);
     let bids = bids.unwrap_or(RIVAL_BIDS);
     Playground {
         rule,
@@ -124,11 +142,13 @@ fn serve(
         folder,
         party,
         port,
+        listen: serving.listen,
         workers,
         period,
         auctions,
         bids,
         seed,
+        today: UNIX_EPOCH.elapsed()?.as_secs() / SECONDS_IN_A_DAY,
     }
     .run()
 }
@@ -144,6 +164,7 @@ fn clear_one_round(
     out: &Path,
 ) -> Result<()> {
     options.settle_network()?;
+    options.posted = true;
     let bids = bids.unwrap_or(Tidewater::default().bids);
     let rule = options.compilation.compile(LANE)?;
     let workload = Tidewater {

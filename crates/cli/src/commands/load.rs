@@ -13,7 +13,8 @@ use bulkhead_devnet::{
     run::client_threads,
     slice::{Load, Slice, SliceReport},
 };
-use bulkhead_host::Runtime;
+use bulkhead_host::{Runtime, open_file_limit};
+use bulkhead_primitives::Time;
 use bulkhead_protocol::genesis::Cluster;
 use bulkhead_workload::Tidewater;
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
@@ -72,6 +73,10 @@ pub struct Arguments {
     // a pause of 2 s. Turn it on to stress the intake (journal 63).
     #[arg(long)]
     singly: bool,
+    /// Have each auction posted by its shipper in the round before, and not listed by the
+    /// administrators
+    #[arg(long)]
+    posted: bool,
     /// Give up when any one step is overdue by this much
     #[arg(long = "patience", value_name = "SECONDS", default_value = "600", value_parser = seconds)]
     timeout: Duration,
@@ -140,6 +145,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         source: rule.source.clone(),
         whole,
         slices: of,
+        posted: arguments.posted,
     };
     let script = Arc::new(Slice::new(load.clone(), index)?);
 
@@ -161,16 +167,21 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
             &rule,
             access::most_workers(&cluster),
         ),
-        clients_max: clients_max(cluster.operators.len()),
+        clients_max: clients_max(open_file_limit(), cluster.operators.len()),
+        players: None,
         cluster,
         engine: rule.engine,
         window: Some(arguments.window),
         singly: arguments.singly,
+        posted: arguments.posted,
         timeout: arguments.timeout,
-        listener: Arc::new(|happening| {
-            if let Happening::Step(what) = happening {
-                eprintln!("{what}");
+        listener: Arc::new(|happening| match happening {
+            Happening::Step(what) => eprintln!("{what}"),
+            Happening::Closes { window, at } => {
+                let seconds = at.since(Time::default()).as_secs_f64();
+                eprintln!("round {} closes at {seconds:.3}", window.round);
             }
+            _ => {}
         }),
     };
 

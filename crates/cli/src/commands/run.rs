@@ -10,7 +10,9 @@ use anyhow::Result;
 use bulkhead_devnet::{
     local::{self, Launcher, QUIC_ADDRESS},
     run::{Director, Finished, Run, Venue},
+    staffing::{Demand, Staff, Workers},
 };
+use bulkhead_host::{open_file_limit, raise_open_file_limit};
 use bulkhead_protocol::{genesis::Cluster, operator::Policy};
 use bulkhead_workload::Workload;
 use std::{
@@ -46,15 +48,11 @@ pub struct Options {
     /// full speed and a round closes once all are saved
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub window: Option<Duration>,
-    /// Worker processes for each operator
-    #[arg(
-        long,
-        value_name = "N",
-        default_value_t = 1,
-        conflicts_with = "cluster"
-    )]
+    /// Worker processes for each operator [default: 1, or with --window as many as the parties'
+    /// links need within the limit on open files]
+    #[arg(long, value_name = "N", conflicts_with = "cluster")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
-    pub workers: u16,
+    pub workers: Option<u16>,
     /// Whether the local cluster's links use QUIC. Only the lab asks for that.
     // It gains a local test of the transport that real clusters use, which with 1% lost took 2.0 s
     // for TCP's 12.0. It is off because loopback loses nothing, and a worker's round then takes 9
@@ -67,6 +65,10 @@ pub struct Options {
     // a pause of 2 s. Turn it on to stress the intake (journal 63).
     #[arg(long)]
     pub singly: bool,
+    /// Have each auction posted by its party in the round before, and not listed by the
+    /// administrators. The outputs then count rounds from 1, and number auctions as the cluster did
+    #[arg(long)]
+    pub posted: bool,
     /// Use the running cluster that this cluster.toml describes
     #[arg(long, value_name = "FILE")]
     pub cluster: Option<PathBuf>,
@@ -134,6 +136,7 @@ impl Options {
         launcher: Launcher,
     ) -> Result<Run> {
         let mut name = rule.interface().name.clone();
+        let staff = self.staff(&workload);
         let (venue, workers) = match &self.cluster {
             None => {
                 let policy = Policy {
@@ -148,11 +151,10 @@ impl Options {
                 };
                 let venue = Venue::Local {
                     address,
-                    workers: self.workers,
+                    workers: staff.workers,
                     policy,
-                    launcher,
                 };
-                (venue, self.workers.into())
+                (venue, staff.workers.into())
             }
             Some(file) => {
                 // A name is deployed only once, and the cluster may have seen this program before.
@@ -171,7 +173,56 @@ impl Options {
             venue,
             window: self.window,
             singly: self.singly,
+            posted: self.posted,
+            players: staff.players,
+            launcher,
             timeout: self.timeout,
         })
+    }
+
+    /// Says on standard error if the limit on open files makes a difference.
+    fn staff(&self, workload: &Workload) -> Staff {
+        let alone = Staff {
+            players: 0,
+            workers: self.workers.unwrap_or(1),
+        };
+        // At full speed no bid is late, so parties may take turns.
+        if self.window.is_none() {
+            return alone;
+        }
+        raise_open_file_limit();
+        let files_max = open_file_limit();
+        let parties = workload.parties().count();
+        let demand = Demand {
+            parties,
+            operators: workload.interface.committee.size(),
+            workers: match (&self.cluster, self.workers) {
+                (Some(_), _) => Workers::Elsewhere,
+                (None, Some(workers)) => Workers::Exactly(workers),
+                (None, None) => Workers::AsNeeded,
+            },
+        };
+        match demand.staff(files_max) {
+            Ok(staff) if staff == alone => alone,
+            Ok(staff) => {
+                eprintln!(
+                    "{parties} parties are too many for a process with {files_max} open files, so {} will play them.",
+                    staff.players
+                );
+                if staff.workers != alone.workers {
+                    eprintln!(
+                        "Each operator gets {} workers, to hold their links.",
+                        staff.workers
+                    );
+                }
+                staff
+            }
+            Err(shortage) => {
+                eprintln!(
+                    "warning: {shortage}. The less busy parties will take turns, and their bids may be late."
+                );
+                alone
+            }
+        }
     }
 }

@@ -120,10 +120,12 @@ fn run_on_cluster(case: &Case, rule: &Rule, compilation: &Compilation) -> Result
             address: Ipv4Addr::LOCALHOST,
             workers: 1,
             policy: Policy::default(),
-            launcher: local::launcher(&std::env::current_exe()?),
         },
         window: None,
         singly: false,
+        posted: false,
+        players: 0,
+        launcher: local::launcher(&std::env::current_exe()?),
         timeout: CLUSTER_TIMEOUT,
     };
     Ok(case.differences(&run.run(&())?.lines))

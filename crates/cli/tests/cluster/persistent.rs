@@ -164,6 +164,16 @@ fn a_running_cluster_takes_a_workload_and_a_load_in_slices() {
             .fails()
             .contains("slice 1 is missing")
     );
+
+    let sizes = "--window 2 --auctions 30 --bids 10 --carriers 5 --shippers 7 --posted";
+    together((0..2).map(|slice| {
+        let words =
+            format!("load {{}} --cluster {{}} --name posted --slice {slice}/2 --out {{}} {sizes}");
+        bulkhead(&words, &[&lane, &cluster, &reports[slice]])
+    }));
+    let merged = bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds();
+    let merged: Report = serde_json::from_str(&merged).unwrap();
+    assert_eq!(merged.auctions, 30);
 }
 
 /// Writes each party's bids as a CSV file, and gives the commands that upload them.

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use serde_json::json;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-fn quick_to_erase() -> Setup {
+pub fn quick_to_erase() -> Setup {
     Setup {
         policy: Policy {
             old_seeds_s: 1,
@@ -50,7 +50,7 @@ async fn close(exchange: &Exchange, round: u64) {
 }
 
 /// Renews the seeds, and closes rounds from this one on until no operator has any but the new ones.
-async fn erase(exchange: &Exchange, new_epoch: SeedEpoch, first_open_round: u64) {
+pub async fn erase(exchange: &Exchange, new_epoch: SeedEpoch, first_open_round: u64) {
     renew(exchange, new_epoch).await;
     for round in first_open_round..first_open_round + 3 {
         close(exchange, round).await;

@@ -1,8 +1,8 @@
 //! Each operator sends its results under its own signature, and the bidder gathers five.
 
-use crate::{A_WHILE, exchange::*, set_reserves, test, tree_of, won};
+use crate::{A_WHILE, abort_under_another_head, exchange::*, forge, set_reserves, test, won};
 use bulkhead_client::{Client, Fate, Focus, Published};
-use bulkhead_primitives::{OperatorId, Outcome, Signed, Time, merkle};
+use bulkhead_primitives::{OperatorId, Signed, Time};
 use bulkhead_protocol::{admin::Phase, bidder::Reply};
 use bulkhead_simulator::LinkConditions;
 use parking_lot::Mutex;
@@ -36,8 +36,7 @@ async fn watch_and_close(exchange: &Exchange, client: &Client) -> Published {
 /// How many signatures come with a reply about results.
 fn signatures(reply: &Reply) -> Option<usize> {
     match reply {
-        Reply::Results(excerpt) => Some(excerpt.attestation.head.signatures.len()),
-        Reply::Contents { attestation, .. } => Some(attestation.head.signatures.len()),
+        Reply::Results(answer) => Some(answer.head.signatures.len()),
         Reply::Certified(head) => Some(head.signatures.len()),
         _ => None,
     }
@@ -136,19 +135,15 @@ fn two_operators_that_sign_another_head_first_are_neither_believed_nor_a_fork() 
             if operator.0 >= 2 {
                 return (signatures(&reply).is_none() || *counted.lock() >= 2).then_some(reply);
             }
-            let Reply::Results(excerpt) = &mut reply else {
+            let Reply::Results(answer) = &mut reply else {
                 return signatures(&reply).is_none().then_some(reply);
             };
-            excerpt.results[0].outcome = Outcome::Abort { guilty: SHIPPER };
-            let tree = tree_of(excerpt);
-            excerpt.proof = tree.prove([0]);
-            let attestation = &mut excerpt.attestation;
-            attestation.cleared.results = tree.root();
-            let mut head = attestation.head.statement.clone();
-            head.shards = merkle::Tree::new(vec![attestation.cleared.leaf()]).root();
-            attestation.head =
-                Signed::new(head, known_roster.get()?, operator, &operator_key(operator)).into();
-            assert!(excerpt.is_covered(1, CARRIER));
+            let roster = known_roster.get()?;
+            forge(answer, |signed, excerpt| {
+                let mut head = signed.statement.clone();
+                abort_under_another_head(&mut head, excerpt);
+                *signed = Signed::new(head, roster, operator, &operator_key(operator)).into();
+            });
             *counted.lock() += 1;
             Some(reply)
         });

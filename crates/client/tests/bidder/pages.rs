@@ -151,20 +151,15 @@ async fn delivery_despite_two_liars(exchange: &Exchange) -> (Duration, usize) {
     let noted = seen.clone();
     let lie: Lie = Arc::new(move |operator, reply| {
         let (first_answer, pages) = &*noted;
-        if matches!(reply, Reply::Results(_) | Reply::Contents { .. }) {
+        if matches!(reply, Reply::Results(_)) {
             first_answer.get_or_init(|| world.now());
         }
         match reply {
-            Reply::Results(excerpt) if liars.contains(&operator) => {
-                let auctions = excerpt
-                    .results
-                    .iter()
-                    .map(|it| (it.auction, it.size_bytes()))
-                    .collect();
-                Some(Reply::Contents {
-                    attestation: Box::new(excerpt.attestation),
-                    auctions,
-                })
+            Reply::Results(mut answer) if liars.contains(&operator) => {
+                for (_, part) in &mut answer.parts {
+                    part.excerpt = None;
+                }
+                Some(Reply::Results(answer))
             }
             Reply::Page { .. } if liars.contains(&operator) => None,
             Reply::Page { .. } => {

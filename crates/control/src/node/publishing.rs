@@ -266,6 +266,12 @@ impl Node {
         Some((deployment, window))
     }
 
+    /// Whether any deployment has a window that is agreed and not yet published.
+    pub(super) fn is_clearing(&self) -> bool {
+        let mut deployments = self.ledger.deployments().iter();
+        deployments.any(|deployment| self.due(deployment.id).is_some())
+    }
+
     /// Signs the next head if it can be made, and gives the window if a quorum has signed.
     fn certify(&mut self, id: DeploymentId) -> Option<Published> {
         let window = self.sign_next_head(id)?;

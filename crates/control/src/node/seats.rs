@@ -14,6 +14,7 @@ use bulkhead_protocol::{
     folder::{Folder, FolderId, NewGeneration, worker_seat},
     ledger::Entry,
 };
+use bytes::Bytes;
 
 /// One link from a worker.
 pub(super) struct Caller {
@@ -30,9 +31,26 @@ pub(super) struct Caller {
     sequence: u64,
 }
 
+/// A feed that is encoded once, however many workers get it. A ledger or a motion can take
+/// megabytes, and an operator may have a hundred workers.
+#[derive(Clone)]
+pub(super) struct EncodedFeed(Bytes);
+
+impl EncodedFeed {
+    pub fn of(feed: &Feed) -> Self {
+        Self(codec::encode(feed))
+    }
+}
+
 impl Caller {
     pub fn send(&mut self, feed: &Feed) {
-        self.sender.send(codec::encode(&(self.sequence, feed)));
+        self.send_encoded(&EncodedFeed::of(feed));
+    }
+
+    pub fn send_encoded(&mut self, feed: &EncodedFeed) {
+        // A pair is encoded as one value after the other.
+        let frame = [&codec::encode(&self.sequence)[..], &feed.0[..]].concat();
+        self.sender.send(frame.into());
         self.sequence += 1;
     }
 

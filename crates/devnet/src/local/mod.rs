@@ -57,8 +57,8 @@ impl fmt::Display for Node {
     }
 }
 
-/// Makes the command for a node, or for `keygen` or `folder` if there is none, given the arguments
-/// that `bulkhead` takes.
+/// Makes the command for a node, or for `keygen`, `folder` or `player` if there is none, given the
+/// arguments that `bulkhead` takes.
 pub type Launcher = Arc<dyn Fn(Option<Node>, Vec<OsString>) -> Command + Send + Sync>;
 
 /// Runs everything from one executable.

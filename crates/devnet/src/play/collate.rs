@@ -1,26 +1,45 @@
 //! Putting together what each party heard.
 
-use super::{Happening, Play, PlayedRound};
-use crate::report::Figures;
+use super::{Happening, Play, PlayedRound, crowd::CrowdRound, sending::Bidding};
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::{Client, Ending, Focus, Opened, Published};
 use bulkhead_engine::Engine;
 use bulkhead_language::interpreter::Verdict;
 use bulkhead_primitives::{AuctionId, Party, Time, Window};
-use bulkhead_workload::{Listing, ResultRow, Row};
+use bulkhead_workload::{Listing, ResultRow};
+use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
 
+/// What some parties sent and heard in one round.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Part {
+    pub bidding: Bidding,
+    pub stages: Vec<Heard>,
+}
+
+impl Part {
+    /// Adds the part of other parties.
+    pub fn add(&mut self, other: Self) {
+        self.bidding = Bidding::sum(vec![std::mem::take(&mut self.bidding), other.bidding]);
+        for (ours, theirs) in self.stages.iter_mut().zip(other.stages) {
+            ours.results.extend(theirs.results);
+        }
+    }
+}
+
 /// One window's results.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Heard {
     pub close: Time,
     /// For each client. The first has every auction.
     pub results: Vec<Hearing>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct Hearing {
     party: Party,
     at: Time,
@@ -48,18 +67,18 @@ pub(super) async fn hear(
 }
 
 /// Fails if two parties were shown different things.
-pub(super) fn collate(
-    engine: &Engine,
-    round: u64,
-    auctions: Arc<[Listing]>,
-    stages: &[Heard],
-    saved: Vec<Row>,
-    mut figures: Figures,
-) -> Result<PlayedRound> {
+pub(super) fn collate(engine: &Engine, played: CrowdRound) -> Result<PlayedRound> {
+    let CrowdRound {
+        round,
+        auctions,
+        numbering,
+        part: Part { bidding, stages },
+    } = played;
+    let mut figures = bidding.figures();
     let mut lines: BTreeMap<AuctionId, ResultRow> = BTreeMap::new();
     let mut waits: BTreeMap<AuctionId, Duration> = BTreeMap::new();
     let mut blamed = BTreeSet::new();
-    for Heard { close, results } in stages {
+    for Heard { close, results } in &stages {
         let first = &results[0].published;
         let mut views: BTreeMap<AuctionId, Vec<(&Hearing, &Opened)>> = BTreeMap::new();
         for hearing in results {
@@ -105,7 +124,8 @@ pub(super) fn collate(
     Ok(PlayedRound {
         round,
         auctions,
-        saved,
+        numbering,
+        saved: bidding.saved,
         lines: own,
         lines_elsewhere,
         waits,

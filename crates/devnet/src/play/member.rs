@@ -16,11 +16,9 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 /// Two rounds' journals, and one more while pad keys or a folder are synced.
 const JOURNALS: usize = 3;
 
-/// How many clients fit in this process's limit on open files. An eighth of it is left for
-/// everything else.
-pub fn clients_max(operators: usize) -> usize {
-    let limit = bulkhead_host::open_file_limit();
-    (limit - limit / 8) / (operators + JOURNALS)
+/// How many clients fit in a limit on open files. An eighth of it is left for everything else.
+pub fn clients_max(files_max: usize, operators: usize) -> usize {
+    (files_max - files_max / 8) / (operators + JOURNALS)
 }
 
 pub(super) struct Member {

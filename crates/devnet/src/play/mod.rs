@@ -8,9 +8,14 @@ mod collate;
 mod crowd;
 mod member;
 mod organiser;
+mod players;
+mod posting;
 mod script;
+mod sending;
 
 pub use member::clients_max;
+pub use players::{Hiring, Job};
+pub use posting::Numbering;
 pub use script::{Company, Round, Script};
 
 use crate::report::Figures;
@@ -29,16 +34,13 @@ use bulkhead_protocol::{
 };
 use bulkhead_workload::{Listing, ResultRow, Row, Workload};
 use crowd::Crowd;
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use players::Players;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
-
-/// How many rounds may be under way at once by the clock. Only a cluster that has stalled falls
-/// this far back.
-const ROUNDS_IN_FLIGHT: usize = 8;
 
 /// How long to wait for operators to say how they are doing.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -57,8 +59,13 @@ pub struct Play {
     pub window: Option<Duration>,
     /// Sends each bid as a sheet of its own.
     pub singly: bool,
+    /// Has the auctions posted by their parties, and not listed by the administrators. Each round
+    /// of the script is then played one round later, under the numbers that the ledger gives.
+    pub posted: bool,
     /// How many clients may run at once. If there are more parties, some take turns.
     pub clients_max: usize,
+    /// Other processes, which then play every party but the first. Only by the clock.
+    pub players: Option<Hiring>,
     /// How long any one step may be overdue before the play is given up.
     pub timeout: Duration,
     pub listener: Listener,
@@ -98,9 +105,11 @@ pub enum Happening {
     },
 }
 
+/// Its round and its auctions' numbers are the ledger's.
 pub struct PlayedRound {
     pub round: u64,
     pub auctions: Arc<[Listing]>,
+    pub numbering: Numbering,
     /// The rows whose sheets were saved, which are those in the agreed sets.
     pub saved: Vec<Row>,
     /// What the clients received, put together.
@@ -116,6 +125,8 @@ pub struct PlayedRound {
 /// What is left after a play. The crowd stays connected while it is held.
 pub struct Played {
     pub deployment: DeploymentId,
+    /// The sheets that were saved in other processes, of which the listener has not heard.
+    pub saved_elsewhere: Vec<SheetId>,
     crowd: Arc<Crowd>,
     play: Arc<Play>,
 }
@@ -128,7 +139,7 @@ pub async fn play(
 ) -> Result<Played> {
     let play = Arc::new(play);
     let mut random = play.host.rng();
-    let keys: Vec<_> = script
+    let mut keys: Vec<_> = script
         .parties()
         .into_iter()
         .map(|it| (it, SecretKey::generate(&mut random)))
@@ -140,43 +151,59 @@ pub async fn play(
         .await?;
     play.step("admitting the bidders", play.admit(deployment, &keys))
         .await?;
+    let mut players = Players::default();
+    if let Some(hiring) = &play.players {
+        players = hiring.hire(&play, &*script, deployment, keys.split_off(1))?;
+    }
     let connecting = Crowd::connect(play.clone(), script.clone(), deployment, keys);
     let crowd = Arc::new(play.step("connecting the bidders", connecting).await?);
-    play.step("listing the auctions", play.list(deployment, &script))
-        .await?;
-    let mut first = Some(
-        play.step("fetching pad keys", async { Ok(crowd.prepare(0).await) })
-            .await?,
-    );
-    let scheduling = play.schedule(deployment, script.company(), crowd.first());
+    if play.posted {
+        let posting = async {
+            crowd.post(first_window(deployment)).await?;
+            players.await_ready().await?;
+            play.close_first_round(deployment, &script).await
+        };
+        play.step("posting the auctions", posting).await?;
+    } else {
+        play.step("listing the auctions", play.list(deployment, &script))
+            .await?;
+    }
+    let preparation_start = play.host.now();
+    let preparing = async {
+        let first = crowd.prepare(play.first_round()).await?;
+        players.await_ready().await?;
+        Ok(first)
+    };
+    let first = play.step("fetching pad keys", preparing).await?;
+    let preparation = play.host.now().since(preparation_start);
+    let scheduling = play.schedule(deployment, script.company(), crowd.first(), preparation);
     let schedule = play.step("setting the clock", scheduling).await?;
 
     play.tell(Happening::Step("bidding"));
-    let _staying_ready = if schedule.is_some() {
-        crowd.stay_ready()
-    } else {
-        Vec::new()
-    };
-    let start = |round| {
-        play.host
-            .spawn(crowd.clone().play_round(round, first.take(), schedule))
-    };
-    let in_flight = if schedule.is_some() {
-        ROUNDS_IN_FLIGHT
-    } else {
-        1
-    };
-    let mut rounds = stream::iter(0..script.rounds())
-        .map(start)
-        .buffered(in_flight);
+    let mut rounds = crowd.clone().play_rounds(first, schedule);
     while let Some(round) = rounds.next().await {
-        keep(round?);
+        let mut round = round?;
+        for part in players.parts().await? {
+            round.part.add(part);
+        }
+        let engine = play.engine.clone();
+        let collating = play.host.compute(move || collate::collate(&engine, round));
+        keep(collating.await?);
     }
     Ok(Played {
         deployment,
-        crowd: crowd.clone(),
-        play: play.clone(),
+        saved_elsewhere: players.finish().await?,
+        crowd,
+        play,
     })
+}
+
+fn first_window(deployment: DeploymentId) -> Window {
+    Window {
+        deployment,
+        round: 0,
+        stage: 0,
+    }
 }
 
 /// A whole workload, once it has been played.
@@ -192,10 +219,13 @@ pub struct Outcome {
 
 pub async fn play_workload(setting: Play, workload: Arc<Workload>) -> Result<Outcome> {
     let mut agreed = workload.keeping(|_| false);
+    agreed.rounds += setting.first_round();
+    agreed.auctions.clear();
     let mut lines = Vec::new();
     let mut blamed = BTreeSet::new();
     let mut figures = Vec::new();
     let keep = |round: PlayedRound| {
+        agreed.auctions.extend_from_slice(&round.auctions);
         agreed.rows.extend(round.saved);
         lines.extend(round.lines);
         blamed.extend(round.blamed);
@@ -253,6 +283,11 @@ impl Played {
 impl Play {
     fn tell(&self, happening: Happening) {
         (self.listener)(happening);
+    }
+
+    /// The round in which the script's first is played.
+    fn first_round(&self) -> u64 {
+        self.posted.into()
     }
 
     fn interface(&self) -> &Interface {

@@ -1,10 +1,10 @@
 //! The administrators' part in a play.
 
-use super::{Company, Happening, Play, Script};
+use super::{Company, Happening, Play, Script, first_window};
 use anyhow::{Context, Result};
 use bulkhead_client::Client;
 use bulkhead_language::interface::SLOTS_MAX;
-use bulkhead_primitives::{DeploymentId, Party, SecretKey};
+use bulkhead_primitives::{DeploymentId, Party, SecretKey, Window};
 use bulkhead_protocol::{
     admin::{Status, WorkerStatus},
     limits::{Capacity, Quota},
@@ -18,6 +18,8 @@ const BIDDERS_IN_A_MOTION: usize = 10_000;
 const ROUNDS_LISTED_AT_ONCE: usize = 8;
 /// From setting the clock to the first window's opening, besides the time that a motion takes.
 const LEAD: Duration = Duration::from_millis(300);
+/// The same when other processes must hear of it.
+const LEAD_WITH_PLAYERS: Duration = Duration::from_secs(3);
 /// The same when other machines must hear of it and get ready.
 const LEAD_IN_COMPANY: Duration = Duration::from_secs(10);
 /// How long to wait for a quorum of operators to say that they take bids, and then for the rest.
@@ -35,7 +37,12 @@ impl Play {
             .map(|party| (party, SLOTS_MAX))
             .collect();
         let largest_auction = program.form.largest_auction(&parties);
-        if script.company().is_some() || program.max_auction_bids < Some(largest_auction) {
+        // With groups the budget would bound the quotas, and these parties have none.
+        let has_groups = program.form.group_key.is_some();
+        if script.company().is_some()
+            || has_groups
+            || program.max_auction_bids < Some(largest_auction)
+        {
             program.max_auction_bids = None;
         }
         self.admin
@@ -100,22 +107,58 @@ impl Play {
             .await
     }
 
-    /// Starts the clock, if there is to be one, once the operators take bids.
+    /// Closes the round that is for posting alone, once every slice's postings are saved.
+    pub(super) async fn close_first_round(
+        &self,
+        deployment: DeploymentId,
+        script: &Arc<dyn Script>,
+    ) -> Result<()> {
+        if let Some(company) = script.company() {
+            // Slices hear of each other only through the log. So each says that it has posted by
+            // listing one auction in this round, in which nobody bids.
+            let script = script.clone();
+            let mut own = self.host.compute(move || script.auctions(0)).await;
+            let any = own.pop().context("a slice has no auction")?;
+            self.admin
+                .list(deployment, 0, company.index, [any.parameters])
+                .await?;
+            if !company.conducts() {
+                return Ok(());
+            }
+            self.await_listed(deployment, company.slices.into()).await;
+        }
+        for stage in 0..self.program.form.stages {
+            let window = Window {
+                stage,
+                ..first_window(deployment)
+            };
+            self.admin.close(window).await;
+        }
+        Ok(())
+    }
+
+    /// Waits until the first round that is open has so many auctions.
+    async fn await_listed(&self, deployment: DeploymentId, auctions: u64) {
+        let listed = |status: &Status| Some(status.deployments.get(deployment as usize)?.auctions);
+        self.admin
+            .agreed(|status| listed(status).filter(|listed| *listed == auctions))
+            .await;
+    }
+
+    /// Starts the clock, if there is to be one, once the operators take bids. `preparation` is how
+    /// long this process took to get ready for the first round.
     pub(super) async fn schedule(
         &self,
         deployment: DeploymentId,
         company: Option<Company>,
         client: &Client,
+        preparation: Duration,
     ) -> Result<Option<Schedule>> {
-        if company.is_some_and(|company| !company.conducts) {
+        if company.is_some_and(|company| !company.conducts()) {
             return Ok(Some(self.await_schedule(client).await));
         }
         if let Some(Company { auctions, .. }) = company {
-            let listed =
-                |status: &Status| Some(status.deployments.get(deployment as usize)?.auctions);
-            self.admin
-                .agreed(|status| listed(status).filter(|listed| *listed == auctions))
-                .await;
+            self.await_listed(deployment, auctions).await;
         }
         self.await_serving(deployment).await;
         let Some(period) = self.window else {
@@ -132,10 +175,17 @@ impl Play {
             .await?;
         let motion_time = self.host.wall_clock().since(start);
         let has_company = company.is_some_and(|it| it.slices > 1);
-        let margin = if has_company { LEAD_IN_COMPANY } else { LEAD };
+        let margin = if has_company {
+            // Another machine may be half as fast as this one.
+            LEAD_IN_COMPANY + preparation
+        } else if self.players.is_some() {
+            LEAD_WITH_PLAYERS
+        } else {
+            LEAD
+        };
         let lead = motion_time * 2 + margin;
         let schedule = Schedule {
-            round: 0,
+            round: self.first_round(),
             close: self.host.wall_clock() + lead + period,
             period,
         };
@@ -148,7 +198,7 @@ impl Play {
         Ok(Some(schedule))
     }
 
-    async fn await_schedule(&self, client: &Client) -> Schedule {
+    pub(super) async fn await_schedule(&self, client: &Client) -> Schedule {
         let mut calendar = client.calendar().await;
         while calendar.schedule == Schedule::BY_HAND {
             calendar = client.calendar_after(&calendar).await;

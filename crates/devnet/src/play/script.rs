@@ -2,6 +2,7 @@
 
 use bulkhead_primitives::Party;
 use bulkhead_workload::{Listing, Row, Workload};
+use serde::{Deserialize, Serialize};
 
 /// The same round is always the same. The methods that give one may take long.
 pub trait Script: Send + Sync {
@@ -15,12 +16,23 @@ pub trait Script: Send + Sync {
 
     fn round(&self, round: u64) -> Round;
 
+    /// The auctions of all slices together, in order.
+    fn market(&self, round: u64) -> Vec<Listing> {
+        self.auctions(round)
+    }
+
     /// `None` if this is the whole workload.
     fn company(&self) -> Option<Company> {
         None
     }
+
+    /// Whether the first party fetches the result of every auction, and not just of its own.
+    fn hears_every_result(&self) -> bool {
+        true
+    }
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Round {
     pub auctions: Vec<Listing>,
     pub rows: Vec<Row>,
@@ -34,11 +46,18 @@ pub struct Round {
 /// get outputs only where they bid or are named.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Company {
-    /// Whether this player starts the clock. Exactly one does.
-    pub conducts: bool,
+    /// Which slice this is, from 0.
+    pub index: u32,
     pub slices: u32,
     /// How many auctions all the slices have in the first round.
     pub auctions: u64,
+}
+
+impl Company {
+    /// Whether this slice starts the clock. Exactly one does.
+    pub fn conducts(self) -> bool {
+        self.index == 0
+    }
 }
 
 impl Script for Workload {

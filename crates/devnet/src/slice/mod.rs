@@ -17,7 +17,11 @@ use bulkhead_protocol::circuits::Cost;
 use bulkhead_workload::{Listing, ResultRow, Row, SlicedMarket, Tidewater, Workload, evaluate};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
-use std::{collections::BTreeSet, thread, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    thread,
+    time::Duration,
+};
 
 /// What all slices of a load have in common. The program must keep no state from round to round.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -27,6 +31,8 @@ pub struct Load {
     pub whole: Tidewater,
     /// At most the number of carriers, of shippers and of auctions.
     pub slices: u32,
+    /// See [`Play::posted`](crate::play::Play::posted).
+    pub posted: bool,
 }
 
 pub struct Slice {
@@ -36,7 +42,8 @@ pub struct Slice {
     index: u32,
 }
 
-/// Tells a row from the others of its round: its auction, input, party, slot and version.
+/// Tells a row from the others of its round: its auction, input, party, slot and version. A report
+/// numbers auctions as the market does, unless it says otherwise.
 type RowName = (AuctionId, usize, u64, u8, u64);
 
 fn name(row: &Row) -> RowName {
@@ -70,6 +77,8 @@ pub struct SliceRound {
     /// The sum of the central program's outputs in this slice's auctions, if all rows of the other
     /// slices were saved.
     expected: u64,
+    /// For each of this slice's auctions, its number in the ledger, which a result may depend on.
+    numbers: Vec<AuctionId>,
     /// This slice's rows that were not saved.
     unsaved: BTreeSet<RowName>,
 }
@@ -89,50 +98,70 @@ impl Slice {
 
     /// Sums up a round for the report, using every core.
     pub fn sum_up(&self, played: PlayedRound) -> SliceRound {
+        let round = played.round - u64::from(self.load.posted);
+        let number_of = |auction| played.numbering.number_of(auction);
         let mut unsaved = BTreeSet::new();
         if played.figures.bids_saved != played.figures.bids_sent {
-            unsaved.extend(
-                self.market
-                    .rows_from(played.round, self.index)
-                    .iter()
-                    .map(name),
-            );
-            for row in &played.saved {
-                unsaved.remove(&name(row));
+            let saved: BTreeSet<RowName> = played.saved.iter().map(name).collect();
+            for mut row in self.market.rows_from(round, self.index) {
+                let in_market = name(&row);
+                row.auction = number_of(row.auction);
+                if !saved.contains(&name(&row)) {
+                    unsaved.insert(in_market);
+                }
             }
         }
 
-        let ends: Vec<AuctionId> = (0..self.load.slices)
-            .map(|slice| self.market.auction_numbers(slice).end)
-            .collect();
-        let mut heard = vec![0_u64; ends.len()];
+        let mut slice_of = BTreeMap::new();
+        for slice in 0..self.load.slices {
+            for auction in self.market.auction_numbers(slice) {
+                slice_of.insert(number_of(auction), slice as usize);
+            }
+        }
+        let mut heard = vec![0_u64; self.load.slices as usize];
         heard[self.index as usize] = sum(played.lines.iter().map(hash_outputs));
         for line in &played.lines_elsewhere {
-            if let Some(heard) = heard.get_mut(ends.partition_point(|end| *end <= line.auction)) {
-                *heard = heard.wrapping_add(hash_private_outputs(line));
+            if let Some(&slice) = slice_of.get(&line.auction) {
+                heard[slice] = heard[slice].wrapping_add(hash_private_outputs(line));
             }
         }
 
         let wait_us = |auction| {
-            played
-                .waits
-                .get(&auction)
-                .map_or(0, |wait| wait.as_micros() as u64)
+            let wait = played.waits.get(&number_of(auction));
+            wait.map_or(0, |wait| wait.as_micros() as u64)
         };
+        let own = self.market.auction_numbers(self.index);
+        let numbers: Vec<AuctionId> = own.map(number_of).collect();
         SliceRound {
             waits_us: (0..self.load.whole.auctions).map(wait_us).collect(),
-            expected: self.expect(played.round, self.index, &unsaved),
+            expected: self.expect(round, self.index, &numbers, &unsaved),
             figures: played.figures,
             heard,
+            numbers,
             unsaved,
         }
     }
 
-    /// The sum of the central program's outputs in a slice's auctions.
-    fn expect(&self, round: u64, slice: u32, unsaved: &BTreeSet<RowName>) -> u64 {
-        let auctions = self.market.auctions(round, slice);
-        let mut rows = self.market.rows_into(round, slice);
-        rows.retain(|row| !unsaved.contains(&name(row)));
+    /// The sum of the central program's outputs in a slice's auctions, which have these numbers in
+    /// the ledger.
+    fn expect(
+        &self,
+        round: u64,
+        slice: u32,
+        numbers: &[AuctionId],
+        unsaved: &BTreeSet<RowName>,
+    ) -> u64 {
+        let mut column = Round {
+            auctions: self.market.auctions(round, slice),
+            rows: self.market.rows_into(round, slice),
+            window_ms: Vec::new(),
+        };
+        column.rows.retain(|row| !unsaved.contains(&name(row)));
+        let first = self.market.auction_numbers(slice).start;
+        column.renumber(round, |auction| numbers[(auction - first) as usize]);
+        let Round {
+            auctions, mut rows, ..
+        } = column;
         rows.sort_by_key(|row| row.auction);
         let expect_of = |some: &[Listing]| {
             let start = |auction| rows.partition_point(|row| row.auction < auction);
@@ -204,10 +233,16 @@ impl Script for Slice {
         }
     }
 
+    fn market(&self, round: u64) -> Vec<Listing> {
+        (0..self.load.slices)
+            .flat_map(|slice| self.market.auctions(round, slice))
+            .collect()
+    }
+
     fn company(&self) -> Option<Company> {
         let auctions = self.load.whole.auctions.into();
         Some(Company {
-            conducts: self.index == 0,
+            index: self.index,
             slices: self.load.slices,
             auctions,
         })
@@ -278,13 +313,17 @@ impl Slice {
             .collect();
         for (slice, own) in (0..).zip(parts) {
             let auctions = self.market.auction_numbers(slice);
+            ensure!(
+                own.numbers.len() == auctions.len(),
+                "the report of slice {slice} is incomplete"
+            );
             // A slice cannot know which of the others' rows were refused. If any were, its auctions
             // are done again.
             let is_stale = unsaved
                 .iter()
                 .any(|row| auctions.contains(&row.0) && !own.unsaved.contains(row));
             let expected = if is_stale {
-                self.expect(round, slice, &unsaved)
+                self.expect(round, slice, &own.numbers, &unsaved)
             } else {
                 own.expected
             };

@@ -1,6 +1,5 @@
 use super::*;
 use bulkhead_language::interpreter::Verdict;
-use std::collections::BTreeMap;
 
 const SLICES: u32 = 3;
 
@@ -17,6 +16,7 @@ fn slices(source: &str) -> Vec<Slice> {
         source: source.into(),
         whole,
         slices: SLICES,
+        posted: false,
     };
     (0..SLICES)
         .map(|index| Slice::new(load.clone(), index).unwrap())
@@ -79,6 +79,7 @@ fn play(
         let played = PlayedRound {
             round: 0,
             auctions: auctions.into(),
+            numbering: Default::default(),
             figures: Figures {
                 bids_sent,
                 bids_saved: rows.len() as u64,

@@ -2,11 +2,16 @@
 //! ones recover.
 
 use super::*;
+use crate::{
+    Summary,
+    quota::{Allowance, Usage},
+};
 use bulkhead_protocol::{
     fixtures::{QUOTA, bidder_key, header, motion},
     limits::Quota,
     motion::Change,
     sheet::Bid,
+    terms::{PostingId, Terms},
 };
 
 /// As many sheets of one party as a book may hold at first.
@@ -148,6 +153,68 @@ fn bids_are_counted_apart_from_sheets() {
     assert_eq!(withdraw(200, 1), None);
 }
 
+#[test]
+fn a_party_has_its_quota_of_bids_in_each_clearing_shard_and_no_more_in_any() {
+    let mut bench = Bench::on(fixtures::ledger(2), 0);
+    let mut version = 0;
+    let mut withdraw = |bids_by_auction: &[(u32, u64)]| {
+        let mut header = header(SHARD, party(0), 0);
+        let mut withdrawal = header.bids.remove(0);
+        withdrawal.withdrawn = true;
+        for &(auction, bids) in bids_by_auction {
+            for _ in 0..bids {
+                version += 1;
+                header.bids.push(Bid {
+                    auction,
+                    version,
+                    ..withdrawal
+                });
+            }
+        }
+        let genesis = bench.ledger.roster().genesis();
+        let sheet = Sheet::sign(header, Bytes::new(), genesis, &bidder_key(party(0)));
+        bench.submit(&sheet, 0..7);
+        bench.refusals.get(&bench.id(&sheet)).copied()
+    };
+    let over = Some(Refusal::OverBidQuota(QUOTA.bids));
+    // Shard 0 clears auctions 0 and 2, and shard 1 auctions 1 and 3.
+    assert_eq!(withdraw(&[(1, 1), (3, QUOTA.bids)]), over);
+    assert_eq!(withdraw(&[(0, QUOTA.bids - 1), (1, QUOTA.bids)]), None);
+    assert_eq!(withdraw(&[(2, 1), (3, 1)]), over);
+    assert_eq!(withdraw(&[(2, 1)]), None);
+}
+
+#[test]
+fn terms_take_room_in_every_clearing_shard() {
+    let mut sheet = Bench::new(0).sheet(0, 0);
+    let terms = Terms {
+        posting: PostingId::new(1, 1, &[]),
+        input: 1,
+    };
+    sheet.header.terms = vec![terms; 3];
+    assert_eq!(*Summary::of(&sheet, 2).bids, [(0, 4), (1, 3)]);
+}
+
+#[test]
+fn postings_count_against_a_quota_of_their_own() {
+    let bench = Bench::new(0);
+    let mut usage = Usage::default();
+    let mut summary = Summary::of(&bench.sheet(0, 0), 1);
+    summary.postings = QUOTA.postings as u32;
+    let check = |usage: &Usage, summary: &Summary| {
+        usage.check_room(summary, Allowance::RECEIPTS, &bench.ledger)
+    };
+    assert_eq!(check(&usage, &summary), Ok(()));
+    usage.add(&summary);
+    summary.postings = 1;
+    assert_eq!(
+        check(&usage, &summary),
+        Err(Refusal::OverPostingQuota(QUOTA.postings))
+    );
+    summary.postings = 0;
+    assert_eq!(check(&usage, &summary), Ok(()));
+}
+
 /// The books are twenty times the new quota. Judged by that, no peer would follow them, and the
 /// window would stall.
 #[test]
@@ -165,6 +232,7 @@ fn a_quota_that_is_lowered_while_a_round_is_open_leaves_its_books_whole() {
             bids: 1,
             sheets: 1,
             slots: 1,
+            postings: 0,
         },
     )];
     let lowering = motion(

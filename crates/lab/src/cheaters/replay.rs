@@ -7,7 +7,11 @@ use crate::intercept::{Insider, Meddler, Message, MpcAddress, TappedLink};
 use bulkhead_control::message::Message as Control;
 use bulkhead_intake::Message as Intake;
 use bulkhead_mpc_net::wire::{Message as Mpc, Part};
-use bulkhead_protocol::bidder::Reply;
+use bulkhead_primitives::codec;
+use bulkhead_protocol::{
+    bidder::{self, Reply},
+    results::ProvedResults,
+};
 use bulkhead_worker::wire::Note;
 use std::collections::BTreeMap;
 
@@ -114,9 +118,22 @@ fn readdress(old: &mut Message, new: Message) {
             receipt.sheets = new.sheets;
             receipt.promise.statement.shard = new.promise.statement.shard;
         }
-        (Message::Reply(Reply::Results(excerpt)), Message::Reply(Reply::Results(new))) => {
-            excerpt.attestation = new.attestation;
+        (Message::Reply(Reply::Results(answer)), Message::Reply(Reply::Results(new))) => {
+            answer.head = new.head;
+            for ((_, part), (_, new)) in answer.parts.iter_mut().zip(&new.parts) {
+                readdress_part(part, new);
+            }
         }
         _ => {}
     }
+}
+
+/// Puts old results under the new shard result, so that only their own proof gives them away.
+fn readdress_part(old: &mut bidder::Part, new: &bidder::Part) -> Option<()> {
+    let mut excerpt: ProvedResults = codec::decode(old.excerpt.as_ref()?).ok()?;
+    let new: ProvedResults = codec::decode(new.excerpt.as_ref()?).ok()?;
+    excerpt.cleared = new.cleared;
+    excerpt.shard_proof = new.shard_proof;
+    old.excerpt = Some(codec::encode(&excerpt));
+    Some(())
 }

@@ -77,12 +77,7 @@ impl Meddler for SoreLoser {
             Message::Control(Control::Head(head)) => {
                 (head.statement.window, Some(head.statement.shards))
             }
-            Message::Reply(Reply::Results(excerpt)) => {
-                (excerpt.attestation.cleared.shard.window, None)
-            }
-            Message::Reply(Reply::Contents { attestation, .. }) => {
-                (attestation.cleared.shard.window, None)
-            }
+            Message::Reply(Reply::Results(answer)) => (answer.head.statement.window, None),
             Message::Reply(Reply::Certified(head)) => (head.statement.window, None),
             Message::Reply(Reply::Page { name, .. }) => (name.shard.window, None),
             _ => return vec![message],

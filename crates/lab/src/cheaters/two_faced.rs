@@ -6,7 +6,7 @@ use bulkhead_control::message::Message as Control;
 use bulkhead_intake::Message as Intake;
 use bulkhead_primitives::{Digest, Party, Shard, codec};
 use bulkhead_protocol::{
-    bidder::Reply,
+    bidder::{Part, Reply},
     results::{Head, ProvedResults, ShardResult},
     seal::{BookPrefix, Seal},
 };
@@ -98,17 +98,20 @@ fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
                 *word ^= 1;
             }
         }
-        Message::Reply(Reply::Results(excerpt)) => {
-            for result in &mut excerpt.results {
-                result.auction ^= 1;
-            }
-        }
-        Message::Reply(Reply::Contents { attestation, .. }) => {
+        // An answer without an excerpt has only its head to lie about.
+        Message::Reply(Reply::Results(answer))
+            if answer.parts.iter().all(|(_, part)| part.excerpt.is_none()) =>
+        {
             let other = Head {
                 shards: Digest::ZERO,
-                ..attestation.head.statement.clone()
+                ..answer.head.statement.clone()
             };
-            attestation.head = insider.sign(other)?.into();
+            answer.head = insider.sign(other)?.into();
+        }
+        Message::Reply(Reply::Results(answer)) => {
+            for (_, part) in &mut answer.parts {
+                twist_part(part);
+            }
         }
         Message::Reply(Reply::Page { bytes, .. }) => {
             let mut excerpt: ProvedResults = codec::decode(bytes).ok()?;
@@ -119,5 +122,17 @@ fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
         }
         _ => {}
     }
+    Some(())
+}
+
+fn twist_part(part: &mut Part) -> Option<()> {
+    for (auction, _) in &mut part.contents {
+        *auction ^= 1;
+    }
+    let mut excerpt: ProvedResults = codec::decode(part.excerpt.as_ref()?).ok()?;
+    for result in &mut excerpt.results {
+        result.auction ^= 1;
+    }
+    part.excerpt = Some(codec::encode(&excerpt));
     Some(())
 }

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, kill_process};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ffi::OsString,
     fs,
     path::{Path, PathBuf},
     process::Command,
@@ -464,6 +465,15 @@ impl Director for FaultInjector {
             host = Impairment::distant_bidder(&host, self.conditions.delay);
         }
         host
+    }
+
+    fn player_arguments(&self) -> Option<Vec<OsString>> {
+        // The grid reaches only the bidders of this process.
+        if self.faults.iter().any(|fault| fault.kind == Kind::Blackout) {
+            return None;
+        }
+        let delay_us = self.conditions.delay.as_micros();
+        Some(vec![format!("--delay-us={delay_us}").into()])
     }
 
     fn alongside<'a>(&'a self, scene: &'a Scene) -> LocalBoxFuture<'a, Result<()>> {

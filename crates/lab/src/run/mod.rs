@@ -15,12 +15,12 @@ mod wire;
 pub use node::{Misconduct, ORDERS_VARIABLE, Orders};
 
 use anyhow::Result;
-use bulkhead::commands::run as product;
+use bulkhead::commands::{player, run as product};
 use bulkhead_mpc_core::Cpu;
 use clap::error::ErrorKind;
 use director::FaultInjector;
 use fault::{Fault, Kind, Start};
-use impairment::Conditions;
+use impairment::{Conditions, Impairment};
 use std::time::Duration;
 
 /// Plays a workload on a cluster of real processes, as `bulkhead run` does, while faults strike.
@@ -82,9 +82,14 @@ pub fn run(
     options.compilation.selection.for_rtt_ms = options.compilation.selection.for_rtt_ms.or(rtt_ms);
     options.compilation.selection.for_mbit = options.compilation.selection.for_mbit.or(mbit);
     options.quic = quic;
+    // The cap is shared out now, so the number of workers cannot be left to the workload.
+    if mbit.is_some() {
+        options.workers.get_or_insert(1);
+    }
+    let workers = f64::from(options.workers.unwrap_or(1));
     let conditions = Conditions {
         delay: Duration::from_millis(rtt_ms.unwrap_or(0).into()) / 2,
-        bytes_a_second: mbit.map(|mbit| f64::from(mbit) * 125_000.0 / f64::from(options.workers)),
+        bytes_a_second: mbit.map(|mbit| f64::from(mbit) * 125_000.0 / workers),
         ..Conditions::default()
     };
     let injector = FaultInjector::new(faults, conditions)?;
@@ -93,4 +98,15 @@ pub fn run(
         tracing::warn!(fault = ?kind, ?target, "the run was over before this fault's time");
     }
     Ok(())
+}
+
+/// Plays some parties of a run, as `bulkhead player` does, so far from the operators.
+pub fn play_from_afar(product: player::Arguments, delay: Duration) -> Result<()> {
+    player::run_on(product, move |host| {
+        if delay.is_zero() {
+            host
+        } else {
+            Impairment::distant_bidder(&host, delay)
+        }
+    })
 }

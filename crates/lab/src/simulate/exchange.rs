@@ -35,6 +35,21 @@ const OTHER_EXAMPLES: &[(&str, &str)] = &examples![
     "viaduct/two_round_bidding"
 ];
 const OTHER_EXAMPLES_FROM_SEED: u64 = 1_000;
+/// Three seeds in four then take one of these, and its parties post auctions.
+const POSTINGS_FROM_SEED: u64 = 8_000_000;
+/// From here on, most postings come with terms.
+const TERMS_FROM_SEED: u64 = 8_001_000;
+const POSTED_RULES: &[(&str, &str)] = &[
+    TIDEWATER_RULES[0],
+    ("posted_total", include_str!("posted_total.bh")),
+];
+/// Two seeds in three then take a rule with groups of auctions, and small quotas.
+const GROUPS_FROM_SEED: u64 = 8_400_000;
+const GROUP_RULES: &[(&str, &str)] = &examples!["fleet", "packages", "shipper_budget"];
+const POSTED_GROUP_RULES: &[(&str, &str)] = &[
+    examples!["freight"][0],
+    ("posted_groups", include_str!("posted_groups.bh")),
+];
 /// Two seeds in three then compile for a slow network, which brings wide gates, folded vectors and
 /// longer timers. The simulated links follow the weather, whatever is declared.
 const NETWORKS_FROM_SEED: u64 = 1_000_000;
@@ -67,9 +82,23 @@ pub struct Exchange {
     pub keys: BTreeMap<Party, SecretKey>,
     /// From one close to the next.
     pub period: Duration,
+    /// Of every party.
+    pub quota: Quota,
+    /// Whether parties post auctions besides those of the workload, and bid in them.
+    pub is_posted_to: bool,
+    /// Whether posters send their own inputs with their postings.
+    pub has_terms: bool,
 }
 
 impl Exchange {
+    /// No workload comes near it.
+    pub const AMPLE_QUOTA: Quota = Quota {
+        bids: 16_000,
+        sheets: 4_000,
+        slots: 256,
+        postings: 1_000,
+    };
+
     pub fn draw(
         id: DeploymentId,
         committee: Committee,
@@ -78,7 +107,17 @@ impl Exchange {
         random: &mut Rng,
     ) -> anyhow::Result<Self> {
         let is_other = size == Size::Small && seed >= OTHER_EXAMPLES_FROM_SEED && random.random();
-        let examples = if is_other {
+        let is_posted_to =
+            size == Size::Small && seed >= POSTINGS_FROM_SEED && random.random_ratio(3, 4);
+        let has_groups =
+            size == Size::Small && seed >= GROUPS_FROM_SEED && random.random_ratio(2, 3);
+        let examples = if has_groups && is_posted_to {
+            POSTED_GROUP_RULES
+        } else if has_groups {
+            GROUP_RULES
+        } else if is_posted_to {
+            POSTED_RULES
+        } else if is_other {
             OTHER_EXAMPLES
         } else {
             TIDEWATER_RULES
@@ -108,7 +147,7 @@ impl Exchange {
         let doublings = random.random_range(0..=3);
         let layout = TripleLayout::new(streams, doublings).context("no such layout")?;
         let shards = pick(&[1, 1, 2, 3], random);
-        let program = bulkhead_deployment::describe(
+        let mut program = bulkhead_deployment::describe(
             &format!("{name}-{id}"),
             &source,
             &engine,
@@ -124,7 +163,14 @@ impl Exchange {
             .map(|party| (party, SecretKey::generate(random)))
             .collect();
         let period = Duration::from_millis(random.random_range(2_000..8_000));
-        Ok(Self {
+        let mut quota = Self::AMPLE_QUOTA;
+        if has_groups {
+            // Honest bidders often meet the smallest, and cheaters can pass the largest.
+            quota.bids = pick(&[10, 30, 60], random);
+            quota.postings = pick(&[3, 5], random);
+            program.capacity.auctions = 100;
+        }
+        let mut exchange = Self {
             id,
             program,
             engine,
@@ -132,7 +178,20 @@ impl Exchange {
             workload,
             keys,
             period,
-        })
+            quota,
+            is_posted_to,
+            has_terms: seed >= TERMS_FROM_SEED,
+        };
+        if is_posted_to && random.random() {
+            exchange.list_only_the_first_round();
+        }
+        Ok(exchange)
+    }
+
+    /// No administrator then has a part in any later round.
+    pub fn list_only_the_first_round(&mut self) {
+        self.workload.auctions.retain(|listing| listing.round == 0);
+        self.workload.rows.retain(|row| row.round == 0);
     }
 
     /// Those that the workload covers. The cluster goes on with empty ones after them.
@@ -161,17 +220,15 @@ impl Exchange {
         let bidder = |(party, key): (&Party, &SecretKey)| Bidder {
             party: *party,
             key: key.public().clone(),
-            quota: Quota {
-                bids: 16_000,
-                sheets: 4_000,
-                slots: 256,
-            },
+            quota: self.quota,
         };
         let admission = Change::Admit {
             deployment,
             bidders: self.keys.iter().map(bidder).collect(),
         };
-        let listings = (0..self.workload.rounds).map(|round| {
+        let is_listed =
+            |round: &u64| !self.is_posted_to || !self.workload.listings(*round).is_empty();
+        let listings = (0..self.workload.rounds).filter(is_listed).map(|round| {
             let parameters = self
                 .workload
                 .listings(round)

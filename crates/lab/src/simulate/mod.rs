@@ -14,6 +14,7 @@ mod exchange;
 mod faults;
 mod history;
 mod inspection;
+mod postings;
 mod promises;
 mod replaced;
 mod retuning;

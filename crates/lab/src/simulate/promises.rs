@@ -2,13 +2,18 @@
 //!
 //! Those that can be seen to break at once are in `wiretap` and `history`.
 
-use super::{exchange::Exchange, history::Facts};
+use super::{exchange::Exchange, history::Facts, postings};
 use crate::cheaters::bidders::Trick;
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_client::{Ending, Fate, Opened, SheetWithValues};
 use bulkhead_language::interpreter::Verdict;
 use bulkhead_primitives::{AuctionId, DeploymentId, Digest, OperatorId, Party, Shard, Window};
-use bulkhead_protocol::{ledger::Ledger, record::Record, results::Head, sheet::SheetId};
+use bulkhead_protocol::{
+    ledger::Ledger,
+    record::Record,
+    results::Head,
+    sheet::{Bid, SheetId},
+};
 use bulkhead_workload::{ResultRow, Row, Standing, Workload, compare, evaluate};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,7 +38,8 @@ impl Aftermath<'_> {
             .copied()
             .collect();
         self.saved_means_counted(&agreed)?;
-        let workload = self.workload_of(&agreed)?;
+        let mut workload = self.workload_of(&agreed)?;
+        self.convict_the_overdrawn(&mut workload)?;
         self.results_are_the_central_programs(&workload)?;
         self.no_honest_bidder_is_named(&workload)
     }
@@ -99,23 +105,47 @@ impl Aftermath<'_> {
         Ok(())
     }
 
-    /// The bids of the agreed sheets, as their bidders meant them.
+    /// The postings and bids of the agreed sheets, as their bidders meant them.
     fn workload_of(&self, agreed: &BTreeSet<SheetId>) -> Result<Workload> {
         let mut workload = self.exchange.workload.keeping(|_| false);
+        let listings = postings::check_listings(self.exchange, self.facts, agreed, self.ledger)?;
         for id in agreed {
             let filled = self
                 .facts
                 .sheets
                 .get(id)
                 .with_context(|| format!("nobody sent sheet {id}"))?;
-            workload.rows.extend(self.rows_of(filled)?);
+            workload.rows.extend(self.rows_of(filled, &listings)?);
         }
+        workload.auctions = listings.auctions;
         Ok(workload)
     }
 
-    fn rows_of(&self, SheetWithValues { sheet, values, .. }: &SheetWithValues) -> Result<Vec<Row>> {
+    fn rows_of(
+        &self,
+        SheetWithValues { sheet, values, .. }: &SheetWithValues,
+        listings: &postings::Listings,
+    ) -> Result<Vec<Row>> {
         let interface = &self.exchange.workload.interface;
-        let rows = sheet.header.bids.iter().zip(values).map(|(bid, value)| {
+        let header = &sheet.header;
+        let mut bids: Vec<_> = header.bids.iter().copied().zip(values).collect();
+        for (terms, value) in header.terms.iter().zip(&values[header.bids.len()..]) {
+            let name = (header.shard.window.round, header.party, terms.posting);
+            let Some(&auction) = listings.numbers.get(&name) else {
+                tracing::info!(path = "terms-without-a-posting");
+                continue;
+            };
+            tracing::info!(path = "terms-became-a-bid");
+            let bid = Bid {
+                auction,
+                input: terms.input,
+                slot: 0,
+                version: 0,
+                withdrawn: false,
+            };
+            bids.push((bid, value));
+        }
+        let rows = bids.into_iter().map(|(bid, value)| {
             let shape = &interface.inputs[usize::from(bid.input)].shape;
             let words =
                 |json: &String| anyhow::Ok(interface.from_json(shape, &json.parse()?)?.into());
@@ -131,6 +161,46 @@ impl Aftermath<'_> {
             })
         });
         rows.collect()
+    }
+
+    /// With groups, a party with more than two quotas of bids is as one that has equivocated wherever
+    /// it has a row, and sent nothing else. That must never befall an honest one.
+    fn convict_the_overdrawn(&self, agreed: &mut Workload) -> Result<()> {
+        let exchange = self.exchange;
+        if !exchange.engine.has_groups() {
+            return Ok(());
+        }
+        let mut counts = BTreeMap::<_, u64>::new();
+        for row in &agreed.rows {
+            *counts.entry((row.round, row.party)).or_default() += 1;
+        }
+        let interface = &exchange.workload.interface;
+        for row in std::mem::take(&mut agreed.rows) {
+            let party = row.party;
+            if counts[&(row.round, party)] <= 2 * exchange.quota.bids {
+                agreed.rows.push(row);
+                continue;
+            }
+            ensure!(
+                self.rogues.contains_key(&(exchange.id, party)),
+                "{party:?} is honest, and has overdrawn"
+            );
+            for (index, input) in interface.inputs.iter().enumerate() {
+                if input.of_group {
+                    continue;
+                }
+                let zeros = vec![0; input.shape.columns().len()];
+                for words in [None, Some(zeros.into())] {
+                    agreed.rows.push(Row {
+                        input: index,
+                        slot: 0,
+                        words,
+                        ..row.clone()
+                    });
+                }
+            }
+        }
+        Ok(())
     }
 
     fn results_are_the_central_programs(&self, agreed: &Workload) -> Result<()> {

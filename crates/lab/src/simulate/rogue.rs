@@ -4,7 +4,7 @@
 //! is told.
 
 use super::{cluster::Cluster, exchange::Exchange, history::History};
-use crate::cheaters::bidders::{ForgedBid, Rogue, Trick, own_words};
+use crate::cheaters::bidders::{ForgedBid, Rogue, Trick, false_postings, overdraw, own_words};
 use bulkhead_engine::Participant;
 use bulkhead_host::{Dial, Event, Events, Host, Limits, LinkKind, Sender};
 use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
@@ -98,14 +98,29 @@ impl Player {
                     salt: [0; 16],
                     bids: Vec::new(),
                     clear: Bytes::new(),
+                    postings: Vec::new(),
+                    terms: Vec::new(),
                 },
                 random: self.host.rng(),
             };
-            let sheets = if lines.is_empty() {
+            let mut sheets = if lines.is_empty() {
                 Vec::new()
             } else {
                 trick.play(&mut rogue, lines)
             };
+            let exchange = &self.exchange;
+            if exchange.takes_posts_of(party, window)
+                && shard.index == exchange.program.intake_shard(party)
+            {
+                let random = &mut self.host.rng();
+                let mut draw = |party| exchange.draw_parameters(party, random);
+                if trick == Trick::Overdraw {
+                    let quota = exchange.quota.postings;
+                    sheets.extend(overdraw::post(&mut rogue, quota, || draw(party)));
+                } else {
+                    sheets.extend(false_postings::play(&mut rogue, draw));
+                }
+            }
             for (filled, operators) in sheets {
                 let frame = codec::encode(&Request::Submit(vec![filled.sheet.clone()]));
                 self.history.sent(Arc::new(filled));
@@ -171,11 +186,14 @@ impl Player {
         let rows = workload.rows.iter().filter(|row| {
             (row.party, row.round, workload.stage(row))
                 == (self.party, shard.window.round, shard.window.stage)
-                && program.shard_of(row.auction) == shard.index
+                && program.intake_shard(row.party) == shard.index
         });
         let rows: BTreeMap<_, _> = rows
             .map(|row| ((row.auction, row.input, row.slot, row.version), row))
             .collect();
+        if trick == Trick::Overdraw {
+            return self.multiply(shard.window, &Vec::from_iter(rows.into_values()));
+        }
         let mut lines = Vec::new();
         for row in rows.into_values() {
             let mut line = self.line(shard.window, row);
@@ -183,6 +201,24 @@ impl Player {
                 self.forge(&mut line, shard.window, row, words);
             }
             lines.push(line);
+        }
+        lines
+    }
+
+    /// Copies of the rows in ever other slots and versions, with a portion for each operator.
+    fn multiply(&self, window: Window, rows: &[&Row]) -> Vec<ForgedBid> {
+        let exchange = &self.exchange;
+        let each = overdraw::portion(exchange.quota.bids, window.round, self.committee);
+        let count = each * self.committee.size() as u64;
+        let mut lines = Vec::new();
+        for (version, row) in (0..count).zip(rows.iter().cycle()) {
+            let slots = exchange.program.form.inputs[row.input].slots;
+            let copy = Row {
+                slot: (version % u64::from(slots)) as u8,
+                version,
+                ..(*row).clone()
+            };
+            lines.push(self.line(window, &copy));
         }
         lines
     }

@@ -122,6 +122,15 @@ impl Scenario {
         if seed >= Trick::FIRST_SEED && random.random() {
             scenario.rogues = draw_rogues(&scenario.exchanges, random);
         }
+        for exchange in &scenario.exchanges {
+            if exchange.engine.has_groups() && random.random() {
+                let count = random.random_range(1..=3);
+                for party in exchange.keys.keys().sample(random, count) {
+                    let rogue = (exchange.id, *party);
+                    scenario.rogues.insert(rogue, Trick::Overdraw);
+                }
+            }
+        }
         scenario.charges_for_work = seed >= CHARGING_FIRST_SEED && seed % 2 == 1;
         Ok(scenario)
     }

@@ -91,6 +91,9 @@ impl Scenario {
             workload,
             keys,
             period,
+            quota: Exchange::AMPLE_QUOTA,
+            is_posted_to: false,
+            has_terms: false,
         }));
         Ok(self)
     }

@@ -151,8 +151,8 @@ impl Heard {
             Message::Control(Control::Head(head)) => {
                 self.once(Subject::Head(head.statement.window), head.statement.link())?
             }
-            Message::Reply(Reply::Results(excerpt)) => {
-                let head = &excerpt.attestation.head.statement;
+            Message::Reply(Reply::Results(answer)) => {
+                let head = &answer.head.statement;
                 self.once(Subject::Head(head.window), head.link())?;
             }
             Message::Control(Control::Seeds { seeds, .. }) => {

@@ -154,7 +154,7 @@ fn a_new_epoch_starts_with_the_next_round_to_open() {
 fn each_flaw_in_a_sheet_has_its_reason() {
     let ledger = ledger(2);
     let refusal = |spoil: fn(&mut Header)| {
-        let mut header = header(FIRST.shard(0), party(1), 1);
+        let mut header = header(FIRST.shard(1), party(1), 1);
         spoil(&mut header);
         sheet(&ledger, header).inspect(&ledger).err()
     };
@@ -176,8 +176,14 @@ fn each_flaw_in_a_sheet_has_its_reason() {
         Some(Refusal::WrongEpoch)
     );
     assert_eq!(
-        refusal(|header| header.bids[0].auction = 1),
-        Some(Refusal::UnknownAuction(1))
+        refusal(|header| header.bids[0].auction = AUCTIONS),
+        Some(Refusal::UnknownAuction(AUCTIONS))
+    );
+    // Another shard clears this auction, but the party's own takes the bid.
+    assert_eq!(refusal(|header| header.bids[0].auction = 2), None);
+    assert_eq!(
+        refusal(|header| header.shard.index = 0),
+        Some(Refusal::WrongShard)
     );
     assert_eq!(
         refusal(|header| header.bids[0].withdrawn = true),
@@ -188,7 +194,7 @@ fn each_flaw_in_a_sheet_has_its_reason() {
         Some(Refusal::Malformed)
     );
     let terms = Refusal::MayNotGive {
-        auction: 0,
+        auction: 1,
         input: 1,
         slot: 0,
     };
@@ -486,6 +492,7 @@ fn no_party_is_admitted_whose_slots_could_take_an_auction_beyond_the_budget() {
                 bids: 1,
                 sheets: 1,
                 slots,
+                postings: 0,
             },
         };
         ledger

@@ -1,6 +1,6 @@
 //! What one party may cost this worker, so that its flood delays nobody but itself.
 
-use crate::wire::Relayed;
+use crate::wire::{Relayed, SiblingMessage};
 use bulkhead_host::{Host, Sender};
 use bulkhead_primitives::{DeploymentId, Instant, Party, codec};
 use bulkhead_protocol::{bidder::Reply, sheet::Refusal};
@@ -164,10 +164,7 @@ impl Account {
                 _ => REFUSAL_BYTES * sheets.len(),
             });
         }
-        self.tell_encoded(&codec::encode(reply));
-    }
-
-    pub fn tell_encoded(&self, frame: &Bytes) {
+        let frame = codec::encode(reply);
         self.charge(frame.len());
         let Self {
             deployment, party, ..
@@ -175,11 +172,13 @@ impl Account {
         for outlet in &*self.outlets.lock() {
             match outlet {
                 Outlet::Direct(link) => link.send(frame.clone()),
-                Outlet::Sibling(link) => link.send(codec::encode(&Relayed {
-                    deployment,
-                    party,
-                    frame: frame.clone(),
-                })),
+                Outlet::Sibling(link) => {
+                    link.send(codec::encode(&SiblingMessage::Relayed(Relayed {
+                        deployment,
+                        party,
+                        frame: frame.clone(),
+                    })))
+                }
             };
         }
     }

@@ -3,9 +3,10 @@
 use super::Account;
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::{
-    bidder::{Interest, Listed, Reply, Selection},
+    bidder::{Interest, Listed, PostedPage, Reply, Selection},
     ledger::{Deployment, WindowState},
     page::listing_page_length,
+    posting::REPLY_POSTINGS_MAX,
 };
 
 /// What copying and hashing one selected auction costs, reckoned in bytes.
@@ -21,7 +22,12 @@ fn stand(deployment: &Deployment, round: u64) -> WindowState {
 
 /// Also for a round that is forgotten: a bidder that has been away for long needs the epoch, to
 /// decrypt its results.
-pub fn by_number(deployment: &Deployment, round: u64, wanted: Vec<AuctionId>) -> Option<Reply> {
+pub fn by_number(
+    deployment: &Deployment,
+    round: u64,
+    wanted: Vec<AuctionId>,
+    asker: &Account,
+) -> Option<Reply> {
     if stand(deployment, round) == WindowState::Future {
         return None;
     }
@@ -36,6 +42,7 @@ pub fn by_number(deployment: &Deployment, round: u64, wanted: Vec<AuctionId>) ->
         round,
         wanted,
         epoch,
+        strict_quota: deployment.strict_quota(asker.party, round),
         listed: listing.len() as u32,
         auctions,
     })
@@ -83,6 +90,28 @@ pub fn select(
     }
     asker.charge(page.len() * (1 + form.parameters) * AUCTION_BYTES);
     Some(page)
+}
+
+/// What became of the asker's postings for a round. `None` until they are listed.
+pub fn posted(
+    deployment: &Deployment,
+    round: u64,
+    after: Option<u64>,
+    asker: &Account,
+) -> Option<Reply> {
+    if !deployment.has_postings_for(round) {
+        return None;
+    }
+    let page = deployment.posted(round).map(|posted| {
+        let own = posted.of_party(asker.party);
+        let start = own.partition_point(|(_, posted)| Some(posted.reference) <= after);
+        let page = own[start..].iter().take(REPLY_POSTINGS_MAX);
+        PostedPage {
+            listed: posted.listed,
+            postings: page.map(|(_, posted)| *posted).collect(),
+        }
+    });
+    Some(Reply::Postings { round, after, page })
 }
 
 /// Costs nothing for the size of the round.

@@ -1,7 +1,7 @@
-//! The bids of one shard, as shares and by auction, built up while the sheets arrive.
+//! The bids in one shard's auctions, as shares and by auction, built up while they arrive.
 //!
 //! Turning a ciphertext into shares sends nothing and so releases nothing, and need not wait for
-//! the log. What is left for the agreed set is to skip the few sheets that are not in it, and to
+//! the log. What is left for the agreed set is to skip the few fragments that are not in it, and to
 //! copy out the bids that stand.
 //!
 //! Shares take several times the room of the ciphertext. So whenever the table is full, it goes to
@@ -9,22 +9,31 @@
 //!
 //! How auctions fall into streams and batches picks the mask of every gate. It follows from the
 //! agreed set and the constants here alone, and never from the order in which this operator
-//! happened to get its sheets.
+//! happened to get its pages.
 
 mod lines;
+#[cfg(test)]
+mod tests;
 
+use super::shuffle::Page;
+use crate::wire::{Manifest, StreamId};
 use bulkhead_engine::{Auction, Batch, Bids};
 use bulkhead_host::{DiskError, Spool};
-use bulkhead_intake::KeptSheet;
 use bulkhead_mpc_core::{PadCache, Rows};
-use bulkhead_primitives::Window;
+use bulkhead_primitives::{Party, Window};
 use bulkhead_protocol::{
-    input_schema::InputSpec,
-    sheet::{Bid, CheckedSheet},
-    standing::{BidEntry, resolve},
+    input_schema::{InputSchema, InputSpec},
+    motion::Program,
+    sheet::Bid,
+    shuffle::{Fragment, Participation, ParticipationBuilder},
+    standing::{BidEntry, Stands, resolve_in},
 };
 use lines::{BidRows, Source};
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 use tokio::sync::oneshot;
 
 /// What an auction weighs before it has any bid, in lines.
@@ -38,7 +47,12 @@ pub struct Table {
     sharer: Sharer,
     /// By the auction's index in the shard.
     auctions: Vec<BidRows>,
-    sheets: Vec<KeptSheet>,
+    pages: Vec<TakenPage>,
+    /// How many fragments those pages have.
+    fragments: usize,
+    /// How many lines each party has. Every intake shard's sheets may have a fragment here, far more
+    /// than this shard's capacity in sheets, so nothing but one flag is ever kept for each.
+    parties: BTreeMap<Party, u64>,
     /// Of the lines that are in memory.
     used_bytes: u64,
     room_bytes: u64,
@@ -48,10 +62,37 @@ pub struct Table {
     shares: Rows,
 }
 
-/// Turns sheets into lines.
+struct TakenPage {
+    page: Page,
+    /// The index of its first fragment among all that the table has.
+    first: usize,
+    /// The numbers, in its stream, of the first sheet and the last.
+    sheets: RangeInclusive<u32>,
+}
+
+/// A table that has every bid of the agreed sets, and knows which of its fragments those are.
+pub struct AgreedTable {
+    sharer: Sharer,
+    auctions: Vec<BidRows>,
+    /// For each auction, how many of its lines count.
+    lines: Vec<usize>,
+    /// How many lines that count each party has.
+    parties: BTreeMap<Party, u64>,
+    counted: Counted,
+}
+
+/// The fragments that count.
+#[derive(Clone)]
+pub struct Counted {
+    pages: Arc<[TakenPage]>,
+    /// For each fragment that the table has.
+    counts: Arc<[bool]>,
+}
+
+/// Turns fragments into lines.
 #[derive(Clone)]
 struct Sharer {
-    inputs: Arc<[InputSpec]>,
+    schema: Arc<InputSchema>,
     shards: u32,
     pads: Arc<PadCache>,
 }
@@ -59,11 +100,13 @@ struct Sharer {
 /// The auctions of one batch, before their bids are resolved.
 pub struct UnresolvedBatch {
     sharer: Sharer,
-    /// For each sheet that we hold, whether it is in the agreed set; `None` if all are.
+    /// For each fragment that we hold, whether it is in the agreed set; `None` if all are.
     counts: Option<Arc<[bool]>>,
+    /// None of their bids stands.
+    overdrawn: BTreeSet<Party>,
     auctions: Vec<Auction>,
     lines: Vec<BidRows>,
-    /// Of any one auction.
+    /// Of any one auction, or with groups of all.
     pub most_lines: u64,
     /// What its batch is estimated to take.
     pub estimated_bytes: u64,
@@ -89,31 +132,34 @@ impl Sharer {
     }
 
     /// `shares` is scratch space.
-    fn add(&self, index: u32, sheet: &CheckedSheet, auctions: &mut [BidRows], shares: &mut Rows) {
-        let party = sheet.header.party;
+    fn add(&self, index: u32, fragment: &Fragment, auctions: &mut [BidRows], shares: &mut Rows) {
+        let party = fragment.party;
+        let mut rest = &fragment.ciphertext[..];
+        let parts = fragment.rows.iter().map(|row| {
+            let (_, ciphertext_bytes) = self.schema.sizes_of(&row.bid);
+            let (part, later) = rest.split_at(ciphertext_bytes);
+            rest = later;
+            (row.offset as usize, part)
+        });
         shares.clear();
         self.pads
             .of(party)
-            .share_sheet(sheet.header_digest(), &sheet.sealed, shares);
-        let mut clear = 0;
-        let mut sealed = 0;
-        for bid in &sheet.header.bids {
-            let form = &self.inputs[usize::from(bid.input)];
-            let (plaintext_bytes, ciphertext_bytes) = if bid.withdrawn {
-                (0, 0)
-            } else {
-                (form.plaintext_bytes, form.ciphertext_bytes)
-            };
-            let BidRows { lines, rows, .. } = &mut auctions[self.place_of(bid)];
+            .share_parts(&fragment.header, parts, shares);
+
+        let mut plaintext_start = 0;
+        let mut shares_start = 0;
+        for row in &fragment.rows {
+            let (plaintext_bytes, ciphertext_bytes) = self.schema.sizes_of(&row.bid);
+            let BidRows { lines, rows, .. } = &mut auctions[self.place_of(&row.bid)];
             let Bid {
                 input,
                 slot,
                 version,
                 withdrawn,
                 ..
-            } = *bid;
+            } = row.bid;
             let content = Source {
-                sheet: index,
+                fragment: index,
                 row: rows.len(),
             };
             lines.push(BidEntry {
@@ -124,76 +170,89 @@ impl Sharer {
                 withdrawn,
                 content,
             });
-            rows.extend_from_slice(&sheet.header.clear[clear..][..plaintext_bytes]);
+            rows.extend_from_slice(&fragment.plaintext[plaintext_start..][..plaintext_bytes]);
             for plane in &shares.planes {
-                rows.extend_from_slice(&plane[sealed..][..ciphertext_bytes]);
+                rows.extend_from_slice(&plane[shares_start..][..ciphertext_bytes]);
             }
-            clear += plaintext_bytes;
-            sealed += ciphertext_bytes;
+            plaintext_start += plaintext_bytes;
+            shares_start += ciphertext_bytes;
         }
     }
 }
 
 impl Table {
     /// Lines go to `overflow` whenever they take more than `room_bytes`.
-    pub fn new(
-        inputs: &[InputSpec],
-        shards: u16,
-        pads: Arc<PadCache>,
-        room_bytes: u64,
-        overflow: Spool,
-    ) -> Self {
+    pub fn new(program: &Program, pads: Arc<PadCache>, room_bytes: u64, overflow: Spool) -> Self {
         Self {
             sharer: Sharer {
-                inputs: inputs.into(),
-                shards: shards.into(),
+                schema: Arc::new(program.form.clone()),
+                shards: program.clearing_shards().into(),
                 pads,
             },
             auctions: Vec::new(),
-            sheets: Vec::new(),
+            pages: Vec::new(),
+            fragments: 0,
+            parties: BTreeMap::new(),
             used_bytes: 0,
             room_bytes,
             overflow,
-            bids: vec![0; inputs.len()],
+            bids: vec![0; program.form.inputs.len()],
             shares: Rows::default(),
         }
     }
 
     /// How many bids have come for each input, counting those that were later replaced.
-    pub fn bids(&self) -> &[usize] {
+    pub fn bids(&self) -> &Vec<usize> {
         &self.bids
     }
 
-    pub fn add(&mut self, kept: KeptSheet) -> Result<(), DiskError> {
-        let sheet = kept.read()?;
-        let header = &sheet.header;
-        for bid in header.bids.iter().filter(|bid| !bid.withdrawn) {
-            self.bids[usize::from(bid.input)] += 1;
+    pub fn lines_by_party(&self) -> &BTreeMap<Party, u64> {
+        &self.parties
+    }
+
+    /// Each page must be added only once.
+    pub fn add(&mut self, page: Page) -> Result<(), DiskError> {
+        let fragments = page.fragments()?;
+        let (Some(first), Some(last)) = (fragments.first(), fragments.last()) else {
+            return Ok(());
+        };
+        self.pages.push(TakenPage {
+            page,
+            first: self.fragments,
+            sheets: first.sheet..=last.sheet,
+        });
+        for fragment in &fragments {
+            self.add_fragment(fragment);
         }
-        let bytes = header.bids.len() * size_of::<BidEntry<Source>>()
-            + header.clear.len()
-            + 3 * sheet.sealed.len();
-        let auctions = header
-            .bids
-            .last()
-            .map_or(0, |bid| self.sharer.place_of(bid) + 1);
-        self.auctions
-            .resize_with(auctions.max(self.auctions.len()), BidRows::default);
-        self.sharer.add(
-            self.sheets.len() as u32,
-            &sheet,
-            &mut self.auctions,
-            &mut self.shares,
-        );
-        self.sheets.push(kept);
+        Ok(())
+    }
+
+    fn add_fragment(&mut self, fragment: &Fragment) {
+        for row in &fragment.rows {
+            if !row.bid.withdrawn {
+                self.bids[usize::from(row.bid.input)] += 1;
+            }
+            let index = self.sharer.place_of(&row.bid);
+            if index >= self.auctions.len() {
+                self.auctions.resize_with(index + 1, BidRows::default);
+            }
+        }
+        let index = self.fragments as u32;
+        self.fragments += 1;
+        *self.parties.entry(fragment.party).or_default() += fragment.rows.len() as u64;
+        self.sharer
+            .add(index, fragment, &mut self.auctions, &mut self.shares);
+
+        let bytes = fragment.rows.len() * size_of::<BidEntry<Source>>()
+            + fragment.plaintext.len()
+            + 3 * fragment.ciphertext.len();
         self.used_bytes += bytes as u64;
         if self.used_bytes > self.room_bytes {
             for lines in &mut self.auctions {
-                lines.spill(&self.sharer.inputs, &self.overflow);
+                lines.spill(&self.sharer.schema.inputs, &self.overflow);
             }
             self.used_bytes = 0;
         }
-        Ok(())
     }
 
     /// Whether the table has grown by a third since it was in order. Tidying only then costs a few
@@ -218,15 +277,18 @@ impl Table {
     pub fn sample(
         &self,
         auctions: Vec<Auction>,
+        overdrawn: BTreeSet<Party>,
         streams: usize,
         offset: usize,
         batch_bytes: u64,
         bytes_a_bid: impl Fn(u64) -> u64,
     ) -> Option<Sample> {
+        let has_groups = self.sharer.schema.group_key.is_some();
         let stride = streams.min(auctions.len()).max(1);
         let mut lot = UnresolvedBatch {
             sharer: self.sharer.clone(),
             counts: None,
+            overdrawn,
             auctions: Vec::new(),
             lines: Vec::new(),
             most_lines: 0,
@@ -241,8 +303,9 @@ impl Table {
             .step_by(stride)
         {
             let weight = weight(lines.lines.len(), batch_weight, &bytes_a_bid);
-            if weight < room {
-                room -= weight;
+            // A round with groups is one batch, however large.
+            if weight < room || has_groups {
+                room = room.saturating_sub(weight);
                 lot.auctions.push(auction);
                 lot.lines.push(lines.in_memory());
             }
@@ -256,35 +319,103 @@ impl Table {
         })
     }
 
+    /// Strikes out the sheets that these manifests leave out, and all of any other stream.
+    pub fn settle(self, manifests: &[Manifest]) -> Result<AgreedTable, DiskError> {
+        let left_out: BTreeMap<StreamId, &[u32]> = manifests
+            .iter()
+            .map(|manifest| (manifest.stream, &manifest.left_out[..]))
+            .collect();
+        let mut counts = vec![true; self.fragments];
+        let mut parties = self.parties;
+        // Only the lines that count may weigh: the rest differs from one operator to the next.
+        let mut lines: Vec<_> = self.auctions.iter().map(BidRows::count).collect();
+        for taken in &self.pages {
+            let left_out = left_out.get(&taken.page.stream);
+            if left_out.is_some_and(|left_out| !has_any(left_out, &taken.sheets)) {
+                continue;
+            }
+            for (index, fragment) in (taken.first..).zip(taken.page.fragments()?) {
+                if left_out.is_some_and(|it| it.binary_search(&fragment.sheet).is_err()) {
+                    continue;
+                }
+                counts[index] = false;
+                *parties.entry(fragment.party).or_default() -= fragment.rows.len() as u64;
+                for row in &fragment.rows {
+                    lines[self.sharer.place_of(&row.bid)] -= 1;
+                }
+            }
+        }
+        Ok(AgreedTable {
+            sharer: self.sharer,
+            auctions: self.auctions,
+            lines,
+            parties,
+            counted: Counted {
+                pages: self.pages.into(),
+                counts: counts.into(),
+            },
+        })
+    }
+}
+
+/// Whether any of these rising numbers is in the range.
+fn has_any(numbers: &[u32], range: &RangeInclusive<u32>) -> bool {
+    let first = numbers.partition_point(|number| number < range.start());
+    numbers.get(first).is_some_and(|it| range.contains(it))
+}
+
+impl Counted {
+    /// This is heavy work.
+    pub fn participation(&self) -> Result<Participation, DiskError> {
+        let mut builder = ParticipationBuilder::default();
+        for taken in self.pages.iter() {
+            for (index, fragment) in (taken.first..).zip(taken.page.fragments()?) {
+                if self.counts[index] {
+                    let auctions = fragment.rows.iter().map(|row| row.bid.auction);
+                    builder.add(fragment.party, auctions);
+                }
+            }
+        }
+        Ok(builder.finish())
+    }
+}
+
+impl AgreedTable {
+    pub fn counted(&self) -> Counted {
+        self.counted.clone()
+    }
+
+    pub fn lines_by_party(&self) -> &BTreeMap<Party, u64> {
+        &self.parties
+    }
+
+    /// The parties that have a fragment which counts.
+    pub fn bidders(&self) -> BTreeSet<Party> {
+        let mut bidders = BTreeSet::new();
+        for (party, lines) in &self.parties {
+            if *lines > 0 {
+                bidders.insert(*party);
+            }
+        }
+        bidders
+    }
+
     /// Deals the shard's auctions out to the streams in runs of about equal weight, and each run
-    /// into batches. `busy_streams` says how many of the streams so many bids are worth. `agreed`
-    /// are the places of the sheets that count, and `bytes_a_bid` is the memory that the program
-    /// needs for each bid of an auction with so many. A batch needs about `batch_bytes`, unless one
-    /// auction needs more.
+    /// into batches. `busy_streams` says how many of the streams so many bids are worth, and
+    /// `bytes_a_bid` is the memory that the program needs for each bid of an auction with so many.
+    /// A batch needs about `batch_bytes`, unless one auction needs more.
     pub fn deal(
         mut self,
         auctions: Vec<Auction>,
-        agreed: impl Iterator<Item = u32>,
+        overdrawn: &BTreeSet<Party>,
         streams: usize,
         busy_streams: impl Fn(usize) -> usize,
         batch_bytes: u64,
         bytes_a_bid: impl Fn(u64) -> u64,
-    ) -> Result<Vec<Vec<UnresolvedBatch>>, DiskError> {
+    ) -> Vec<Vec<UnresolvedBatch>> {
         self.auctions.resize_with(auctions.len(), BidRows::default);
-        let mut counts = vec![false; self.sheets.len()];
-        for index in agreed {
-            counts[index as usize] = true;
-        }
-
-        // Only the lines that count may weigh: the rest differs from one operator to the next.
-        let mut lines: Vec<_> = self.auctions.iter().map(BidRows::count).collect();
-        for (index, sheet) in self.sheets.iter().enumerate() {
-            if !counts[index] {
-                for bid in &sheet.read()?.header.bids {
-                    lines[self.sharer.place_of(bid)] -= 1;
-                }
-            }
-        }
+        let mut lines = self.lines;
+        lines.resize(auctions.len(), 0);
         for (lines, auction) in lines.iter_mut().zip(&auctions) {
             *lines += auction.carry.len() / CARRY_BYTES_A_LINE;
         }
@@ -294,15 +425,21 @@ impl Table {
             .map(|&lines| weight(lines, batch_weight, &bytes_a_bid))
             .collect();
 
-        // A batch that had to wait for another would add all of its exchanges to the wait.
-        let batches = weights.iter().sum::<usize>().div_ceil(batch_weight);
-        let busy_streams = busy_streams(lines.iter().sum()).max(batches).min(streams);
-        let mut sizes = plan(&weights, busy_streams, batch_weight);
+        let has_groups = self.sharer.schema.group_key.is_some();
+        let mut sizes = if has_groups && !auctions.is_empty() {
+            // A cut anywhere could part the auctions of a group.
+            vec![vec![auctions.len()]]
+        } else {
+            // A batch that had to wait for another would add all of its exchanges to the wait.
+            let batches = weights.iter().sum::<usize>().div_ceil(batch_weight);
+            let busy_streams = busy_streams(lines.iter().sum()).max(batches).min(streams);
+            plan(&weights, busy_streams, batch_weight)
+        };
         sizes.resize(streams, Vec::new());
 
-        // If every sheet counts, no row needs to be looked up.
-        let counts = if counts.contains(&false) {
-            Some(Arc::<[bool]>::from(counts))
+        // If every fragment counts, no row needs to be looked up.
+        let counts = if self.counted.counts.contains(&false) {
+            Some(self.counted.counts)
         } else {
             None
         };
@@ -312,22 +449,25 @@ impl Table {
         let mut lot = |size| {
             let first = next;
             next += size;
+            let most_lines = if has_groups {
+                lines[first..next].iter().sum::<usize>().max(size)
+            } else {
+                lines[first..next].iter().copied().max().unwrap_or(0)
+            };
             UnresolvedBatch {
                 sharer: self.sharer.clone(),
                 counts: counts.clone(),
+                overdrawn: overdrawn.clone(),
                 auctions: auctions.by_ref().take(size).collect(),
                 lines: tables.by_ref().take(size).collect(),
-                most_lines: lines[first..next]
-                    .iter()
-                    .max()
-                    .map_or(0, |&most| most as u64),
+                most_lines: most_lines as u64,
                 estimated_bytes: weights[first..next].iter().sum::<usize>() as u64 * BYTES_A_WEIGHT,
             }
         };
-        Ok(sizes
+        sizes
             .into_iter()
             .map(|sizes| sizes.into_iter().map(&mut lot).collect())
-            .collect())
+            .collect()
     }
 }
 
@@ -369,11 +509,12 @@ fn plan(weights: &[usize], streams: usize, batch_weight: usize) -> Vec<Vec<usize
 
 impl UnresolvedBatch {
     pub fn into_batch(self, window: Window) -> Result<Batch, DiskError> {
-        let inputs = &self.sharer.inputs;
-        let counts = |sheet: u32| {
+        let schema = &self.sharer.schema;
+        let inputs = &schema.inputs;
+        let counts = |fragment: u32| {
             self.counts
                 .as_ref()
-                .is_none_or(|counts| counts[sheet as usize])
+                .is_none_or(|counts| counts[fragment as usize])
         };
         let mut batch = Batch {
             window,
@@ -385,7 +526,15 @@ impl UnresolvedBatch {
                 bids.counts.push(0);
             }
             lines.in_parts(inputs, counts, |part| {
-                let equivocators = resolve(&part.lines, |line| {
+                let equivocators = resolve_in(schema, &part.lines, &self.overdrawn, |stands| {
+                    let line = match stands {
+                        Stands::Sent(line) => line,
+                        Stands::Zeros { party, input } => {
+                            let input = usize::from(input);
+                            auction.group_equivocators.push(party);
+                            return push_zeros(&mut batch.inputs[input], party, &inputs[input]);
+                        }
+                    };
                     let form = &inputs[usize::from(line.input)];
                     let bids = &mut batch.inputs[usize::from(line.input)];
                     bids.counts[batch.auctions.len()] += 1;
@@ -408,126 +557,16 @@ impl UnresolvedBatch {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use bulkhead_mpc_core::Seeds;
-    use bulkhead_primitives::{Committee, Digest};
-    use bulkhead_protocol::fixtures::*;
-
-    const BATCH_WEIGHT: usize = 1 << 18;
-
-    #[test]
-    fn streams_are_balanced_and_batches_bounded() {
-        assert_eq!(plan(&[], 2, BATCH_WEIGHT), [[0; 0]; 2]);
-        assert_eq!(plan(&[6, 2, 2, 2], 2, BATCH_WEIGHT), [[1], [3]]);
-        assert_eq!(
-            plan(&[BATCH_WEIGHT / 4; 16], 2, BATCH_WEIGHT),
-            [[4, 4], [4, 4]]
-        );
+/// Adds a bid to the last auction. Zero is a share of zero at every operator.
+fn push_zeros(bids: &mut Bids, party: Party, form: &InputSpec) {
+    if let Some(count) = bids.counts.last_mut() {
+        *count += 1;
     }
-
-    #[test]
-    fn a_few_auctions_take_the_first_streams() {
-        assert_eq!(plan(&[9], 3, BATCH_WEIGHT), [vec![1], vec![], vec![]]);
-        assert_eq!(
-            plan(&[1000, 1, 1], 4, BATCH_WEIGHT),
-            [vec![1], vec![1], vec![1], vec![]]
-        );
-    }
-
-    #[test]
-    fn a_rule_whose_cost_grows_with_the_square_of_its_bids_gets_smaller_batches() {
-        let linear = [weight(1000, BATCH_WEIGHT, |_| 500); 64];
-        let quadratic = [weight(1000, BATCH_WEIGHT, |bids| 64 * bids); 64];
-        assert_eq!(plan(&linear, 1, BATCH_WEIGHT), [[64]]);
-        assert_eq!(plan(&quadratic, 1, BATCH_WEIGHT), [[4; 16]]);
-    }
-
-    #[test]
-    fn batches_depend_on_the_agreed_set_alone() {
-        let ledger = ledger(1);
-        let window = Window::first(0);
-        let offer = |auction, number, version| {
-            let mut header = header(window.shard(0), party(number), version);
-            header.bids[0].auction = auction;
-            CheckedSheet::from_own_disk(sheet(&ledger, header), ledger.roster().genesis())
-        };
-        let mut agreed = vec![
-            offer(0, 1, 1),
-            offer(0, 0, 1),
-            offer(0, 1, 2),
-            offer(1, 2, 1),
-            offer(3, 0, 1),
-        ];
-        // Amendments enough for several parts, and an equivocation that lies among the oldest of
-        // them.
-        agreed.extend((3..40).map(|version| offer(0, version as u32 % 3, version)));
-        let mut twin = header(window.shard(0), party(2), 5);
-        twin.salt = [1; 16];
-        agreed.push(CheckedSheet::from_own_disk(
-            sheet(&ledger, twin),
-            ledger.roster().genesis(),
-        ));
-        let batches = |held: Vec<CheckedSheet>, room_bytes| {
-            let seeds = Seeds::dealt(Digest::ZERO, Committee::Seven, 0, 1).remove(0);
-            let mut table = Table::new(
-                &ledger.deployments()[0].program.form.inputs,
-                1,
-                Arc::new(PadCache::new(seeds.into(), 0)),
-                room_bytes,
-                Spool::in_memory(),
-            );
-            for sheet in &held {
-                table
-                    .add(KeptSheet::new(sheet.clone(), &Spool::in_memory()))
-                    .unwrap();
-            }
-            let counted = (0..)
-                .zip(&held)
-                .filter(|(_, sheet)| agreed.iter().any(|it| it.id() == sheet.id()));
-            let auctions = (0..AUCTIONS)
-                .map(|number| Auction {
-                    number,
-                    ..Auction::default()
-                })
-                .collect();
-            let lots = table
-                .deal(
-                    auctions,
-                    counted.map(|(index, _)| index),
-                    2,
-                    |_| 2,
-                    1 << 28,
-                    |_| 0,
-                )
-                .unwrap()
-                .into_iter()
-                .flatten();
-            let mut batches = Vec::new();
-            for lot in lots {
-                let mut batch = lot.into_batch(window).unwrap();
-                let bids = batch.inputs.remove(0);
-                let equivocators: Vec<_> = batch
-                    .auctions
-                    .into_iter()
-                    .map(|it| it.equivocators)
-                    .collect();
-                batches.push((bids.counts, bids.senders, bids.sealed, equivocators));
-            }
-            batches
-        };
-        let plain = batches(agreed.to_vec(), u64::MAX);
-        assert_eq!(
-            (&plain[0].0, &plain[0].1),
-            (&vec![2], &vec![party(0), party(1)])
-        );
-        assert_eq!(plain[0].3, [[party(2)]]);
-        let strays = (3..20).map(|version| offer(3, 0, version));
-        let held: Vec<_> = strays.chain(agreed.iter().rev().cloned()).collect();
-        // With room for every sheet, for many, for a few, and for none.
-        for room_bytes in [u64::MAX, 1000, 200, 0] {
-            assert_eq!(batches(held.clone(), room_bytes), plain);
-        }
+    bids.senders.push(party);
+    bids.slots.push(0);
+    bids.clear
+        .resize(bids.clear.len() + form.plaintext_bytes, 0);
+    for plane in &mut bids.sealed {
+        plane.resize(plane.len() + form.ciphertext_bytes, 0);
     }
 }

@@ -1,8 +1,9 @@
 //! The I/O of one shard of one window, from its opening to the archive.
 //!
 //! The window's `lifecycle` decides what happens, and the [`Driver`] here carries that out. The
-//! `intake_driver` takes sheets until the close and ends with the agreed set, and `clearing` turns
-//! that into results. A worker that has not got them when the window is published takes the record
+//! `intake_driver` takes sheets until the close and ends with the agreed set, the `shuffle` trades
+//! their bids with the siblings, and `clearing` turns those of our auctions into results.
+//! A worker that has not got them when the window is published takes the record
 //! from a peer instead (`state_sync`). Either way the intake driver stays, so that a laggard can
 //! still fetch sheets, until the record is on our own disk.
 
@@ -14,8 +15,10 @@ use super::{
     failure::CannotCompute,
     intake_driver::{self, IntakeEvent},
     lifecycle::{self, Context, Standing, Timer},
+    postings,
     record::EncodedRecord,
     results::ResultIndex,
+    shuffle::outbox::{self, Outbox},
     state_sync, stock,
 };
 use crate::{Error, latest::Latest, view::FeedState, wire::Note};
@@ -60,9 +63,11 @@ pub struct Mailbox {
     /// Whatever a bidder or a peer sends comes with some of its own room, so nobody waits for
     /// another's.
     pub intake_driver: mpsc::UnboundedSender<IntakeEvent>,
-    /// All the sheets that we hold, in order, whether or not they will count. They stay, since a
-    /// window may have to be cleared again.
+    /// All the sheets that we hold, in order, whether or not they will count.
     pub sheets: Latest<Vec<KeptSheet>>,
+    /// Their bids, by the shard that clears them. They stay, since a window may have to be cleared
+    /// again.
+    pub outbox: Outbox,
     /// Under the latest circuits, once we have the window's seeds.
     pub computation: Mutex<Option<Arc<Computation>>>,
     /// The unused products of the window before, if that ended before we knew whether to go on from
@@ -91,6 +96,11 @@ impl Mailbox {
     pub async fn until(&self, holds: impl FnMut(&Lifecycle) -> bool) {
         self.lifecycle.until(holds).await;
     }
+
+    pub async fn agreed_set(&self) -> Arc<AgreedSet> {
+        let agreed = |lifecycle: &Lifecycle| lifecycle.agreed_set().cloned();
+        self.lifecycle.find(agreed).await
+    }
 }
 
 pub fn open(
@@ -110,6 +120,7 @@ pub fn open(
     let mailbox = Arc::new(Mailbox {
         intake_driver,
         sheets: Latest::default(),
+        outbox: Outbox::new(&worker.host, server.program.shards),
         computation: Mutex::default(),
         leftovers: Mutex::default(),
         awaited_word: Mutex::default(),
@@ -175,6 +186,8 @@ impl WindowTask {
             journal,
             events,
         ));
+        let splitting = worker.host.spawn_heavy(outbox::fill(self.clone()));
+        let _splitting = worker.spawn_vital(splitting);
         let _readying = worker.host.spawn(self.clone().report_ready());
         let _closing = worker.host.spawn(self.clone().close_in_time());
 
@@ -200,7 +213,11 @@ impl WindowTask {
             self.server.archive.published(previous).await;
         }
         self.backlog_is_short().await;
-        self.mailbox.intake_driver.send(IntakeEvent::Ready).ok();
+        let since = postings::until_listed(&self.server, self.window.round).await;
+        self.mailbox
+            .intake_driver
+            .send(IntakeEvent::Ready(since))
+            .ok();
     }
 
     async fn close_in_time(self) {
@@ -308,14 +325,13 @@ impl WindowTask {
         contained.await.unwrap_or_else(CannotCompute::Panicked)
     }
 
-    async fn index(&self, computed: Computed) -> Result<Event, DiskError> {
-        let bidders = computed.bidders.await?;
-        let index = ResultIndex::new(&self.server, computed.results, bidders);
-        Ok(Event::Indexed(Arc::new(OwnResults {
+    fn index(&self, computed: Computed) -> Event {
+        let index = ResultIndex::new(&self.server, computed.results);
+        Event::Indexed(Arc::new(OwnResults {
             agreed: computed.agreed,
             index: Arc::new(index),
             continuation: computed.continuation,
-        })))
+        }))
     }
 
     fn count(&self, computed: &Computed) {
@@ -380,7 +396,7 @@ struct Driver<'a> {
     noting: Job<'a, Result<AttemptJournal, DiskError>>,
     clearing: Job<'a, CannotCompute>,
     computed: Job<'a, Result<Computed, oneshot::error::RecvError>>,
-    indexing: Job<'a, Result<Event, DiskError>>,
+    indexing: Job<'a, Event>,
     /// Fetches, encodes or stores the record.
     recording: Job<'a, Result<Event, Error>>,
 }
@@ -414,7 +430,7 @@ impl<'a> Driver<'a> {
                 reason = self.clearing.finish() => mailbox.handle(Event::Failed(reason)),
                 // A clearing that ends without results says why, in the arm above.
                 Ok(computed) = self.computed.finish() => self.take_results(computed),
-                event = self.indexing.finish() => mailbox.handle(event?),
+                event = self.indexing.finish() => mailbox.handle(event),
                 event = self.recording.finish() => mailbox.handle(event?),
                 () = mailbox.until(Lifecycle::has_work) => {}
                 timer = next_elapsed(&mut self.timers) => mailbox.handle(Event::Elapsed(timer)),
@@ -434,7 +450,8 @@ impl<'a> Driver<'a> {
         live.count(&computed);
         let vote = live.server.worker.sign(computed.cleared.clone());
         live.mailbox.handle(Event::Computed(vote));
-        self.indexing.start(live.index(computed));
+        // As a job, so that the vote is sent first.
+        self.indexing.start(async { live.index(computed) });
     }
 
     fn carry_out_all(&mut self) -> ControlFlow<()> {

@@ -196,6 +196,8 @@ impl Site {
             window: Some(self.trial.period),
             singly: false,
             clients_max: usize::MAX,
+            players: None,
+            posted: false,
             timeout: Duration::from_secs(200),
             listener: Arc::new(move |happening| match happening {
                 Happening::Closes { window, at } if window == Window::first(0) => {

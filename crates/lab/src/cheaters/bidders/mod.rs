@@ -3,8 +3,10 @@
 
 mod equivocate;
 mod false_commitment;
+pub mod false_postings;
 mod flood;
 mod four_receipts;
+pub mod overdraw;
 pub mod own_words;
 
 use bulkhead_client::{Origin, SheetWithValues};
@@ -21,6 +23,8 @@ pub enum Trick {
     FalseCommitment,
     Flood,
     FourReceipts,
+    /// It needs small quotas, so seeds draw it apart from the others, for rules with groups.
+    Overdraw,
     /// Sends these in place of the first values of each bid. They are chosen for one program, so no
     /// seed draws it.
     OwnWords(&'static [u64]),
@@ -47,6 +51,7 @@ impl Trick {
             Self::FalseCommitment => false_commitment::play(rogue, lines),
             Self::Flood => flood::play(rogue, lines),
             Self::FourReceipts => four_receipts::play(rogue, lines),
+            Self::Overdraw => overdraw::play(rogue, lines),
             // Its lines are forged already, and the sheet is an ordinary one.
             Self::OwnWords(_) => vec![(rogue.sheet(&lines), rogue.everyone())],
         }

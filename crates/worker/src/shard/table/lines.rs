@@ -23,8 +23,8 @@ pub struct BidRows {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Source {
-    /// The sheet's index among all that we hold.
-    pub sheet: u32,
+    /// The fragment's index among all that the table has.
+    pub fragment: u32,
     pub row: usize,
 }
 
@@ -36,7 +36,7 @@ struct Run {
     bytes: Spooled,
 }
 
-/// Party, input, slot, version, whether it is withdrawn, and sheet.
+/// Party, input, slot, version, whether it is withdrawn, and fragment.
 type RunRow = (Party, u8, u8, u64, bool, u32);
 
 fn row_bytes<Content>(line: &BidEntry<Content>, inputs: &[InputSpec]) -> usize {
@@ -90,7 +90,7 @@ impl BidRows {
                     line.slot,
                     line.version,
                     line.withdrawn,
-                    line.content.sheet,
+                    line.content.fragment,
                 ));
                 rows.extend_from_slice(&self.rows[line.content.row..][..row_bytes(line, inputs)]);
             }
@@ -107,7 +107,7 @@ impl BidRows {
         };
     }
 
-    /// Gives the lines whose sheets count, in order, in parts that each have all the lines of their
+    /// Gives the lines whose fragments count, in order, in parts that each have all the lines of their
     /// parties.
     pub fn in_parts(
         mut self,
@@ -117,7 +117,7 @@ impl BidRows {
     ) -> Result<(), DiskError> {
         if self.runs.is_empty() {
             self.sort();
-            self.lines.retain(|line| counts(line.content.sheet));
+            self.lines.retain(|line| counts(line.content.fragment));
             take(&self);
             return Ok(());
         }
@@ -129,7 +129,7 @@ impl BidRows {
             let is_wanted = |line: &BidEntry<Source>| {
                 Some(line.party) >= *start
                     && is_before_end(line.party)
-                    && counts(line.content.sheet)
+                    && counts(line.content.fragment)
             };
             let mut part = Self::default();
             part.extend(&self, inputs, is_wanted);
@@ -185,14 +185,14 @@ impl Run {
             codec::decode(&self.bytes.read()?).map_err(DiskError::of_scratch)?;
         let mut lines = Vec::new();
         let mut row = 0;
-        for (party, input, slot, version, withdrawn, sheet) in run_lines {
+        for (party, input, slot, version, withdrawn, fragment) in run_lines {
             let line = BidEntry {
                 party,
                 input,
                 slot,
                 version,
                 withdrawn,
-                content: Source { sheet, row },
+                content: Source { fragment, row },
             };
             row += row_bytes(&line, inputs);
             lines.push(line);

@@ -20,6 +20,11 @@ struct Defaults {
 
 /// A ledger whose deployment 1 is this example, with every default.
 fn deployed(example: &str) -> (Ledger, Interface) {
+    deployed_on_workers(example, 1)
+}
+
+/// The same with a shard for each of so many workers.
+fn deployed_on_workers(example: &str, workers: usize) -> (Ledger, Interface) {
     let path = format!("{}/../../examples/{example}.bh", env!("CARGO_MANIFEST_DIR"));
     let text = std::fs::read_to_string(&path).unwrap();
     let compilation = Defaults::parse_from(["deploy"]).compilation;
@@ -29,7 +34,7 @@ fn deployed(example: &str) -> (Ledger, Interface) {
             text: &text,
         })
         .unwrap();
-    let program = compilation.describe("rule", &rule, 1).into();
+    let program = compilation.describe("rule", &rule, workers).into();
     let mut ledger = fixtures::ledger(1);
     enact(
         &mut ledger,
@@ -121,6 +126,60 @@ fn five_times_the_load_fits(deploy: impl Fn(&str) -> (Ledger, Interface)) {
             );
         }
     }
+}
+
+#[test]
+fn tidewaters_shippers_can_post_and_change_all_their_loads_within_the_defaults() {
+    let (mut ledger, interface) = deployed("lane");
+    let workload = Tidewater::default().generate(&interface).unwrap();
+    let parties = Vec::from_iter(workload.parties());
+    admit(&mut ledger, &parties, QuotaOptions::default());
+    let deployment = &ledger.deployments()[1];
+    let quotas = deployment.quotas(0);
+    for party in parties {
+        let is_own =
+            |listing: &&bulkhead_workload::Listing| listing.parameters[0] == party.to_word();
+        let loads = workload.auctions.iter().filter(is_own).count() as u64;
+        let quota = quotas[&party];
+        assert!(
+            2 * loads <= quota.postings.min(quota.sheets),
+            "{loads}, {quota:?}"
+        );
+        assert_eq!(quota.postings > 0, interface.check_poster(party).is_ok());
+    }
+    assert!(deployment.load(0, &[]).postings <= deployment.auctions_max() / 2);
+}
+
+#[test]
+fn a_poster_that_gives_no_input_has_sheets_and_fits() {
+    let source = "committee 7 tolerating 2; family Carrier; family Shipper;
+        program haul(shipper: Shipper) posted by shipper {
+            input offers: [u8] from Carrier {read: sender, trust: sender};
+        }";
+    let (mut ledger, _) = deployed_far(source, 600);
+    let shippers = (0..1024).map(|number| Party { role: 1, number });
+    let parties: Vec<_> = shippers.chain(first_carriers(64)).collect();
+    admit(&mut ledger, &parties, QuotaOptions::default());
+    let quota = ledger.deployments()[1].quotas(0)[&parties[0]];
+    assert!(quota.postings >= 100 && quota.sheets >= 100, "{quota:?}");
+}
+
+#[test]
+fn a_market_that_grows_with_its_shards_keeps_its_default_quota_of_sheets() {
+    let sheets = |shards: u32, numbers_apart: u32| {
+        let (mut ledger, interface) = deployed_on_workers("lane", shards as usize);
+        let role = interface.role_named("carrier").unwrap();
+        let carrier = |index| Party {
+            role,
+            number: index * numbers_apart,
+        };
+        let carriers: Vec<_> = (0..64 * shards).map(carrier).collect();
+        admit(&mut ledger, &carriers, QuotaOptions::default());
+        ledger.deployments()[1].quotas(0)[&carriers[0]].sheets
+    };
+    assert!(sheets(4, 1) > sheets(1, 1) * 9 / 10);
+    // Numbers that all fall into one intake shard are admitted too, and share it.
+    assert_eq!(sheets(4, 4), sheets(4, 1) / 4);
 }
 
 #[test]

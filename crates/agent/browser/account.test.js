@@ -1,0 +1,251 @@
+// Awards, colleagues, a generated client and a rule's new version, against one cluster of real processes.
+// It is run as page.test.js is.
+
+import assert from "node:assert/strict";
+import { execFile, execSync, spawn } from "node:child_process";
+import { X509Certificate } from "node:crypto";
+import { once } from "node:events";
+import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { request } from "node:https";
+import { connect as connectTcp } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { chromium } from "playwright-core";
+
+const here = fileURLToPath(new URL(".", import.meta.url));
+const bulkhead = process.env.BULKHEAD ?? join(here, "../../../target/debug/bulkhead");
+const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium", { encoding: "utf8" }).trim();
+const run = promisify(execFile);
+const PATIENCE_MS = 180_000;
+const MILES = Array.from({ length: 16 }, (_, auction) => 101 + auction);
+const WIDE = 2n ** 63n;
+
+// Gives the process, once it has printed its first line.
+async function start(...words) {
+  const child = spawn(bulkhead, words, { stdio: ["ignore", "pipe", "inherit"] });
+  const ended = once(child, "exit");
+  const [line] = await Promise.race([once(createInterface(child.stdout), "line"), ended]);
+  assert.equal(typeof line, "string", `${words} has ended`);
+  return { line, stop: (signal) => child.kill(signal) && ended };
+}
+
+// The data of a stream's next so many events.
+async function events(stream, count) {
+  const found = [];
+  for await (const line of createInterface(stream)) {
+    if (line.startsWith("data:") && found.push(JSON.parse(line.slice(5))) === count) break;
+  }
+  stream.destroy();
+  return found;
+}
+
+test("a party's account", { timeout: 4 * PATIENCE_MS }, async (context) => {
+  const folder = mkdtempSync(join(tmpdir(), "bulkhead-account-"));
+  const home = join(folder, "bidders/carrier-0");
+  const listing = join(folder, "auctions.csv");
+  writeFileSync(listing, ["miles", ...MILES].join("\n"));
+  const browser = await chromium.launch({ executablePath });
+  const mistakes = [];
+  let cluster, agent;
+  context.after(async () => {
+    await browser.close();
+    await agent?.stop("SIGINT");
+    await cluster?.stop("SIGINT");
+    rmSync(folder, { recursive: true });
+    assert.deepEqual(mistakes, []);
+  });
+  cluster = await start("up", folder, join(here, "haul.bh"), "--auctions", listing);
+  const admin = (...words) => run(bulkhead, ["admin", "--cluster", join(folder, "cluster.toml"), ...words]);
+
+  async function open(address, options) {
+    const page = await browser.newPage(options);
+    page.setDefaultTimeout(PATIENCE_MS);
+    page.on("pageerror", (error) => mistakes.push(error.stack));
+    await page.goto(address);
+    return page;
+  }
+  const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+  const picture = (page, name) =>
+    process.env.SCREENSHOTS && page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+  // Reaches a control by the Tab key alone.
+  async function tabTo(page, control) {
+    await control.waitFor();
+    for (let presses = 0; !(await control.evaluate((it) => it === document.activeElement)); presses++) {
+      assert.ok(presses < 80, `the keyboard does not reach ${control}`);
+      await page.keyboard.press("Tab");
+    }
+  }
+  async function press(page, name) {
+    await tabTo(page, page.getByRole("button", { name, exact: true }));
+    await page.keyboard.press("Enter");
+  }
+
+  let desk, url, token, site;
+  async function restart() {
+    await agent?.stop("SIGKILL");
+    await desk?.close();
+    agent = await start("agent", home, "--listen", site ? new URL(site).host : "127.0.0.1:0");
+    [url, token] = agent.line.replace("Open ", "").split("/#");
+    desk = await open(`${url}/#${token}`, { viewport: { width: 1280, height: 840 } });
+    await desk.locator("nav").waitFor();
+  }
+  const asOwner = (path, { headers, ...options } = {}) =>
+    fetch(`${url}/v1/${path}`, { ...options, headers: { Authorization: `Bearer ${token}`, ...headers } });
+  // It trusts the certificate in the agent's folder, and no other.
+  async function overTls(token, method, path, { body, headers } = {}) {
+    const ca = new X509Certificate(readFileSync(join(home, "agent.pem"))).toString();
+    const options = { method, ca, agent: false, headers: { Authorization: `Bearer ${token}`, ...headers } };
+    const [response] = await once(request(`${site}${path}`, options).end(body), "response");
+    return response;
+  }
+  const statusOf = async (...words) => (await overTls(...words)).destroy().statusCode;
+  await restart();
+
+  let client;
+  await context.test("a client that is generated from the OpenAPI file loses no digit", async () => {
+    const description = await (await fetch(`${url}/openapi.json`)).text();
+    JSON.parse(description, (key, value) => {
+      assert.ok(typeof value !== "number" || Number.isSafeInteger(value), key);
+      assert.ok(!/^(min|max)imum$/.test(key) || typeof value === "number", key);
+      return value;
+    });
+    mkdirSync(join(here, "generated"), { recursive: true });
+    writeFileSync(join(here, "generated/openapi.json"), description);
+    await run("npm", ["run", "generate"], { cwd: here }).catch(({ stdout, stderr }) => assert.fail(stdout + stderr));
+    client = await import("./generated/client.mjs");
+
+    const bids = await client.connect(url, token).bid(0, WIDE);
+    const prices = MILES.map((miles) => WIDE + BigInt(miles));
+    assert.deepEqual(bids.map((bid) => [bid.status, BigInt(bid.value.price)]), prices.map((it) => ["saved", it]));
+    assert.ok(bids.every((bid) => typeof bid.version === "string"));
+    await admin("close", "haul");
+    await desk.locator("#news").waitFor();
+    assert.deepEqual(await client.connect(url, token).prices(0), prices);
+  });
+
+  await context.test("awards are listed, searched and exported by keyboard", async () => {
+    await press(desk, "Awards");
+    await see(desk, "#awards tbody tr", /round 0, no.\s15.*116.*carrier-0.*9,223,372,036,854,775,924/);
+    await picture(desk, "awards");
+    await press(desk, "Older");
+    await see(desk, "#awards tbody tr:first-child", /no.\s1\s*102/);
+    await tabTo(desk, desk.getByLabel("Search awards"));
+    await desk.keyboard.type("CARRIER 775,909");
+    await see(desk, "#awards tbody tr:only-child", "101");
+    const download = desk.waitForEvent("download");
+    await press(desk, "Export to CSV");
+    const file = readFileSync(await (await download).path(), "utf8");
+    assert.match(file, /outputs.price\n1,20\d\d-\S+Z,haul,0,0,0,101,carrier-0,9223372036854775909\n$/);
+    assert.deepEqual(await (await asOwner("awards?to=2020-01-01")).json(), []);
+  });
+
+  let reader, trader, phone;
+  await context.test("colleagues' tokens work over TLS alone, and do no more than they may", async () => {
+    await press(desk, "Colleagues");
+    await tabTo(desk, desk.locator("[name=colleague]"));
+    await desk.keyboard.type("Accounts / phone\n");
+    [site, reader] = (await desk.getByLabel("The link").inputValue()).split("/#");
+    await see(desk, "#colleagues .held", "can only look");
+    await picture(desk, "colleagues");
+    const body = JSON.stringify({ name: "dispatch", read_only: false });
+    trader = (await (await asOwner("tokens", { method: "POST", body })).json()).token;
+    assert.ok(!readFileSync(join(home, "tokens.json"), "utf8").includes(trader));
+
+    // A caller that never begins its handshake holds up nobody.
+    const silent = connectTcp(new URL(site).port, "127.0.0.1");
+    await once(silent, "connect");
+    const { paths } = JSON.parse(await text(await overTls(reader, "GET", "/openapi.json")));
+    silent.destroy();
+    for (const [template, methods] of Object.entries(paths)) {
+      const path = template.replace(/[{}]/g, "");
+      for (const method of Object.keys(methods)) {
+        assert.equal(await statusOf(token, method, path), 401, path);
+        if (method !== "get") assert.equal(await statusOf(reader, method, path), 403, path);
+        if (/tokens|accept/.test(path)) assert.equal(await statusOf(trader, method, path), 403, path);
+      }
+    }
+    assert.equal(await statusOf("", "GET", "/openapi.json"), 401);
+    assert.equal(await statusOf(trader, "GET", "/v1/status", { headers: { Origin: "https://other.example" } }), 403);
+    assert.equal((await asOwner("status", { headers: { Authorization: `Bearer ${trader}` } })).status, 401);
+    assert.equal(await statusOf(trader, "PUT", "/v1/rounds/1/bids/offers/3/0", { body: '{"price": 7}' }), 200);
+
+    const viewport = { width: 390, height: 780 };
+    phone = await open(`${site}/#${reader}`, { viewport, isMobile: true, hasTouch: true, ignoreHTTPSErrors: true });
+    await see(phone, "#identity", "You can only look.");
+    await phone.getByRole("button", { name: "Awards" }).tap();
+    await see(phone, "#awards td", "116");
+    assert.equal(await phone.evaluate(() => document.documentElement.scrollWidth), viewport.width);
+    await picture(phone, "awards-phone");
+  });
+
+  await context.test("tokens and the stream outlast a crash, and a revocation ends both", async () => {
+    await agent.stop("SIGKILL");
+    await admin("close", "haul");
+    await restart();
+    const resumed = await overTls(reader, "GET", "/v1/awards/stream", { headers: { "Last-Event-ID": "15" } });
+    const prices = (await events(resumed, 2)).map((award) => [award.id, award.outputs.price]);
+    assert.deepEqual(prices, [[16, "9223372036854775924"], [17, 7]]);
+    assert.equal((await asOwner("awards/stream?after=18")).status, 422);
+    await see(phone, "#awards td", "round 1");
+
+    const stream = await overTls(reader, "GET", "/v1/awards/stream");
+    await press(desk, "Colleagues");
+    await press(desk, "Revoke Accounts / phone");
+    await text(stream);
+    await see(phone, "#trouble", "not signed in");
+    await restart();
+    assert.deepEqual([await statusOf(reader, "GET", "/v1/status"), await statusOf(trader, "GET", "/v1/status")], [401, 200]);
+  });
+
+  await context.test("a new version is offered with what it releases, and used only once it is accepted", async () => {
+    const source = readFileSync(join(here, "haul.bh"), "utf8").replace(/(read:|price to) winner/g, "$1 all");
+    writeFileSync(join(folder, "haul.bh"), `// Prices are public now.\n${source}`);
+    await admin("deploy", join(folder, "haul.bh"), "--name", "haul-2");
+    await admin("list", "haul-2", listing, "--round", "0");
+    await admin("revoke", "haul", "carrier-2");
+    assert.match((await admin("succeed", "haul", "haul-2")).stdout, /admitted 2 to it/);
+    assert.match((await admin("succeed", "haul", "haul-2")).stdout, /admitted 0 to it/);
+
+    await press(desk, "See what changes");
+    await see(desk, "#successor .card:first-child li", /everyone may learn price/i);
+    const offer = await (await asOwner("successor")).json();
+    // The price is opened and then sent. What is said of the winner has only moved down a line.
+    assert.deepEqual([offer.new_releases.length, offer.dropped_releases.length], [2, 2]);
+    await picture(desk, "successor");
+    await desk.setViewportSize({ width: 390, height: 780 });
+    assert.equal(await desk.evaluate(() => document.documentElement.scrollWidth), 390);
+    await picture(desk, "successor-phone");
+
+    const bid = (round, deployment) => {
+      const headers = { "If-Deployment": deployment };
+      return asOwner(`rounds/${round}/bids/offers/5/0`, { method: "PUT", body: '{"price": 9}', headers });
+    };
+    assert.deepEqual([(await bid(0, "haul-2")).status, (await bid(2, "haul")).status], [412, 200]);
+    await press(desk, "Accept haul-2");
+    await desk.locator("#offer").waitFor({ state: "hidden" });
+    assert.deepEqual([(await bid(0, "haul")).status, (await bid(0, "haul-2")).status], [412, 200]);
+
+    // Both versions' awards come in the one stream, also after a crash.
+    await restart();
+    assert.equal((await (await asOwner("status")).json()).deployment, "haul-2");
+    for (const [deployment, after] of [["haul-2", 17], ["haul", 18]]) {
+      await admin("close", deployment);
+      const [award] = await events(await overTls(trader, "GET", `/v1/awards/stream?after=${after}`), 1);
+      assert.deepEqual([award.deployment, award.outputs.price], [deployment, 9]);
+    }
+    await press(desk, "Awards");
+    const download = desk.waitForEvent("download");
+    await press(desk, "Save the proof of award 16");
+    const verify = ["verify", await (await download).path(), "--cluster", join(folder, "cluster.toml")];
+    assert.match((await run(bulkhead, verify)).stdout, /9223372036854775924/);
+    await picture(desk, "awards-of-two-versions");
+    const headers = { "Last-Event-ID": "1-0@0" };
+    const [results] = await events(await overTls(trader, "GET", "/v1/results", { headers }), 1);
+    assert.equal(results.round, 0);
+  });
+});

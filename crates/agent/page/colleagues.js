@@ -1,0 +1,95 @@
+// The owner's view of who else has a token.
+
+import { call } from "./api.js";
+import { fill, make, sentence } from "./parts.js";
+import { card } from "./rule.js";
+
+export class Colleagues {
+  #element;
+  #list = make("div.stack", { tabIndex: -1 });
+  #reach = make("div.stack");
+  #outcome = make("div.outcome.stack", { role: "status" });
+  #name = make("input", { name: "colleague", required: true, maxLength: 64, autocomplete: "off" });
+  #mayBid = make("input", { type: "checkbox" });
+  #isDrawn = false;
+
+  constructor(element) {
+    this.#element = element;
+    const onsubmit = (event) => {
+      event.preventDefault();
+      this.#attempt(() => this.#issue());
+    };
+    const form = make(
+      "form.stack",
+      { onsubmit },
+      make("div.fields", make("label.wide", "Name of the person, phone or program", this.#name)),
+      make("label.row", this.#mayBid, "Can bid and post, and not only look"),
+      make("p.faint", "Any token shows all your bids and awards."),
+      make("button.primary", "Make a token"),
+    );
+    fill(
+      element,
+      make("div.stack", card("Who has a token", this.#list), card("From other machines", this.#reach)),
+      card("A new token", form, this.#outcome),
+    );
+  }
+
+  async follow({ colleague }) {
+    document.querySelector("[data-view=colleagues]").hidden = colleague !== null;
+    if (this.#element.hidden) this.#isDrawn = false;
+    else if (!this.#isDrawn) await this.#draw();
+  }
+
+  async #draw() {
+    const { url, fingerprint, colleagues } = await call("tokens");
+    this.#isDrawn = true;
+    const row = ({ name, read_only: isReadOnly }) => {
+      const onclick = () => this.#attempt(() => this.#revoke(name));
+      return make(
+        "div.held.row",
+        make("strong", name),
+        make("span.faint.grow", isReadOnly ? "can only look" : "can bid and post"),
+        make("button", { onclick, ariaLabel: `Revoke ${name}` }, "Revoke"),
+      );
+    };
+    fill(this.#list, colleagues.length ? colleagues.map(row) : make("p.faint", "Nobody but you."));
+    const open = [
+      make("p", "Tokens work at ", make("code", url), "."),
+      make("p", "If a browser warns of the certificate, go on only if it shows this SHA-256 fingerprint:"),
+      make("code", fingerprint?.toUpperCase().match(/../g).join(" ")),
+    ];
+    const closed = [
+      "The agent is closed to other machines, and no token works. To open it, start it with ",
+      make("code", "--listen ADDRESS:PORT"),
+      ".",
+    ];
+    fill(this.#reach, url ? open : make("p", closed));
+  }
+
+  async #attempt(change) {
+    try {
+      await change();
+    } catch ({ error }) {
+      fill(this.#outcome, make("p.bad", sentence(error)));
+    }
+    this.#isDrawn = false;
+  }
+
+  async #issue() {
+    const name = this.#name.value.trim();
+    const body = JSON.stringify({ name, read_only: !this.#mayBid.checked });
+    const { token, address } = await call("tokens", { method: "POST", body });
+    const kind = address ? "link" : "token";
+    const secret = make("input.secret", { readOnly: true, value: address ?? token, ariaLabel: `The ${kind}` });
+    fill(this.#outcome, make("p.good", `Give this ${kind} to ${name} alone. It is not shown again.`), secret);
+    this.#name.form.reset();
+    secret.focus();
+    secret.select();
+  }
+
+  async #revoke(name) {
+    await call(`tokens/${encodeURIComponent(name)}`, { method: "DELETE" });
+    fill(this.#outcome, make("p.good", `The token of ${name} is revoked.`));
+    this.#list.focus();
+  }
+}

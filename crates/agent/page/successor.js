@@ -1,0 +1,85 @@
+// The offer of a rule's new version: what it releases differently, and the owner's acceptance.
+
+import { call } from "./api.js";
+import { fill, make, sentence, withCode } from "./parts.js";
+import { card, item, release } from "./rule.js";
+
+const CONSEQUENCES = [
+  "You need not be admitted again. Nothing is bid under the new version until you accept, and you cannot go back.",
+  "What you have saved under the present version stands, and its awards still come. You can no longer change or withdraw it here.",
+  "Standing bids stop, and are not carried over. Neither is anything that the rule remembers from round to round.",
+];
+
+// Who learns what, with the rest folded away.
+const brief = (it) =>
+  make("li", withCode(it.text), make("details", make("summary.faint", "In full"), make("ul", release(it))));
+
+export class Successor {
+  #element;
+  #banner;
+  #program;
+  #tab = document.querySelector("[data-view=successor]");
+
+  constructor(element, banner, program) {
+    this.#element = element;
+    this.#banner = banner;
+    this.#program = program;
+  }
+
+  async follow({ successor, colleague }) {
+    if (!successor || !this.#tab.hidden) return;
+    this.#draw(await call("successor"), colleague === null);
+    const onclick = () => {
+      this.#tab.click();
+      this.#tab.focus();
+    };
+    fill(
+      this.#banner,
+      make("strong", `A new version of the rule is on offer: ${successor}. `),
+      `You still bid under ${this.#program.deployment}. `,
+      make("button.link", { onclick }, "See what changes"),
+    );
+    this.#banner.hidden = this.#tab.hidden = false;
+  }
+
+  #draw(offer, isOwner) {
+    const { deployment, new_releases: added, dropped_releases: dropped, new_terms: terms } = offer;
+    const same = "Every release is described as before.";
+    const caution =
+      "Your agent worked this out from the two programs. A value that is described alike may still be " +
+      "worked out differently, so have the changes to the program read too.";
+    const tone = (line) => ({ "+": "span.good", "-": "span.bad", "@": "span.faint" })[line[0]] ?? "span";
+    const lines = offer.source_changes.trimEnd().split("\n");
+    const changes = make("pre.changes", lines.map((line) => make(tone(line), line)));
+    fill(
+      this.#element,
+      make(
+        "div.stack",
+        card(
+          `What ${deployment} releases that is new or different`,
+          added.length ? make("ul", added.map(brief)) : make("p", dropped.length ? "Nothing." : same),
+          make("p.faint", caution),
+        ),
+        dropped.length > 0 && card("What it no longer releases in this way", make("ul", dropped.map(brief))),
+        terms.length > 0 && card("What is public or taken on trust, and has changed", make("ul", terms.map(item))),
+        card("The changes to the program", offer.source_changes ? changes : make("p", "None.")),
+      ),
+      card(
+        "If you accept",
+        make("ul", CONSEQUENCES.map(item)),
+        make("p.faint", "Compiled, its hash is ", make("code", offer.program.hash)),
+        isOwner ? this.#acceptance(deployment) : make("p", "Only the agent's owner can accept."),
+      ),
+    );
+  }
+
+  // The page loads itself anew once the agent has moved.
+  #acceptance(deployment) {
+    const outcome = make("p.outcome.bad", { role: "alert" });
+    const onclick = () =>
+      call("successor/accept", { method: "POST", body: JSON.stringify({ deployment }) }).catch(({ error }) =>
+        fill(outcome, sentence(error)),
+      );
+    return [make("button.primary", { onclick }, `Accept ${deployment}`), outcome];
+  }
+}

@@ -1,0 +1,180 @@
+//! The list of awards in the API. It answers from the party's own disk, with or without the cluster.
+
+use super::{Award, export};
+use crate::{NAMES_FILE, archive, bidder::AgentContext, digits, problem::Problem, proofs};
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+    http::{HeaderMap, StatusCode, header},
+    response::{
+        IntoResponse, Response,
+        sse::{Event, KeepAlive, Sse},
+    },
+};
+use futures::{TryStreamExt, stream};
+use jiff::civil::Date;
+use serde::Deserialize;
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// How many a list has if the caller does not say.
+const PAGE_AWARDS: usize = 1_000;
+
+type Shared = State<Arc<AgentContext>>;
+
+pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_awards))
+        .routes(routes!(export_awards))
+        .routes(routes!(stream_awards))
+        .routes(routes!(prove_listed_award))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Search {
+    /// Words that must each be somewhere in the award, in any case.
+    search: Option<String>,
+    /// The first day, in UTC.
+    #[param(format = Date)]
+    from: Option<String>,
+    /// The last day, in UTC.
+    #[param(format = Date)]
+    to: Option<String>,
+    /// Only those with a lower id. For the next page, give the last id of this one.
+    before: Option<u64>,
+    /// How many at most. The default is 1,000 for the list, and all for a CSV file.
+    #[param(value_type = Option<u32>, minimum = 1)]
+    limit: Option<NonZeroUsize>,
+}
+
+impl Search {
+    async fn run(self, context: &AgentContext, limit: usize) -> Result<Vec<Award>, Problem> {
+        let text = self.search.unwrap_or_default().to_lowercase();
+        let words: Vec<_> = text.split_whitespace().map(String::from).collect();
+        let days = day(self.from, "0000-01-01")?..=day(self.to, "9999-12-31")?;
+        let names = names(context).await?;
+        let is_wanted = |award: &Award| {
+            let day = award.time.split('T').next().unwrap_or_default();
+            days.contains(&day.to_owned()) && award.has_words(&words, &names)
+        };
+        let before = self.before.unwrap_or(u64::MAX);
+        let limit = self.limit.map_or(limit, NonZeroUsize::get);
+        Ok(context.awards.find(before, limit, is_wanted).await?)
+    }
+}
+
+async fn names(context: &AgentContext) -> Result<BTreeMap<String, String>, Problem> {
+    let names = archive::read(&context.home.join(NAMES_FILE)).await?;
+    Ok(names.unwrap_or_default())
+}
+
+/// In the form that sorts as text.
+fn day(text: Option<String>, default: &str) -> Result<String, Problem> {
+    match text.as_deref().unwrap_or(default).parse::<Date>() {
+        Ok(date) => Ok(date.to_string()),
+        Err(_) => Err(Problem::invalid("write a day as 2027-01-31")),
+    }
+}
+
+/// This party's awards, under every version of the rule
+#[utoipa::path(get, path = "/v1/awards", params(Search), responses(
+    (status = OK, description = "The newest first", body = Vec<Award>),
+))]
+async fn list_awards(
+    State(context): Shared,
+    Query(search): Query<Search>,
+) -> Result<Json<Vec<Award>>, Problem> {
+    Ok(Json(search.run(&context, PAGE_AWARDS).await?))
+}
+
+/// The same for a spreadsheet
+#[utoipa::path(get, path = "/v1/awards.csv", params(Search), responses(
+    (status = OK, description = "The newest first", body = String, content_type = "text/csv"),
+))]
+async fn export_awards(
+    State(context): Shared,
+    Query(search): Query<Search>,
+) -> Result<impl IntoResponse, Problem> {
+    let awards = search.run(&context, usize::MAX).await?;
+    let names = names(&context).await?;
+    let file = context
+        .host
+        .compute(move || export::to_csv(&awards, &names))
+        .await?;
+    Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], file))
+}
+
+/// A proof of an award in the list
+///
+/// A file for `bulkhead verify`, also if the award was made under an earlier version of the rule. It takes an operator.
+#[utoipa::path(get, path = "/v1/awards/{id}/proof", params(("id" = u64, Path)), responses(
+    (status = OK, description = "The file, to be saved byte for byte", body = Object),
+    (status = NOT_FOUND, description = "There is no such award, or it is of another deployment", body = Problem),
+))]
+async fn prove_listed_award(
+    State(context): Shared,
+    Path(id): Path<u64>,
+) -> Result<Response, Problem> {
+    let Some((award, batch_name)) = context.awards.get(id).await? else {
+        return Err(Problem::new(StatusCode::NOT_FOUND, "no award has that id"));
+    };
+    // Once there is a bidder, every version is there.
+    context.bidder().await?;
+    let versions = context.versions.lock().clone();
+    for bidder in versions {
+        let window = bidder.window(award.round, award.stage);
+        if bidder.batch_name(window) == batch_name {
+            let proving = bidder.client.prove_award(window, award.auction);
+            return proofs::download(&bidder, &format!("award-{id}.json"), proving).await;
+        }
+    }
+    let reason = format!(
+        "that award is of `{}`, which bidder.toml no longer names",
+        award.deployment
+    );
+    Err(Problem::new(StatusCode::NOT_FOUND, reason))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct After {
+    /// The last id that the caller has. With 0 it gets all. The default is to send only what comes from now on.
+    after: Option<u64>,
+}
+
+/// Awards as they are made
+///
+/// Server-sent events, one for each award and in order. To carry on without a gap after a break, a restart of
+/// the agent or a new version of the rule, send the last id as `Last-Event-ID`.
+#[utoipa::path(get, path = "/v1/awards/stream", params(After), responses(
+    (status = OK, description = "An endless stream", body = Award, content_type = "text/event-stream"),
+))]
+async fn stream_awards(
+    State(context): Shared,
+    Query(After { after }): Query<After>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, Problem> {
+    let latest = context.awards.latest();
+    let seen = match headers.get("last-event-id") {
+        Some(id) => id.to_str().ok().and_then(|id| id.parse().ok()),
+        None => Some(after.unwrap_or(latest)),
+    };
+    // The id is from another folder, or from before a lost disk. Waiting for it would skip awards.
+    let Some(seen) = seen.filter(|seen| *seen <= latest) else {
+        return Err(Problem::invalid("no award has that id"));
+    };
+    let batches = stream::try_unfold((context, seen), async |(context, mut seen)| {
+        let mut events = Vec::new();
+        for award in context.awards.after(seen).await? {
+            seen = award.id;
+            let event = Event::default().id(seen.to_string());
+            events.push(anyhow::Ok(event.data(digits::to_json(&award)?)));
+        }
+        anyhow::Ok(Some((stream::iter(events), (context, seen))))
+    });
+    Ok(Sse::new(batches.try_flatten()).keep_alive(KeepAlive::default()))
+}

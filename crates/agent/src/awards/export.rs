@@ -1,0 +1,142 @@
+//! An award as a row of named cells, for searching and for spreadsheets.
+
+use super::Award;
+use crate::program::Description;
+use anyhow::Result;
+use serde_json::Value;
+use std::collections::BTreeMap;
+
+const FIRST_COLUMNS: [&str; 6] = ["id", "time", "deployment", "round", "stage", "auction"];
+/// Without it, Excel does not read a file as UTF-8.
+const BYTE_ORDER_MARK: &str = "\u{feff}";
+
+impl Award {
+    /// Each cell with the name of its column. A record has a column for each field.
+    fn cells(&self) -> Vec<(String, String)> {
+        let first = [
+            self.id.to_string(),
+            self.time.clone(),
+            self.deployment.clone(),
+            self.round.to_string(),
+            self.stage.to_string(),
+            self.auction.to_string(),
+        ];
+        let mut cells: Vec<_> = FIRST_COLUMNS
+            .map(String::from)
+            .into_iter()
+            .zip(first)
+            .collect();
+        flatten("parameters".into(), &self.parameters, &mut cells);
+        for (name, value) in &self.outputs {
+            flatten(format!("outputs.{name}"), value, &mut cells);
+        }
+        cells.extend(self.error.clone().map(|error| ("error".into(), error)));
+        cells
+    }
+
+    /// As `cells`, with units in the columns' names, and each party's name in a cell after it.
+    fn spreadsheet_cells(&self, names: &BTreeMap<String, String>) -> Vec<(String, String)> {
+        let mut cells = Vec::new();
+        for (column, text) in self.cells() {
+            let named = names
+                .get(&text)
+                .map(|name| (format!("{column} (name)"), name.clone()));
+            match self.units.get(&column) {
+                Some(unit) => cells.push((format!("{column} ({unit})"), text)),
+                None => cells.push((column, text)),
+            }
+            cells.extend(named);
+        }
+        cells
+    }
+
+    /// Whether each of these lower-case words is in some cell, or in the name of a party there.
+    pub(super) fn has_words(&self, words: &[String], names: &BTreeMap<String, String>) -> bool {
+        let mut texts = Vec::new();
+        for (_, text) in self.cells() {
+            texts.extend(names.get(&text).map(|name| name.to_lowercase()));
+            texts.push(text.to_lowercase());
+        }
+        let has = |word: &str| texts.iter().any(|text| text.contains(word));
+        words.iter().all(|word| {
+            // An amount may be typed as the page shows it: `$2,400`.
+            let amount = word
+                .trim_start_matches(|it: char| !it.is_alphanumeric())
+                .replace(',', "");
+            has(word) || (amount.starts_with(|it: char| it.is_ascii_digit()) && has(&amount))
+        })
+    }
+}
+
+fn flatten(column: String, value: &Value, cells: &mut Vec<(String, String)>) {
+    match value {
+        Value::Null => {}
+        Value::Object(fields) => {
+            for (name, field) in fields {
+                flatten(format!("{column}.{name}"), field, cells);
+            }
+        }
+        Value::String(text) => cells.push((column, text.clone())),
+        other => cells.push((column, other.to_string())),
+    }
+}
+
+/// By column. An award keeps them, since a later version of the rule may have other units.
+pub fn units_of(program: &Description) -> BTreeMap<String, String> {
+    let mut units = BTreeMap::new();
+    find_units("parameters".into(), &program.parameters, &mut units);
+    for output in &program.outputs {
+        find_units(
+            format!("outputs.{}", output.name),
+            &output.schema,
+            &mut units,
+        );
+    }
+    units
+}
+
+fn find_units(column: String, schema: &Value, units: &mut BTreeMap<String, String>) {
+    // An optional value has the schema of what it holds as its first choice.
+    let schema = schema.pointer("/anyOf/0").unwrap_or(schema);
+    if let Some(unit) = schema["x-unit"].as_str() {
+        units.insert(column, unit.into());
+    } else if let Some(fields) = schema["properties"].as_object() {
+        for (name, field) in fields {
+            find_units(format!("{column}.{name}"), field, units);
+        }
+    }
+}
+
+/// It has every column that any of the awards has.
+pub fn to_csv(awards: &[Award], names: &BTreeMap<String, String>) -> Result<Vec<u8>> {
+    let mut columns = Vec::from(FIRST_COLUMNS.map(String::from));
+    for (column, _) in awards.iter().flat_map(|it| it.spreadsheet_cells(names)) {
+        if !columns.contains(&column) {
+            columns.push(column);
+        }
+    }
+    let mut file = csv::Writer::from_writer(Vec::from(BYTE_ORDER_MARK));
+    file.write_record(&columns)?;
+    for award in awards {
+        let cells = award.spreadsheet_cells(names);
+        let mut row = Vec::new();
+        for column in &columns {
+            let cell = cells.iter().find(|(name, _)| name == column);
+            row.push(cell.map_or(String::new(), |(_, text)| defuse(text)));
+        }
+        file.write_record(row)?;
+    }
+    Ok(file.into_inner()?)
+}
+
+/// Other parties choose these strings, and a spreadsheet would run one that looks like a formula.
+fn defuse(text: &str) -> String {
+    let is_negative_number = text
+        .strip_prefix('-')
+        .is_some_and(|rest| rest.chars().all(|it| it.is_ascii_digit() || it == '.'));
+    if text.trim_start().starts_with(['=', '+', '-', '@']) && !is_negative_number {
+        format!("'{text}")
+    } else {
+        text.into()
+    }
+}

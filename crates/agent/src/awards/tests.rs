@@ -1,0 +1,83 @@
+use super::*;
+use bulkhead_compiler::{Options, compile};
+use serde_json::json;
+
+fn award(origin: &str) -> Award {
+    let award = json!({
+        "id": 0, "time": "2027-01-05T10:00:00Z", "deployment": "lane", "round": 1, "stage": 0, "auction": 7,
+        "parameters": {"origin": origin}, "outputs": {"deal": {"price": "-2.50"}, "backup": null},
+    });
+    serde_json::from_value(award).unwrap()
+}
+
+fn ids(awards: Result<Vec<Award>>) -> Vec<u64> {
+    awards.unwrap().iter().map(|award| award.id).collect()
+}
+
+#[tokio::test]
+async fn a_window_that_is_fetched_again_after_a_crash_is_listed_once() {
+    let home = tempfile::tempdir().unwrap();
+    let open = || Awards::open(home.path().join(AWARDS_FOLDER)).unwrap();
+    // Ten windows, so that the files' names do not sort as their numbers do.
+    for round in 0..10 {
+        for _ in 0..2 {
+            let two = vec![award("Reno"), award("Boise")];
+            open().add(format!("c-d0-{round}-0"), two).await.unwrap();
+        }
+    }
+    let awards = open();
+    assert_eq!(awards.latest(), 20);
+    assert_eq!(ids(awards.after(10).await), [11, 12]);
+    assert_eq!(ids(awards.after(11).await), [12]);
+    assert_eq!(ids(awards.find(12, 3, |_| true).await), [11, 10, 9]);
+    let names = [("Reno".into(), "Alder Paper".into())].into();
+    let is_reno = |award: &Award| award.has_words(&["alder".into(), "$2.5".into()], &names);
+    assert_eq!(ids(awards.find(6, 99, is_reno).await), [5, 3, 1]);
+}
+
+#[test]
+fn a_spreadsheet_gets_no_formula_from_another_party() {
+    let file = export::to_csv(&[award("=1+1, \"x\"")], &BTreeMap::new()).unwrap();
+    let expected = "\u{feff}id,time,deployment,round,stage,auction,parameters.origin,outputs.deal.price\n\
+        0,2027-01-05T10:00:00Z,lane,1,0,7,\"'=1+1, \"\"x\"\"\",-2.50\n";
+    assert_eq!(String::from_utf8(file).unwrap(), expected);
+}
+
+#[test]
+fn a_spreadsheet_has_names_and_never_two_units_in_one_column() {
+    let priced_in = |unit: &str| Award {
+        units: [("outputs.deal.price".into(), unit.into())].into(),
+        ..award("shipper-3")
+    };
+    let names = [("shipper-3".into(), "Dunmarsh Mills".into())].into();
+    let file = export::to_csv(&[priced_in("dollars"), priced_in("euros")], &names).unwrap();
+    let expected = "\u{feff}id,time,deployment,round,stage,auction,parameters.origin,parameters.origin (name),\
+        outputs.deal.price (dollars),outputs.deal.price (euros)\n\
+        0,2027-01-05T10:00:00Z,lane,1,0,7,shipper-3,Dunmarsh Mills,-2.50,\n\
+        0,2027-01-05T10:00:00Z,lane,1,0,7,shipper-3,Dunmarsh Mills,,-2.50\n";
+    assert_eq!(String::from_utf8(file).unwrap(), expected);
+}
+
+#[test]
+fn an_award_is_told_by_types_and_not_by_what_a_string_says() {
+    let source = include_str!("../../../../examples/freight.bh");
+    let compiled = compile(source, Options::default()).ok().unwrap();
+    let is_award = |party: &str, winner: Value, private: Value| {
+        let result = json!({
+            "auction": 0, "parameters": {"shipper": "shipper-0", "origin": "carrier-2"},
+            "public": {"winner": winner}, "private": private, "named": [],
+        });
+        let result = serde_json::from_value(result).unwrap();
+        recognition::is_award(compiled.interface(), party, &result)
+    };
+    assert!(is_award("carrier-1", json!("carrier-1"), json!(null)));
+    assert!(is_award("shipper-0", json!("carrier-1"), json!(null)));
+    assert!(is_award("carrier-1", json!(null), json!({"price": "0.01"})));
+    assert!(!is_award(
+        "carrier-1",
+        json!(null),
+        json!({"price": "0.00"})
+    ));
+    assert!(!is_award("shipper-0", json!(null), json!(null)));
+    assert!(!is_award("carrier-2", json!("carrier-1"), json!(null)));
+}

@@ -1,0 +1,275 @@
+//! Standing bids: the agent bids for its party in every round, until an expiry or a cap on wins.
+//!
+//! The cap is on all that the party wins within a standing bid's limits. Two rules keep it:
+//!
+//! 1. Nothing is placed in a round until the wins of all earlier rounds are counted.
+//! 2. Every open auction within the limits in which the party holds a bid counts as won, whoever
+//!    placed that bid.
+//!
+//! Nothing records what was placed. The party's own sheets say so, and those are durable before they
+//! are sent and come back from the operators after a lost disk. Wins are counted from the archive, in
+//! the same write that moves on to the next round, so a crash counts none twice.
+
+mod routes;
+mod terms;
+#[cfg(test)]
+mod tests;
+
+pub use routes::routes;
+
+use crate::{
+    archive,
+    bidder::{Bidder, TIMEOUT},
+    bids::Bid,
+    problem::Problem,
+    program::Auction,
+    results::Results,
+};
+use anyhow::Result;
+use bulkhead_client::Order;
+use bulkhead_language::interface::Interface;
+use bulkhead_primitives::{Time, Window};
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, convert::Infallible, path::PathBuf, sync::Arc, time::Duration};
+use terms::StandingTerms;
+use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
+use utoipa::ToSchema;
+
+/// An administrator may list more auctions while a round is open, and a withdrawal makes room.
+const LOOK_AGAIN: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+struct StandingBid {
+    name: String,
+    terms: StandingTerms,
+    /// Auctions won within its limits, from the round in which it was made.
+    won: u32,
+    /// The first round whose wins are not yet in `won`.
+    uncounted_round: u64,
+}
+
+type Locked = OwnedMutexGuard<Vec<StandingBid>>;
+
+pub struct StandingBids {
+    file: PathBuf,
+    /// Oldest first, as on disk. It is held while bids are signed, so none is signed after its removal.
+    all: Arc<Mutex<Vec<StandingBid>>>,
+    changed: Notify,
+}
+
+impl StandingBids {
+    pub fn open(file: PathBuf) -> Result<Self> {
+        Ok(Self {
+            all: Arc::new(Mutex::new(
+                archive::read_blocking(&file)?.unwrap_or_default(),
+            )),
+            file,
+            changed: Notify::new(),
+        })
+    }
+
+    async fn lock(&self) -> Locked {
+        self.all.clone().lock_owned().await
+    }
+
+    /// The disk comes first, so that nothing is bid on terms that a restart would forget.
+    async fn replace(&self, mut all: Locked, next: Vec<StandingBid>) -> Result<Locked> {
+        let writing = archive::write_privately(self.file.clone(), serde_json::to_vec(&next)?);
+        // It goes on if the caller hangs up. Otherwise the disk could hold a standing bid that no
+        // list shows, and that starts to bid after a restart.
+        let commit = tokio::spawn(async move {
+            writing.await?;
+            *all = next;
+            Ok(all)
+        });
+        commit.await?
+    }
+}
+
+impl StandingBid {
+    fn is_expired(&self, at: Time) -> bool {
+        self.terms.expiry_micros() < Some(at.unix_micros)
+    }
+
+    /// In how many auctions within its limits the party's bids may count.
+    fn at_stake(&self, auctions: &[Auction], held: &[Bid]) -> usize {
+        let counting = held
+            .iter()
+            .filter(|bid| bid.input == self.terms.input && bid.may_count());
+        let counting: BTreeSet<_> = counting.map(|bid| bid.auction).collect();
+        let mut at_stake = counting.len();
+        // Only an auction that is known to be outside the limits is let off: the listing may be
+        // incomplete while the operators are out of reach.
+        for auction in auctions {
+            if counting.contains(&auction.auction) && !self.terms.covers(&auction.parameters) {
+                at_stake -= 1;
+            }
+        }
+        at_stake
+    }
+
+    /// Adds the wins of its uncounted round, given the results of each stage.
+    fn count(&mut self, stages: &[Option<Results>], interface: &Interface, party: &str) {
+        let named = |name: &String| interface.outputs.iter().find(|output| output.name == *name);
+        let stage = match self.terms.won_by.as_ref().and_then(named) {
+            Some(output) => usize::from(output.stage),
+            None => stages.len() - 1,
+        };
+        self.uncounted_round += 1;
+        let Some(results) = &stages[stage] else {
+            // Somebody has removed the file, and anything may have been won.
+            self.won = self.won.max(self.terms.wins_max);
+            return;
+        };
+        for result in &results.auctions {
+            if self.terms.covers(&result.parameters) && self.terms.is_won(result, party) {
+                self.won = self.won.saturating_add(1);
+            }
+        }
+    }
+}
+
+/// The bids to place in `window`, in auctions taken in the order given.
+fn choose(
+    all: &[StandingBid],
+    interface: &Interface,
+    window: Window,
+    close: Time,
+    auctions: &[Auction],
+    held: &[Bid],
+) -> Vec<Order> {
+    let live: Vec<_> = all.iter().filter(|it| !it.is_expired(close)).collect();
+    let mut room = Vec::new();
+    for standing in &live {
+        let at_stake = standing.at_stake(auctions, held);
+        let left = standing.terms.wins_max.saturating_sub(standing.won) as usize;
+        // An earlier round may yet bring wins.
+        let is_counted = standing.uncounted_round == window.round;
+        room.push(if is_counted {
+            left.saturating_sub(at_stake)
+        } else {
+            0
+        });
+    }
+    // What the party has said by hand stands, even if it was a withdrawal.
+    let taken: BTreeSet<_> = held.iter().map(|bid| (bid.auction, &bid.input)).collect();
+
+    let mut orders = Vec::new();
+    for auction in auctions {
+        for (input, declared) in (0..).zip(&interface.inputs) {
+            let name = &declared.name;
+            let is_open = declared.stage == window.stage && auction.inputs.contains(name);
+            if !is_open || taken.contains(&(auction.auction, name)) {
+                continue;
+            }
+            let covers =
+                |terms: &StandingTerms| terms.input == *name && terms.covers(&auction.parameters);
+            let covering: Vec<_> = (0..live.len())
+                .filter(|&index| covers(&live[index].terms))
+                .collect();
+            // A win here counts against each of them, so each must have room.
+            if covering.is_empty() || covering.iter().any(|&index| room[index] == 0) {
+                continue;
+            }
+            let oldest = &live[covering[0]].terms;
+            let Some(value) = oldest.value_for(interface, &auction.parameters) else {
+                continue;
+            };
+            for index in covering {
+                room[index] -= 1;
+            }
+            orders.push(Order {
+                auction: auction.auction,
+                input,
+                slot: 0,
+                version: None,
+                value: Some(value),
+            });
+        }
+    }
+    orders
+}
+
+impl Bidder {
+    /// Ends only if the disk fails.
+    pub async fn place_standing_bids(&self) -> Result<Infallible> {
+        loop {
+            let unpublished = match self.archive.latest() {
+                Some(latest) => latest.next(self.stages()),
+                None => self.window(0, 0),
+            };
+            self.count_wins().await?;
+            // The problem may quote a bid, so it is not logged.
+            if self.place_in_open_window().await.is_err() {
+                tracing::warn!("standing bids could not be placed, and will be tried again");
+            }
+            tokio::select! {
+                biased;
+                () = self.standing.changed.notified() => {}
+                _ = self.archive.first_from(unpublished) => {}
+                () = self.host.sleep(LOOK_AGAIN) => {}
+            }
+        }
+    }
+
+    async fn count_wins(&self) -> Result<()> {
+        let mut all = self.standing.lock().await;
+        while let Some(round) = all.iter().map(|it| it.uncounted_round).min()
+            && self.archive.latest() >= Some(self.window(round, self.stages() - 1))
+        {
+            let mut stages = Vec::new();
+            for stage in 0..self.stages() {
+                stages.push(
+                    self.archive
+                        .results::<Results>(self.window(round, stage))
+                        .await?,
+                );
+            }
+            let mut next = all.clone();
+            for standing in next.iter_mut().filter(|it| it.uncounted_round == round) {
+                standing.count(&stages, self.interface(), &self.description.party);
+            }
+            all = self.standing.replace(all, next).await?;
+        }
+        Ok(())
+    }
+
+    async fn place_in_open_window(&self) -> Result<(), Problem> {
+        let Some((window, close)) = self.client.current_window() else {
+            return Ok(());
+        };
+        // A window that is closed by hand has no time to compare an expiry with.
+        let close = if close == Time::NEVER {
+            self.host.wall_clock()
+        } else {
+            close
+        };
+        let is_due = |it: &StandingBid| {
+            it.uncounted_round == window.round
+                && it.won < it.terms.wins_max
+                && !it.is_expired(close)
+        };
+        if !self.standing.lock().await.iter().any(is_due) {
+            return Ok(());
+        }
+        // This brings back any sheets that the disk lacks.
+        let stock = self.host.timeout(TIMEOUT, self.client.take_stock(window));
+        stock.await.ok_or_else(Problem::unreachable)?;
+        let mut auctions = self.auctions(window.round).await?;
+        // In the listing's order, every carrier's few bids would go to the same few auctions.
+        auctions.shuffle(&mut rand::rng());
+
+        let all = self.standing.lock().await;
+        let _alone = self.signing.write().await;
+        // A sheet is reported only once it is durable.
+        self.client.flush().await.map_err(anyhow::Error::from)?;
+        let held = self.bids(window.round).await?;
+        let orders = choose(&all, self.interface(), window, close, &auctions, &held);
+        if !orders.is_empty() {
+            let submitted = self.client.submit(window, orders).await;
+            submitted.map_err(anyhow::Error::from)?;
+        }
+        Ok(())
+    }
+}

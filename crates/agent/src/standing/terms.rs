@@ -1,0 +1,248 @@
+//! What a standing bid says: where it bids, how much, and what counts as a win. All of it is in the
+//! program's own types.
+
+use crate::results::AuctionResult;
+use bulkhead_language::{
+    date,
+    interface::{Field, Interface, Shape},
+    scalar::Scalar,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use utoipa::ToSchema;
+
+/// A bid that the agent places in every round, in auctions that meet its limits.
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StandingTerms {
+    /// The program's name for this kind of bid.
+    pub input: String,
+    /// As the input's schema says.
+    pub value: Value,
+    /// Fields of the value that are rates, each with the parameter by which it is multiplied.
+    #[serde(default)]
+    pub times: BTreeMap<String, String>,
+    /// By parameter. An auction must meet all of them.
+    #[serde(default)]
+    pub limits: BTreeMap<String, Limit>,
+    /// A time such as `2027-01-12T18:00:00Z`. Nothing is bid in a window that is due to close later.
+    pub expires: String,
+    /// The most auctions that may be won within the limits, in all rounds together.
+    pub wins_max: u32,
+    /// The public output that names the winner, or is true for it. The default is the only one that is a party. With no
+    /// such output, every auction within the limits of which this party gets a result counts as won.
+    #[serde(default)]
+    pub won_by: Option<String>,
+}
+
+/// What one parameter may be. Every part that is given must hold.
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Limit {
+    /// For a number or a date.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    min: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    one_of: Option<Vec<Value>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    none_of: Option<Vec<Value>>,
+    /// For a string, in any case.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    contains: Option<String>,
+}
+
+impl StandingTerms {
+    /// The same terms with every value in the form that its schema gives, or what is wrong with them.
+    pub fn checked(mut self, interface: &Interface) -> Result<Self, String> {
+        let input = &interface.inputs[usize::from(interface.input_named(&self.input)?)];
+        self.value = canonical(interface, &input.shape, &self.value)?;
+        let parameter = |name: &str| {
+            shape_of(&interface.parameters, name)
+                .ok_or(format!("the program has no parameter `{name}`"))
+        };
+        for (name, limit) in &mut self.limits {
+            let checked = limit.check(interface, parameter(name)?);
+            checked.map_err(|flaw| format!("in the limit on `{name}`: {flaw}"))?;
+        }
+        for (field, factor) in &self.times {
+            if field_of(&input.shape, field).and_then(places).is_none() {
+                return Err(format!("`{}` has no number `{field}`", self.input));
+            }
+            if places(parameter(factor)?) != Some(0) {
+                return Err(format!("`{factor}` is not a whole number"));
+            }
+        }
+        // Anyone sees where a party bids. If a rate could overflow, a poster could try one factor
+        // after another, and read the rate from where the bids stop.
+        for parameters in self.extreme_factors(interface) {
+            if self.value_for(interface, &parameters).is_none() {
+                let advice = "a rate could come to more than its field holds; limit the parameter that it is multiplied by";
+                return Err(advice.into());
+            }
+        }
+        if self.expiry_micros().is_none() {
+            return Err("`expires` must be a time such as 2027-01-12T18:00:00Z".into());
+        }
+        self.won_by = winning_output(interface, self.won_by)?;
+        Ok(self)
+    }
+
+    /// The lowest parameters that its rates may be multiplied by, and the highest.
+    fn extreme_factors(&self, interface: &Interface) -> [Value; 2] {
+        let mut lowest = json!({});
+        let mut highest = json!({});
+        for factor in self.times.values() {
+            let Some(Shape::Scalar(scalar) | Shape::Quantity(scalar, _)) =
+                shape_of(&interface.parameters, factor)
+            else {
+                continue;
+            };
+            let limit = self.limits.get(factor);
+            let min = limit.and_then(|limit| limit.min.clone());
+            let max = limit.and_then(|limit| limit.max.clone());
+            lowest[factor] = min.unwrap_or(scalar.lowest().to_string().into());
+            highest[factor] = max.unwrap_or(scalar.highest().to_string().into());
+        }
+        [lowest, highest]
+    }
+
+    /// Since 1970.
+    pub fn expiry_micros(&self) -> Option<u64> {
+        let expiry: jiff::Timestamp = self.expires.parse().ok()?;
+        expiry.as_microsecond().try_into().ok()
+    }
+
+    pub fn counts_the_same_as(&self, other: &Self) -> bool {
+        self.input == other.input && self.limits == other.limits && self.won_by == other.won_by
+    }
+
+    pub fn covers(&self, parameters: &Value) -> bool {
+        let mut limits = self.limits.iter();
+        limits.all(|(name, limit)| limit.admits(&parameters[name]))
+    }
+
+    /// The bid for one auction. `None` if a rate comes to more than its field holds.
+    pub fn value_for(&self, interface: &Interface, parameters: &Value) -> Option<Value> {
+        let input = &interface.inputs[usize::from(interface.input_named(&self.input).ok()?)];
+        let mut value = self.value.clone();
+        for (field, factor) in &self.times {
+            let steps = rank(&value[field])?.checked_mul(rank(&parameters[factor])?)?;
+            value[field] = match field_of(&input.shape, field)? {
+                Shape::Quantity(_, measure) => measure.digits(steps).into(),
+                _ => serde_json::Number::from_i128(steps)?.into(),
+            };
+        }
+        canonical(interface, &input.shape, &value).ok()
+    }
+
+    /// Whether `party` has won this auction, or may have for all that can be read.
+    pub fn is_won(&self, result: &AuctionResult, party: &str) -> bool {
+        let Some(name) = &self.won_by else {
+            return true;
+        };
+        match result.public.as_ref().and_then(|public| public.get(name)) {
+            Some(output) => output == party || output == true,
+            None => result.error.is_some(),
+        }
+    }
+}
+
+impl Limit {
+    fn check(&mut self, interface: &Interface, shape: &Shape) -> Result<(), String> {
+        let is_ordered = places(shape).is_some() || *shape == Shape::Date;
+        if (self.min.is_some() || self.max.is_some()) && !is_ordered {
+            return Err("only a number or a date has a `min` and a `max`".into());
+        }
+        if self.contains.is_some() && !matches!(shape, Shape::Text(_)) {
+            return Err("only a string has `contains`".into());
+        }
+        let ends = self.min.iter_mut().chain(&mut self.max);
+        let listed = self.one_of.iter_mut().chain(&mut self.none_of).flatten();
+        for value in ends.chain(listed) {
+            *value = canonical(interface, shape, value)?;
+        }
+        Ok(())
+    }
+
+    fn admits(&self, value: &Value) -> bool {
+        let has = |part: &String| {
+            let text = value.as_str().unwrap_or_default();
+            text.to_lowercase().contains(&part.to_lowercase())
+        };
+        self.min.as_ref().is_none_or(|min| rank(value) >= rank(min))
+            && self.max.as_ref().is_none_or(|max| rank(value) <= rank(max))
+            && self.one_of.as_ref().is_none_or(|all| all.contains(value))
+            && self.none_of.as_ref().is_none_or(|all| !all.contains(value))
+            && self.contains.as_ref().is_none_or(has)
+    }
+}
+
+fn winning_output(interface: &Interface, named: Option<String>) -> Result<Option<String>, String> {
+    let is_party = |shape: &Shape| matches!(shape, Shape::Member(_) | Shape::Scalar(Scalar::Party));
+    let mut parties = Vec::new();
+    let mut flags = Vec::new();
+    // Anyone sees how many bids follow a win, so they must not depend on a private output.
+    for output in interface.outputs.iter().filter(|output| output.public) {
+        let shape = match &output.shape {
+            Shape::Optional(value) => value,
+            shape => shape,
+        };
+        if is_party(shape) {
+            parties.push(output.name.clone());
+        } else if *shape == Shape::Scalar(Scalar::Bool) {
+            flags.push(output.name.clone());
+        }
+    }
+    match named {
+        Some(name) if parties.contains(&name) || flags.contains(&name) => Ok(Some(name)),
+        Some(name) => Err(format!(
+            "the program has no output `{name}` that is public, and a party or a bool"
+        )),
+        None if parties.len() > 1 => Err(format!(
+            "say in `won_by` which output names the winner: {}",
+            parties.join(" or ")
+        )),
+        None => Ok(parties.pop()),
+    }
+}
+
+fn canonical(interface: &Interface, shape: &Shape, value: &Value) -> Result<Value, String> {
+    let words = interface.from_json(shape, value);
+    let words = words.map_err(|mismatch| mismatch.to_string())?;
+    Ok(interface.words_to_json(shape, &words))
+}
+
+fn shape_of<'a>(fields: &'a [Field], name: &str) -> Option<&'a Shape> {
+    Some(&fields.iter().find(|field| field.name == name)?.shape)
+}
+
+fn field_of<'a>(record: &'a Shape, name: &str) -> Option<&'a Shape> {
+    match record {
+        Shape::Record(fields) => shape_of(fields, name),
+        _ => None,
+    }
+}
+
+/// A number's decimal places. `None` for any other shape.
+fn places(shape: &Shape) -> Option<u8> {
+    match shape {
+        Shape::Quantity(_, measure) => Some(measure.places),
+        Shape::Scalar(Scalar::Bool | Scalar::Party) => None,
+        Shape::Scalar(_) => Some(0),
+        _ => None,
+    }
+}
+
+/// A number in its smallest steps, or a date in days. It must be in its schema's form, which has
+/// all its decimal places.
+fn rank(value: &Value) -> Option<i128> {
+    match value {
+        Value::Number(number) => number.as_i128(),
+        Value::String(text) if date::has_form(text) => date::parse(text).map(i128::from),
+        Value::String(text) => text.replace('.', "").parse().ok(),
+        _ => None,
+    }
+}

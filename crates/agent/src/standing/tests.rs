@@ -1,0 +1,217 @@
+use super::*;
+use serde_json::{Value, json};
+use std::sync::LazyLock;
+
+static FREIGHT: LazyLock<Interface> = LazyLock::new(|| {
+    let source = include_str!("../../../../examples/freight.bh");
+    bulkhead_language::lower(source).unwrap().interface
+});
+const ROUND: u64 = 5;
+
+fn terms(changes: Value) -> Result<StandingTerms, String> {
+    let mut terms = json!({
+        "input": "offers", "expires": "1970-01-01T00:00:01Z", "wins_max": 100,
+        "value": {
+            "linehaul": "$1.85", "fuel": 0, "transit": 24, "trailer": "Van", "payload": 45_000,
+            "available": "2027-01-01",
+        },
+    });
+    for (name, value) in changes.as_object().unwrap() {
+        terms[name] = value.clone();
+    }
+    serde_json::from_value::<StandingTerms>(terms)
+        .unwrap()
+        .checked(&FREIGHT)
+}
+
+fn standing(changes: Value) -> StandingBid {
+    StandingBid {
+        name: String::new(),
+        terms: terms(changes).unwrap(),
+        won: 0,
+        uncounted_round: ROUND,
+    }
+}
+
+fn load(number: u32) -> Value {
+    json!({
+        "shipper": format!("shipper-{}", number % 2), "distance": 100 * number,
+        "origin": if number < 8 { "Norfolk, VA" } else { "Gary, IN" },
+        "pickup": format!("2027-01-1{number}"),
+    })
+}
+
+fn bid(auction: u32, withdrawn: bool, status: &str) -> Bid {
+    let bid = json!({
+        "auction": auction, "input": "offers", "slot": 0, "version": 1, "withdrawn": withdrawn,
+        "value": null, "status": status, "receipts": 0,
+    });
+    serde_json::from_value(bid).unwrap()
+}
+
+/// Among ten loads, in a window that closes a second into 1970.
+fn orders(all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
+    let auction = |auction| Auction {
+        auction,
+        parameters: load(auction),
+        inputs: vec!["offers".into()],
+    };
+    let auctions: Vec<_> = (0..10).map(auction).collect();
+    let window = Window {
+        deployment: 0,
+        round: ROUND,
+        stage: 0,
+    };
+    let close = Time {
+        unix_micros: 1_000_000,
+    };
+    choose(all, &FREIGHT, window, close, &auctions, held)
+}
+
+fn chosen(all: &[StandingBid], held: &[Bid]) -> Vec<u32> {
+    orders(all, held).iter().map(|it| it.auction).collect()
+}
+
+#[test]
+fn it_bids_only_within_its_limits() {
+    let within = |limits| chosen(&[standing(json!({"limits": limits}))], &[]);
+    assert_eq!(
+        within(json!({"distance": {"min": "200 miles", "max": 400}})),
+        [2, 3, 4]
+    );
+    assert_eq!(within(json!({"pickup": {"max": "2027-01-11"}})), [0, 1]);
+    assert_eq!(within(json!({"origin": {"contains": "GARY"}})), [8, 9]);
+    let lane =
+        json!({"origin": {"none_of": ["Norfolk, VA"]}, "shipper": {"one_of": ["shipper-1"]}});
+    assert_eq!(within(lane), [9]);
+    let expired = standing(json!({"expires": "1970-01-01T00:00:00.9Z"}));
+    assert!(chosen(&[expired], &[]).is_empty());
+}
+
+#[test]
+fn a_rate_is_multiplied_exactly() {
+    let placed = orders(&[standing(json!({"times": {"linehaul": "distance"}}))], &[]);
+    assert_eq!(placed[3].value.as_ref().unwrap()["linehaul"], "555.00");
+}
+
+/// Otherwise a poster could try one distance after another, and see where the bids stop.
+#[test]
+fn whether_it_bids_tells_nothing_of_a_rate() {
+    let chosen_up_to = |miles: u32, rate: &str| {
+        let mut value = terms(json!({})).unwrap().value;
+        value["linehaul"] = rate.into();
+        let limits = json!({"distance": {"max": miles}});
+        let changes = json!({"value": value, "times": {"linehaul": "distance"}, "limits": limits});
+        let standing = StandingBid {
+            terms: terms(changes).ok()?,
+            ..standing(json!({}))
+        };
+        Some(chosen(&[standing], &[]))
+    };
+    assert_eq!(chosen_up_to(900, "$1"), Some(Vec::from_iter(0..10)));
+    assert_eq!(chosen_up_to(900, "$100,000"), None);
+    assert_eq!(chosen_up_to(400, "$100,000"), chosen_up_to(400, "$1"));
+    assert!(terms(json!({"times": {"transit": "distance"}})).is_err());
+}
+
+/// Otherwise anyone could count the bids of the next round, and see who has won.
+#[test]
+fn whether_it_bids_tells_nothing_of_a_private_output() {
+    let source = "
+        committee 4 tolerating 1;
+        family Buyer;
+        program lots(size: u16) {
+            input bids: [{ price: u32 }] once from Buyer {read: sender, trust: sender};
+            let bids = endorse bids to {trust: all};
+            let best = bids.max_by(|bid| bid.price).map(|bid| bid.sender);
+            let news = bids.by_sender(|_, _| best);
+            output buyer to each = declassify news to {read: each};
+        }";
+    let interface = bulkhead_language::lower(source).unwrap().interface;
+    let won_by = |named: Value| {
+        let terms = json!({
+            "input": "bids", "value": {"price": 7}, "expires": "2100-01-01T00:00:00Z",
+            "wins_max": 1, "won_by": named,
+        });
+        let terms = serde_json::from_value::<StandingTerms>(terms).unwrap();
+        terms.checked(&interface).map(|terms| terms.won_by)
+    };
+    assert_eq!(won_by(Value::Null), Ok(None));
+    assert!(won_by("buyer".into()).is_err());
+}
+
+#[tokio::test]
+async fn a_caller_that_hangs_up_hides_no_standing_bid_on_the_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("standing.json");
+    let running = StandingBids::open(file.clone()).unwrap();
+    let replacing = running.replace(running.lock().await, vec![standing(json!({}))]);
+    futures::FutureExt::now_or_never(replacing);
+    while !file.exists() {
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(running.lock().await.len(), 1);
+}
+
+#[test]
+fn whatever_may_yet_be_won_counts_against_the_cap() {
+    let mut capped = [standing(json!({"wins_max": 4}))];
+    capped[0].won = 1;
+    assert_eq!(chosen(&capped, &[]), [0, 1, 2]);
+    let held = [
+        bid(0, true, "saved"),
+        bid(1, true, "pending"),
+        bid(9, false, "saved"),
+    ];
+    assert_eq!(chosen(&capped, &held), [2]);
+    let unlisted = [bid(99, false, "saved")];
+    assert_eq!(chosen(&capped, &unlisted), [0, 1]);
+    capped[0].uncounted_round = ROUND - 1;
+    assert!(chosen(&capped, &[]).is_empty());
+}
+
+#[test]
+fn one_standing_bid_cannot_overrun_the_cap_of_another() {
+    let narrow = standing(json!({"wins_max": 1, "limits": {"origin": {"contains": "Norfolk"}}}));
+    assert_eq!(chosen(&[standing(json!({})), narrow], &[]), [0, 8, 9]);
+}
+
+#[test]
+fn wins_are_counted_within_the_limits_and_lost_results_fill_the_cap() {
+    let result = |(number, winner)| json!({"auction": number, "parameters": load(number), "public": {"winner": winner}, "named": []});
+    let auctions = [(0, "carrier-0"), (1, "carrier-1"), (9, "carrier-0")].map(result);
+    let results = json!({"round": ROUND, "stage": 0, "proof": {"head": "", "signers": []}, "auctions": auctions});
+    let mut norfolk = standing(json!({"limits": {"origin": {"contains": "Norfolk"}}}));
+    norfolk.count(
+        &[Some(serde_json::from_value(results).unwrap())],
+        &FREIGHT,
+        "carrier-0",
+    );
+    assert_eq!((norfolk.won, norfolk.uncounted_round), (1, ROUND + 1));
+    norfolk.count(&[None], &FREIGHT, "carrier-0");
+    assert_eq!(norfolk.won, 100);
+}
+
+#[test]
+fn terms_that_do_not_fit_the_program_are_refused() {
+    let refusals = [
+        (json!({"limits": {"miles": {}}}), "no parameter `miles`"),
+        (
+            json!({"limits": {"origin": {"min": "A"}}}),
+            "only a number or a date",
+        ),
+        (
+            json!({"limits": {"shipper": {"one_of": ["Alder"]}}}),
+            "on `shipper`",
+        ),
+        (
+            json!({"times": {"linehaul": "pickup"}}),
+            "not a whole number",
+        ),
+        (json!({"won_by": "price"}), "no output `price`"),
+        (json!({"expires": "2027-01-12"}), "must be a time"),
+    ];
+    for (changes, words) in refusals {
+        assert!(terms(changes).err().unwrap().contains(words), "{words}");
+    }
+}

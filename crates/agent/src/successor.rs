@@ -1,0 +1,252 @@
+//! A rule's new version: the notice of what it does differently, and the owner's acceptance.
+//!
+//! The calendar names a successor only on the word of t + 1 operators. The agent then fetches its
+//! source, compiles it, and works out the differences itself. Until the owner has accepted, nothing
+//! that could sign for the successor is kept, so nothing can be bid under it.
+
+use crate::{
+    archive,
+    bidder::{AgentContext, Bidder},
+    guard::Caller,
+    problem::Problem,
+    program::{Description, Release},
+};
+use anyhow::Result;
+use axum::{
+    Extension, Json,
+    body::Bytes,
+    extract::{Request, State},
+    http::StatusCode,
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use bulkhead_client::{Client, Config, Error};
+use bulkhead_protocol::motion::Successor;
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::Notify;
+use utoipa::ToSchema;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// Between attempts to fetch a successor that has not admitted this party yet.
+const ADMISSION_RETRY: Duration = Duration::from_secs(10);
+
+type Shared = State<Arc<AgentContext>>;
+
+/// What a rule's new version does differently. This agent has worked it out from the two sources.
+#[derive(Clone, Serialize, ToSchema)]
+pub struct Offer {
+    /// The name under which the new version is deployed.
+    pub deployment: String,
+    /// What only the new version releases, or releases otherwise.
+    new_releases: Vec<Release>,
+    /// What only the present version releases in that way.
+    dropped_releases: Vec<Release>,
+    /// What only the new version makes public in any case, or takes on trust.
+    new_terms: Vec<String>,
+    /// As a unified diff. A value that is described alike may still be worked out differently.
+    source_changes: String,
+    program: Description,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Acceptance {
+    /// As in the offer. A name stands for one program for good.
+    deployment: String,
+}
+
+/// How far one version has come in being replaced.
+#[derive(Default)]
+pub struct Upgrade {
+    offer: parking_lot::Mutex<Option<Arc<Offer>>>,
+    accepted: Notify,
+}
+
+impl Upgrade {
+    pub fn offer(&self) -> Option<Arc<Offer>> {
+        self.offer.lock().clone()
+    }
+}
+
+impl Offer {
+    fn between(old: &Description, new: Description) -> Self {
+        let only_in = |one: &Description, other: &Description| {
+            let mut releases = one.releases.clone();
+            // Each cancels one only, or a second release could hide behind a first that reads alike.
+            for release in &other.releases {
+                let wanted = wording(release);
+                if let Some(index) = releases.iter().position(|it| wording(it) == wanted) {
+                    releases.remove(index);
+                }
+            }
+            releases
+        };
+        let mut new_terms = new.public_anyway.clone();
+        new_terms.retain(|term| !old.public_anyway.contains(term));
+        if without_lines(&new.assumption) != without_lines(&old.assumption) {
+            new_terms.push(new.assumption.clone());
+        }
+        let changes = similar::TextDiff::from_lines(&old.source, &new.source);
+        let source_changes = changes.unified_diff().to_string();
+        Self {
+            deployment: new.deployment.clone(),
+            new_releases: only_in(&new, old),
+            dropped_releases: only_in(old, &new),
+            new_terms,
+            source_changes,
+            program: new,
+        }
+    }
+}
+
+fn wording(release: &Release) -> Vec<String> {
+    let mut sentences = vec![release.content.clone(), without_lines(&release.text)];
+    sentences.extend(release.swayed_by.iter().map(|it| without_lines(it)));
+    sentences
+}
+
+/// A comment that is added at the top must not make every release look new.
+fn without_lines(sentence: &str) -> String {
+    let mut pieces = sentence.split("line ");
+    let mut plain = pieces.next().unwrap_or_default().to_owned();
+    for piece in pieces {
+        plain += "line ";
+        plain += piece.trim_start_matches(|it: char| it.is_ascii_digit());
+    }
+    plain
+}
+
+impl Bidder {
+    /// The name of the successor that the owner has accepted, if it has.
+    pub fn accepted_successor(&self) -> Result<Option<String>> {
+        archive::read_blocking(&self.archive.successor_file())
+    }
+
+    /// Waits for a successor, offers it, and gives its name once the owner has accepted.
+    pub async fn offer_successor(&self, config: &Config) -> String {
+        let mut calendar = self.calendar();
+        let successor = loop {
+            if let Some(successor) = calendar.successor {
+                break successor;
+            }
+            calendar = self.client.calendar_after(&calendar).await;
+        };
+        let new = self.describe_successor(&successor, config).await;
+        let old = self.description.clone();
+        let offer = self.host.compute(move || Offer::between(&old, new)).await;
+        *self.upgrade.offer.lock() = Some(Arc::new(offer));
+        self.upgrade.accepted.notified().await;
+        successor.name
+    }
+
+    /// Whatever is wrong with the new version, the present one goes on.
+    async fn describe_successor(&self, successor: &Successor, config: &Config) -> Description {
+        let config = Config {
+            deployment: successor.name.clone(),
+            ..config.clone()
+        };
+        loop {
+            let described = match Client::start(self.host.clone(), config.clone()).await {
+                Ok(client) => self.host.compute(move || Description::of(&client)).await,
+                Err(Error::Unknown) => {
+                    self.host.sleep(ADMISSION_RETRY).await;
+                    continue;
+                }
+                Err(error) => Err(error.into()),
+            };
+            match described {
+                Ok(description) => return description,
+                Err(error) => {
+                    tracing::error!(%error, "cannot offer the rule's new version; it may need a newer release");
+                    return std::future::pending().await;
+                }
+            }
+        }
+    }
+}
+
+pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
+    OpenApiRouter::new()
+        .routes(routes!(successor))
+        .routes(routes!(accept_successor))
+}
+
+fn none_offered() -> Problem {
+    Problem::new(StatusCode::NOT_FOUND, "no new version is on offer")
+}
+
+/// The rule's new version, and what it releases differently
+#[utoipa::path(get, path = "/v1/successor", responses(
+    (status = OK, description = "It waits for the owner's acceptance", body = Offer),
+    (status = NOT_FOUND, description = "None is on offer", body = Problem),
+))]
+async fn successor(State(context): Shared) -> Result<Json<Offer>, Problem> {
+    let offer = context.bidder().await?.upgrade.offer();
+    Ok(Json(Offer::clone(&*offer.ok_or_else(none_offered)?)))
+}
+
+/// Accept the rule's new version
+///
+/// For the owner alone, and for good. From then on the API is that of the new version, whose rounds count from 0.
+/// What is saved under the old one stands, and its awards still come. It is safe to repeat.
+#[utoipa::path(post, path = "/v1/successor/accept", request_body = Acceptance, responses(
+    (status = OK, description = "The acceptance is on disk", body = Acceptance),
+    (status = NOT_FOUND, description = "None is on offer", body = Problem),
+    (status = CONFLICT, description = "Another is on offer", body = Problem),
+))]
+async fn accept_successor(
+    State(context): Shared,
+    Extension(caller): Extension<Caller>,
+    body: Bytes,
+) -> Result<Json<Acceptance>, Problem> {
+    caller.check_owner()?;
+    let acceptance: Acceptance =
+        serde_json::from_slice(&body).map_err(|error| Problem::invalid(error.to_string()))?;
+    let bidder = context.bidder().await?;
+    let offer = bidder.upgrade.offer();
+    let Some(offer) = offer
+        .as_ref()
+        .filter(|it| it.deployment == acceptance.deployment)
+    else {
+        if bidder.description.deployment == acceptance.deployment {
+            return Ok(Json(acceptance));
+        }
+        let other = Problem::new(StatusCode::CONFLICT, "another version is on offer");
+        return Err(offer.map_or_else(none_offered, |_| other));
+    };
+    let name = serde_json::to_vec(&offer.deployment).map_err(anyhow::Error::from)?;
+    // A caller that hangs up must not leave the disk accepted and the agent as it was.
+    let accept = async move {
+        archive::write_privately(bidder.archive.successor_file(), name).await?;
+        context
+            .bidder
+            .send_if_modified(|current| current.take_if(|it| Arc::ptr_eq(it, &bidder)).is_some());
+        bidder.upgrade.accepted.notify_one();
+        anyhow::Ok(())
+    };
+    tokio::spawn(accept).await.map_err(anyhow::Error::from)??;
+    Ok(Json(acceptance))
+}
+
+/// Each version numbers its own rounds and auctions. A caller that names the version that it means
+/// cannot bid in another's by accident, when the owner accepts behind its back.
+pub async fn check_version(State(context): Shared, request: Request, next: Next) -> Response {
+    let Some(meant) = request.headers().get("if-deployment").cloned() else {
+        return next.run(request).await;
+    };
+    let bidder = match context.bidder().await {
+        Ok(bidder) => bidder,
+        Err(problem) => return problem.into_response(),
+    };
+    if meant.as_bytes() != bidder.description.deployment.as_bytes() {
+        let reason = "nothing was done, because the agent has moved to another version of the rule";
+        return Problem::new(StatusCode::PRECONDITION_FAILED, reason).into_response();
+    }
+    MEANT.scope(bidder, next.run(request)).await
+}
+
+tokio::task_local! {
+    /// The version that a request has named. It keeps to that, even if the owner accepts another meanwhile.
+    pub static MEANT: Arc<Bidder>;
+}

@@ -1,0 +1,199 @@
+//! Colleagues' tokens, which last until the owner revokes them.
+//!
+//! The folder keeps only their hashes. They count only over TLS: on the plain port, whoever held it
+//! while the agent was down would be sent a token that still works.
+
+use crate::{archive, bidder::AgentContext, guard::Caller, problem::Problem};
+use anyhow::Result;
+use axum::{
+    Extension, Json,
+    body::Bytes,
+    extract::{Path, State},
+    http::StatusCode,
+};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+use tokio::sync::{Mutex, watch};
+use utoipa::ToSchema;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// In the party's folder.
+pub const TOKENS_FILE: &str = "tokens.json";
+const NAME_CHARS_MAX: usize = 64;
+
+type Shared = State<Arc<AgentContext>>;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Colleague {
+    /// Whose token it is. No two have the same name.
+    pub name: String,
+    /// Whether it can only look. It still sees all of this party's bids.
+    pub read_only: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Issued {
+    /// It is shown this once.
+    token: String,
+    /// The page, signed in with it. Null unless the agent was started with `--listen`.
+    address: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Sharing {
+    /// Where colleagues reach the agent. Null unless it was started with `--listen`.
+    url: Option<String>,
+    /// The SHA-256 hash of its certificate, which a browser can show.
+    fingerprint: Option<String>,
+    colleagues: Vec<Colleague>,
+}
+
+/// By the hash of their tokens.
+type Colleagues = BTreeMap<String, Colleague>;
+
+pub struct Tokens {
+    file: PathBuf,
+    colleagues: watch::Sender<Colleagues>,
+    changing: Arc<Mutex<()>>,
+}
+
+/// A lookup by this leaks, by its timing, nothing that helps to find a token.
+fn hash(token: &[u8]) -> String {
+    blake3::hash(token).to_string()
+}
+
+impl Tokens {
+    pub fn open(file: PathBuf) -> Result<Self> {
+        let colleagues = archive::read_blocking(&file)?.unwrap_or_default();
+        Ok(Self {
+            file,
+            colleagues: watch::Sender::new(colleagues),
+            changing: Arc::default(),
+        })
+    }
+
+    pub fn holder(&self, token: &[u8]) -> Option<Colleague> {
+        self.colleagues.borrow().get(&hash(token)).cloned()
+    }
+
+    /// Waits until the token no longer counts.
+    pub fn revoked(&self, token: &[u8]) -> impl Future<Output = ()> + use<> {
+        let hash = hash(token);
+        let mut colleagues = self.colleagues.subscribe();
+        async move {
+            colleagues.wait_for(|it| !it.contains_key(&hash)).await.ok();
+        }
+    }
+
+    /// A change is on disk before it takes effect, so no restart brings a revoked token back.
+    async fn change(
+        &self,
+        edit: impl FnOnce(&mut Colleagues) -> Result<(), Problem>,
+    ) -> Result<(), Problem> {
+        let changing = self.changing.clone().lock_owned().await;
+        let mut colleagues = self.colleagues.borrow().clone();
+        edit(&mut colleagues)?;
+        let json = serde_json::to_vec_pretty(&colleagues).map_err(anyhow::Error::from)?;
+        let writing = archive::write_privately(self.file.clone(), json);
+        let in_force = self.colleagues.clone();
+        // It goes on if the caller hangs up, or else this write could land on top of a later one.
+        let commit = tokio::spawn(async move {
+            writing.await?;
+            in_force.send_replace(colleagues);
+            drop(changing);
+            anyhow::Ok(())
+        });
+        Ok(commit.await.map_err(anyhow::Error::from)??)
+    }
+}
+
+pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_tokens, issue_token))
+        .routes(routes!(revoke_token))
+}
+
+/// Who has a token
+///
+/// For the owner alone.
+#[utoipa::path(get, path = "/v1/tokens", responses((status = OK, description = "By name", body = Sharing)))]
+async fn list_tokens(
+    State(context): Shared,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<Sharing>, Problem> {
+    caller.check_owner()?;
+    let mut colleagues = Vec::from_iter(context.tokens.colleagues.borrow().values().cloned());
+    colleagues.sort_by(|one, other| one.name.cmp(&other.name));
+    let site = context.site.get();
+    Ok(Json(Sharing {
+        url: site.map(|site| site.url.clone()),
+        fingerprint: site.map(|site| site.fingerprint.clone()),
+        colleagues,
+    }))
+}
+
+/// Make a token for a colleague, a phone or a program
+///
+/// For the owner alone. The token works at the agent's TLS address, until it is revoked.
+#[utoipa::path(post, path = "/v1/tokens", request_body = Colleague, responses(
+    (status = OK, description = "It is on disk", body = Issued),
+    (status = CONFLICT, description = "The name has a token already", body = Problem),
+))]
+async fn issue_token(
+    State(context): Shared,
+    Extension(caller): Extension<Caller>,
+    body: Bytes,
+) -> Result<Json<Issued>, Problem> {
+    caller.check_owner()?;
+    let colleague: Colleague =
+        serde_json::from_slice(&body).map_err(|error| Problem::invalid(error.to_string()))?;
+    // A name such as `..` could not stand in the path that revokes it.
+    let name = &colleague.name;
+    if !name.starts_with(char::is_alphanumeric) || name.chars().count() > NAME_CHARS_MAX {
+        return Err(Problem::invalid(format!(
+            "a name starts with a letter or a digit, and has {NAME_CHARS_MAX} characters at most"
+        )));
+    }
+    let token = hex::encode(rand::random::<[u8; 16]>());
+    let add = |colleagues: &mut Colleagues| {
+        if colleagues.values().any(|it| it.name == colleague.name) {
+            let reason = "that name has a token already; revoke it first";
+            return Err(Problem::new(StatusCode::CONFLICT, reason));
+        }
+        colleagues.insert(hash(token.as_bytes()), colleague);
+        Ok(())
+    };
+    context.tokens.change(add).await?;
+    let site = context.site.get();
+    let address = site.map(|site| format!("{}/#{token}", site.url));
+    Ok(Json(Issued { token, address }))
+}
+
+/// Revoke a token
+///
+/// For the owner alone. Its streams end too. What was bid with it stands.
+#[utoipa::path(delete, path = "/v1/tokens/{name}", params(("name" = String, Path)), responses(
+    (status = OK, description = "Whose it was", body = Colleague),
+    (status = NOT_FOUND, description = "No token has that name", body = Problem),
+))]
+async fn revoke_token(
+    State(context): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+) -> Result<Json<Option<Colleague>>, Problem> {
+    caller.check_owner()?;
+    let mut revoked = None;
+    let remove = |colleagues: &mut Colleagues| {
+        let Some((_, colleague)) = colleagues.extract_if(.., |_, it| it.name == name).next() else {
+            return Err(Problem::new(
+                StatusCode::NOT_FOUND,
+                "no token has that name",
+            ));
+        };
+        revoked = Some(colleague);
+        Ok(())
+    };
+    context.tokens.change(remove).await?;
+    Ok(Json(revoked))
+}

@@ -1,0 +1,145 @@
+//! Auditing a running cluster.
+
+use crate::{files, home, print_line, values::seconds};
+use anyhow::{Context, Result, ensure};
+use bulkhead_audit::{Findings, Keep, LiveAudit};
+use bulkhead_client::{Client, Config};
+use bulkhead_host::{Host, Runtime, Threads};
+use bulkhead_primitives::Window;
+use bulkhead_protocol::genesis::Cluster;
+use serde_json::json;
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+#[derive(Debug, clap::Args)]
+#[group(id = "live_arguments")]
+pub struct Arguments {
+    /// Audit the running cluster, as the party whose folder this is. An operator names its
+    /// identity.key instead, with --cluster and --deployment
+    #[arg(long, value_name = "HOME|KEY")]
+    live: Option<PathBuf>,
+    /// The name under which the rule is deployed
+    #[arg(long, value_name = "NAME", requires = "live")]
+    deployment: Option<String>,
+    /// Go on with each later window, a line for each, until one is unsound or the rule is retired
+    #[arg(long, requires = "live", conflicts_with = "out")]
+    follow: bool,
+    /// Also write the record to this new folder, for anyone to audit offline
+    #[arg(long, value_name = "DIR", requires = "live")]
+    out: Option<PathBuf>,
+    /// How long to wait for the log, or for one window's record. With --follow it only warns then
+    #[arg(long = "patience", value_name = "SECONDS", default_value = "300", value_parser = seconds)]
+    timeout: Duration,
+}
+
+pub fn run(arguments: Arguments, cluster: Option<&Path>, json: bool) -> Result<()> {
+    let config = arguments.config(cluster)?;
+    if let Some(out) = &arguments.out {
+        ensure!(!out.exists(), "{} exists already", out.display());
+    }
+    // An audit signs nothing, so its client's journals are of no worth.
+    let scratch = tempfile::tempdir()?;
+    let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
+    let host = runtime.host(scratch.path());
+    runtime.block_on(arguments.audit(host, config, json))
+}
+
+impl Arguments {
+    fn config(&self, cluster: Option<&Path>) -> Result<Config> {
+        let identity = self.live.as_ref().context("name a record, or use --live")?;
+        let cluster = cluster.map(files::read_toml::<Cluster>).transpose()?;
+        let deployment = self.deployment.clone();
+        if identity.is_dir() {
+            let own = home::read(identity)?;
+            let cluster = cluster.unwrap_or(own.cluster);
+            let deployment = deployment.unwrap_or(own.deployment);
+            return Ok(Config::new(cluster, deployment, own.key));
+        }
+        let key = files::read_key(identity)?;
+        let cluster = cluster.context("with a key, name the cluster's file with --cluster")?;
+        let deployment = deployment.context("with a key, name the rule with --deployment")?;
+        Ok(Config::new(cluster, deployment, key))
+    }
+
+    async fn audit(&self, host: Host, config: Config, json: bool) -> Result<()> {
+        const SILENT: &str = "too few operators answer; is the cluster running?";
+        let starting = Client::start(host.clone(), config);
+        let client = host
+            .timeout(self.timeout, starting)
+            .await
+            .context(SILENT)??;
+        let keep = match self.out {
+            Some(_) => Keep::Record,
+            None => Keep::Nothing,
+        };
+        let starting = LiveAudit::start(host.clone(), client.clone(), keep);
+        let mut audit = host
+            .timeout(self.timeout, starting)
+            .await
+            .context(SILENT)??;
+
+        loop {
+            let before = audit.findings()?;
+            match self.check_next(&host, &mut audit).await? {
+                Some(window) if self.follow => show(window, &before, &audit.findings()?, json)?,
+                Some(_) => {}
+                None if self.follow && audit.await_next().await? => {}
+                None => break,
+            }
+        }
+
+        let found = audit.findings()?;
+        if let Some(out) = &self.out {
+            audit.into_record().write(out, client.engine())?;
+        }
+        if self.follow && json {
+            return Ok(());
+        }
+        super::report(found, json)
+    }
+
+    async fn check_next(&self, host: &Host, audit: &mut LiveAudit) -> Result<Option<Window>> {
+        let Window { round, stage, .. } = audit.next_window();
+        let mut checking = std::pin::pin!(audit.check_next());
+        loop {
+            if let Some(checked) = host.timeout(self.timeout, &mut checking).await {
+                return checked;
+            }
+            let complaint = format!(
+                "the log has agreed round {round}, stage {stage}, but no operator gives a sound record of it"
+            );
+            ensure!(self.follow, "{complaint}");
+            eprintln!("warning: {complaint}");
+        }
+    }
+}
+
+/// One line for what a window has added to the findings.
+fn show(window: Window, before: &Findings, after: &Findings, json: bool) -> Result<()> {
+    let Window { round, stage, .. } = window;
+    let bids = after.bids - before.bids;
+    let results = after.results - before.results;
+    let thinly_held = &after.thinly_held[before.thinly_held.len()..];
+    let named_bidders = after.named_bidders.difference(&before.named_bidders);
+    let named: Vec<_> = after.blamed.iter().chain(named_bidders).cloned().collect();
+    if json {
+        return print_line(json!({
+            "round": round,
+            "stage": stage,
+            "bids": bids,
+            "results": results,
+            "named": named,
+            "thinly_held": thinly_held,
+        }));
+    }
+    let mut line = format!("round {round}, stage {stage} is sound: {bids} bids, {results} results");
+    if !named.is_empty() {
+        line += &format!("; named: {}", named.join(", "));
+    }
+    if !thinly_held.is_empty() {
+        line += &format!("; {} sheets are in few books", thinly_held.len());
+    }
+    print_line(line)
+}

@@ -1,0 +1,90 @@
+use crate::{files, print_line};
+use anyhow::{Context, Result, bail, ensure};
+use bulkhead_audit::PublicRecord;
+use bulkhead_client::proof::{self, Claim, Proof};
+use bulkhead_protocol::genesis::Cluster;
+use serde_json::Value as Json;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+/// Check a proof of an award or of saved bids, offline
+///
+/// A party makes one with `bulkhead bidder HOME prove`, or downloads it from its agent.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The proof
+    file: PathBuf,
+    /// The cluster's public file. Get it from a source that you trust, and not with the proof
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "BULKHEAD_CLUSTER",
+        default_value = "cluster.toml"
+    )]
+    cluster: PathBuf,
+    /// Also insist that this record's log has the award's voucher. That holds even if any number of
+    /// keys have leaked since the record was fetched
+    #[arg(long, value_name = "DIR")]
+    record: Option<PathBuf>,
+    /// Print all that it proves as JSON, the rule's source too
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let file = arguments.file.display();
+    let operators = files::read_toml::<Cluster>(&arguments.cluster)?.keys();
+    let text = fs::read_to_string(&arguments.file);
+    let text = text.with_context(|| format!("cannot read {file}"))?;
+    let proves = proof::verify_file(&text, &operators);
+    let proves = proves.with_context(|| format!("{file} proves nothing"))?;
+    if let Some(folder) = &arguments.record {
+        check_against_record(&Proof::from_file(&text)?.0, folder)?;
+    }
+    if arguments.json {
+        return print_line(serde_json::to_string_pretty(&proves)?);
+    }
+
+    print_line("The proof is sound.")?;
+    show("kind", &proves["kind"])?;
+    show("cluster", &proves["cluster"])?;
+    show("rule", &proves["rule"]["name"])?;
+    show("program", &proves["rule"]["hash"])?;
+    let about_the_auction = ["round", "stage", "auction", "parameters", "party"];
+    for name in about_the_auction
+        .into_iter()
+        .chain(["guilty", "public", "private"])
+    {
+        show(name, &proves[name])?;
+    }
+    for bid in proves["bids"].as_array().into_iter().flatten() {
+        show("bid", bid)?;
+    }
+    Ok(())
+}
+
+fn check_against_record(proof: &Proof, folder: &Path) -> Result<()> {
+    let Claim::Award { result, .. } = &proof.claim else {
+        bail!("--record is for the proof of an award");
+    };
+    let record = PublicRecord::read_log(folder)?;
+    ensure!(
+        record.genesis.statement == proof.subject.genesis,
+        "the record is of another cluster"
+    );
+    ensure!(
+        record.has_voucher(&result.voucher.statement)?,
+        "the record's log does not have this voucher: the record is older than the award, or the proof is forged"
+    );
+    Ok(())
+}
+
+fn show(name: &str, value: &Json) -> Result<()> {
+    match value {
+        Json::Null => Ok(()),
+        Json::String(text) => print_line(format_args!("{name:<11}{}", text.escape_debug())),
+        _ => print_line(format_args!("{name:<11}{value}")),
+    }
+}

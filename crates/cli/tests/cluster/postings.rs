@@ -1,0 +1,408 @@
+//! Parties post their own auctions, by the command line and through the agent.
+
+use crate::{
+    Expect, Running, Turn,
+    agent::{Agent, close, serve},
+    bulkhead, example,
+};
+use serde_json::{Value as Json, json};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+use tempfile::TempDir;
+
+/// `bulkhead bidder`, as this party of a cluster that `up` made.
+fn bidder(cluster: &Path, party: &str, words: &str) -> Command {
+    let home = cluster.join("bidders").join(party);
+    bulkhead(&format!("bidder {{}} {words}"), &[&home])
+}
+
+fn lines(command: &mut Command) -> Vec<Json> {
+    let printed = command.succeeds();
+    let lines = printed.lines().map(serde_json::from_str);
+    lines.collect::<Result<_, _>>().unwrap()
+}
+
+/// Each posting's reference, fate and parameters.
+fn fates(postings: &[Json]) -> Json {
+    let fate = |it: &Json| json!([it["reference"], it["outcome"]["fate"], it["parameters"]]);
+    postings.iter().map(fate).collect()
+}
+
+fn assert_fails(mut command: Command, expected: &str) {
+    let said = command.fails();
+    assert!(said.contains(expected), "{said}");
+}
+
+/// Leaves a bidder's folder with nothing but its key and its settings.
+fn lose_disk(home: &Path) {
+    let kept: Vec<(PathBuf, Vec<u8>)> = ["identity.key", "bidder.toml"]
+        .map(|name| (home.join(name), fs::read(home.join(name)).unwrap()))
+        .into();
+    fs::remove_dir_all(home).unwrap();
+    fs::create_dir(home).unwrap();
+    for (path, bytes) in kept {
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[test]
+fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let cluster = folder.path().join("cluster");
+    let up = || Running::up(bulkhead("up {} {}", &[&cluster, &example("lane")]));
+    let operators = up();
+    let shipper = |words: &str| bidder(&cluster, "shipper-1", words);
+    let carrier = |words: &str| bidder(&cluster, "carrier-0", words);
+
+    assert_fails(carrier(r#"post 1 {"miles":5}"#), "it is no Shipper");
+    assert_fails(shipper(r#"post 1 {"miles":70000}"#), "from 0 to 65535");
+    assert_fails(
+        shipper(r#"post 1 {"miles":5,"shipper":"shipper-0"}"#),
+        "nothing was sent",
+    );
+    assert_fails(shipper("unpost 1"), "1 is not posted for round 1");
+    assert_fails(
+        shipper(r#"post 1 {"miles":5} --round 0"#),
+        "takes no more postings",
+    );
+    assert_fails(
+        shipper(r#"post 1 {"miles":5} --round 9"#),
+        "takes no postings yet",
+    );
+
+    let file = folder.path().join("loads.csv");
+    let post_file = |text: &str| {
+        fs::write(&file, text).unwrap();
+        let mut command = shipper("post-file");
+        command.arg(&file);
+        command
+    };
+    let said = post_file("reference,miles\n7,100\n8,\n7,300\n").fails();
+    assert!(
+        said.contains("line 3: ") && said.contains("line 4: row 2 has the same"),
+        "{said}"
+    );
+    assert!(lines(&mut shipper("postings")).is_empty());
+    let sent = lines(&mut post_file(
+        "reference,miles\n7,100\n8,200\n9,300\n10,400\n",
+    ));
+    assert_eq!(
+        json!([sent[0]["round"], sent[0]["postings"], sent[0]["status"]]),
+        json!([1, 4, "saved"])
+    );
+    post_file("reference,withdraw,miles\n10,true,\n").succeeds();
+    bidder(&cluster, "shipper-0", r#"post 7 {"miles":999}"#).succeeds();
+
+    // What is saved outlives the operators' processes, and can be changed without the old disk.
+    drop(operators);
+    let _operators = up();
+    lose_disk(&cluster.join("bidders/shipper-1"));
+    shipper("unpost 8").succeeds();
+    shipper(r#"post 9 {"miles":500}"#).succeeds();
+    let expected = |stands: Json, gone: Json| json!([[7, stands, {"miles": 100}], [8, gone, null], [9, stands, {"miles": 500}], [10, gone, null]]);
+    assert_eq!(
+        fates(&lines(&mut shipper("postings"))),
+        expected(Json::Null, Json::Null)
+    );
+
+    close(&cluster, "lane");
+    // Reading the results lets the folder forget the sheets.
+    shipper("results").succeeds();
+    let postings = lines(&mut shipper("postings"));
+    assert_eq!(
+        fates(&postings),
+        expected(json!("listed"), json!("withdrawn"))
+    );
+    let auctions = lines(&mut carrier("auctions"));
+    assert_eq!(auctions.len(), 3);
+    let auction = postings[2]["outcome"]["auction"].as_u64().unwrap();
+    assert_eq!(
+        auctions[auction as usize]["parameters"],
+        json!({"shipper": "shipper-1", "miles": 500})
+    );
+
+    // A late change must not become a second load, nor a late withdrawal seem to work.
+    assert_fails(shipper(r#"post 9 {"miles":600}"#), "takes no more changes");
+    assert_fails(shipper("unpost 9"), "takes no more changes");
+    assert_fails(shipper("unpost 9 --round 1"), "takes no more postings");
+    shipper(r#"post 9 {"miles":600} --round 2"#).succeeds();
+
+    shipper(&format!(
+        r#"bid terms {auction} {{"reserve":9000,"max_transit":48}}"#
+    ))
+    .succeeds();
+    carrier(&format!(
+        r#"bid offers {auction} {{"linehaul":10,"fuel":2,"transit":3}}"#
+    ))
+    .succeeds();
+    let rival = format!(r#"bid offers {auction} {{"linehaul":10,"fuel":3,"transit":3}}"#);
+    bidder(&cluster, "carrier-1", &rival).succeeds();
+    close(&cluster, "lane");
+    let results = lines(&mut carrier("results"));
+    assert_eq!(results[0]["private"]["carrier-0"]["price"], 10 + 3 * 500);
+}
+
+#[test]
+fn a_shipper_that_has_posted_with_its_terms_need_not_be_there_for_the_auction() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let cluster = folder.path().join("cluster");
+    let up = || {
+        let words = "up {} {} --workers 2";
+        Running::up(bulkhead(words, &[&cluster, &example("lane")]))
+    };
+    let operators = up();
+    let shipper = |words: &str| bidder(&cluster, "shipper-1", words);
+    let post = |reference: u64, reserve: i64| {
+        let inputs = json!({"terms": {"reserve": reserve, "max_transit": 48}});
+        shipper(&format!(
+            r#"post {reference} {{"miles":100}} --inputs {inputs}"#
+        ))
+    };
+    assert_fails(post(1, -1), "in `terms`");
+    let offer = r#"post 1 {"miles":100} --inputs {"offers":{"linehaul":1,"fuel":1,"transit":1}}"#;
+    assert_fails(shipper(offer), "`offers` is not an input of this party's");
+    let said = post(1, 1).arg("--round=2").fails();
+    assert!(said.contains("takes no inputs yet"), "{said}");
+
+    let file = folder.path().join("loads.csv");
+    let rows = "1,100,1000,48\n2,100,2000,48\n3,100,3000,48\n4,100,4000,48\n";
+    let header = "reference,miles,terms.reserve,terms.max_transit";
+    fs::write(&file, format!("{header}\n{rows}")).unwrap();
+    shipper("post-file").arg(&file).succeeds();
+    lose_disk(&cluster.join("bidders/shipper-1"));
+    let shown = lines(&mut shipper("postings"));
+    assert_eq!(shown[3]["inputs"], json!({"terms": null}));
+    // New terms for one, none for the next, and the last is taken back.
+    post(2, 2222).succeeds();
+    shipper(r#"post 3 {"miles":100}"#).succeeds();
+    shipper("unpost 4").succeeds();
+    let shown = lines(&mut shipper("postings"));
+    assert_eq!(
+        Json::from_iter(shown.iter().map(|it| it["inputs"].clone())),
+        json!([{"terms": null}, {"terms": {"reserve": 2222, "max_transit": 48}}, {}, {}])
+    );
+
+    let agent = Agent(cluster.join("bidders/shipper-2"));
+    let running = serve(&mut bulkhead("agent {}", &[&agent.0]));
+    agent.until("/v1/status", |status| status["posting_round"] == 1);
+    let terms = json!({"terms": {"reserve": 5000, "max_transit": 48}});
+    let body = json!({"parameters": {"miles": 100}, "inputs": terms}).to_string();
+    for reference in [1, 2] {
+        let request = format!("PUT /v1/rounds/1/postings/{reference}?wait_ms=300000");
+        assert_eq!(agent.ask(&request, &body).0, 200);
+    }
+    assert_eq!(
+        agent.ask("GET /v1/rounds/1/postings", "").1[0]["inputs"],
+        terms
+    );
+    drop(running);
+
+    // Both shippers are gone, and every operator restarts.
+    drop(operators);
+    let _operators = up();
+    close(&cluster, "lane");
+    // One comes back, to amend its terms by the auction's number.
+    let amendment = r#"bid terms 4 {"reserve":5555,"max_transit":48} --round 1"#;
+    bidder(&cluster, "shipper-2", amendment).succeeds();
+    let carrier = |words: &str| bidder(&cluster, "carrier-0", words);
+    assert_eq!(lines(&mut carrier("auctions")).len(), 5);
+    for auction in 0..5 {
+        let offer = r#"{"linehaul":10,"fuel":2,"transit":3}"#;
+        carrier(&format!("bid offers {auction} {offer}")).succeeds();
+    }
+    close(&cluster, "lane");
+
+    // A carrier that has no rival is paid the reserve.
+    let prices = |party: &str| {
+        let results = lines(&mut bidder(&cluster, party, "results --round 1"));
+        Json::from_iter(
+            results
+                .iter()
+                .map(|it| it["private"][party]["price"].clone()),
+        )
+    };
+    assert_eq!(prices("carrier-0"), json!([1000, 2222, null, 5000, 5555]));
+    assert_eq!(prices("shipper-1"), json!([1000, 2222, null]));
+
+    // Terms count against the quota of bids, and a posting never goes without its terms.
+    let file = cluster.join("cluster.toml");
+    bulkhead("admin --cluster {} limit lane shipper-1 --bids 1", &[&file]).succeeds();
+    close(&cluster, "lane");
+    post(7, 7000).succeeds();
+    let said = post(8, 8000).arg("--patience=5").fails();
+    assert!(
+        said.contains("nothing was posted") && said.contains("quota of 1 bids"),
+        "{said}"
+    );
+    assert_eq!(lines(&mut shipper("postings --round 4")).len(), 1);
+}
+
+#[test]
+fn administrators_set_the_quotas_of_postings() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let cluster = folder.path().join("cluster");
+    let _up = Running::up(bulkhead("up {} {}", &[&cluster, &example("capacity")]));
+    let file = cluster.join("cluster.toml");
+    let admin = |words: &str| bulkhead(&format!("admin --cluster {{}} {words}"), &[&file]);
+
+    assert_fails(
+        admin("limit capacity shipper --postings 1000000000"),
+        "3000000000 postings of",
+    );
+    let shown = admin("limit capacity shipper-0 --postings 2").succeeds();
+    assert!(
+        shown.contains("slots, 2 postings") && shown.contains("kept for postings"),
+        "{shown}"
+    );
+    let carriers = shown.lines().find(|line| line.contains("carrier-0"));
+    assert!(carriers.unwrap().ends_with("slots"), "{shown}");
+
+    // The quota holds from the first round that was not open.
+    close(&cluster, "capacity");
+    close(&cluster, "capacity");
+    let shipper = |words: &str| bidder(&cluster, "shipper-0", words);
+    shipper("post 1").succeeds();
+    shipper("post 2").succeeds();
+    assert_fails(shipper("post 3 --patience 5"), "postings");
+    bidder(&cluster, "shipper-1", "post 3").succeeds();
+
+    // The administrators can still list auctions of their own, which come first.
+    let listing = folder.path().join("auctions.csv");
+    fs::write(&listing, "shipper\nshipper-2\n").unwrap();
+    admin("list capacity --round 3").arg(&listing).succeeds();
+    close(&cluster, "capacity");
+    let auctions = lines(&mut shipper("auctions"));
+    let shippers: Json = auctions
+        .iter()
+        .map(|it| it["parameters"]["shipper"].clone())
+        .collect();
+    assert_eq!(
+        shippers,
+        json!(["shipper-2", "shipper-0", "shipper-0", "shipper-1"])
+    );
+    let postings = lines(&mut shipper("postings"));
+    assert_eq!(
+        json!([postings[2]["status"], postings[2]["outcome"]]),
+        json!(["refused", null])
+    );
+}
+
+/// Each dock counts its visits, whoever posts it.
+const DOCKS: &str = "committee 4 tolerating 1;
+family Shipper;
+
+program docks(dock: u8, shipper: Shipper) posted by shipper {
+    state per dock across posters;
+    state visits: u8 = 0;
+    input loads: u8? from shipper {read: shipper, trust: shipper};
+    visits += 1;
+    output visits to all;
+}";
+
+#[test]
+fn an_agent_tells_the_fate_of_each_posting_and_keeps_it() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let cluster = folder.path().join("cluster");
+    let rule = folder.path().join("docks.bh");
+    fs::write(&rule, DOCKS).unwrap();
+    let _up = Running::up(bulkhead("up {} {}", &[&cluster, &rule]));
+    let agent = Agent(cluster.join("bidders/shipper-1"));
+    let start = || serve(&mut bulkhead("agent {}", &[&agent.0]));
+    let running = start();
+
+    agent.until("/v1/status", |status| status["posting_round"] == 1);
+    let (_, program) = agent.ask("GET /v1/program", "");
+    assert_eq!(program["posted_parameters"]["required"], json!(["dock"]));
+    let put = |place: &str, dock: u32| {
+        let body = json!({"parameters": {"dock": dock}}).to_string();
+        agent.ask(&format!("PUT /v1/rounds/{place}?wait_ms=300000"), &body)
+    };
+    assert_eq!(put("0/postings/1", 1).0, 409);
+    assert_eq!(put("9/postings/1", 1).0, 409);
+    assert_eq!(put("1/postings/1", 256).0, 422);
+    let slips = r#"[{"reference": 1}, {"reference": 2, "parameters": {"dock": 2}}]"#;
+    let (code, problem) = agent.ask("POST /v1/rounds/1/postings", slips);
+    assert_eq!((code, &problem["rows"][0]["row"]), (422, &json!(0)));
+    assert_eq!(agent.ask("GET /v1/rounds/1/postings", "").1, json!([]));
+
+    let csv = format!("{}\r\nContent-Type: text/csv", agent.owner());
+    let request = "POST /v1/rounds/1/postings?wait_ms=300000";
+    let sent = agent.ask_with(request, &csv, "reference,dock\n1,1\n2,2\n3,3\n");
+    assert_eq!(
+        sent,
+        (200, json!({"status": "saved", "postings": 3, "saved": 3}))
+    );
+    assert_eq!(put("1/postings/1", 11).0, 200);
+    assert_eq!(
+        agent
+            .ask("DELETE /v1/rounds/1/postings/2?wait_ms=300000", "")
+            .0,
+        200
+    );
+    bidder(&cluster, "shipper-0", r#"post 1 {"dock":3}"#).succeeds();
+
+    // The round closes while the agent is away.
+    drop(running);
+    close(&cluster, "docks");
+    let running = start();
+    let expected =
+        json!([[1, "listed", {"dock": 11}], [2, "withdrawn", null], [3, "key_taken", {"dock": 3}]]);
+    let postings = agent.until("/v1/rounds/1/postings", |it| it[0]["outcome"].is_object());
+    assert_eq!(fates(postings.as_array().unwrap()), expected);
+    let (_, auctions) = agent.ask("GET /v1/rounds/1/auctions", "");
+    let parameters = |number: &Json| &auctions[number.as_u64().unwrap() as usize]["parameters"];
+    assert_eq!(
+        parameters(&postings[0]["outcome"]["auction"]),
+        &json!({"dock": 11, "shipper": "shipper-1"})
+    );
+    assert_eq!(
+        parameters(&postings[2]["outcome"]["taken_by"])["shipper"],
+        "shipper-0"
+    );
+    assert_eq!(put("1/postings/1", 12).0, 409);
+
+    // The state that one poster left goes to the next.
+    assert_eq!(put("2/postings/1", 3).0, 200);
+    for _ in 0..7 {
+        close(&cluster, "docks");
+    }
+    let results = agent.until("/v1/rounds/2/results", |it| it[0].is_object());
+    assert_eq!(results[0]["auctions"][0]["public"]["visits"], 2);
+
+    // The operators have forgotten round 1 by now, and the agent has not.
+    agent.until("/v1/status", |status| {
+        status["latest_results"]["round"] == 7
+    });
+    drop(running);
+    let _running = start();
+    assert_eq!(agent.ask("GET /v1/rounds/1/postings", ""), (200, postings));
+}
+
+#[test]
+fn the_served_demo_goes_on_with_no_administrator() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let words = "demo --serve --rule {} --out demo --auctions 30 --window 3 --as shipper-0";
+    let _demo = serve(bulkhead(words, &[&example("lane")]).current_dir(&folder));
+    let demo = folder.path().join("demo");
+    let agent = Agent(demo.join("bidders/shipper-0"));
+
+    // On a slow machine the made-up parties may miss a round, but not all of them.
+    let mut events = agent.events("/v1/results?from=3", "").take(40);
+    let results = events
+        .find(|results| results["auctions"][0].is_object())
+        .unwrap();
+    let path = format!("/v1/rounds/{}/postings", results["round"]);
+    let postings = agent.until(&path, |postings| postings[0]["outcome"].is_object());
+    let posted = postings.as_array().unwrap().iter();
+    let posted: Vec<_> = posted.map(|it| &it["outcome"]["auction"]).collect();
+    let cleared = results["auctions"].as_array().unwrap().iter();
+    assert_eq!(posted, Vec::from_iter(cleared.map(|it| &it["auction"])));
+}

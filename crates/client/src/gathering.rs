@@ -1,0 +1,520 @@
+//! Gathering one window's results from the operators' answers: rule H5 of `docs/protocol.md`.
+//!
+//! A result is believed on the five signatures of its window's head. Each operator sends its own
+//! with its answer, and until there are five the answers are only kept: nothing is opened, and
+//! everyone is still asked.
+//!
+//! Signatures cannot show that nothing was left out or put in, so the bidder also waits until t + 1
+//! operators, one of which is honest, list each auction, or t + 1 do not. That is settled for each
+//! shard by itself, since an operator with a dead worker still speaks for its other shards.
+//!
+//! An *excerpt* is those of a shard's results that concern this party, with their Merkle proof
+//! ([`ProvedResults`]). It costs nothing unless it brings news. Of a long excerpt most operators
+//! send only the table of contents. It comes from the others, or in pages: see [`Delivery`].
+
+use crate::{
+    Error, Opened,
+    download::{Download, HEDGE},
+    opener::Opener,
+    quorum_rpc::Inquiry,
+};
+use bulkhead_primitives::{AuctionId, Instant, OperatorId, Shard, Window, codec};
+use bulkhead_protocol::{
+    bidder::{Answer, Interest, Part, REPLY_LIST_BYTES_MAX, Reply, Request},
+    motion::Program,
+    page::{self, Delivery},
+    result_view::ResultView,
+    results::{Head, ProvedResults},
+    timing,
+};
+use futures::{FutureExt, future::select_all};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
+
+/// An operator remembers who is watching, so there is seldom a need to say it again. The prober
+/// says it sooner once the window has closed.
+const WATCH_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(64);
+
+/// How much of one operator's word is kept, over all shards. Any one answer fits. But a cheater may
+/// send one as large for each shard, long before there is a head to hold them against.
+const CLAIMS_BYTES_MAX: u64 = 2 * REPLY_LIST_BYTES_MAX as u64;
+
+/// Auctions in rising order, each with the size of its result.
+type Contents = Vec<(AuctionId, u64)>;
+
+/// The results that concern this party and those asked for besides, in order of auction.
+pub(crate) async fn gather(
+    opener: Arc<Opener>,
+    window: Window,
+    also: Interest,
+) -> Result<Vec<Opened>, Error> {
+    let client = opener.client.clone();
+    let shards = client.program().shards;
+    let is_answer = move |reply: &Reply| match reply {
+        Reply::Results(answer) => answer.head.statement.window == window,
+        Reply::Certified(head) => head.statement.window == window,
+        _ => false,
+    };
+    let request = Request::Watch {
+        window,
+        also: also.clone(),
+    };
+    let watch = client.0.rpc.ask_all(&request, is_answer);
+    let watch = watch.pausing(WATCH_PAUSES).due_after(window);
+    let mut unsettled = Vec::new();
+    for index in 0..shards {
+        unsettled.push(ShardState::new(window.shard(index)));
+    }
+    let gathering = Gathering {
+        opener,
+        window,
+        also,
+        silent: client.committee().operators().collect(),
+        next_silence_check: None,
+        // At worst an operator answers for each shard apart. Its answer to a repetition may be close
+        // behind, and must not push out one with an excerpt, which is sent only once.
+        watch: watch.keeping_unread(2 * usize::from(shards)),
+        unsettled,
+        opened: BTreeMap::new(),
+        results: Vec::new(),
+    };
+    gathering.run().await
+}
+
+struct Gathering {
+    opener: Arc<Opener>,
+    window: Window,
+    also: Interest,
+    watch: Inquiry<Reply>,
+    /// The operators that have not answered at all.
+    silent: BTreeSet<OperatorId>,
+    /// `None` until the head is certified.
+    next_silence_check: Option<Instant>,
+    unsettled: Vec<ShardState>,
+    /// Verified. But a cheater may have shown us true results that do not concern us.
+    opened: BTreeMap<AuctionId, Opened>,
+    /// Those of the settled shards.
+    results: Vec<Opened>,
+}
+
+/// What has been heard of one shard.
+struct ShardState {
+    shard: Shard,
+    /// At most one for each operator.
+    claims: Vec<Claim>,
+    /// The auctions that concern us, once the claims leave no doubt.
+    contents: Option<Contents>,
+    /// Until when results may still come unasked. It is set with the `contents`.
+    patience: Instant,
+    download: Option<Download>,
+}
+
+/// What one operator says concerns us in one shard.
+struct Claim {
+    operator: OperatorId,
+    head: Head,
+    /// `None` says that nothing concerns us.
+    part: Option<Part>,
+    /// Whether its excerpt has been looked at.
+    is_spent: bool,
+}
+
+impl Claim {
+    fn contents(&self) -> &[(AuctionId, u64)] {
+        self.part.as_ref().map_or(&[], |part| &part.contents)
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.part.as_ref().map_or(0, Part::size_bytes)
+    }
+
+    fn has_excerpt(&self) -> bool {
+        self.part
+            .as_ref()
+            .is_some_and(|part| part.excerpt.is_some())
+    }
+}
+
+impl Gathering {
+    async fn run(mut self) -> Result<Vec<Opened>, Error> {
+        let host = self.opener.client.0.host.clone();
+        loop {
+            // Nothing is opened until a quorum has signed the head.
+            if let Some(head) = self.opener.head() {
+                self.open_excerpts(&head.statement).await?;
+                self.settle(host.now());
+                if self.unsettled.is_empty() {
+                    self.results.sort_by_key(|result| result.auction);
+                    return Ok(std::mem::take(&mut self.results));
+                }
+                self.excuse_those_who_have_answered();
+                self.check_silence(host.now());
+            }
+            let waiting = self.unsettled.iter().filter(|it| it.download.is_none());
+            let patiences = waiting.map(|state| state.patience);
+            let next_look = patiences.chain(self.next_silence_check).min();
+            tokio::select! {
+                biased;
+                page = next_page(&mut self.unsettled) => self.keep(page?),
+                (operator, reply) = self.watch.next() => self.hear(operator, reply)?,
+                () = host.sleep_until(next_look.unwrap_or(Instant::NEVER)) => {}
+            }
+        }
+    }
+
+    fn hear(&mut self, operator: OperatorId, reply: Arc<Reply>) -> Result<(), Error> {
+        self.silent.remove(&operator);
+        let answer = match Arc::unwrap_or_clone(reply) {
+            Reply::Results(answer) => *answer,
+            Reply::Certified(head) => return self.opener.count(operator, &head),
+            _ => return Ok(()),
+        };
+        self.opener.count(operator, &answer.head)?;
+        let program = self.opener.client.program();
+        if add_claims(&mut self.unsettled, program, &self.also, operator, answer) {
+            self.watch.hurry();
+        }
+        Ok(())
+    }
+
+    /// Drops the claims that were made under another head, and opens whatever is new in the rest.
+    async fn open_excerpts(&mut self, head: &Head) -> Result<(), Error> {
+        let mut news = BTreeMap::<AuctionId, ResultView>::new();
+        for state in &mut self.unsettled {
+            state.claims.retain(|it| it.head == *head);
+            for claim in &mut state.claims {
+                if std::mem::replace(&mut claim.is_spent, true) {
+                    continue;
+                }
+                let Some(bytes) = claim.part.as_ref().and_then(|part| part.excerpt.as_ref()) else {
+                    continue;
+                };
+                let is_known = |(auction, _): &(AuctionId, u64)| {
+                    self.opened.contains_key(auction) || news.contains_key(auction)
+                };
+                if claim.contents().iter().all(is_known) {
+                    continue;
+                }
+                let decoded = codec::decode_within::<ProvedResults>(bytes, REPLY_LIST_BYTES_MAX);
+                let Ok(excerpt) = decoded else {
+                    continue;
+                };
+                let valid = excerpt.cleared.shard == state.shard && self.opener.verify(&excerpt);
+                self.opener.report(claim.operator, &excerpt, valid);
+                if valid {
+                    news.extend(excerpt.results.into_iter().map(|it| (it.auction, it)));
+                }
+            }
+        }
+        news.retain(|auction, _| !self.opened.contains_key(auction));
+        let opened = self.opener.open_all(news.into_values().collect()).await?;
+        self.keep(opened);
+        Ok(())
+    }
+
+    fn keep(&mut self, opened: Vec<Opened>) {
+        self.opened
+            .extend(opened.into_iter().map(|result| (result.auction, result)));
+    }
+
+    /// Finishes the shards that lack nothing, and fetches in pages what will not come unasked.
+    fn settle(&mut self, now: Instant) {
+        let client = &self.opener.client;
+        let one_honest = client.committee().one_honest();
+        for mut state in std::mem::take(&mut self.unsettled) {
+            // A proof cannot show that an auction was left out, so t + 1 must say which are ours.
+            if state.contents.is_none()
+                && let Some(contents) = agreed_contents(&state.claims, one_honest)
+            {
+                if contents.is_empty() {
+                    continue;
+                }
+                state.patience = now + client.0.rpc.timeout(patience_for(&contents));
+                state.contents = Some(contents);
+            }
+            let Some(contents) = &state.contents else {
+                self.unsettled.push(state);
+                continue;
+            };
+            let is_missing = |entry: &&(AuctionId, u64)| !self.opened.contains_key(&entry.0);
+            let mut missing = contents.iter().filter(is_missing).copied().peekable();
+            if missing.peek().is_none() {
+                for (auction, _) in contents {
+                    self.results.extend(self.opened.remove(auction));
+                }
+                continue;
+            }
+            // Asking for what is on its way would only lengthen the operators' queues.
+            if state.download.is_none()
+                && (now >= state.patience || !self.awaits_a_sender(&state, contents))
+            {
+                let has_waited = now >= state.patience;
+                tracing::debug!(path = "pages-asked-for", shard = %state.shard, has_waited);
+                state.download = Some(Download::new(self.opener.clone(), state.shard, missing));
+            }
+            self.unsettled.push(state);
+        }
+    }
+
+    /// Whether an operator that has yet to answer should send these results unasked.
+    fn awaits_a_sender(&self, state: &ShardState, contents: &Contents) -> bool {
+        let client = &self.opener.client;
+        if Delivery::of(size_bytes(contents), client.program().shards) != Delivery::FromAssigned {
+            return false;
+        }
+        let is_sender = |operator: &OperatorId| {
+            page::is_sender(*operator, client.party(), state.shard, client.committee())
+        };
+        let reachable = client.0.rpc.reachable();
+        reachable
+            .into_iter()
+            .filter(is_sender)
+            .any(|sender| !state.has_heard(sender))
+    }
+
+    /// A gateway that has lost power closes no link. If the results are certified and we still lack
+    /// an operator's word, its connection should not wait to find that out.
+    fn check_silence(&mut self, now: Instant) {
+        let client = &self.opener.client.0;
+        let next = now + client.rpc.timeout(timing::HEDGE);
+        if now < *self.next_silence_check.get_or_insert(next) {
+            return;
+        }
+        self.next_silence_check = Some(next);
+        if self.unsettled.iter().any(|state| state.contents.is_none()) {
+            client
+                .unresponsive
+                .set_missed(self.window, self.silent.clone());
+        } else {
+            client.unresponsive.clear_missed(self.window);
+        }
+    }
+
+    fn excuse_those_who_have_answered(&mut self) {
+        for operator in self.opener.client.committee().operators() {
+            if self.unsettled.iter().all(|state| state.has_heard(operator)) {
+                self.watch.excuse(operator);
+            }
+        }
+    }
+}
+
+impl Drop for Gathering {
+    fn drop(&mut self) {
+        self.opener.client.0.unresponsive.clear_missed(self.window);
+    }
+}
+
+impl ShardState {
+    fn new(shard: Shard) -> Self {
+        Self {
+            shard,
+            claims: Vec::new(),
+            contents: None,
+            patience: Instant::NEVER,
+            download: None,
+        }
+    }
+
+    fn has_heard(&self, operator: OperatorId) -> bool {
+        self.claims.iter().any(|claim| claim.operator == operator)
+    }
+
+    /// Whether it is the operator's first claim. A later one counts in its place only if it is made
+    /// under another head, or brings the excerpt that the first lacked.
+    fn add(&mut self, claim: Claim) -> bool {
+        let mut claims = self.claims.iter_mut();
+        let Some(earlier) = claims.find(|it| it.operator == claim.operator) else {
+            self.claims.push(claim);
+            return true;
+        };
+        if earlier.head != claim.head || (claim.has_excerpt() && !earlier.has_excerpt()) {
+            *earlier = claim;
+        }
+        false
+    }
+}
+
+/// Gives each shard what an answer says of it. Whether that is the operator's first word on any.
+fn add_claims(
+    unsettled: &mut [ShardState],
+    program: &Program,
+    also: &Interest,
+    operator: OperatorId,
+    answer: Answer,
+) -> bool {
+    let head = answer.head.statement;
+    let mut named = BTreeMap::<u16, Vec<AuctionId>>::new();
+    if let Interest::These(auctions) = also {
+        for &auction in auctions.iter().filter(|it| **it < head.auctions) {
+            let index = program.shard_of(auction);
+            named.entry(index).or_default().push(auction);
+        }
+    }
+    let mut parts = answer.parts;
+    let mut room_bytes = CLAIMS_BYTES_MAX.saturating_sub(held_bytes(unsettled, operator));
+
+    let mut is_news = false;
+    for state in unsettled {
+        let index = state.shard.index;
+        if answer.absent.binary_search(&index).is_ok() {
+            continue;
+        }
+        let place = parts.binary_search_by_key(&index, |(it, _)| *it).ok();
+        let claim = Claim {
+            operator,
+            head: head.clone(),
+            part: place.map(|place| std::mem::take(&mut parts[place].1)),
+            is_spent: false,
+        };
+        let is_complete = if *also == Interest::All {
+            let all = program.auctions_of(index, head.auctions);
+            covers(claim.contents(), all)
+        } else {
+            let named = named.remove(&index).unwrap_or_default();
+            covers(claim.contents(), named)
+        };
+        // A list of auctions that the head does not have would be sorted anew after every answer.
+        let last = claim.contents().last();
+        let is_possible = last.is_none_or(|(auction, _)| *auction < head.auctions);
+        if is_complete && is_possible && claim.size_bytes() <= room_bytes {
+            room_bytes -= claim.size_bytes();
+            is_news |= state.add(claim);
+        }
+    }
+    is_news
+}
+
+fn held_bytes(unsettled: &[ShardState], operator: OperatorId) -> u64 {
+    let claims = unsettled.iter().flat_map(|state| &state.claims);
+    let own = claims.filter(|claim| claim.operator == operator);
+    own.map(Claim::size_bytes).sum()
+}
+
+fn size_bytes(contents: &Contents) -> u64 {
+    contents.iter().map(|(_, size_bytes)| size_bytes).sum()
+}
+
+/// How long the senders have. All t + 1 can fail where workers are dead at many operators, and to
+/// ask for a small excerpt in vain costs little.
+fn patience_for(contents: &Contents) -> Duration {
+    if size_bytes(contents) <= page::SMALL_EXCERPT_BYTES {
+        return timing::RETRY;
+    }
+    HEDGE
+}
+
+/// The next page of any shard that is being downloaded. Cancelling this loses nothing.
+async fn next_page(shards: &mut [ShardState]) -> Result<Vec<Opened>, Error> {
+    let mut pages = Vec::new();
+    for state in shards {
+        if let Some(download) = &mut state.download {
+            // An operator that has answered is up and has the results.
+            let sources: Vec<_> = state.claims.iter().map(|claim| claim.operator).collect();
+            pages.push(async move { download.next(&sources).await }.boxed());
+        }
+    }
+    if pages.is_empty() {
+        return std::future::pending().await;
+    }
+    select_all(pages).await.0
+}
+
+/// Whether a claim has all that was asked for by name. If not, it may answer an earlier question.
+fn covers(shown: &[(AuctionId, u64)], named: impl IntoIterator<Item = AuctionId>) -> bool {
+    // An operator that names an auction twice must not count twice.
+    if !shown.is_sorted_by(|earlier, later| earlier.0 < later.0) {
+        return false;
+    }
+    let is_shown = |auction| shown.binary_search_by_key(&auction, |it| it.0).is_ok();
+    named.into_iter().all(is_shown)
+}
+
+/// The auctions that concern us, with their true sizes. `None` until the claims leave no doubt.
+fn agreed_contents(claims: &[Claim], one_honest: usize) -> Option<Contents> {
+    if claims.len() < one_honest {
+        return None;
+    }
+    let mut entries: Vec<_> = claims.iter().flat_map(Claim::contents).collect();
+    entries.sort();
+    let mut contents = Contents::new();
+    for same in entries.chunk_by(|one, other| one == other) {
+        let listed_by = same.len();
+        let omitted_by = claims.len() - listed_by;
+        if listed_by >= one_honest {
+            // An honest operator says that it is ours, and how large it is.
+            contents.push(*same[0]);
+        } else if omitted_by < one_honest {
+            // The cheaters could be on either side, so wait for more answers.
+            return None;
+        }
+    }
+    Some(contents)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::Digest;
+    use bulkhead_protocol::{fixtures, results::SignedHead};
+    use bytes::Bytes;
+
+    const SHARDS: u16 = 128;
+    const AUCTIONS: AuctionId = 1000;
+    const CHEATER: OperatorId = OperatorId(0);
+
+    fn unsettled() -> Vec<ShardState> {
+        let state = |index| ShardState::new(Window::first(0).shard(index));
+        (0..SHARDS).map(state).collect()
+    }
+
+    /// Hears an answer that speaks for one shard alone.
+    fn hear(unsettled: &mut [ShardState], operator: OperatorId, index: u16, part: Part) -> bool {
+        let statement = Head {
+            window: Window::first(0),
+            previous: Digest::ZERO,
+            auctions: AUCTIONS,
+            shards: Digest::ZERO,
+        };
+        let answer = Answer {
+            head: SignedHead {
+                statement,
+                signatures: Vec::new(),
+            },
+            absent: (0..SHARDS).filter(|other| *other != index).collect(),
+            parts: vec![(index, part)],
+        };
+        let ledger = fixtures::ledger(SHARDS);
+        let program = &ledger.deployments()[0].program;
+        add_claims(unsettled, program, &Interest::NamingMe, operator, answer)
+    }
+
+    #[test]
+    fn a_full_frame_for_each_shard_fills_only_its_senders_room() {
+        let mut unsettled = unsettled();
+        let part = Part {
+            contents: Vec::new(),
+            excerpt: Some(Bytes::from(vec![0; 60 << 20])),
+        };
+        for index in 0..SHARDS {
+            hear(&mut unsettled, CHEATER, index, part.clone());
+        }
+        assert!(held_bytes(&unsettled, CHEATER) <= 256 << 20);
+        assert!(hear(&mut unsettled, OperatorId(1), 0, part));
+    }
+
+    #[test]
+    fn a_claim_is_no_longer_than_its_head_has_auctions() {
+        let mut unsettled = unsettled();
+        let part = |auctions| Part {
+            contents: (0..auctions).map(|auction| (auction, 1)).collect(),
+            excerpt: None,
+        };
+        assert!(!hear(&mut unsettled, CHEATER, 0, part(AUCTIONS + 1)));
+        assert!(hear(&mut unsettled, CHEATER, 0, part(AUCTIONS)));
+    }
+}

@@ -1,0 +1,406 @@
+//! Posting auctions, and learning what became of them: rules D1 and D6 of `docs/protocol.md`.
+//!
+//! A posting is a row of a sheet. So it is synced, sent, saved and recovered as a bid is.
+
+use crate::{
+    Client, Error, Ticket,
+    bidding::{Register, Signing},
+    journal::SheetWithValues,
+    quorum_rpc::{Answers, repeated},
+    terms::{self, PreparedTerms, TermsKeys},
+};
+use bulkhead_primitives::{SeedEpoch, Shard, Window};
+use bulkhead_protocol::{
+    bidder::{PostedPage, Reply, Request},
+    posting::{Posted, Posting, REPLY_POSTINGS_MAX},
+    sheet::{Header, SHEET_BYTES_MAX, Sheet, SheetId},
+    terms::PostingId,
+};
+use bytes::Bytes;
+use rand::RngExt;
+use serde_json::Value as Json;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// An auction of the party's own, a change to one, or its withdrawal.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Post {
+    /// The party's own name for the auction in this round. A change names it again.
+    pub reference: u64,
+    /// `None` takes a version above any that this party can have used, which is always safe. A
+    /// caller that gives versions answers for them: the same post again is a resend, and another
+    /// under the same version is equivocation, after which the auction is not listed. After a lost
+    /// disk it must give new ones, since inputs that are signed twice do not count.
+    pub version: Option<u64>,
+    /// All the words of the auction's parameters, with the party's own. `None` withdraws.
+    pub parameters: Option<Vec<u64>>,
+    /// The party's own bids in the auction, such as its secret terms, by the input's index. They
+    /// are for this version alone, so a change must give them again.
+    pub inputs: BTreeMap<u8, Json>,
+}
+
+impl Post {
+    /// Posts an auction, or replaces the one with this reference.
+    pub fn new(reference: u64, parameters: Vec<u64>) -> Self {
+        Self {
+            parameters: Some(parameters),
+            ..Self::withdrawal(reference)
+        }
+    }
+
+    /// Withdraws the auction with this reference.
+    pub fn withdrawal(reference: u64) -> Self {
+        Self {
+            reference,
+            version: None,
+            parameters: None,
+            inputs: BTreeMap::new(),
+        }
+    }
+}
+
+/// The postings that this party is known to have signed.
+#[derive(Default)]
+pub(crate) struct SignedPostings {
+    /// By window and reference, each with its sheet.
+    signed: BTreeMap<(Window, u64), Vec<(Posting, SheetId)>>,
+    /// The highest version that has been given to a post which waits for terms to be saved.
+    reserved: BTreeMap<(Window, u64), u64>,
+}
+
+impl SignedPostings {
+    pub fn remember(&mut self, signed: &SheetWithValues) {
+        let header = &signed.sheet.header;
+        for posting in &header.postings {
+            let versions = self.signed.entry((header.shard.window, posting.reference));
+            versions.or_default().push((posting.clone(), signed.id));
+        }
+    }
+
+    fn reserve(&mut self, window: Window, post: &Post) {
+        let highest = self.reserved.entry((window, post.reference)).or_default();
+        *highest = post.version.unwrap_or(0).max(*highest);
+    }
+
+    pub fn forget_before(&mut self, window: Window) {
+        self.signed = self.signed.split_off(&(window, 0));
+        self.reserved = self.reserved.split_off(&(window, 0));
+    }
+
+    pub fn sheet_ids(&self, window: Window) -> impl Iterator<Item = SheetId> {
+        let references = self.signed.range((window, 0)..=(window, u64::MAX));
+        references.flat_map(|(_, versions)| versions.iter().map(|(_, sheet)| *sheet))
+    }
+
+    fn versions(&self, window: Window, reference: u64) -> &[(Posting, SheetId)] {
+        self.signed
+            .get(&(window, reference))
+            .map_or(&[], Vec::as_slice)
+    }
+}
+
+/// A posting that is ready for a sheet.
+struct Row {
+    posting: Posting,
+    /// The indexes of the posts that it carries.
+    posts: Vec<usize>,
+}
+
+impl Client {
+    /// Signs the posts in as few sheets as it can. `window` is the first stage of a round, and the
+    /// auctions run in the round after it. If any post is bad, none is sent.
+    ///
+    /// If posts have inputs, this first waits until their round is open and they are saved. So a
+    /// posting that is saved has its inputs saved too. To cancel the call posts nothing.
+    pub async fn post(&self, window: Window, mut posts: Vec<Post>) -> Result<Vec<Ticket>, Error> {
+        let mut terms = Vec::new();
+        let mut complaints = Vec::new();
+        for (index, post) in posts.iter().enumerate() {
+            let checked = self.check_post(window, post);
+            match checked.and_then(|()| self.prepare_terms(running_window(window), post)) {
+                Ok(prepared) => terms.push(prepared),
+                Err(reason) => complaints.push((index, reason)),
+            }
+        }
+        if !complaints.is_empty() {
+            return Err(Error::Orders(complaints));
+        }
+        let (epoch, _) = self.listing(window.round, &[]).await;
+        // Operators take it that a party with a sheet in a round has that round's pad keys.
+        self.pad_keys(epoch).await.ok_or(Error::Expired(window))?;
+        let shard = self.intake_shard(window);
+        // What an earlier process signed counts against a strict quota too.
+        let strict_quota = self.strict_quota(window.round);
+        if strict_quota.is_some() || posts.iter().any(|post| post.version.is_none()) {
+            self.recover(shard).await;
+        }
+        if terms.iter().any(|terms| !terms.is_empty()) {
+            self.save_terms(shard, &mut posts, terms).await?;
+        }
+
+        let mut register = self.0.register.lock().await;
+        let mut signing = Signing::default();
+        give_versions(shard, &mut posts, &register)?;
+        let rows = new_rows(shard, posts, &register, &mut signing);
+        for rows in cut_into_sheets(rows) {
+            let sheet = Arc::new(self.sign_postings(shard, epoch, &rows));
+            let posts = rows.into_iter().flat_map(|row| row.posts);
+            signing.orders_by_sheet.insert(sheet.id, posts.collect());
+            signing.fresh.push(sheet);
+        }
+        register
+            .spending
+            .check_room(window, &signing, strict_quota)?;
+        Ok(self.dispatch(window.round, signing, &mut register))
+    }
+
+    /// Gives the posts their versions, and waits until the terms of each are saved.
+    async fn save_terms(
+        &self,
+        shard: Shard,
+        posts: &mut [Post],
+        terms: Vec<Vec<PreparedTerms>>,
+    ) -> Result<(), Error> {
+        let window = running_window(shard.window);
+        // Seeds may be renewed between the two rounds.
+        let (epoch, _) = self.listing(window.round, &[]).await;
+        let pad_keys = self.pad_keys(epoch).await.ok_or(Error::Expired(window))?;
+        let keys = TermsKeys {
+            window,
+            epoch,
+            pad_keys,
+        };
+        // Also if the caller gives the versions. An earlier process may have saved these very terms
+        // and lost its disk. A second sheet would void them, and the auction would run without any.
+        self.recover(self.intake_shard(window)).await;
+
+        let mut register = self.0.register.lock().await;
+        let mut with_terms = Vec::new();
+        give_versions(shard, posts, &register)?;
+        for (index, (post, terms)) in posts.iter().zip(terms).enumerate() {
+            if let (Some(version), Some(parameters)) = (post.version, &post.parameters) {
+                let posting = PostingId::new(post.reference, version, parameters);
+                with_terms.push((index, posting, terms));
+            }
+        }
+        let tickets = self.send_terms(&keys, with_terms, &mut register)?;
+        // Other calls go on meanwhile, and must take higher versions than these.
+        for post in posts {
+            register.postings.reserve(shard.window, post);
+        }
+        drop(register);
+        terms::await_saved(tickets).await
+    }
+
+    fn check_post(&self, window: Window, post: &Post) -> Result<(), String> {
+        let schema = &self.program().form;
+        if !schema.may_post(self.party()) {
+            return Err("the program does not let this party post auctions".into());
+        }
+        if window.stage != 0 {
+            return Err("auctions are posted in the first stage of a round".into());
+        }
+        if let Some(calendar) = self.known_calendar()
+            && let Some(last) = calendar.retired_before(window.round.saturating_add(1))
+        {
+            return Err(format!("the rule is retired, and round {last} is its last"));
+        }
+        if let Some(parameters) = &post.parameters
+            && !schema.allows_posting(self.party(), parameters)
+        {
+            return Err("the parameters do not fit their types, or name another party".into());
+        }
+        Ok(())
+    }
+
+    fn sign_postings(&self, shard: Shard, epoch: SeedEpoch, rows: &[Row]) -> SheetWithValues {
+        let header = Header {
+            program: self.program().hash,
+            epoch,
+            shard,
+            party: self.party(),
+            salt: self.0.host.rng().random(),
+            bids: Vec::new(),
+            clear: Bytes::new(),
+            postings: rows.iter().map(|row| row.posting.clone()).collect(),
+            terms: Vec::new(),
+        };
+        let genesis = self.roster().genesis();
+        let sheet = Sheet::sign(header, Bytes::new(), genesis, &self.0.key);
+        SheetWithValues {
+            id: sheet.id(genesis),
+            sheet,
+            values: Vec::new(),
+        }
+    }
+
+    /// What became of this party's postings for a round, which it sent in the round before. They
+    /// are in order of reference. This waits until they are listed. `None` if the operators have
+    /// forgotten the round, or if the rule is retired before it.
+    pub async fn postings(&self, round: u64) -> Option<Vec<Posted>> {
+        let mut postings: Vec<Posted> = Vec::new();
+        loop {
+            let after = postings.last().map(|posted| posted.reference);
+            let page = self.posted_page(round, after).await?;
+            let is_last = page.postings.len() < REPLY_POSTINGS_MAX;
+            postings.extend(page.postings);
+            if is_last {
+                return Some(postings);
+            }
+        }
+    }
+
+    /// Waits until the auctions that parties have posted for a round are in its listing. From then
+    /// on, [`Self::auctions`] gives all of them.
+    pub async fn await_postings(&self, round: u64) {
+        if !self.0.listed_with_postings.lock().contains_key(&round) {
+            self.posted_page(round, Some(u64::MAX)).await;
+        }
+    }
+
+    async fn posted_page(&self, round: u64, after: Option<u64>) -> Option<PostedPage> {
+        if round == 0 || self.program().form.poster.is_none() {
+            return Some(PostedPage::default());
+        }
+        // The calendar comes unasked, so nobody is asked for most of a round. A gateway then keeps
+        // the question until it has the answer.
+        let sent_in = Window {
+            deployment: self.welcome().deployment,
+            round: round - 1,
+            stage: 0,
+        };
+        let mut calendar = match self.known_calendar() {
+            Some(calendar) => calendar,
+            None => self.calendar().await,
+        };
+        while calendar.open <= sent_in && calendar.retired_before(round).is_none() {
+            calendar = self.calendar_after(&calendar).await;
+        }
+        if calendar.retired_before(round).is_some() {
+            return None;
+        }
+
+        let is_answer = move |reply: &Reply| match reply {
+            Reply::Postings {
+                round: of,
+                after: from,
+                ..
+            } => *of == round && *from == after,
+            _ => false,
+        };
+        // Fewer could all be cheaters, who would then tell us that another's auction is ours.
+        let one_honest = self.committee().one_honest();
+        let judge = |answers: &Answers<Reply>| {
+            let pages = answers.values().filter_map(|reply| match &**reply {
+                Reply::Postings { page, .. } => Some(page),
+                _ => None,
+            });
+            repeated(pages, one_honest).cloned()
+        };
+        let inquiry = self
+            .0
+            .rpc
+            .ask_all(&Request::Postings { round, after }, is_answer);
+        let page = inquiry.until(judge).await?;
+        let mut counts = self.0.listed_with_postings.lock();
+        counts.insert(round, page.listed);
+        Some(page)
+    }
+}
+
+/// The first window of the round in which the auctions that are posted in this one run.
+fn running_window(posted_in: Window) -> Window {
+    Window {
+        round: posted_in.round.saturating_add(1),
+        stage: 0,
+        ..posted_in
+    }
+}
+
+/// Gives each post that has no version one above all that its reference has had. The highest
+/// version counts, and a second posting under a used one would be equivocation.
+fn give_versions(shard: Shard, posts: &mut [Post], register: &Register) -> Result<(), Error> {
+    let mut highest_by_reference = BTreeMap::new();
+    for (index, post) in posts.iter_mut().enumerate() {
+        let highest = highest_by_reference
+            .entry(post.reference)
+            .or_insert_with(|| highest_version(shard, post.reference, register));
+        let Some(version) = post.version.or(highest.checked_add(1)) else {
+            let complaint = (index, "this reference has run out of versions".into());
+            return Err(Error::Orders(vec![complaint]));
+        };
+        post.version = Some(version);
+        *highest = version.max(*highest);
+    }
+    Ok(())
+}
+
+fn highest_version(shard: Shard, reference: u64, register: &Register) -> u64 {
+    let reserved = register.postings.reserved.get(&(shard.window, reference));
+    let mut highest = register.floor(shard).max(reserved.copied().unwrap_or(0));
+    for (posting, _) in register.postings.versions(shard.window, reference) {
+        highest = highest.max(posting.version);
+    }
+    // An earlier process may have died between terms and their posting.
+    for (terms, ..) in register.terms.of(running_window(shard.window), reference) {
+        highest = highest.max(terms.posting.version);
+    }
+    highest
+}
+
+/// The rows that need a new sheet, in order of reference and version. A post that an earlier sheet
+/// has already goes into `signing` under that sheet. Every post has its version by now.
+fn new_rows(
+    shard: Shard,
+    posts: Vec<Post>,
+    register: &Register,
+    signing: &mut Signing,
+) -> Vec<Row> {
+    let mut rows_by_reference: BTreeMap<u64, Vec<Row>> = BTreeMap::new();
+    for (index, post) in posts.into_iter().enumerate() {
+        let earlier = register.postings.versions(shard.window, post.reference);
+        let rows = rows_by_reference.entry(post.reference).or_default();
+        let posting = Posting {
+            reference: post.reference,
+            version: post.version.unwrap_or(0),
+            parameters: post.parameters,
+        };
+
+        // The same post again must share the first one's sheet, or it would be equivocation too.
+        if let Some((_, sheet)) = earlier.iter().find(|(signed, _)| *signed == posting) {
+            let posts = signing.orders_by_sheet.entry(*sheet).or_default();
+            posts.push(index);
+        } else if let Some(row) = rows.iter_mut().find(|row| row.posting == posting) {
+            row.posts.push(index);
+        } else {
+            let posts = vec![index];
+            rows.push(Row { posting, posts });
+        }
+    }
+    let mut rows: Vec<Row> = rows_by_reference.into_values().flatten().collect();
+    rows.sort_by_key(|row| (row.posting.reference, row.posting.version));
+    rows
+}
+
+/// Each sheet is at most about half of the largest that operators take.
+fn cut_into_sheets(rows: Vec<Row>) -> Vec<Vec<Row>> {
+    let mut sheets: Vec<Vec<Row>> = Vec::new();
+    let mut sheet_bytes = 0;
+    let mut previous = None;
+    for row in rows {
+        let name = (row.posting.reference, row.posting.version);
+        // Two postings with one reference and version cannot share a sheet.
+        let is_repeat = previous.replace(name) == Some(name);
+        let row_bytes = row.posting.weight_bytes() as u64;
+        match sheets.last_mut() {
+            Some(sheet) if !is_repeat && sheet_bytes < SHEET_BYTES_MAX / 2 => {
+                sheet.push(row);
+                sheet_bytes += row_bytes;
+            }
+            _ => {
+                sheets.push(vec![row]);
+                sheet_bytes = row_bytes;
+            }
+        }
+    }
+    sheets
+}

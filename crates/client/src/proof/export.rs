@@ -1,0 +1,255 @@
+//! Gathering what goes into a [`Proof`], from the party's own disk and from any one operator.
+
+use super::{Claim, Proof, VouchedResult, saved_by};
+use crate::{Client, Error, Focus, journal::JournalRecord};
+use bulkhead_host::{Fetch, Fetcher, Overlap};
+use bulkhead_mpc_core::PadKeys;
+use bulkhead_primitives::{AuctionId, OperatorId, Shard, Window, codec};
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    page::{self, PIECE_BYTES_MAX, PieceName},
+    receipt::Receipt,
+    results::ProvedResults,
+    sheet::Sheet,
+    timing,
+    voucher::{Disclosure, VoucherExcerpt},
+};
+use rand::seq::IndexedRandom;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+/// The most that one result may take, and all of a party's outputs in one shard. A cheater can make
+/// us fetch or hash no more.
+const EXPORT_BYTES_MAX: u64 = 64 << 20;
+
+impl Client {
+    /// Proves one auction's result in one stage, with this party's private outputs. It waits until
+    /// the operators have vouched for the window, about a second after its results.
+    pub async fn prove_award(&self, window: Window, auction: AuctionId) -> Result<Proof, Error> {
+        // This also takes the pad keys out of the results, if they are nowhere else any more.
+        let published = self.readable_results(window, &Focus::OWN).await?;
+        if auction >= published.head.statement.auctions {
+            return Err(Error::NoSuchAuction(auction));
+        }
+        let own = published.results.iter().find(|it| it.auction == auction);
+        if own.is_some_and(|result| result.is_unreadable) {
+            return Err(Error::Expired(window));
+        }
+        let (epoch, _) = self.listing(window.round, &[]).await;
+        let download = ResultDownload {
+            client: self,
+            shard: window.shard(self.program().shard_of(auction)),
+            auction,
+            purpose: Purpose::Award(self.kept_pad_keys(epoch)),
+        };
+        let (result, disclosure) = Fetcher::new(&self.0.host, &download).run().await;
+        Ok(self.proof_of(Claim::Award { result, disclosure }))
+    }
+
+    /// Proves that this party's bids in one auction were saved. The receipts are on its own disk.
+    /// If the round's first stage is over, it waits a little for the result, which shows what was
+    /// auctioned.
+    pub async fn prove_bids(&self, round: u64, auction: AuctionId) -> Result<Proof, Error> {
+        let records = self.0.journal.read(round).await.ok_or(Error::Stopped)?;
+        let mut sheets = Vec::new();
+        for record in &records {
+            if let JournalRecord::Sheet(filled) = record
+                && filled
+                    .sheet
+                    .header
+                    .bids
+                    .iter()
+                    .any(|it| it.auction == auction)
+                && let Some(receipts) = self.receipts_for(&filled.sheet, &records)
+            {
+                sheets.push((filled.sheet.clone(), receipts));
+            }
+        }
+        if sheets.is_empty() {
+            return Err(Error::NoSavedBid(auction));
+        }
+
+        let first_stage = Window {
+            deployment: self.welcome().deployment,
+            round,
+            stage: 0,
+        };
+        let fetch = async {
+            if first_stage >= self.calendar().await.open {
+                return None;
+            }
+            let download = ResultDownload {
+                client: self,
+                shard: first_stage.shard(self.program().shard_of(auction)),
+                auction,
+                purpose: Purpose::Parameters,
+            };
+            let (result, _) = Fetcher::new(&self.0.host, &download).run().await;
+            Some(result)
+        };
+        // Receipts matter most when the operators give no result, so they do not wait long for one.
+        let result = self
+            .0
+            .host
+            .timeout(timing::STEP_TIMEOUT, fetch)
+            .await
+            .flatten();
+        Ok(self.proof_of(Claim::Bids {
+            auction,
+            sheets,
+            result,
+        }))
+    }
+
+    /// The receipts that came until the sheet was saved. `None` if it never was.
+    fn receipts_for(&self, sheet: &Sheet, records: &[JournalRecord]) -> Option<Vec<Receipt>> {
+        let id = sheet.id(self.roster().genesis());
+        let mut receipts = Vec::new();
+        for record in records {
+            if let JournalRecord::Receipt(receipt) = record
+                && receipt.sheets.iter().any(|(_, named)| *named == id)
+            {
+                receipts.push(Receipt::clone(receipt));
+                if receipts.len() >= self.committee().quorum()
+                    && saved_by(self.roster(), sheet, &receipts).is_some()
+                {
+                    return Some(receipts);
+                }
+            }
+        }
+        None
+    }
+
+    fn proof_of(&self, claim: Claim) -> Proof {
+        Proof {
+            subject: self.welcome().clone(),
+            claim,
+        }
+    }
+}
+
+#[derive(Clone)]
+enum Purpose {
+    /// A party that has no private output may have no pad keys.
+    Award(Option<Arc<PadKeys>>),
+    Parameters,
+}
+
+struct ResultDownload<'a> {
+    client: &'a Client,
+    shard: Shard,
+    auction: AuctionId,
+    purpose: Purpose,
+}
+
+impl Fetch for ResultDownload<'_> {
+    type Data = (Box<VouchedResult>, Option<Disclosure>);
+    type Offer = ();
+
+    fn overlap(&self) -> Overlap {
+        Overlap::OneAtATime
+    }
+
+    fn pause(&self) -> Duration {
+        timing::HEDGE
+    }
+
+    async fn choose(&self, _lap: u32, asked: &BTreeSet<OperatorId>) -> Option<(OperatorId, ())> {
+        let mut operators = self.client.reachable();
+        operators.retain(|operator| !asked.contains(operator));
+        let source = operators.choose(&mut self.client.0.host.rng())?;
+        Some((*source, ()))
+    }
+
+    async fn attempt(&self, lap: u32, operator: OperatorId, (): ()) -> Option<Self::Data> {
+        let client = &self.client.0;
+        let timeout = client.rpc.timeout(timing::HEDGE).saturating_mul(lap);
+        let excerpt = client.host.timeout(timeout, self.excerpt(operator)).await?;
+        let excerpt = excerpt?;
+        let mut output_bytes: u64 = 0;
+        for (_, length) in &excerpt.outputs {
+            // Even the shortest output costs a draw of each stream.
+            output_bytes = output_bytes.saturating_add(256.max(*length));
+        }
+        if output_bytes.max(excerpt.view_bytes) > EXPORT_BYTES_MAX {
+            return None;
+        }
+        let proved = self.result(operator, excerpt.view_bytes, timeout).await?;
+
+        let shard = self.shard;
+        let auction = self.auction;
+        let purpose = self.purpose.clone();
+        let roster = client.roster.clone();
+        let subject = client.welcome.clone();
+        let check = move || {
+            let result = Box::new(VouchedResult {
+                head: excerpt.head.clone(),
+                voucher: excerpt.voucher.clone(),
+                proved,
+            });
+            let view = result.verify(&roster, &subject).ok()?;
+            // The result of another auction or window verifies too.
+            if view.auction != auction || result.proved.cleared.shard != shard {
+                return None;
+            }
+            let Purpose::Award(keys) = purpose else {
+                return Some((result, None));
+            };
+            let disclosure =
+                keys.and_then(|keys| Disclosure::new(&keys.output_pads(), &excerpt, auction));
+            let private = result.disclose(&subject, disclosure.as_ref()).ok()?;
+            // A pad that masks nothing yet stays secret, whatever an operator has listed.
+            Some((result, disclosure.filter(|_| private.is_some())))
+        };
+        client.host.compute(check).await
+    }
+}
+
+impl ResultDownload<'_> {
+    async fn excerpt(&self, operator: OperatorId) -> Option<VoucherExcerpt> {
+        let wanted = (self.shard, self.auction);
+        let is_answer = move |reply: &Reply| match reply {
+            Reply::Voucher { shard, auction, .. } => (*shard, *auction) == wanted,
+            _ => false,
+        };
+        let request = Request::Voucher {
+            shard: self.shard,
+            auction: self.auction,
+        };
+        let mut inquiry = self.client.0.rpc.ask([operator], &request, is_answer);
+        let (_, reply) = inquiry.next().await;
+        match &*reply {
+            Reply::Voucher { excerpt, .. } => Some(VoucherExcerpt::clone(excerpt)),
+            _ => None,
+        }
+    }
+
+    /// What one operator says the result is, unchecked. `timeout` is for each piece.
+    async fn result(
+        &self,
+        operator: OperatorId,
+        size_bytes: u64,
+        timeout: Duration,
+    ) -> Option<ProvedResults> {
+        let client = &self.client.0;
+        let mut encoded = Vec::new();
+        for number in 0..page::piece_count(size_bytes) {
+            let asked = PieceName {
+                shard: self.shard,
+                auctions: vec![self.auction],
+                number,
+            };
+            let request = Request::Page(asked.clone());
+            let is_answer =
+                move |reply: &Reply| matches!(reply, Reply::Page { name, .. } if *name == asked);
+            let mut inquiry = client.rpc.ask([operator], &request, is_answer);
+            let (_, reply) = client.host.timeout(timeout, inquiry.next()).await?;
+            match &*reply {
+                Reply::Page { bytes, .. } if bytes.len() <= PIECE_BYTES_MAX => {
+                    encoded.extend_from_slice(bytes);
+                }
+                _ => return None,
+            }
+        }
+        codec::decode_within(&encoded, 4 * size_bytes as usize + PIECE_BYTES_MAX).ok()
+    }
+}

@@ -1,0 +1,336 @@
+//! Files with which a party proves an award, or a saved bid, to anyone who has the operators' keys.
+//!
+//! [`Client::prove_award`](crate::Client::prove_award) and
+//! [`Client::prove_bids`](crate::Client::prove_bids) make a [`Proof`]. Its file has the proof
+//! itself under `encoded`, and in `proves` what follows from it, for people. [`verify_file`] works
+//! that out again, and refuses a file that says anything else.
+
+mod export;
+
+use bulkhead_engine::{Engine, Participant};
+use bulkhead_primitives::{AuctionId, Certificate, Outcome, PublicKey, Roster, Window, codec};
+use bulkhead_protocol::{
+    bidder::{REPLY_LIST_BYTES_MAX, Welcome},
+    receipt::{Receipt, ReceiptTally},
+    result_view::ResultView,
+    results::{Head, ProvedResults},
+    sheet::Sheet,
+    voucher::{Disclosure, Voucher, program_digest},
+};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+
+/// Names the file's layout. A later release that writes another must still read this one.
+const FILE_FORMAT: &str = "bulkhead proof 1";
+
+/// Evidence about one party in one auction. Nothing in it is believed until it is verified.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Proof {
+    /// The cluster, the rule and the party.
+    pub subject: Welcome,
+    /// What is proved of them.
+    pub claim: Claim,
+}
+
+/// What a [`Proof`] is of.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Claim {
+    /// One auction's result in one stage, with the party's private outputs.
+    Award {
+        /// The result, in which private outputs are ciphertexts.
+        result: Box<VouchedResult>,
+        /// `None` if the party has no private output in it.
+        disclosure: Option<Disclosure>,
+    },
+    /// Bids in one auction were saved. Their values stay encrypted.
+    Bids {
+        /// The auction's number in its round.
+        auction: AuctionId,
+        /// Each sheet that has such a bid, with its receipts.
+        sheets: Vec<(Sheet, Vec<Receipt>)>,
+        /// Shows what was auctioned. Nothing that is signed says so before there is a result.
+        result: Option<Box<VouchedResult>>,
+    },
+}
+
+/// One auction's result, under the two certificates that cover it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct VouchedResult {
+    /// Gives the result its place in the public record.
+    pub head: Certificate<Head>,
+    /// Ties it to a rule, and its private outputs to their pads.
+    pub voucher: Certificate<Voucher>,
+    /// Has that one result.
+    pub proved: ProvedResults,
+}
+
+/// Why a proof proves nothing.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Unproven {
+    /// The file is not a proof, or is damaged.
+    #[error("this is not a proof in a format that this release reads")]
+    Malformed,
+    /// Its operators' keys are not the trusted ones.
+    #[error("the proof is of another cluster")]
+    OtherCluster,
+    /// The head lacks a quorum, or does not cover the result.
+    #[error("the operators have not certified this result")]
+    Result,
+    /// The voucher lacks a quorum, or is for other results.
+    #[error("the operators have not vouched for this result")]
+    Voucher,
+    /// The rule is not the one that the operators ran.
+    #[error("the rule is not the one that the operators ran")]
+    Rule,
+    /// This release cannot load the rule, for the given reason.
+    #[error("this release cannot load the rule; try the one that made the proof: {0}")]
+    Program(String),
+    /// The pad is missing, or is not the one that was vouched for.
+    #[error("the private outputs are not those that the operators computed")]
+    Pad,
+    /// A sheet is not the party's, or has no bid in the auction.
+    #[error("a sheet has no bid of this party in this auction")]
+    Sheet,
+    /// A sheet lacks a quorum of receipts that stand together.
+    #[error("a sheet has too few receipts")]
+    Receipts,
+    /// The readable part of the file has been edited.
+    #[error("the file says something other than what it proves")]
+    Misstated,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    format: String,
+    proves: Json,
+    encoded: String,
+}
+
+/// Checks the text of a proof's file against the operators' keys, and gives what it proves.
+pub fn verify_file(text: &str, operators: &[PublicKey]) -> Result<Json, Unproven> {
+    let (proof, stated) = Proof::from_file(text)?;
+    let proves = proof.verify(operators)?;
+    if proves != stated {
+        return Err(Unproven::Misstated);
+    }
+    Ok(proves)
+}
+
+impl Proof {
+    /// The proof in a file, and what the file says that it proves. Neither is checked.
+    pub fn from_file(text: &str) -> Result<(Self, Json), Unproven> {
+        let file: File = serde_json::from_str(text).map_err(|_| Unproven::Malformed)?;
+        if file.format != FILE_FORMAT {
+            return Err(Unproven::Malformed);
+        }
+        let bytes = hex::decode(file.encoded).map_err(|_| Unproven::Malformed)?;
+        let proof = codec::decode_within(&bytes, REPLY_LIST_BYTES_MAX);
+        Ok((proof.map_err(|_| Unproven::Malformed)?, file.proves))
+    }
+
+    /// The text of its file. It compiles the rule, which is heavy work.
+    pub fn to_file(&self) -> Result<String, Unproven> {
+        let file = File {
+            format: FILE_FORMAT.into(),
+            proves: self.verify(&self.subject.genesis.keys)?,
+            encoded: hex::encode(codec::encode(self)),
+        };
+        let text = serde_json::to_string_pretty(&file).map_err(|_| Unproven::Malformed)?;
+        Ok(text + "\n")
+    }
+
+    /// What it proves to someone who trusts these keys. It compiles the rule, which is heavy work.
+    pub fn verify(&self, operators: &[PublicKey]) -> Result<Json, Unproven> {
+        // Every signature covers the genesis, so the trusted keys vouch for the one in the proof.
+        let genesis = &self.subject.genesis;
+        if genesis.keys != operators {
+            return Err(Unproven::OtherCluster);
+        }
+        let roster = Roster::new(genesis.id(), genesis.keys.clone());
+        let roster = roster.ok_or(Unproven::OtherCluster)?;
+        match &self.claim {
+            Claim::Award { result, disclosure } => {
+                self.verify_award(&roster, result, disclosure.as_ref())
+            }
+            Claim::Bids {
+                auction,
+                sheets,
+                result,
+            } => self.verify_bids(&roster, *auction, sheets, result.as_deref()),
+        }
+    }
+
+    fn verify_award(
+        &self,
+        roster: &Roster,
+        result: &VouchedResult,
+        disclosure: Option<&Disclosure>,
+    ) -> Result<Json, Unproven> {
+        let view = result.verify(roster, &self.subject)?;
+        let private = result.disclose(&self.subject, disclosure)?;
+        let engine = self.engine()?;
+        let interface = engine.interface();
+        let window = result.head.statement.window;
+        let unreadable = |error: bulkhead_engine::Error| Unproven::Program(error.to_string());
+
+        let mut proves = self.heading("award", &engine, window, view.auction);
+        self.add_listing(&mut proves, &engine, view);
+        proves["stage"] = json!(interface.stages.get(usize::from(window.stage)));
+        proves["head"] = json!(result.head.statement.link());
+        match &view.outcome {
+            Outcome::Abort { guilty } => proves["guilty"] = interface.party_name(*guilty).into(),
+            Outcome::Result { public, .. } => {
+                proves["public"] = engine.public(public).map_err(unreadable)?.into();
+            }
+        }
+        proves["private"] = Json::Null;
+        if let Some(bytes) = private {
+            let participant = Participant {
+                window,
+                auction: view.auction,
+                parameters: &view.parameters,
+                party: self.subject.party,
+            };
+            let outputs = engine.finish(&participant, &bytes).map_err(unreadable)?;
+            proves["private"] = outputs.into();
+        }
+        Ok(proves)
+    }
+
+    fn verify_bids(
+        &self,
+        roster: &Roster,
+        auction: AuctionId,
+        sheets: &[(Sheet, Vec<Receipt>)],
+        result: Option<&VouchedResult>,
+    ) -> Result<Json, Unproven> {
+        let (first, _) = sheets.first().ok_or(Unproven::Sheet)?;
+        let window = first.header.shard.window;
+        let is_of_round =
+            |other: Window| other.deployment == window.deployment && other.round == window.round;
+        let engine = self.engine()?;
+        let mut proves = self.heading("saved bids", &engine, window, auction);
+
+        let mut bids = Vec::new();
+        for (sheet, receipts) in sheets {
+            let header = &sheet.header;
+            let signers = saved_by(roster, sheet, receipts).ok_or(Unproven::Receipts)?;
+            if header.program != self.subject.program.hash {
+                return Err(Unproven::Rule);
+            }
+            let has_bid = header.bids.iter().any(|bid| bid.auction == auction);
+            if !has_bid || header.party != self.subject.party || !is_of_round(header.shard.window) {
+                return Err(Unproven::Sheet);
+            }
+            for bid in header.bids.iter().filter(|bid| bid.auction == auction) {
+                let input = engine.interface().inputs.get(usize::from(bid.input));
+                bids.push(json!({
+                    "input": input.map(|input| &input.name),
+                    "slot": bid.slot,
+                    // A version may have more digits than a number in JavaScript.
+                    "version": bid.version.to_string(),
+                    "withdrawn": bid.withdrawn,
+                    "sheet": sheet.id(roster.genesis()),
+                    "receipts_of": signers,
+                }));
+            }
+        }
+        proves["bids"] = bids.into();
+
+        if let Some(result) = result {
+            let view = result.verify(roster, &self.subject)?;
+            if view.auction != auction || !is_of_round(result.head.statement.window) {
+                return Err(Unproven::Result);
+            }
+            self.add_listing(&mut proves, &engine, view);
+        }
+        Ok(proves)
+    }
+
+    /// It fails unless the source compiles to the hash that the proof states.
+    fn engine(&self) -> Result<Engine, Unproven> {
+        bulkhead_deployment::load(&self.subject.program)
+            .map_err(|error| Unproven::Program(error.to_string()))
+    }
+
+    fn heading(&self, kind: &str, engine: &Engine, window: Window, auction: AuctionId) -> Json {
+        json!({
+            "kind": kind,
+            "cluster": self.subject.genesis.id(),
+            "rule": {"deployment": window.deployment, "hash": self.subject.program.hash},
+            "round": window.round,
+            "auction": auction,
+            "party": engine.interface().party_name(self.subject.party),
+        })
+    }
+
+    /// Adds what only a vouched result proves.
+    fn add_listing(&self, proves: &mut Json, engine: &Engine, view: &ResultView) {
+        let interface = engine.interface();
+        let program = &self.subject.program;
+        proves["parameters"] =
+            interface.words_to_json(&interface.parameter_shape(), &view.parameters);
+        proves["rule"]["name"] = program.name.as_str().into();
+        proves["rule"]["source"] = program.source.lines().collect();
+    }
+}
+
+impl VouchedResult {
+    fn verify(&self, roster: &Roster, subject: &Welcome) -> Result<&ResultView, Unproven> {
+        let voucher = &self.voucher.statement;
+        if !self.voucher.verify(roster) || voucher.cleared != self.proved.cleared {
+            return Err(Unproven::Voucher);
+        }
+        if voucher.program != program_digest(&subject.program) {
+            return Err(Unproven::Rule);
+        }
+        let [view] = &self.proved.results[..] else {
+            return Err(Unproven::Result);
+        };
+        let shards = subject.program.shards;
+        let head = &self.head.statement;
+        if !self.head.verify(roster) || !self.proved.is_covered(head, shards, subject.party) {
+            return Err(Unproven::Result);
+        }
+        Ok(view)
+    }
+
+    /// The party's private bytes, if it has any. The result must have been verified.
+    fn disclose(
+        &self,
+        subject: &Welcome,
+        disclosure: Option<&Disclosure>,
+    ) -> Result<Option<Vec<u8>>, Unproven> {
+        let view = &self.proved.results[0];
+        let Outcome::Result { private, .. } = &view.outcome else {
+            return Ok(None);
+        };
+        let Some((party, ciphertext)) = private.iter().find(|(to, _)| *to == subject.party) else {
+            return Ok(None);
+        };
+        // Without this, a party could pass off an award as none.
+        let disclosure = disclosure.ok_or(Unproven::Pad)?;
+        let plaintext = disclosure.open(&self.voucher.statement, *party, view.auction, ciphertext);
+        plaintext.map(Some).ok_or(Unproven::Pad)
+    }
+}
+
+/// The operators whose receipts for the sheet stand together, if they are a quorum: rule R5.
+fn saved_by(roster: &Roster, sheet: &Sheet, receipts: &[Receipt]) -> Option<Vec<String>> {
+    let id = sheet.id(roster.genesis());
+    let mut tally = ReceiptTally::default();
+    for receipt in receipts {
+        let is_for_sheet = receipt.promise.statement.shard == sheet.header.shard
+            && receipt.sheets.iter().any(|(_, named)| *named == id);
+        if is_for_sheet && receipt.verify(roster) {
+            tally.add(&receipt.promise, roster);
+        }
+    }
+    if !tally.is_saved(roster) {
+        return None;
+    }
+    let operators = roster.committee().operators();
+    let signers = operators.filter(|operator| tally.counts(*operator));
+    Some(signers.map(|operator| operator.to_string()).collect())
+}

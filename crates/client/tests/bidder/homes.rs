@@ -1,0 +1,138 @@
+//! A bidder goes to the worker that takes its sheets, and does without it when it must.
+
+use crate::{A_WHILE, exchange::*, test};
+use bulkhead_client::Fate;
+use bulkhead_primitives::OperatorId;
+use bulkhead_protocol::{bidder::Reply, timing};
+use bulkhead_simulator::Machine;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+/// For each operator, the worker that serves the one shard, and how many bidders it has.
+async fn homes(exchange: &Exchange) -> Vec<(Machine, u64)> {
+    let mut homes = Vec::new();
+    for status in exchange.admin.statuses(A_WHILE).await.into_values() {
+        let mut workers = status.workers.iter();
+        let home = workers.find(|it| !it.shards.is_empty()).unwrap();
+        let machine = exchange.world.machine(&home.address);
+        homes.push((machine, home.counters.bidders));
+    }
+    homes
+}
+
+async fn bidders_at_home(exchange: &Exchange) -> Vec<u64> {
+    exchange.world.sleep(A_WHILE).await;
+    let homes = homes(exchange).await;
+    homes.into_iter().map(|(_, bidders)| bidders).collect()
+}
+
+#[test]
+fn a_bidder_moves_to_its_home_and_follows_when_the_shard_moves() {
+    test(async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        let _shipper = exchange.client(SHIPPER).await;
+        assert_eq!(bidders_at_home(&exchange).await, [2; 7]);
+
+        // The old home stays up, so only its word can send the bidders on.
+        let (old_home, _) = homes(&exchange).await.remove(0);
+        exchange.world.cut(&old_home, &exchange.node(0, 0));
+        exchange.world.sleep(A_WHILE).await;
+        exchange.world.mend(&old_home, &exchange.node(0, 0));
+        assert_eq!(bidders_at_home(&exchange).await, [2; 7]);
+        assert_ne!(homes(&exchange).await[0].0.name(), old_home.name());
+        assert_eq!(send(&carrier, offer(0, 100)).await, Fate::Saved);
+    });
+}
+
+#[test]
+fn a_bidder_that_can_reach_none_of_its_homes_bids_through_their_siblings() {
+    test(async |exchange| {
+        for (home, _) in homes(&exchange).await {
+            exchange.world.cut(&exchange.machine(CARRIER), &home);
+        }
+        let carrier = exchange.client(CARRIER).await;
+        assert_eq!(bidders_at_home(&exchange).await, [0; 7]);
+        // It keeps trying its homes meanwhile, and that must hold up no bid.
+        for linehaul in 100..120 {
+            let sent = exchange.world.now();
+            assert_eq!(send(&carrier, offer(0, linehaul)).await, Fate::Saved);
+            assert!(exchange.world.now().since(sent) < Duration::from_secs(1));
+            exchange.world.sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(exchange.results(&carrier).await.len(), 1);
+    });
+}
+
+#[test]
+fn a_bidder_whose_homes_die_bids_and_gets_its_results() {
+    test(async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        assert_eq!(bidders_at_home(&exchange).await, [1; 7]);
+        assert_eq!(send(&carrier, offer(0, 100)).await, Fate::Saved);
+        let homes = homes(&exchange).await;
+        homes[0].0.crash_silently();
+        homes[1].0.kill();
+        assert_eq!(send(&carrier, offer(1, 100)).await, Fate::Saved);
+
+        // Now it needs the first two operators again.
+        exchange.world.sleep(5 * A_WHILE).await;
+        for operator in [2, 3] {
+            for worker in [1, 2] {
+                exchange.node(operator, worker).kill();
+            }
+        }
+        assert_eq!(send(&carrier, offer(2, 100)).await, Fate::Saved);
+        assert_eq!(exchange.results(&carrier).await.len(), 3);
+    });
+}
+
+/// Operator 0 names the next of these homes in place of each calendar, which it sends once on each
+/// new link. Also gives the count of those.
+fn false_homes(homes: [&'static str; 2]) -> (Lie, Arc<AtomicU64>) {
+    let links = Arc::new(AtomicU64::new(0));
+    let counted = links.clone();
+    let lie: Lie = Arc::new(move |from, reply| match (from, reply) {
+        (OperatorId(0), Reply::Home(_)) => None,
+        (OperatorId(0), Reply::Calendar(_)) => {
+            let turn = counted.fetch_add(1, Relaxed) as usize;
+            Some(Reply::Home(homes[turn % 2].into()))
+        }
+        (_, reply) => Some(reply),
+    });
+    (lie, links)
+}
+
+#[test]
+fn a_cheater_gains_few_handshakes_by_sending_a_bidder_to_and_fro() {
+    test(async |exchange| {
+        let (lie, links) = false_homes(["operator-0:101", "operator-0:102"]);
+        // It would stay for good if it began where it is first sent.
+        let machine = exchange.machine(CARRIER);
+        exchange.world.cut(&machine, &exchange.node(0, 1));
+        let _carrier = exchange.client_hearing(CARRIER, lie).await;
+        exchange.world.sleep(A_WHILE).await;
+        exchange.world.mend(&machine, &exchange.node(0, 1));
+        exchange.world.sleep(A_WHILE).await;
+
+        let moves = links.load(Relaxed) - 1;
+        let allowed = 1 + A_WHILE.as_secs() / timing::BACKOFF_MAX.as_secs();
+        assert!((2..=allowed).contains(&moves), "{moves}");
+    });
+}
+
+#[test]
+fn a_cheater_cannot_aim_a_bidder_at_an_address_that_is_not_its_gateway() {
+    test(async |exchange| {
+        let victim = exchange.world.machine("victim:1").boot();
+        let key = operator_key(OperatorId(0));
+        let mut listener = victim.listen("victim:1", &key).await.unwrap();
+        let (lie, _) = false_homes(["victim:1"; 2]);
+        let _carrier = exchange.client_hearing(CARRIER, lie).await;
+        assert!(victim.timeout(A_WHILE, listener.accept()).await.is_none());
+    });
+}

@@ -1,0 +1,257 @@
+//! Sending one party's rows through its client, and noting what became of them.
+
+use super::{
+    Happening, Play,
+    member::{Member, Visit},
+};
+use crate::report::Figures;
+use anyhow::{Result, bail};
+use bulkhead_client::{Error, Fate, Order, Ticket};
+use bulkhead_primitives::{Time, Window};
+use bulkhead_workload::Row;
+use futures::future::{Either, join_all};
+use serde::{Deserialize, Serialize};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+const ROWS_A_TASK: usize = 2048;
+/// At full speed, a party goes on while the sheets of fewer moments than this are unsettled.
+const MOMENTS_IN_FLIGHT: usize = 1_024;
+
+/// When a row is due.
+#[derive(Clone, Copy)]
+pub(super) enum BidTiming {
+    FullSpeed,
+    Clock {
+        opens: Time,
+        lasts: Duration,
+        out_of_ms: u64,
+    },
+}
+
+/// What became of some bids.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Bidding {
+    pub saved: Vec<Row>,
+    bids_sent: u64,
+    sheets_sent: u64,
+    /// For each saved sheet, how long it waited for its receipts, and how many bids it carried.
+    /// A histogram for each party would take far more memory.
+    waits: Vec<(Duration, u64)>,
+    pub close_moved: Duration,
+    pub last_verdict: Option<Time>,
+}
+
+/// Sends one party's rows of one window, each when it is due.
+pub(super) async fn bid(
+    play: Arc<Play>,
+    member: Arc<Member>,
+    window: Window,
+    rows: Vec<Row>,
+    timing: BidTiming,
+) -> Result<Bidding> {
+    let mut bidding = Bidding::default();
+    let mut under_way = VecDeque::new();
+    // At full speed a visitor sends all in one visit.
+    let mut _whole_visit = None;
+    if matches!(timing, BidTiming::FullSpeed) && !rows.is_empty() {
+        _whole_visit = Some(member.visit().await?);
+    }
+    let mut rows = rows.into_iter().peekable();
+    while let Some(first) = rows.next() {
+        let at_ms = first.at_ms;
+        let mut moment = vec![first];
+        while !play.singly
+            && let Some(row) = rows.next_if(|row| row.at_ms == at_ms)
+        {
+            moment.push(row);
+        }
+        bidding.bids_sent += moment.len() as u64;
+        let submit = |due| submit(play.clone(), member.clone(), window, moment, due);
+        under_way.push_back(match timing {
+            BidTiming::FullSpeed => {
+                let submitted = submit(play.host.wall_clock()).await?;
+                Either::Left(submitted.settle())
+            }
+            // A task of its own, so that no sheet waits for the party's earlier ones to be made.
+            BidTiming::Clock {
+                opens,
+                lasts,
+                out_of_ms,
+            } => {
+                let micros = lasts.as_micros() * u128::from(at_ms) / u128::from(out_of_ms.max(1));
+                let due = opens + Duration::from_micros(micros.try_into().unwrap_or(u64::MAX));
+                play.host.sleep_until_wall_clock(due).await;
+                let submitting = submit(due);
+                Either::Right(
+                    play.host
+                        .spawn(async move { submitting.await?.settle().await }),
+                )
+            }
+        });
+        let is_full =
+            matches!(timing, BidTiming::FullSpeed) && under_way.len() >= MOMENTS_IN_FLIGHT;
+        if is_full && let Some(oldest) = under_way.pop_front() {
+            bidding.add(oldest.await?);
+        }
+    }
+    for moment in under_way {
+        bidding.add(moment.await?);
+    }
+    Ok(bidding)
+}
+
+/// The rows of one moment, on their way.
+struct Submitted {
+    visit: Arc<Visit>,
+    rows: Vec<Row>,
+    tickets: Vec<Ticket>,
+    due: Time,
+}
+
+/// Sends the rows that the party may send.
+async fn submit(
+    play: Arc<Play>,
+    member: Arc<Member>,
+    window: Window,
+    mut rows: Vec<Row>,
+    due: Time,
+) -> Result<Submitted> {
+    let visit = member.visit().await?;
+    let client = &visit.client;
+    let tickets = loop {
+        match client.submit(window, orders(&play, &rows).await).await {
+            Err(Error::Orders(complaints)) => {
+                for (index, reason) in complaints.into_iter().rev() {
+                    play.tell(Happening::Rejected {
+                        row: rows.remove(index),
+                        reason,
+                    });
+                }
+            }
+            tickets => break tickets?,
+        }
+    };
+    for ticket in &tickets {
+        play.tell(Happening::Placed {
+            party: client.party(),
+            sheet: ticket.sheet,
+            due,
+        });
+    }
+    Ok(Submitted {
+        visit,
+        rows,
+        tickets,
+        due,
+    })
+}
+
+/// Many rows are turned into JSON on several threads, since that time counts in the wait for their
+/// receipts.
+async fn orders(play: &Arc<Play>, rows: &[Row]) -> Vec<Order> {
+    if rows.len() <= ROWS_A_TASK {
+        return rows.iter().map(|row| order(play, row)).collect();
+    }
+    let mut tasks = Vec::new();
+    for some in rows.chunks(ROWS_A_TASK) {
+        let shared = play.clone();
+        let some = some.to_vec();
+        tasks.push(play.host.compute(move || {
+            some.iter()
+                .map(|row| order(&shared, row))
+                .collect::<Vec<_>>()
+        }));
+    }
+    join_all(tasks).await.into_iter().flatten().collect()
+}
+
+fn order(play: &Play, row: &Row) -> Order {
+    let interface = play.interface();
+    let shape = &interface.inputs[row.input].shape;
+    let value = row
+        .words
+        .as_ref()
+        .map(|words| interface.words_to_json(shape, words));
+    Order {
+        auction: row.auction,
+        input: row.input as u8,
+        slot: row.slot,
+        version: Some(row.version),
+        value,
+    }
+}
+
+/// What became of the rows of one moment.
+#[derive(Default)]
+struct Settled {
+    saved: Vec<Row>,
+    sheets: u64,
+    /// For each saved sheet, how long it waited for its receipts, and how many bids it carried.
+    waits: Vec<(Duration, u64)>,
+    last_verdict: Option<Time>,
+}
+
+impl Submitted {
+    async fn settle(self) -> Result<Settled> {
+        let mut settled = Settled::default();
+        let mut rows: Vec<_> = self.rows.into_iter().map(Some).collect();
+        for mut ticket in self.tickets {
+            let carried = std::mem::take(&mut ticket.orders);
+            let verdict = ticket.verdict().await?;
+            settled.sheets += 1;
+            settled.last_verdict = settled.last_verdict.max(Some(verdict.at));
+            match verdict.fate {
+                Fate::Saved => {
+                    settled
+                        .waits
+                        .push((verdict.at.since(self.due), carried.len() as u64));
+                    settled
+                        .saved
+                        .extend(carried.into_iter().filter_map(|index| rows[index].take()));
+                }
+                Fate::Refused(_) => {}
+                Fate::Forgotten => {
+                    bail!("the operators forgot a window before a bidder had heard of its sheet")
+                }
+            }
+        }
+        self.visit.wind_up().await?;
+        Ok(settled)
+    }
+}
+
+impl Bidding {
+    fn add(&mut self, moment: Settled) {
+        self.saved.extend(moment.saved);
+        self.sheets_sent += moment.sheets;
+        self.waits.extend(moment.waits);
+        self.last_verdict = self.last_verdict.max(moment.last_verdict);
+    }
+
+    pub fn sum(parts: Vec<Self>) -> Self {
+        let mut sum = Self::default();
+        for part in parts {
+            sum.saved.extend(part.saved);
+            sum.bids_sent += part.bids_sent;
+            sum.sheets_sent += part.sheets_sent;
+            sum.waits.extend(part.waits);
+            sum.close_moved = sum.close_moved.max(part.close_moved);
+            sum.last_verdict = sum.last_verdict.max(part.last_verdict);
+        }
+        sum
+    }
+
+    pub fn figures(&self) -> Figures {
+        let mut figures = Figures {
+            bids_sent: self.bids_sent,
+            sheets_sent: self.sheets_sent,
+            close_moved_us: self.close_moved.as_micros() as u64,
+            ..Figures::default()
+        };
+        for &(wait, bids) in &self.waits {
+            figures.bids_saved += bids;
+            figures.receipt.note(wait, bids);
+        }
+        figures
+    }
+}

@@ -1,0 +1,198 @@
+//! Parties that send each operator other sheets cannot take a round with groups past its budget.
+//!
+//! Every staged run also checks that no saved sheet is lost, that the results are the central
+//! program's, that only cheaters are named, and that the public record passes the audit.
+
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use bulkhead_client::{Client, Config, Error, Fate, Order, Post};
+use bulkhead_lab::{
+    cheaters::bidders::Trick,
+    intercept::{Insider, Meddler, Message, TappedLink},
+    simulate::{Cluster, Scenario, stage},
+};
+use bulkhead_primitives::{Party, Window};
+use bulkhead_protocol::{feed::Report, limits::Quota};
+use bulkhead_workload::Arbitrary;
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+const POSTED_GROUPS: &str = include_str!("../src/simulate/posted_groups.bh");
+const MEMBERS: u32 = 4;
+const QUOTA: Quota = Quota {
+    bids: 60,
+    sheets: 100,
+    slots: 256,
+    postings: 5,
+};
+
+fn carrier(number: u32) -> Party {
+    Party { role: 0, number }
+}
+
+fn shipper(number: u32) -> Party {
+    Party { role: 1, number }
+}
+
+fn market(rounds: u64) -> Scenario {
+    let plan = Arbitrary {
+        rounds,
+        auctions: 3,
+        members: MEMBERS,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(POSTED_GROUPS, |interface| plan.generate(interface))
+        .unwrap();
+    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    exchange.program.shards = 2;
+    exchange.quota = QUOTA;
+    exchange.program.capacity.auctions = 3 + u64::from(MEMBERS) * QUOTA.postings;
+    scenario
+}
+
+/// Notes the most bids that any worker has computed on in one window.
+struct MostBids {
+    most: Arc<Mutex<u64>>,
+    /// By this worker, at its last report.
+    cleared: u64,
+}
+
+impl Meddler for MostBids {
+    fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+        if let Message::Report(Report::Alive(counters)) = &message {
+            let mut most = self.most.lock();
+            *most = (counters.bids_cleared - self.cleared).max(*most);
+            self.cleared = counters.bids_cleared;
+        }
+        vec![message]
+    }
+}
+
+#[test]
+fn a_round_stays_within_two_quotas_of_each_party() {
+    let mut scenario = market(3);
+    Arc::get_mut(&mut scenario.exchanges[0])
+        .unwrap()
+        .is_posted_to = true;
+    let mut cheaters = BTreeSet::new();
+    for number in 1..MEMBERS {
+        cheaters.extend([carrier(number), shipper(number)]);
+    }
+    for party in &cheaters {
+        scenario.rogues.insert((0, *party), Trick::Overdraw);
+    }
+    let most_bids = Arc::new(Mutex::new(0));
+    let shared = most_bids.clone();
+    scenario.meddlers.push(Box::new(move || {
+        Box::new(MostBids {
+            most: shared.clone(),
+            cleared: 0,
+        })
+    }));
+    let staged = stage(0, scenario, async |_| {}).unwrap();
+
+    let (record, _) = &staged.audits[0];
+    let clearings = record.shards.iter().filter(|it| it.shard().index == 0);
+    let clearings: Vec<_> = clearings.collect();
+    let most_auctions = clearings.iter().map(|it| it.results.len()).max().unwrap() as u64;
+    let most_bids = *most_bids.lock();
+    // A shipper has only one bid in each auction.
+    let bids_max = 2 * u64::from(MEMBERS) * QUOTA.bids + most_auctions;
+    let auctions_max = 3 + 2 * u64::from(MEMBERS) * QUOTA.postings;
+    assert!(
+        most_bids <= bids_max && most_auctions <= auctions_max,
+        "{most_bids} bids in {most_auctions} auctions"
+    );
+
+    // In round 1 they send exactly two quotas, which an honest party can do too.
+    assert!(most_bids > 5 * QUOTA.bids && most_auctions > 6 * QUOTA.postings);
+    let blamed_in = |round: usize| {
+        let results = clearings[round].results.iter();
+        BTreeSet::from_iter(results.flat_map(|result| result.blamed.clone()))
+    };
+    assert!(blamed_in(0).contains(&carrier(1)) && blamed_in(0).is_subset(&cheaters));
+    assert_eq!(blamed_in(1), BTreeSet::new());
+}
+
+/// A client of this party on an empty disk. The promises are checked for its sheets too.
+async fn with_an_empty_disk(cluster: &Cluster, party: Party) -> Client {
+    let exchange = &cluster.scenario.exchanges[0];
+    while cluster.bidders.lock().is_empty() {
+        cluster.world.sleep(Duration::from_millis(10)).await;
+    }
+    let history = cluster.history.clone();
+    let committee = cluster.scenario.committee;
+    let name = exchange.program.name.clone();
+    let config = Config {
+        engine: Some(exchange.engine.clone()),
+        observer: Some(Arc::new(move |_, event| history.observe(event, committee))),
+        ..Config::new(
+            cluster.contacts.clone(),
+            name,
+            exchange.keys[&party].clone(),
+        )
+    };
+    let machine = cluster.world.machine("forgetful");
+    machine.wipe();
+    Client::start(machine.boot(), config).await.unwrap()
+}
+
+async fn bid(client: &Client, slots: std::ops::Range<u8>) -> Result<(), Error> {
+    let order = |slot| Order {
+        auction: 0,
+        input: 1,
+        slot,
+        version: Some(1),
+        value: Some("7".parse().unwrap()),
+    };
+    let orders = slots.map(order).collect();
+    for ticket in client.submit(Window::first(0), orders).await? {
+        assert_eq!(ticket.verdict().await?.fate, Fate::Saved);
+    }
+    Ok(())
+}
+
+async fn withdraw(client: &Client, references: std::ops::Range<u64>) -> Result<(), Error> {
+    let post = |reference| Post {
+        version: Some(1),
+        ..Post::withdrawal(reference)
+    };
+    let posts = references.map(post).collect();
+    for ticket in client.post(Window::first(0), posts).await? {
+        assert_eq!(ticket.verdict().await?.fate, Fate::Saved);
+    }
+    Ok(())
+}
+
+/// Operators would refuse the excess, but a cheater among them could put it into its book.
+#[test]
+fn a_client_signs_nothing_beyond_its_quota_even_after_a_lost_disk() {
+    let mut scenario = market(1);
+    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    exchange.period = Duration::from_secs(8);
+    exchange.workload.rows.retain(|row| row.party != carrier(1));
+    let mut has_ended = false;
+    let script = async |cluster: &Cluster| {
+        let is_unsigned = |outcome| matches!(outcome, Err(Error::Orders(_)));
+        let client = with_an_empty_disk(cluster, carrier(1)).await;
+        assert!(is_unsigned(bid(&client, 0..61).await));
+        bid(&client, 0..40).await.unwrap();
+        drop(client);
+        let client = with_an_empty_disk(cluster, carrier(1)).await;
+        assert!(is_unsigned(bid(&client, 40..61).await));
+        bid(&client, 40..60).await.unwrap();
+        // To send the same again signs nothing new.
+        bid(&client, 40..60).await.unwrap();
+
+        let client = with_an_empty_disk(cluster, shipper(1)).await;
+        withdraw(&client, 0..3).await.unwrap();
+        drop(client);
+        let client = with_an_empty_disk(cluster, shipper(1)).await;
+        assert!(is_unsigned(withdraw(&client, 3..6).await));
+        withdraw(&client, 3..5).await.unwrap();
+        has_ended = true;
+    };
+    stage(0, scenario, script).unwrap();
+    assert!(has_ended);
+}

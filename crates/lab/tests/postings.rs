@@ -1,0 +1,317 @@
+//! Parties post their own auctions, and rounds go on with no administrator.
+//!
+//! Every staged run checks that each posting in an agreed set is listed exactly once as it was
+//! posted, that its poster is told so, that the results are the central program's, and that the
+//! public record passes the audit.
+
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use bulkhead_devnet::local::Node;
+use bulkhead_lab::{
+    cheaters::{Cheat, bidders::Trick},
+    intercept::{Insider, Meddler, Message, TappedLink},
+    simulate::{Cluster, Member, Scenario, Staged, stage},
+};
+use bulkhead_primitives::{OperatorId, Party, Time, codec};
+use bulkhead_protocol::{
+    feed::{Feed, Report},
+    ledger::Entry,
+};
+use bulkhead_workload::Arbitrary;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const LANE: &str = include_str!("../../../examples/lane.bh");
+const POSTED_TOTAL: &str = include_str!("../src/simulate/posted_total.bh");
+const ROUNDS: u64 = 4;
+
+/// The administrators list round 0, and have no part in any later one.
+fn market(source: &str, shards: u16) -> Scenario {
+    let plan = Arbitrary {
+        rounds: ROUNDS,
+        auctions: 3,
+        members: 3,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(source, |interface| plan.generate(interface))
+        .unwrap();
+    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    exchange.program.shards = shards;
+    exchange.is_posted_to = true;
+    exchange.list_only_the_first_round();
+    scenario
+}
+
+/// Every round after the first had posted auctions, and took bids in them.
+fn assert_traded(staged: &Staged) {
+    let (record, _) = &staged.audits[0];
+    for round in 1..ROUNDS {
+        let shards = record.shards.iter();
+        let sheets = shards
+            .filter(|shard| shard.shard().window.round == round)
+            .flat_map(|shard| &shard.sheets);
+        let bids: usize = sheets.map(|sheet| sheet.header.bids.len()).sum();
+        assert!(bids > 0, "round {round} had no bids");
+    }
+}
+
+/// What the workers have done about the postings of round 0.
+#[derive(Default)]
+struct Seen {
+    has_voted: bool,
+    has_sent_a_page: bool,
+    /// While this is set, no vote and no page reaches a control node.
+    is_held_up: bool,
+    listed_at: Option<Time>,
+    /// When the log took each round's first seal.
+    sealed_at: BTreeMap<u64, Time>,
+}
+
+struct Watch(Arc<Mutex<Seen>>);
+
+impl Meddler for Watch {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        let mut seen = self.0.lock();
+        let now = insider.host.wall_clock();
+        match &message {
+            Message::Report(Report::Submit(Entry::PostingsVote(_))) => seen.has_voted = true,
+            Message::Report(Report::Submit(Entry::PostingsPage(_))) => seen.has_sent_a_page = true,
+            Message::Feed(_, Feed::Entry(Entry::PostingsPage(_))) => {
+                seen.listed_at.get_or_insert(now);
+                return vec![message];
+            }
+            Message::Feed(_, Feed::Entry(Entry::Seal(held))) => {
+                let round = held.seal.statement.shard.window.round;
+                seen.sealed_at.entry(round).or_insert(now);
+                return vec![message];
+            }
+            _ => return vec![message],
+        }
+        if seen.is_held_up {
+            Vec::new()
+        } else {
+            vec![message]
+        }
+    }
+}
+
+fn watched(mut scenario: Scenario, is_held_up: bool) -> (Scenario, Arc<Mutex<Seen>>) {
+    let seen = Arc::new(Mutex::new(Seen {
+        is_held_up,
+        ..Seen::default()
+    }));
+    let shared = seen.clone();
+    let watch = move || Box::new(Watch(shared.clone())) as Box<dyn Meddler>;
+    scenario.meddlers.push(Box::new(watch));
+    (scenario, seen)
+}
+
+async fn until(cluster: &Cluster, holds: impl Fn() -> bool) {
+    while !holds() {
+        cluster.world.sleep(Duration::from_millis(1)).await;
+    }
+}
+
+fn restart_all(cluster: &Cluster) {
+    for node in cluster.nodes() {
+        cluster.boot(&Member::Node(node));
+    }
+}
+
+#[test]
+fn rounds_go_on_with_no_administrator() {
+    let staged = stage(0, market(LANE, 3), async |_| {}).unwrap();
+    assert_traded(&staged);
+    assert_eq!(staged.took("sheet-refused"), 0);
+    assert!(staged.took("posting-withdrawn") > 0);
+    let log = staged.audits[0].0.log.iter();
+    let entries = log.flat_map(|next| next.entries());
+    let mut serials: Vec<u64> = entries
+        .filter_map(|bytes| match codec::decode(bytes) {
+            Ok(Entry::Motion(certificate)) => Some(certificate.statement.serial),
+            _ => None,
+        })
+        .collect();
+    serials.sort_unstable();
+    serials.dedup();
+    // They deploy, admit, list round 0 and set the schedule.
+    assert_eq!(serials.len(), 4);
+}
+
+#[test]
+fn state_follows_its_key_from_poster_to_poster_and_a_clash_has_one_winner() {
+    let staged = stage(0, market(POSTED_TOTAL, 2), async |_| {}).unwrap();
+    assert_traded(&staged);
+    assert!(staged.took("posting-lost-its-key") > 0);
+}
+
+#[test]
+fn postings_survive_a_power_cut_at_each_step() {
+    let steps: [fn(&Seen) -> bool; 4] = [
+        |seen| !seen.sealed_at.is_empty(),
+        |seen| seen.has_voted,
+        |seen| seen.has_sent_a_page,
+        |seen| seen.listed_at.is_some(),
+    ];
+    for (seed, has_come) in (0..).zip(steps) {
+        let (scenario, seen) = watched(market(LANE, 2), false);
+        let staged = stage(seed, scenario, async |cluster| {
+            until(cluster, || has_come(&seen.lock())).await;
+            restart_all(cluster);
+        });
+        let staged = staged.unwrap();
+        assert!(staged.took("shard-restarted") >= 14);
+        assert_traded(&staged);
+    }
+}
+
+/// Every worker has stored the record and dropped its book before a vote gets through. Then all
+/// restart, two of them on empty disks.
+#[test]
+fn postings_are_listed_from_stored_records_and_bidders_then_get_their_least_time() {
+    let (scenario, seen) = watched(market(LANE, 1), true);
+    let period = scenario.exchanges[0].period;
+    let staged = stage(0, scenario, async |cluster| {
+        until(cluster, || seen.lock().has_voted).await;
+        cluster.world.sleep(2 * period).await;
+        for node in cluster.nodes() {
+            if node.operator.0 < 2 && node.worker.is_some() {
+                cluster.machine(&Member::Node(node)).wipe();
+            }
+        }
+        restart_all(cluster);
+        seen.lock().is_held_up = false;
+    });
+    assert_traded(&staged.unwrap());
+    let seen = seen.lock();
+    assert!(seen.sealed_at[&1].since(seen.listed_at.unwrap()) >= period / 2);
+}
+
+/// Nothing restarts here, so only the wait for the listing can move the close.
+#[test]
+fn a_rounds_time_to_bid_counts_from_when_its_postings_are_listed() {
+    let (scenario, seen) = watched(market(LANE, 1), true);
+    let period = scenario.exchanges[0].period;
+    let staged = stage(0, scenario, async |cluster| {
+        until(cluster, || seen.lock().has_voted).await;
+        cluster.world.sleep(period * 4 / 5).await;
+        seen.lock().is_held_up = false;
+    });
+    assert_traded(&staged.unwrap());
+    let seen = seen.lock();
+    assert!(seen.sealed_at[&1].since(seen.listed_at.unwrap()) >= period / 2);
+}
+
+fn with_false_listers(count: u8) -> Scenario {
+    let mut scenario = market(LANE, 2);
+    let cheater = |operator| (OperatorId(operator), vec![Cheat::FalseListing]);
+    scenario.cheats = (0..count).map(cheater).collect();
+    scenario
+}
+
+/// The first three votes that agree count, so the cheaters must be the quickest.
+fn give_a_head_start(cluster: &Cluster, cheaters: u8) {
+    let is_honest =
+        move |name: &str| (cheaters..7).any(|it| name.starts_with(&format!("operator-{it}")));
+    cluster.world.set_distances(move |from, to| {
+        let is_far = is_honest(from) || is_honest(to);
+        Duration::from_millis(if is_far { 10 } else { 0 })
+    });
+}
+
+#[test]
+fn two_operators_and_a_poster_that_cheat_change_no_listing() {
+    let mut scenario = with_false_listers(2);
+    let shipper = Party { role: 1, number: 1 };
+    scenario.rogues.insert((0, shipper), Trick::FourReceipts);
+    let staged = stage(0, scenario, async |cluster| give_a_head_start(cluster, 2)).unwrap();
+    assert_traded(&staged);
+    assert!(staged.took("cheated: voted for false postings") >= 2);
+    assert!(staged.took("cheated: sent false postings") > 0);
+    assert!(staged.took("posting-equivocated") > 0);
+}
+
+/// The control: one cheater more than the cluster can bear does drop postings, and the simulator
+/// sees it.
+#[test]
+fn three_cheaters_could_drop_a_posting() {
+    let staged = stage(0, with_false_listers(3), async |cluster| {
+        give_a_head_start(cluster, 3);
+    });
+    let error = staged.err().unwrap();
+    assert!(format!("{error:#}").contains("should list"), "{error:#}");
+}
+
+#[test]
+fn the_audit_finds_a_listing_that_the_sheets_do_not_bear_out() {
+    let staged = stage(0, market(LANE, 1), async |_| {}).unwrap();
+    let (record, _) = &staged.audits[0];
+    let ledger = record.ledger().unwrap();
+    let deployment = &ledger.deployments()[0];
+    let mut window = record.shards[..1].to_vec();
+    bulkhead_audit::check_postings(&window, deployment).unwrap();
+    let sheets = window[0].sheets.iter_mut();
+    for posting in sheets.flat_map(|sheet| &mut sheet.header.postings) {
+        if let Some(parameters) = &mut posting.parameters {
+            parameters[1] ^= 1;
+        }
+    }
+    assert!(bulkhead_audit::check_postings(&window, deployment).is_err());
+}
+
+/// Most postings come with terms, and each operator has a worker for each shard.
+fn market_with_terms(source: &str, shards: u16) -> Scenario {
+    let mut scenario = market(source, shards);
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().has_terms = true;
+    scenario.workers = shards;
+    scenario
+}
+
+fn assert_terms_were_sorted_out(staged: &Staged) {
+    assert!(staged.took("terms-became-a-bid") > 0);
+    assert!(staged.took("terms-without-a-posting") > 0);
+}
+
+/// `posted_total` releases a sum, so every bit of the terms that count shows in a result.
+#[test]
+fn terms_follow_their_posting_to_its_shard_and_across_a_renewal_of_the_seeds() {
+    let mut scenario = market_with_terms(POSTED_TOTAL, 3);
+    scenario.policy.epoch_s = 1;
+    let staged = stage(0, scenario, async |_| {}).unwrap();
+    assert_terms_were_sorted_out(&staged);
+    let ledger = staged.audits[0].0.ledger().unwrap();
+    let deployment = &ledger.deployments()[0];
+    assert_ne!(deployment.epoch_of(1), deployment.epoch_of(ROUNDS - 1));
+}
+
+#[test]
+fn terms_survive_a_power_cut_and_reach_operators_that_have_lost_the_posters_worker() {
+    let (scenario, seen) = watched(market_with_terms(POSTED_TOTAL, 2), false);
+    let period = scenario.exchanges[0].period;
+    let staged = stage(0, scenario, async |cluster| {
+        until(cluster, || seen.lock().has_voted).await;
+        restart_all(cluster);
+        // Only three operators are whole then, so no result comes without the others' rescues.
+        until(cluster, || seen.lock().sealed_at.contains_key(&1)).await;
+        let is_lost = |node: &Node| {
+            node.operator.0 < 4 && node.worker == Some(u16::from(node.operator.0 % 2))
+        };
+        let lost: Vec<_> = cluster.nodes().filter(is_lost).map(Member::Node).collect();
+        for member in &lost {
+            cluster.machine(member).kill();
+        }
+        cluster.world.sleep(period).await;
+        for member in &lost {
+            cluster.boot(member);
+        }
+    });
+    let staged = staged.unwrap();
+    assert_terms_were_sorted_out(&staged);
+    assert!(staged.took("fragments-rescued") > 0);
+}

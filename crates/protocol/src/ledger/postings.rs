@@ -1,0 +1,313 @@
+//! How the postings of one round become auctions of the next: rules D4 and D5.
+//!
+//! A round takes no seal until the postings for it are listed. So the ledger collects the postings
+//! of one window at a time.
+
+#[cfg(test)]
+mod tests;
+
+use super::{Deployment, Rejection, WindowState, require};
+use crate::{
+    limits::QUOTAS_MAX,
+    posting::{
+        Posted, PostedRound, PostingFate, PostingsPage, PostingsVote, Resolution, Resolved,
+        STATE_KEYS_A_POSTING,
+    },
+    terms::ListedPostings,
+};
+use bulkhead_primitives::{
+    AuctionId, Digest, OperatorId, Party, Shard, Signed, Window, codec,
+    work::{self, Work},
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Postings {
+    /// The listings of the rounds up to this one have their postings. Round 0 has none to wait for.
+    last_listed_round: u64,
+    /// What the log has of that round's own postings, by shard.
+    shards: Arc<BTreeMap<u16, Collection>>,
+    /// By the round in whose listing they are.
+    posted: BTreeMap<u64, Arc<PostedRound>>,
+    state_keys: Arc<StateKeys>,
+}
+
+/// The keys of persistent state that postings have ever listed.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct StateKeys {
+    digests: BTreeSet<Digest>,
+    /// How many of them each party was the first to post.
+    counts: BTreeMap<Party, u64>,
+}
+
+impl Postings {
+    pub fn forget_before(&mut self, round: u64) {
+        self.posted = self.posted.split_off(&round);
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+enum Collection {
+    /// Only the votes' digests, so that a cheater's long vote takes no room.
+    Voting(BTreeMap<OperatorId, Digest>),
+    Confirmed {
+        digests: Vec<Digest>,
+        pages: BTreeMap<u32, Bytes>,
+    },
+}
+
+impl Collection {
+    fn is_complete(&self) -> bool {
+        match self {
+            Self::Voting(_) => false,
+            Self::Confirmed { digests, pages } => digests.len() == pages.len(),
+        }
+    }
+}
+
+impl Deployment {
+    /// Whether all auctions that parties can post for this round are in its listing.
+    pub fn has_postings_for(&self, round: u64) -> bool {
+        self.program.form.poster.is_none() || round <= self.postings.last_listed_round
+    }
+
+    /// What became of the postings for a round. `None` before they are listed, and once the round
+    /// is forgotten.
+    pub fn posted(&self, round: u64) -> Option<&PostedRound> {
+        self.postings.posted.get(&round).map(Arc::as_ref)
+    }
+
+    /// What turns a window's terms into bids. `None` before its postings are listed, and once it is
+    /// forgotten.
+    pub fn listed_postings(&self, window: Window) -> Option<ListedPostings> {
+        if self.program.form.poster.is_none() {
+            return Some(ListedPostings::default());
+        }
+        // To take a forgotten round for one without postings would drop bids that peers have.
+        if !self.has_postings_for(window.round) || self.stand(window) == WindowState::Forgotten {
+            return None;
+        }
+        let posted = self.postings.posted.get(&window.round);
+        let auctions = self.listings.get(&window.round);
+        Some(ListedPostings {
+            posted: posted.cloned().unwrap_or_default(),
+            auctions: auctions.cloned().unwrap_or_default(),
+        })
+    }
+
+    /// The agreed window whose postings are not listed yet, if there is one.
+    pub fn window_to_list(&self) -> Option<Window> {
+        let window = Window {
+            deployment: self.id,
+            round: self.postings.last_listed_round,
+            stage: 0,
+        };
+        let next_round = window.round + 1;
+        let is_agreed = matches!(
+            self.stand(window),
+            WindowState::Agreed | WindowState::Forgotten
+        );
+        // After a retired deployment's last round, no round opens to list them in.
+        let has_next = next_round < self.first_future_round();
+        (is_agreed && has_next && !self.has_postings_for(next_round)).then_some(window)
+    }
+
+    /// Whether the ledger is waiting for votes on this shard's postings, or for their pages.
+    pub fn lacks_postings_of(&self, shard: Shard) -> bool {
+        let collection = self.postings.shards.get(&shard.index);
+        self.window_to_list() == Some(shard.window)
+            && !collection.is_some_and(Collection::is_complete)
+    }
+
+    /// Whether t + 1 operators have voted alike on this shard's postings, which are not yet listed.
+    pub fn has_confirmed_postings_of(&self, shard: Shard) -> bool {
+        matches!(
+            self.collection(shard),
+            Ok(Some(Collection::Confirmed { .. }))
+        )
+    }
+
+    fn collection(&self, shard: Shard) -> Result<Option<&Collection>, Rejection> {
+        require(shard.index < self.program.shards, "there is no such shard")?;
+        if self.window_to_list() != Some(shard.window) {
+            return Err(Rejection::OutOfTurn);
+        }
+        Ok(self.postings.shards.get(&shard.index))
+    }
+
+    pub(super) fn allows_postings_vote(
+        &self,
+        vote: &Signed<PostingsVote>,
+    ) -> Result<(), Rejection> {
+        match self.collection(vote.statement.shard)? {
+            None => Ok(()),
+            Some(Collection::Voting(votes)) if !votes.contains_key(&vote.signer) => Ok(()),
+            Some(_) => Err(Rejection::Repeated),
+        }
+    }
+
+    pub(super) fn add_postings_vote(&mut self, vote: &Signed<PostingsVote>, votes_needed: usize) {
+        let collection = Arc::make_mut(&mut self.postings.shards)
+            .entry(vote.statement.shard.index)
+            .or_insert(Collection::Voting(BTreeMap::new()));
+        let Collection::Voting(votes) = collection else {
+            return;
+        };
+        let digest = Digest::of("postings vote", &vote.statement);
+        votes.insert(vote.signer, digest);
+        let equal_votes = votes.values().filter(|other| **other == digest);
+        // Fewer could all be cheaters, who could then drop a posting or forge one.
+        if equal_votes.count() >= votes_needed {
+            *collection = Collection::Confirmed {
+                digests: vote.statement.pages.clone(),
+                pages: BTreeMap::new(),
+            };
+            self.list_postings_if_complete();
+        }
+    }
+
+    pub(super) fn allows_postings_page(&self, page: &PostingsPage) -> Result<(), Rejection> {
+        let Some(Collection::Confirmed { digests, pages }) = self.collection(page.shard)? else {
+            return Err(Rejection::OutOfTurn);
+        };
+        if pages.contains_key(&page.number) {
+            return Err(Rejection::Repeated);
+        }
+        // The votes are all that vouches for a page.
+        if digests.get(page.number as usize) != Some(&page.digest()) {
+            return Err(Rejection::Unsigned);
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_postings_page(&mut self, page: &PostingsPage) {
+        let collection = Arc::make_mut(&mut self.postings.shards).get_mut(&page.shard.index);
+        if let Some(Collection::Confirmed { pages, .. }) = collection {
+            pages.insert(page.number, page.bytes.clone());
+        }
+        self.list_postings_if_complete();
+    }
+
+    fn list_postings_if_complete(&mut self) {
+        let collections = self.postings.shards.values();
+        let complete = collections.filter(|collection| collection.is_complete());
+        if complete.count() < usize::from(self.program.shards) {
+            return;
+        }
+        let mut resolved = Vec::new();
+        for collection in std::mem::take(&mut self.postings.shards).values() {
+            if let Collection::Confirmed { pages, .. } = collection {
+                for bytes in pages.values() {
+                    // An honest worker encoded it.
+                    resolved.extend(codec::decode::<Vec<Resolved>>(bytes).unwrap_or_default());
+                }
+            }
+        }
+        // The numbers depend neither on the order of the entries, nor on how parties fall into
+        // shards.
+        resolved.sort_by_key(|posting| (posting.party, posting.reference));
+        self.postings.last_listed_round += 1;
+        self.list_postings(self.postings.last_listed_round, resolved);
+    }
+
+    /// Appends the postings that stand to the round's listing. No number that is given changes.
+    fn list_postings(&mut self, round: u64, resolved: Vec<Resolved>) {
+        let listed_before = self.auctions(round);
+        work::charge(Work::Lookup, listed_before.len() + resolved.len());
+        let mut owners = BTreeMap::new();
+        for (auction, parameters) in (0..).zip(listed_before) {
+            if let Some(key) = self.program.form.key_of(parameters) {
+                owners.insert(key, auction);
+            }
+        }
+
+        let overdrawn = self.overdrawn_posters(round - 1, &resolved);
+        let mut next_auction = listed_before.len() as AuctionId;
+        let mut added = Vec::new();
+        let mut postings = Vec::with_capacity(resolved.len());
+        for posting in resolved {
+            let fate = match posting.resolution {
+                _ if overdrawn.contains(&posting.party) => PostingFate::Overdrawn,
+                Resolution::Withdrawn => PostingFate::Withdrawn,
+                Resolution::Equivocated => PostingFate::Equivocated,
+                Resolution::Stands(parameters) => {
+                    let fate = match self.program.form.key_of(&parameters) {
+                        Some(key) => {
+                            self.claim_key(key, posting.party, round, next_auction, &mut owners)
+                        }
+                        None => PostingFate::Listed(next_auction),
+                    };
+                    if fate == PostingFate::Listed(next_auction) {
+                        added.push(parameters);
+                        next_auction += 1;
+                    }
+                    fate
+                }
+            };
+            let posted = Posted {
+                reference: posting.reference,
+                version: posting.version,
+                fate,
+            };
+            postings.push((posting.party, posted));
+        }
+        self.list(round, &added);
+        let posted = PostedRound {
+            listed: next_auction,
+            postings,
+        };
+        self.postings.posted.insert(round, Arc::new(posted));
+    }
+
+    /// Those who have posted under more references in this round than an honest party can have
+    /// signed. `resolved` is in order of party.
+    pub fn overdrawn_posters(&self, round: u64, resolved: &[Resolved]) -> BTreeSet<Party> {
+        let mut overdrawn = BTreeSet::new();
+        for own in resolved.chunk_by(|one, other| one.party == other.party) {
+            if let Some(quota) = self.strict_quota(own[0].party, round)
+                && own.len() as u64 > quota.postings.saturating_mul(QUOTAS_MAX)
+            {
+                overdrawn.insert(own[0].party);
+            }
+        }
+        overdrawn
+    }
+
+    /// Gives a key of persistent state to the party's posting, as this auction of the round, if it
+    /// may have it. `owners` has the keys of the round's auctions so far.
+    fn claim_key(
+        &mut self,
+        key: Vec<u64>,
+        party: Party,
+        round: u64,
+        auction: AuctionId,
+        owners: &mut BTreeMap<Vec<u64>, AuctionId>,
+    ) -> PostingFate {
+        // Two auctions with one key would both start from its state, and each leave another. So the
+        // first to have a key keeps it.
+        if let Some(&owner) = owners.get(&key) {
+            return PostingFate::KeyTaken(owner);
+        }
+        let digest = Digest::of("key of persistent state", &key);
+        if !self.postings.state_keys.digests.contains(&digest) {
+            // State is never deleted, and every window carries all of it on. Without a limit, one
+            // poster of ever new keys would make each round slower, until no worker had room.
+            let quota = self.admission(party).and_then(|it| it.quota(round - 1));
+            let postings = quota.map_or(0, |quota| quota.postings);
+            let state_keys = Arc::make_mut(&mut self.postings.state_keys);
+            let count = state_keys.counts.entry(party).or_default();
+            if *count >= postings.saturating_mul(STATE_KEYS_A_POSTING) {
+                return PostingFate::TooManyKeys;
+            }
+            *count += 1;
+            state_keys.digests.insert(digest);
+        }
+        owners.insert(key, auction);
+        PostingFate::Listed(auction)
+    }
+}

@@ -1,0 +1,133 @@
+//! A rule's next version.
+//!
+//! A successor is a deployment like any other, with its own pad keys, rounds, quotas and persistent
+//! state. The ledger only links the two, so that parties hear of it, and so that a key that is
+//! revoked does not live on in the next version.
+
+use super::{Deployment, Rejection, require};
+use crate::motion::{Bidder, Successor};
+use bulkhead_primitives::{DeploymentId, Party};
+
+impl Deployment {
+    pub fn successor(&self) -> Option<&Successor> {
+        self.successor.as_ref()
+    }
+
+    pub(super) fn allows_successor(
+        &self,
+        successor: &Deployment,
+        bidders: &[Bidder],
+    ) -> Result<(), Rejection> {
+        // So a chain of versions always ends.
+        require(
+            successor.id > self.id,
+            "a successor must have been deployed later",
+        )?;
+        require(
+            self.successor().is_none_or(|it| it.id == successor.id),
+            "the deployment has another successor",
+        )?;
+        // The administrators may have approved this motion before they revoked one of these keys.
+        for Bidder { key, .. } in bidders {
+            let admission = self.party_with_key(key).and_then(|it| self.admission(it));
+            require(
+                admission.is_some_and(|it| it.until_round.is_none()),
+                "a key is not admitted to the old version, or is revoked",
+            )?;
+        }
+        successor.allows_admitting(bidders)
+    }
+}
+
+pub(super) fn succeed(
+    deployments: &mut [Deployment],
+    old: DeploymentId,
+    id: DeploymentId,
+    bidders: &[Bidder],
+) {
+    let successor = &mut deployments[id as usize];
+    successor.admit(bidders);
+    let name = successor.program.name.clone();
+    deployments[old as usize].successor = Some(Successor { id, name });
+}
+
+/// Revokes a party, and its key in every later version, where it may be another party.
+pub(super) fn revoke(deployments: &mut [Deployment], first: DeploymentId, party: Party) {
+    let Some(admission) = deployments[first as usize].admission(party) else {
+        return;
+    };
+    let key = admission.key.clone();
+    let mut next = Some(first);
+    while let Some(id) = next {
+        let deployment = &mut deployments[id as usize];
+        if let Some(party) = deployment.party_with_key(&key) {
+            deployment.revoke(party);
+        }
+        next = deployment.successor().map(|it| it.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        fixtures::*,
+        ledger::Ledger,
+        motion::{Change, Schedule},
+    };
+
+    fn enact(ledger: &mut Ledger, change: Change) -> Result<(), Rejection> {
+        ledger.apply(&motion(ledger, change)).map(drop)
+    }
+
+    /// The party with this number in the first deployment has one that is 10 higher in the successor.
+    fn succeed(deployment: DeploymentId, successor: DeploymentId, number: u32) -> Change {
+        let bidder = Bidder {
+            party: party(number + 10),
+            key: bidder_key(party(number)).public().clone(),
+            quota: QUOTA,
+        };
+        Change::Succeed {
+            deployment,
+            successor,
+            bidders: vec![bidder],
+        }
+    }
+
+    #[test]
+    fn a_successor_is_final_and_a_revoked_key_never_gets_into_it() {
+        let mut ledger = ledger(1);
+        for name in ["second", "third"] {
+            let mut program = Box::new(ledger.deployments()[0].program.clone());
+            program.name = name.into();
+            let schedule = Schedule::BY_HAND;
+            enact(&mut ledger, Change::Deploy { program, schedule }).unwrap();
+        }
+        let revoke = |number| Change::Revoke {
+            deployment: 0,
+            party: party(number),
+        };
+        enact(&mut ledger, succeed(0, 1, 0)).unwrap();
+        enact(&mut ledger, succeed(0, 1, 1)).unwrap();
+        enact(&mut ledger, succeed(1, 2, 0)).unwrap();
+        enact(&mut ledger, revoke(2)).unwrap();
+        for (change, reason) in [
+            (succeed(0, 2, 1), "the deployment has another successor"),
+            (
+                succeed(2, 1, 0),
+                "a successor must have been deployed later",
+            ),
+            (
+                succeed(0, 1, 2),
+                "a key is not admitted to the old version, or is revoked",
+            ),
+        ] {
+            assert_eq!(enact(&mut ledger, change), Err(Rejection::Invalid(reason)));
+        }
+
+        enact(&mut ledger, revoke(0)).unwrap();
+        let members = |id: usize| Vec::from_iter(ledger.deployments()[id].quotas(9).into_keys());
+        assert_eq!(members(1), [party(11)]);
+        assert_eq!(members(2), []);
+    }
+}

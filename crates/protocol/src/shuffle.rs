@@ -1,0 +1,113 @@
+//! The shuffle, which takes bids from the shard of their party to the shard of their auction.
+//!
+//! A shard takes the sheets of its own parties, for any auctions, and clears its own auctions, for
+//! any parties. So each sheet is cut into one [`Fragment`] for each shard that it has bids for.
+//!
+//! A fragment is still ciphertext. It takes no seed to make one, it releases nothing, and the
+//! fragments of an agreed set are the same at every operator. So a worker whose sibling is down can
+//! have them from other operators.
+
+use crate::{
+    motion::Program,
+    sheet::{Bid, CheckedSheet},
+    terms::ListedPostings,
+};
+use bulkhead_primitives::{AuctionId, Digest, Party};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Those of one sheet's bids that one shard clears.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fragment {
+    /// The sheet's number in the stream that has this fragment.
+    pub sheet: u32,
+    pub party: Party,
+    /// The digest of the sheet's header, which selects its pad.
+    pub header: Digest,
+    pub rows: Vec<Row>,
+    /// The plaintext part of each row that is not a withdrawal, one after another.
+    #[serde(with = "serde_bytes")]
+    pub plaintext: Vec<u8>,
+    /// The same for the secret parts.
+    #[serde(with = "serde_bytes")]
+    pub ciphertext: Vec<u8>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    pub bid: Bid,
+    /// Where its secret part starts in the sheet's ciphertext, and so in the pad.
+    pub offset: u32,
+}
+
+impl Fragment {
+    /// Cuts up the sheet with this number. The fragments are by the shard that clears them.
+    pub fn split(
+        number: u32,
+        sheet: &CheckedSheet,
+        program: &Program,
+        listed: &ListedPostings,
+    ) -> BTreeMap<u16, Self> {
+        let empty = || Self {
+            sheet: number,
+            party: sheet.header.party,
+            header: *sheet.header_digest(),
+            rows: Vec::new(),
+            plaintext: Vec::new(),
+            ciphertext: Vec::new(),
+        };
+        let mut fragments = BTreeMap::new();
+        let mut plaintext_start = 0;
+        let mut offset = 0;
+        for row in listed.rows(&sheet.header, &program.form) {
+            if let Some(bid) = row.bid {
+                let plaintext = &sheet.header.clear[plaintext_start..][..row.plaintext_bytes];
+                let ciphertext = &sheet.sealed[offset..][..row.ciphertext_bytes];
+
+                let clearing = program.shard_of(bid.auction);
+                let fragment = fragments.entry(clearing).or_insert_with(empty);
+                fragment.rows.push(Row {
+                    bid,
+                    offset: offset as u32,
+                });
+                fragment.plaintext.extend_from_slice(plaintext);
+                fragment.ciphertext.extend_from_slice(ciphertext);
+            }
+            plaintext_start += row.plaintext_bytes;
+            offset += row.ciphertext_bytes;
+        }
+        fragments
+    }
+}
+
+/// For each party, those of one shard's auctions in which the agreed sets have a bid of its, rising.
+///
+/// It says who is sent which results. The sheets that show it are in other shards' records, so it is
+/// certified with the results.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Participation(pub Vec<(Party, Vec<AuctionId>)>);
+
+impl Participation {
+    pub fn digest(&self) -> Digest {
+        Digest::of("participation", self)
+    }
+}
+
+/// Makes a [`Participation`] from bids in any order.
+#[derive(Default)]
+pub struct ParticipationBuilder(BTreeMap<Party, Vec<AuctionId>>);
+
+impl ParticipationBuilder {
+    pub fn add(&mut self, party: Party, auctions: impl IntoIterator<Item = AuctionId>) {
+        self.0.entry(party).or_default().extend(auctions);
+    }
+
+    pub fn finish(self) -> Participation {
+        let mut parties = Vec::new();
+        for (party, auctions) in self.0 {
+            let distinct = BTreeSet::from_iter(auctions);
+            parties.push((party, distinct.into_iter().collect()));
+        }
+        Participation(parties)
+    }
+}

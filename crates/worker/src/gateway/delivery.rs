@@ -1,0 +1,219 @@
+//! Giving a bidder all of its operator's shards' results in one answer, with the head once.
+//!
+//! A bidder's `Watch` stays at its gateway until the window is agreed. While the shards compute,
+//! the gateway sends each of them one list of all its watches. Each shard reports on all of them
+//! together, and `watches` puts the reports together for each bidder. So the frames between
+//! siblings do not grow with the bidders, nor a bidder's frames with the shards.
+//!
+//! Any of this may be lost. The bidder then asks again, and so does its gateway.
+
+use super::{
+    Account, Gateway,
+    watches::{Replies, Watches},
+};
+use crate::{
+    view::FeedState,
+    wire::{Relayed, SiblingMessage, Watch},
+};
+use bulkhead_host::Sender;
+use bulkhead_primitives::{DeploymentId, Party, Shard, Window, codec};
+use bulkhead_protocol::bidder::Interest;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio::sync::Notify;
+
+/// How many watches, and auctions that they name, go into one frame.
+const SUBSCRIPTION_ENTRIES: usize = 1 << 18;
+/// What a watch costs its party for each shard that it goes to.
+const SHARD_WATCH_BYTES: usize = 32;
+
+#[derive(Default)]
+pub struct Delivery {
+    watches: Mutex<Watches>,
+    asked: Notify,
+    reported: Notify,
+}
+
+/// A gateway, as a shard server on this worker reaches it.
+#[derive(Clone)]
+pub struct Subscriber {
+    own_gateway: Arc<Gateway>,
+    /// `None` for this worker's own.
+    link: Option<Sender>,
+}
+
+impl Subscriber {
+    pub(super) fn new(own_gateway: &Arc<Gateway>, link: Option<Sender>) -> Self {
+        Self {
+            own_gateway: own_gateway.clone(),
+            link,
+        }
+    }
+
+    pub fn tell(&self, message: SiblingMessage) {
+        match &self.link {
+            Some(link) => drop(link.send(codec::encode(&message))),
+            None => self.own_gateway.hear_shard(message),
+        }
+    }
+
+    /// The account, on this worker, of a party that the gateway watches for.
+    pub fn account(&self, deployment: DeploymentId, party: Party) -> Arc<Account> {
+        self.own_gateway.account(deployment, party)
+    }
+
+    pub fn is_same(&self, other: &Self) -> bool {
+        match (&self.link, &other.link) {
+            (Some(link), Some(other)) => link.is_same(other),
+            (link, other) => link.is_none() && other.is_none(),
+        }
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.link.as_ref().is_some_and(Sender::is_closed)
+    }
+}
+
+impl Gateway {
+    pub(super) fn watch(&self, account: &Account, window: Window, mut also: Interest) {
+        let view = self.worker.view();
+        let deployment = view.deployment(account.deployment);
+        let program = &deployment.program;
+        if window.deployment != account.deployment
+            || window.round > deployment.first_future_round()
+            || window.stage >= program.form.stages
+        {
+            return;
+        }
+        // A list of auctions waits in memory, so it may be no longer than the listing gives cause
+        // for.
+        let listed = deployment.auctions(window.round).len();
+        if let Interest::These(these) = &also
+            && these.len() > listed.clamp(1 << 10, 1 << 16)
+        {
+            also = Interest::All;
+        }
+        account.charge(SHARD_WATCH_BYTES * usize::from(program.shards));
+        let watches = &self.delivery.watches;
+        watches
+            .lock()
+            .add(window, account.party, also, program.shards);
+        self.delivery.asked.notify_one();
+    }
+
+    /// Takes what a shard sends back, from this worker or from a sibling.
+    pub(super) fn hear_shard(&self, message: SiblingMessage) {
+        let watches = &self.delivery.watches;
+        let replies = match message {
+            SiblingMessage::Relayed(Relayed {
+                deployment,
+                party,
+                frame,
+            }) => return self.account(deployment, party).relay(&frame),
+            SiblingMessage::Report(report) => {
+                let replies = watches.lock().hear(report, self.worker.host.now());
+                self.delivery.reported.notify_one();
+                replies
+            }
+            SiblingMessage::Certified(head) => watches.lock().certify(head),
+            SiblingMessage::Subscribe(..) => return,
+        };
+        self.send_replies(replies);
+    }
+
+    fn send_replies(&self, replies: Replies) {
+        for (deployment, party, reply) in replies {
+            let account = self.account(deployment, party);
+            account.relay(&codec::encode(&reply));
+        }
+    }
+
+    /// Whether there were any watches to send.
+    fn send_watches(self: &Arc<Self>, view: &FeedState) -> bool {
+        let watches = &self.delivery.watches;
+        let mut due: Vec<Window> = watches.lock().unsent_windows().collect();
+        // Without our control node we cannot tell what is agreed, but our siblings may go on.
+        if self.worker.is_fed() {
+            due.retain(|window| *window < view.deployment(window.deployment).first_open());
+        }
+        for &window in &due {
+            let program = &view.deployment(window.deployment).program;
+            let shard_of = |auction| program.shard_of(auction);
+            let has_left = |party| self.account(window.deployment, party).direct_links() == 0;
+            watches.lock().drop_departed(window, has_left);
+            let by_shard = watches.lock().take_unsent(window, program.shards, shard_of);
+            for (index, watches) in (0..).zip(by_shard) {
+                for some in split(watches) {
+                    self.subscribe_to(window.shard(index), some);
+                }
+            }
+        }
+        !due.is_empty()
+    }
+
+    fn subscribe_to(self: &Arc<Self>, shard: Shard, watches: Vec<Watch>) {
+        let deployment = shard.window.deployment;
+        if let Some(server) = self.worker.server(deployment, shard.index) {
+            server.subscribe(shard.window, &Subscriber::new(self, None), watches);
+        } else {
+            let message = SiblingMessage::Subscribe(shard, watches);
+            self.tell_sibling(deployment, shard.index, &message);
+        }
+    }
+}
+
+fn split(watches: Vec<Watch>) -> Vec<Vec<Watch>> {
+    let mut frames = Vec::new();
+    let mut frame = Vec::new();
+    let mut entries = 0;
+    for watch in watches {
+        entries += match &watch.also {
+            Interest::These(these) => 1 + these.len(),
+            Interest::All | Interest::NamingMe => 1,
+        };
+        frame.push(watch);
+        if entries >= SUBSCRIPTION_ENTRIES {
+            frames.push(std::mem::take(&mut frame));
+            entries = 0;
+        }
+    }
+    if !frame.is_empty() {
+        frames.push(frame);
+    }
+    frames
+}
+
+/// Tells the shards of the watches on each window that is agreed.
+pub(super) async fn subscribe(gateway: Arc<Gateway>) {
+    let worker = &gateway.worker;
+    loop {
+        let view = worker.view();
+        if gateway.send_watches(&view) {
+            // No further frame would leave sooner, and late watches gather meanwhile.
+            worker.host.sleep(gateway.siblings.spacing()).await;
+        }
+        tokio::select! {
+            biased;
+            () = gateway.delivery.asked.notified() => {}
+            _ = worker.view_after(&view) => {}
+        }
+    }
+}
+
+/// Sends the answers that only silent shards hold up.
+pub(super) async fn release(gateway: Arc<Gateway>) {
+    let host = &gateway.worker.host;
+    let watches = &gateway.delivery.watches;
+    loop {
+        let paused_since = watches.lock().paused_since();
+        let Some(paused_since) = paused_since else {
+            gateway.delivery.reported.notified().await;
+            continue;
+        };
+        let pause = gateway.siblings.spread();
+        host.sleep_until(paused_since + pause).await;
+        // Those that are nearly due go too, or each would cost a pass of its own.
+        let replies = watches.lock().release(paused_since + pause / 4);
+        gateway.send_replies(replies);
+    }
+}

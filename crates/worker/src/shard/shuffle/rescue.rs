@@ -1,0 +1,337 @@
+//! Getting an intake shard's fragments from any operator, when our own sibling has not sent them.
+//!
+//! Without this, one dead worker would stall all of its operator's shards, and three dead workers
+//! anywhere would stop the window.
+//!
+//! Every honest worker of the intake shard cuts the agreed set, in order of the sheets' ids, into
+//! the same pages. The reader asks all of them for the pages' digests, and believes t + 1 that
+//! agree. It then takes the pages from whoever has them.
+//!
+//! A window whose results were published just before a power cut may have to be cleared again, when
+//! some of its intake shards have stored their records and dropped their books. So those answer from
+//! the record.
+
+use super::outbox::Splitter;
+use crate::{
+    gateway::TokenBucket,
+    shard::ShardServer,
+    wire::{CARRY_LIMITS, Greeting, RescueRequest},
+};
+use bulkhead_host::{DiskError, Fetch, Fetcher, Link, Overlap, Spool, Spooled};
+use bulkhead_intake::KeptSheet;
+use bulkhead_primitives::{Committee, Digest, OperatorId, Shard, Window, codec};
+use bulkhead_protocol::{motion::Program, terms::ListedPostings, timing};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::{OnceCell, Semaphore};
+
+/// How many requests of one operator a shard answers at once. If that operator has lost a worker,
+/// each of its other shards asks.
+const TRANSFERS_MAX: usize = 32;
+/// What a request costs beyond its bytes.
+const TRANSFER_BYTES: usize = 16 << 10;
+
+fn page_digest(page: &[u8]) -> Digest {
+    Digest::of("page of fragments", &page)
+}
+
+/// The pages of an intake shard's agreed set that are for our shard, however long that takes.
+pub async fn fetch(server: &ShardServer, intake: Shard, spool: &Spool) -> Vec<Spooled> {
+    let (digests, sources) = agreed_digests(server, intake).await;
+    if digests.is_empty() {
+        return Vec::new();
+    }
+    let download = Download {
+        server,
+        intake,
+        spool,
+        sources,
+        count: digests.len(),
+        missing: Mutex::new(digests.into_iter().collect()),
+        pages: Mutex::default(),
+    };
+    Fetcher::new(&server.worker.host, &download).run().await
+}
+
+async fn ask(
+    server: &ShardServer,
+    operator: OperatorId,
+    intake: Shard,
+    request: RescueRequest,
+) -> Option<Link> {
+    let worker = &server.worker;
+    let host = &worker.host;
+    let view = worker.view();
+    let address = view.route(operator, server.deployment, intake.index)?;
+    let peer = worker.roster.key(operator)?;
+    let connecting = host.connect(address, &worker.key, peer, CARRY_LIMITS);
+    let link = host.timeout(timing::STEP_TIMEOUT, connecting).await?.ok()?;
+    link.sender.send(codec::encode(&Greeting::Rescue {
+        intake,
+        clearing: server.index,
+        request,
+    }));
+    Some(link)
+}
+
+/// The digests that t + 1 operators give, and the operators to ask for the pages: first those, the
+/// quickest ahead.
+async fn agreed_digests(server: &ShardServer, intake: Shard) -> (Vec<Digest>, Vec<OperatorId>) {
+    let committee = server.worker.roster.committee();
+    let mut asking: FuturesUnordered<_> = committee
+        .operators()
+        .map(|operator| digests_of(server, operator, intake))
+        .collect();
+    let mut answers = BTreeMap::<Vec<Digest>, Vec<OperatorId>>::new();
+    while let Some((operator, digests)) = asking.next().await {
+        let vouching = answers.entry(digests.clone()).or_default();
+        vouching.push(operator);
+        // If t sufficed, the cheaters could make us put our peers' masks on other bids.
+        if vouching.len() < committee.one_honest() {
+            continue;
+        }
+        let mut sources = vouching.clone();
+        sources.extend(committee.operators().filter(|it| !vouching.contains(it)));
+        return (digests, sources);
+    }
+    // Only with more than t cheaters. The window's record may still come from a peer.
+    pending().await
+}
+
+/// Asks until the operator answers.
+async fn digests_of(
+    server: &ShardServer,
+    operator: OperatorId,
+    intake: Shard,
+) -> (OperatorId, Vec<Digest>) {
+    let host = &server.worker.host;
+    let attempt = async || {
+        let mut link = ask(server, operator, intake, RescueRequest::Digests).await?;
+        let answer = host.timeout(timing::STEP_TIMEOUT, link.receiver.recv());
+        CARRY_LIMITS.decode(&answer.await??).ok()
+    };
+    loop {
+        if let Some(digests) = attempt().await {
+            return (operator, digests);
+        }
+        host.sleep(timing::HEDGE).await;
+    }
+}
+
+struct Download<'a> {
+    server: &'a ShardServer,
+    intake: Shard,
+    spool: &'a Spool,
+    sources: Vec<OperatorId>,
+    count: usize,
+    /// All attempts work on these together. No two pages are equal, since sheets are numbered.
+    missing: Mutex<BTreeSet<Digest>>,
+    pages: Mutex<Vec<Spooled>>,
+}
+
+impl Fetch for Download<'_> {
+    type Data = Vec<Spooled>;
+    type Offer = ();
+
+    fn overlap(&self) -> Overlap {
+        Overlap::HedgedAfter(timing::HEDGE)
+    }
+
+    fn pause(&self) -> Duration {
+        timing::HEDGE
+    }
+
+    async fn choose(&self, _lap: u32, asked: &BTreeSet<OperatorId>) -> Option<(OperatorId, ())> {
+        let source = self.sources.iter().find(|it| !asked.contains(it))?;
+        Some((*source, ()))
+    }
+
+    async fn attempt(&self, _lap: u32, source: OperatorId, (): ()) -> Option<Vec<Spooled>> {
+        let host = &self.server.worker.host;
+        let mut link = ask(self.server, source, self.intake, RescueRequest::Pages).await?;
+        // A cheater gets no more frames than an honest source needs.
+        for _ in 0..self.count {
+            let page = host
+                .timeout(timing::STEP_TIMEOUT, link.receiver.recv())
+                .await??;
+            if !self.missing.lock().remove(&page_digest(&page)) {
+                continue;
+            }
+            let mut pages = self.pages.lock();
+            // A copy, or a small page would keep the link's whole buffer in memory.
+            pages.push(self.spool.keep(page.to_vec().into()));
+            if pages.len() == self.count {
+                return Some(std::mem::take(&mut pages));
+            }
+        }
+        None
+    }
+}
+
+/// An agreed set in the pages that every operator makes of it, by clearing shard.
+struct AgreedPages(Vec<Vec<(Digest, Spooled)>>);
+
+impl AgreedPages {
+    /// This is heavy work.
+    fn of(
+        mut sheets: Vec<KeptSheet>,
+        program: &Program,
+        listed: ListedPostings,
+        spool: Spool,
+    ) -> Result<Self, DiskError> {
+        // Each operator got the sheets in an order of its own.
+        sheets.sort_by_key(KeptSheet::id);
+        let mut splitter = Splitter::new(program, listed, spool);
+        for sheet in &sheets {
+            splitter.add(sheet)?;
+        }
+        let mut streams = vec![Vec::new(); program.shards.into()];
+        for (clearing, page) in splitter.take_all() {
+            streams[usize::from(clearing)].push((page_digest(&page.read()?), page));
+        }
+        Ok(Self(streams))
+    }
+}
+
+/// What a shard keeps for answering [`fetch`].
+pub struct Rescuer {
+    /// For the windows of the backlog that somebody has asked about. Each is cut up only once, so
+    /// asking again and again gains a cheater nothing.
+    windows: Mutex<BTreeMap<Window, Arc<OnceCell<AgreedPages>>>>,
+    /// By operator, so that a cheater's flood delays only itself.
+    limits: Vec<(Semaphore, TokenBucket)>,
+}
+
+impl Rescuer {
+    pub fn new(committee: Committee) -> Self {
+        let limits = |_| (Semaphore::new(TRANSFERS_MAX), TokenBucket::default());
+        Self {
+            windows: Mutex::default(),
+            limits: committee.operators().map(limits).collect(),
+        }
+    }
+
+    pub fn forget_before(&self, window: Window) {
+        self.windows.lock().retain(|kept, _| *kept >= window);
+    }
+}
+
+impl ShardServer {
+    /// Answers one request of [`fetch`].
+    pub async fn rescue(
+        self: &Arc<Self>,
+        reader: OperatorId,
+        window: Window,
+        clearing: u16,
+        request: RescueRequest,
+        mut link: Link,
+    ) -> Option<()> {
+        let host = &self.worker.host;
+        let view = self.worker.view();
+        let deployment = view.deployment(self.deployment);
+        // Nobody clears a window again once it is past the backlog. Our ledger may be a window
+        // behind the reader's.
+        let may_be_needed = window >= deployment.first_in_backlog()
+            && window <= deployment.first_open()
+            && window.stage < self.program.form.stages;
+        if !may_be_needed || clearing == self.index || clearing >= self.program.shards {
+            return None;
+        }
+
+        let (transfers, allowance) = self.rescuer.limits.get(reader.index())?;
+        let turn = host.timeout(timing::STEP_TIMEOUT, transfers.acquire());
+        let _turn = turn.await?.ok()?;
+        host.sleep(allowance.debt(host.now())).await;
+        allowance.charge(TRANSFER_BYTES, host.now());
+
+        let cell = self
+            .rescuer
+            .windows
+            .lock()
+            .entry(window)
+            .or_default()
+            .clone();
+        let agreed = cell.get_or_try_init(|| self.agreed_pages(window)).await;
+        let pages = &agreed.ok()?.0[usize::from(clearing)];
+        match request {
+            RescueRequest::Digests => {
+                let digests: Vec<Digest> = pages.iter().map(|(digest, _)| *digest).collect();
+                let frame = codec::encode(&digests);
+                allowance.charge(frame.len(), host.now());
+                link.sender.send(frame);
+            }
+            RescueRequest::Pages => {
+                for (_, page) in pages {
+                    host.sleep(allowance.debt(host.now())).await;
+                    allowance.charge(page.size_bytes(), host.now());
+                    let sending = link.sender.send_when_ready(page.read().ok()?);
+                    if !host.timeout(timing::STEP_TIMEOUT, sending).await? {
+                        return None;
+                    }
+                }
+            }
+        }
+        // Closing the link first could cut the last frame short.
+        host.timeout(timing::STEP_TIMEOUT, link.receiver.recv())
+            .await;
+        Some(())
+    }
+
+    async fn agreed_pages(self: &Arc<Self>, window: Window) -> Result<AgreedPages, Unavailable> {
+        let host = &self.worker.host;
+        let sheets = host.timeout(timing::STEP_TIMEOUT, self.agreed_sheets(window));
+        let sheets = sheets.await.ok_or(Unavailable)?;
+        let listed = host.timeout(timing::STEP_TIMEOUT, self.listed_postings(window));
+        let listed = listed.await.ok_or(Unavailable)?;
+        let server = self.clone();
+        let cut = move || AgreedPages::of(sheets, &server.program, listed, server.worker.spool());
+        host.compute(cut).await.map_err(|_| Unavailable)
+    }
+}
+
+/// We do not have the agreed set, or cannot read it. The reader has other operators to ask.
+struct Unavailable;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_protocol::{fixtures::*, sheet::CheckedSheet};
+
+    #[test]
+    fn the_pages_of_an_agreed_set_do_not_depend_on_the_order_in_which_it_came() {
+        let ledger = ledger(2);
+        let program = &ledger.deployments()[0].program;
+        let mut sheets = Vec::new();
+        for version in 0..2_000 {
+            let mut header = header(Window::first(0).shard(0), party(0), version);
+            header.bids[0].auction = version as u32 % AUCTIONS;
+            let sheet = CheckedSheet::from_own_disk(sheet(&ledger, header), &Digest::ZERO);
+            sheets.push(KeptSheet::new(
+                sheet,
+                program.clearing_shards(),
+                &Spool::in_memory(),
+            ));
+        }
+        let digests = |sheets: &[KeptSheet]| {
+            let pages = AgreedPages::of(
+                sheets.to_vec(),
+                program,
+                ListedPostings::default(),
+                Spool::in_memory(),
+            )
+            .unwrap();
+            let for_second_shard = pages.0[1].iter().map(|(digest, _)| *digest);
+            for_second_shard.collect::<Vec<_>>()
+        };
+        let in_order = digests(&sheets);
+        assert!(in_order.len() > 1);
+        sheets.reverse();
+        assert_eq!(digests(&sheets), in_order);
+    }
+}
