@@ -7,8 +7,11 @@
 
 use bulkhead_host::{DiskError, Extent, Spool};
 use bulkhead_primitives::{DeploymentId, Digest, Party, codec};
-use bulkhead_protocol::sheet::{CheckedSheet, Sheet, SheetId};
-use std::sync::Arc;
+use bulkhead_protocol::{
+    motion::clearing_shard,
+    sheet::{Bid, CheckedSheet, SHEET_BYTES_MAX, Sheet, SheetId},
+};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -26,24 +29,43 @@ enum Location {
 }
 
 /// What is known of a sheet without reading it.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Summary {
     pub party: Party,
     pub deployment: DeploymentId,
     pub round: u64,
-    pub bids: u32,
+    /// Each shard that clears some of its bids, and how many.
+    pub bids: Box<[(u16, u16)]>,
+    pub postings: u32,
     pub weight_bytes: u32,
     /// What it takes in a record.
     pub encoded_bytes: u32,
 }
 
+// A sheet weighs more than its bids, so it has fewer than this many.
+const _: () = assert!(SHEET_BYTES_MAX / size_of::<Bid>() as u64 <= 1 << 16);
+
 impl Summary {
-    pub fn of(sheet: &Sheet) -> Self {
+    /// For a sheet that has been checked. `shards` is how many clear auctions.
+    pub fn of(sheet: &Sheet, shards: u16) -> Self {
+        let mut bids = BTreeMap::new();
+        let by_auction = sheet.header.bids.chunk_by(|a, b| a.auction == b.auction);
+        for run in by_auction {
+            let clearing = clearing_shard(run[0].auction, shards);
+            *bids.entry(clearing).or_default() += run.len() as u16;
+        }
+        // Nobody knows yet which shard will clear a posting's terms, so they take room in each.
+        if !sheet.header.terms.is_empty() {
+            for clearing in 0..shards {
+                *bids.entry(clearing).or_default() += sheet.header.terms.len() as u16;
+            }
+        }
         Self {
             party: sheet.header.party,
             round: sheet.header.shard.window.round,
             deployment: sheet.header.shard.window.deployment,
-            bids: sheet.header.bids.len() as u32,
+            bids: bids.into_iter().collect(),
+            postings: sheet.header.postings.len() as u32,
             weight_bytes: sheet.weight_bytes() as u32,
             encoded_bytes: bulkhead_primitives::codec::encoded_bytes(sheet) as u32,
         }
@@ -57,12 +79,14 @@ pub(crate) fn memory_bytes(sheet: &Sheet) -> u64 {
 
 impl KeptSheet {
     /// About what a sheet takes even when it is on disk: this, where its sightings are, and its
-    /// index in a book and in the lists of sheets.
-    pub const INDEX_BYTES: u64 = 300;
+    /// index in a book and in the lists of sheets. At most, in a deployment with so many shards.
+    pub fn index_bytes(shards: u16) -> u64 {
+        300 + u64::from(shards) * size_of::<(u16, u16)>() as u64
+    }
 
-    pub fn new(sheet: CheckedSheet, spool: &Spool) -> Self {
+    pub fn new(sheet: CheckedSheet, shards: u16, spool: &Spool) -> Self {
         let id = sheet.id();
-        let summary = Summary::of(&sheet);
+        let summary = Summary::of(&sheet, shards);
         let encode = || codec::encode(&(sheet.header_digest(), &*sheet));
         let location = match spool.spill(memory_bytes(&sheet), encode) {
             Some(extent) => Location::Disk(extent),
@@ -79,8 +103,8 @@ impl KeptSheet {
         self.0.id
     }
 
-    pub fn summary(&self) -> Summary {
-        self.0.summary
+    pub fn summary(&self) -> &Summary {
+        &self.0.summary
     }
 
     pub fn party(&self) -> Party {

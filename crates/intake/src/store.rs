@@ -15,6 +15,8 @@ use hashbrown::HashTable;
 use std::hash::{BuildHasher, RandomState};
 
 pub(crate) struct Store {
+    /// How many of the deployment's shards clear auctions.
+    pub shards: u16,
     pub spool: Spool,
     sheets: Vec<KeptSheet>,
     /// For each sheet that is sighted, the encoded evidence.
@@ -25,8 +27,9 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub fn new(spool: Spool) -> Self {
+    pub fn new(shards: u16, spool: Spool) -> Self {
         Self {
+            shards,
             spool,
             sheets: Vec::new(),
             sightings: Vec::new(),
@@ -79,7 +82,8 @@ impl Store {
     pub fn insert(&mut self, sheet: CheckedSheet) -> u32 {
         let index = self.sheets.len() as u32;
         self.sightings.push(None);
-        self.sheets.push(KeptSheet::new(sheet, &self.spool));
+        self.sheets
+            .push(KeptSheet::new(sheet, self.shards, &self.spool));
         let hash = |index: &u32| self.hasher.hash_one(self.sheets[*index as usize].id());
         self.indexes.insert_unique(hash(&index), index, hash);
         index

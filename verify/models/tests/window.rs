@@ -60,6 +60,7 @@ fn result(results: Results) -> ShardResult {
         results: Digest([results as u8; 32]),
         carry: Digest::ZERO,
         record: Default::default(),
+        participation: Digest::ZERO,
     }
 }
 
