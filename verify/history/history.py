@@ -70,6 +70,8 @@ class Conditions:
     must_inherit: frozenset = frozenset()
     # Cheaters had an honest operator's fast clock to help them, so a round may close this much before its time.
     early_s: float = 0
+    # The parties posted the workload's auctions, so its round k ran as round k + 1, under other numbers.
+    posted: bool = False
 
 
 @dataclass
@@ -97,7 +99,10 @@ def read_bids(folder):
     """A workload's rows, as {bid: [at_ms]}. A bid is (round, auction, input, party, slot, version, fields)."""
     bids = defaultdict(list)
     program = read_program(folder)
-    for name in budget.INPUTS if program == "budget" else oracle.RULES[program][1]:
+    names = budget.INPUTS if program == "budget" else oracle.RULES[program][1]
+    if program == "fleet":
+        names = [*names, "trucks"]
+    for name in names:
         with open(folder / f"{name}.csv", newline="") as file:
             rows = csv.reader(file)
             columns = next(rows)[6:]
@@ -262,7 +267,32 @@ class Run:
 
     @cached_property
     def workload(self):
-        return read_bids(self.conditions.workload) if self.conditions.workload else {}
+        bids = read_bids(self.conditions.workload) if self.conditions.workload else {}
+        return {(*self.place_of(bid[:2]), *bid[2:]): moments for bid, moments in bids.items()}
+
+    @cached_property
+    def posted(self):
+        """By the round in which they are to run, the saved postings as (party, reference, parameters), in order."""
+        posted = defaultdict(list)
+        for sent in self.events["sent"]:
+            for posting in sent.get("postings", ()) if self.sheets[sent["sheet"]].saved else ():
+                posted[sent["round"] + 1].append((sent["party"], posting["reference"], posting["parameters"]))
+        for postings in posted.values():
+            postings.sort(key=lambda posting: (oracle.number(posting[0]), posting[1]))
+        return dict(posted)
+
+    @cached_property
+    def posted_places(self):
+        """A run posts each auction of the workload under its number there as the reference."""
+        return {
+            (round_ - 1, reference): (round_, number)
+            for round_, postings in self.posted.items()
+            for number, (_, reference, _) in enumerate(postings)
+        }
+
+    def place_of(self, scripted):
+        """The round and number under which an auction of the workload was to run."""
+        return self.posted_places.get(scripted, scripted)
 
     def due_us(self, round_, at_ms):
         """When a row of the workload was due, in a run whose rounds close by the clock."""
@@ -300,12 +330,15 @@ def workload_is_played(run):
     yield from (f"{event['party']} would not send a row: {event['reason']}" for event in run.events["rejected"])
     if not run.conditions.workload:
         return
-    if read_auctions(run.conditions.workload) != read_auctions(run.folder / "agreed"):
+    auctions = {run.place_of(key): row for key, row in read_auctions(run.conditions.workload).items()}
+    if auctions != read_auctions(run.folder / "agreed"):
         yield "the auctions are not the workload's"
     sent = {bid for bids in run.bids.values() for bid in bids}
     yield from (f"never sent: {bid}" for bid in run.workload.keys() - sent)
     yield from (f"sent, but not in the workload: {bid}" for bid in sent - run.workload.keys())
     for name, bids in run.bids.items():
+        if "postings" in run.sheets[name].sent:
+            continue
         moments = set.intersection(*(set(run.workload.get(bid, ())) for bid in bids))
         sent_us = run.sheets[name].sent["at_us"]
         if not moments:
@@ -404,6 +437,22 @@ def agreed_is_saved(run):
 
 
 @rule
+def postings_are_listed(run):
+    """A round's auctions are the postings that were saved in the round before: each once, unchanged, and in order
+    of party and reference."""
+    if not run.conditions.posted:
+        return
+    owed = {
+        (round_, number): parameters
+        for round_, postings in run.posted.items()
+        for number, (_, _, parameters) in enumerate(postings)
+    }
+    for key in sorted(owed.keys() | run.listed.keys()):
+        if owed.get(key) != run.listed.get(key):
+            yield f"auction {key} is listed as {run.listed.get(key)}, and was posted as {owed.get(key)}"
+
+
+@rule
 def one_result(run):
     """All parties, and the public record, have the same head for a round and the same result for an auction."""
     heads, verdicts = defaultdict(set), {}
@@ -485,6 +534,10 @@ def only_the_guilty_are_named(run):
 def published_in_order(run):
     """The heads form one chain, each signed by five. Results come by round and auction, once each."""
     heads = {-1: NO_HEAD} | {event["round"]: event["head"] for event in run.events["published"]}
+    if run.conditions.posted:
+        # Round 0 only takes postings, so no client asks for its results.
+        first = next(shard for shard in run.shards if run.round_of(shard) == 0)
+        heads[0] = json.loads((first / "certificate.json").read_text())["head"][:NAME_DIGITS]
     sizes = Counter(round_ for round_, _ in run.listed)
     for event in run.events["published"]:
         whose = f"{event['party']}'s head of round {event['round']}"
@@ -776,6 +829,7 @@ def main():
                         help="a replaced node, such as operator-2/control, ran in its successor's place")
     parser.add_argument("--must-inherit", type=numbers, default=frozenset(), help="rounds that go on with a stock")
     parser.add_argument("--early", type=float, default=0, dest="early_s", help="seconds that a fast clock may take off a round")
+    parser.add_argument("--posted", action="store_true", help="the run had --posted")
     arguments = vars(parser.parse_args())
 
     gc.disable()  # Millions of small objects and no cycles: collecting only takes time.

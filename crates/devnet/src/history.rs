@@ -9,13 +9,15 @@ use bulkhead_client::{Ending, Event, Fate, Published, SheetWithValues};
 use bulkhead_engine::Engine;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Digest, Party, Time, codec};
-use bulkhead_protocol::{receipt::Basis, sheet::Refusal};
+use bulkhead_protocol::{posting::Posting, receipt::Basis, sheet::Refusal};
 use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
 use std::{
-    fs::File,
-    io::{BufWriter, Write},
-    path::Path,
+    cmp::Reverse,
+    collections::BinaryHeap,
+    fs::{self, File},
+    io::{BufRead, BufReader, BufWriter, Write},
+    path::{Path, PathBuf},
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::Duration,
@@ -80,6 +82,44 @@ impl Writer {
             .context("the history's writer failed")?
             .context("cannot write the history")
     }
+}
+
+/// Merges other processes' histories into the one at `path`, by time, and deletes them. Each
+/// process's lines keep their order.
+pub fn merge_into(path: &Path, others: &[PathBuf]) -> Result<()> {
+    let own = path.with_extension("own");
+    fs::rename(path, &own)?;
+    let parts: Vec<&PathBuf> = [&own].into_iter().chain(others).collect();
+    let mut sources = Vec::new();
+    for part in &parts {
+        sources.push(BufReader::new(File::open(part)?).lines());
+    }
+    let mut earliest = BinaryHeap::new();
+    let mut read_next = |source: usize, earliest: &mut BinaryHeap<_>| {
+        if let Some(line) = sources[source].next().transpose()? {
+            let at_us = time_of(&line).context("a line of a history has no time")?;
+            earliest.push(Reverse((at_us, source, line)));
+        }
+        anyhow::Ok(())
+    };
+    for source in 0..parts.len() {
+        read_next(source, &mut earliest)?;
+    }
+    let mut merged = BufWriter::new(File::create(path)?);
+    while let Some(Reverse((_, source, line))) = earliest.pop() {
+        writeln!(merged, "{line}")?;
+        read_next(source, &mut earliest)?;
+    }
+    merged.flush()?;
+    for part in parts {
+        fs::remove_file(part)?;
+    }
+    Ok(())
+}
+
+fn time_of(line: &str) -> Option<u64> {
+    let (at_us, _) = line.strip_prefix(r#"{"at_us":"#)?.split_once(',')?;
+    at_us.parse().ok()
 }
 
 /// The first 64 bits, which is how the history names a sheet.
@@ -196,12 +236,11 @@ impl<W: Write> Page<'_, W> {
             Event::Excerpt {
                 operator,
                 shard,
-                head,
                 results,
                 valid,
             } => {
                 let fields = json!({"operator": operator, "round": shard.window.round, "stage": shard.window.stage,
-                    "shard": shard.index, "head": short(&head), "results": results, "valid": valid});
+                    "shard": shard.index, "results": results, "valid": valid});
                 ("excerpt", fields)
             }
         };
@@ -237,7 +276,19 @@ impl<W: Write> Page<'_, W> {
                 )?,
             }
         }
-        Ok(writeln!(self.to, "]}}")?)
+        write!(self.to, "]")?;
+        if !header.postings.is_empty() {
+            let postings: Json = header.postings.iter().map(|it| self.posting(it)).collect();
+            write!(self.to, r#","postings":{postings}"#)?;
+        }
+        Ok(writeln!(self.to, "}}")?)
+    }
+
+    fn posting(&self, posting: &Posting) -> Json {
+        let shape = self.interface.parameter_shape();
+        let words = posting.parameters.as_ref();
+        let parameters = words.map(|words| self.interface.words_to_json(&shape, words));
+        json!({"reference": posting.reference, "version": posting.version, "parameters": parameters})
     }
 
     fn results(&mut self, party: Party, published: &Published) -> Result<()> {

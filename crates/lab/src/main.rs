@@ -1,7 +1,7 @@
-use bulkhead::commands::{control, folder, keygen, worker};
+use bulkhead::commands::{control, folder, keygen, player, worker};
 use bulkhead_lab::{cheaters::Credulity, hostile, relay, run, simulate};
 use clap::Parser;
-use std::process::ExitCode;
+use std::{process::ExitCode, time::Duration};
 
 #[global_allocator]
 static ALLOCATOR: bulkhead::Allocator = bulkhead::Allocator;
@@ -32,6 +32,14 @@ enum Command {
     Keygen(keygen::Arguments),
     #[command(hide = true)]
     Folder(folder::Arguments),
+    #[command(hide = true)]
+    Player {
+        #[command(flatten)]
+        product: player::Arguments,
+        /// How long all that a bidder sends takes to arrive
+        #[arg(long)]
+        delay_us: u64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -62,5 +70,8 @@ fn main() -> ExitCode {
             .and_then(|wrap| worker::run_on(product, wrap)),
         Command::Keygen(arguments) => keygen::run(arguments),
         Command::Folder(arguments) => folder::run(arguments),
+        Command::Player { product, delay_us } => {
+            run::play_from_afar(product, Duration::from_micros(delay_us))
+        }
     })
 }

@@ -23,11 +23,13 @@ mod load;
 mod lsp;
 mod merge;
 mod new;
+pub mod player;
 mod renew;
 pub mod run;
 mod status;
 mod test;
 mod up;
+mod verify;
 mod vouch;
 pub mod worker;
 
@@ -67,10 +69,12 @@ subcommands! {
     Up => up,
     Load => load,
     Merge => merge,
+    Player => player,
 
     // For a bidder.
     Agent => agent,
     Bidder => bidder,
+    Verify => verify,
 
     // For an operator.
     Admin => admin,

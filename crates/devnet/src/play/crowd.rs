@@ -1,38 +1,39 @@
 //! The bidders' part in a play.
 
 use super::{
-    Happening, Play, PlayedRound, Round, Script,
-    collate::{Heard, Hearing, collate, hear},
-    member::{Member, Visit},
+    Happening, Play, Round, Script,
+    collate::{Heard, Hearing, Part, hear},
+    member::Member,
+    posting::{self, Numbering},
+    sending::{BidTiming, Bidding, bid},
 };
-use crate::report::Figures;
-use anyhow::{Context, Result, bail};
-use bulkhead_client::{Client, Error, Fate, Focus, Order, Ticket};
+use anyhow::{Context, Result};
+use bulkhead_client::{Client, Focus};
 use bulkhead_host::Task;
 use bulkhead_primitives::{AuctionId, DeploymentId, Party, SecretKey, Time, Window};
 use bulkhead_protocol::{bidder::Interest, motion::Schedule};
 use bulkhead_workload::{Listing, Row};
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
+    FutureExt, Stream, StreamExt, TryStreamExt,
     channel::oneshot,
-    future::{Either, join_all, try_join, try_join_all},
+    future::{join_all, try_join, try_join_all},
     stream,
 };
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::Arc,
     time::Duration,
 };
 use tokio::sync::Semaphore;
 
-const ROWS_A_TASK: usize = 2048;
+/// How many rounds may be under way at once by the clock. Only a cluster that has stalled falls
+/// this far back.
+const ROUNDS_IN_FLIGHT: usize = 8;
 const CONNECTING_AT_ONCE: usize = 256;
 /// More visitors at once would only queue for the processor.
 const TURNS_MAX: usize = 256;
-/// At full speed, a party goes on while the sheets of fewer moments than this are unsettled.
-const MOMENTS_IN_FLIGHT: usize = 1_024;
 
 pub(super) struct Crowd {
     play: Arc<Play>,
@@ -45,9 +46,18 @@ pub(super) struct Crowd {
 /// A round, dealt out to the parties.
 pub(super) struct Dealt {
     auctions: Arc<[Listing]>,
+    numbering: Numbering,
     window_ms: Vec<u64>,
     /// For each member.
     hands: Vec<Hand>,
+}
+
+/// A round, as this crowd has played it.
+pub(super) struct CrowdRound {
+    pub round: u64,
+    pub auctions: Arc<[Listing]>,
+    pub numbering: Numbering,
+    pub part: Part,
 }
 
 struct Hand {
@@ -56,30 +66,6 @@ struct Hand {
     /// Where it bids, rising.
     auctions: Vec<AuctionId>,
     focus: Focus,
-}
-
-/// When a row is due.
-#[derive(Clone, Copy)]
-enum BidTiming {
-    FullSpeed,
-    Clock {
-        opens: Time,
-        lasts: Duration,
-        out_of_ms: u64,
-    },
-}
-
-/// What became of some bids.
-#[derive(Default)]
-struct Bidding {
-    saved: Vec<Row>,
-    bids_sent: u64,
-    sheets_sent: u64,
-    /// For each saved sheet, how long it waited for its receipts, and how many bids it carried.
-    /// A histogram for each party would take far more memory.
-    waits: Vec<(Duration, u64)>,
-    close_moved: Duration,
-    last_verdict: Option<Time>,
 }
 
 impl Crowd {
@@ -126,7 +112,7 @@ impl Crowd {
 
     /// Has every resident follow the calendar and the listings as an agent does, while the tasks
     /// are held.
-    pub fn stay_ready(&self) -> Vec<Task<Infallible>> {
+    fn stay_ready(&self) -> Vec<Task<Infallible>> {
         let follow = |client: Client| {
             self.play
                 .host
@@ -137,12 +123,19 @@ impl Crowd {
 
     /// Has every resident fetch what is public about a round, and its pad keys. No bid is touched
     /// yet.
-    pub async fn prepare(self: &Arc<Self>, round: u64) -> Dealt {
-        let crowd = self.clone();
+    pub async fn prepare(self: &Arc<Self>, round: u64) -> Result<Dealt> {
         let host = &self.play.host;
-        let dealt = host
-            .compute(move || crowd.deal(crowd.script.round(round)))
-            .await;
+        let numbering = self.find_numbering(round).await?;
+        let crowd = self.clone();
+        let dealing = move || {
+            let mut scripted = crowd.script.round(round - crowd.play.first_round());
+            scripted.renumber(round, |auction| numbering.number_of(auction));
+            crowd.deal(scripted, numbering)
+        };
+        let dealt = host.compute(dealing).await;
+        if self.play.posted {
+            self.play.tell(Happening::Listed(dealt.auctions.clone()));
+        }
         let mut tasks = Vec::new();
         for (member, hand) in self.members.iter().zip(&dealt.hands) {
             let Some(client) = member.resident().cloned() else {
@@ -154,7 +147,31 @@ impl Crowd {
             );
         }
         join_all(tasks).await;
-        dealt
+        Ok(dealt)
+    }
+
+    async fn find_numbering(&self, round: u64) -> Result<Numbering> {
+        if !self.play.posted {
+            return Ok(Numbering::AsScripted);
+        }
+        let script = self.script.clone();
+        let host = &self.play.host;
+        let market = host.compute(move || script.market(round - 1)).await;
+        self.first().await_postings(round).await;
+        let listed = self.first().auctions(round, Interest::All).await;
+        host.compute(move || Numbering::find(&market, &listed))
+            .await
+    }
+
+    /// Posts the auctions of the next round, if this is the window for that.
+    pub async fn post(&self, window: Window) -> Result<()> {
+        if !self.play.posted || window.stage != 0 || window.round >= self.script.rounds() {
+            return Ok(());
+        }
+        let script = self.script.clone();
+        let host = &self.play.host;
+        let auctions = host.compute(move || script.auctions(window.round)).await;
+        posting::post(&self.play, &self.members, window, auctions).await
     }
 
     fn deal(
@@ -164,43 +181,18 @@ impl Crowd {
             rows,
             window_ms,
         }: Round,
+        numbering: Numbering,
     ) -> Dealt {
         let interface = self.play.interface();
         let mut by_party: BTreeMap<Party, Vec<Row>> = BTreeMap::new();
         for row in rows {
             by_party.entry(row.party).or_default().push(row);
         }
-        let mut shards_naming: BTreeMap<u64, BTreeSet<u16>> = BTreeMap::new();
-        for Listing {
-            auction,
-            parameters,
-            ..
-        } in &auctions
-        {
-            for word in parameters {
-                shards_naming
-                    .entry(*word)
-                    .or_default()
-                    .insert(self.play.program.shard_of(*auction));
-            }
-        }
         let is_slice = self.script.company().is_some();
         let hand = |member: &Arc<Member>| {
             let mut own = by_party.remove(&member.party).unwrap_or_default();
             own.sort_by_key(|row| row.at_ms);
             let auctions: BTreeSet<_> = own.iter().map(|row| row.auction).collect();
-            let mut shards = shards_naming
-                .remove(&member.party.to_word())
-                .unwrap_or_default();
-            shards.extend(
-                auctions
-                    .iter()
-                    .map(|auction| self.play.program.shard_of(*auction)),
-            );
-            let mut focus = Focus::OWN;
-            if is_slice {
-                focus.shards = Some(shards.into_iter().collect());
-            }
             let mut rows = vec![Vec::new(); interface.stages.len()];
             for row in own {
                 rows[usize::from(interface.inputs[row.input].stage)].push(row);
@@ -208,7 +200,7 @@ impl Crowd {
             Hand {
                 rows,
                 auctions: auctions.into_iter().collect(),
-                focus,
+                focus: Focus::OWN,
             }
         };
         let mut hands: Vec<_> = self.members.iter().map(hand).collect();
@@ -220,20 +212,45 @@ impl Crowd {
         } else {
             Interest::All
         };
-        hands[0].focus = Focus { also, shards: None };
+        if self.script.hears_every_result() {
+            hands[0].focus = Focus { also };
+        }
         Dealt {
             auctions: auctions.into(),
+            numbering,
             window_ms,
             hands,
         }
     }
 
-    pub async fn play_round(
+    /// Plays every round, the first of which is dealt already, and gives them in order.
+    pub fn play_rounds(
+        self: Arc<Self>,
+        first: Dealt,
+        schedule: Option<Schedule>,
+    ) -> impl Stream<Item = Result<CrowdRound>> {
+        let (staying_ready, in_flight) = match schedule {
+            Some(_) => (self.stay_ready(), ROUNDS_IN_FLIGHT),
+            None => (Vec::new(), 1),
+        };
+        let first_round = self.play.first_round();
+        let rounds = first_round..first_round + self.script.rounds();
+        let mut first = Some(first);
+        let start = move |round| {
+            // The stream holds these tasks.
+            let _ = &staying_ready;
+            let playing = self.clone().play_round(round, first.take(), schedule);
+            self.play.host.spawn(playing)
+        };
+        stream::iter(rounds).map(start).buffered(in_flight)
+    }
+
+    async fn play_round(
         self: Arc<Self>,
         round: u64,
         dealt: Option<Dealt>,
         schedule: Option<Schedule>,
-    ) -> Result<PlayedRound> {
+    ) -> Result<CrowdRound> {
         let play = &self.play;
         let host = &self.play.host;
         let window = |stage| Window {
@@ -244,11 +261,17 @@ impl Crowd {
         let mut dealt = match (dealt, schedule) {
             (Some(dealt), _) => dealt,
             (None, schedule) => {
-                // Well before it opens, and well after the last close, so as not to disturb either.
-                let opens = schedule.map(|it| play.span(it, window(0)).0 - it.period * 2 / 3);
-                host.sleep_until_wall_clock(opens.unwrap_or_default()).await;
-                let preparing = play.by(host.wall_clock(), async { Ok(self.prepare(round).await) });
-                preparing
+                let mut start = host.wall_clock();
+                if let Some(schedule) = schedule {
+                    (start, _) = play.span(schedule, window(0));
+                    // Well before it opens, and well after the last close, so as not to disturb
+                    // either. But posted auctions may be listed only as it opens.
+                    if !play.posted {
+                        start = start - schedule.period * 2 / 3;
+                    }
+                }
+                host.sleep_until_wall_clock(start).await;
+                play.by(host.wall_clock(), self.prepare(round))
                     .await
                     .with_context(|| format!("while waiting for round {round} to open"))?
             }
@@ -275,20 +298,16 @@ impl Crowd {
                 .collect();
             try_join_all(marks).await?;
         }
-        let engine = play.engine.clone();
-        let bidding = Bidding::sum(bidding);
-        host.compute(move || {
-            let figures = bidding.figures();
-            collate(
-                &engine,
-                round,
-                dealt.auctions,
-                &heard,
-                bidding.saved,
-                figures,
-            )
+        let part = Part {
+            bidding: Bidding::sum(bidding),
+            stages: heard,
+        };
+        Ok(CrowdRound {
+            round,
+            auctions: dealt.auctions,
+            numbering: dealt.numbering,
+            part,
         })
-        .await
     }
 
     /// How much later than `scheduled` the clients were told that a window closes.
@@ -368,6 +387,13 @@ impl Crowd {
                     .map(send)
                     .collect::<Vec<_>>(),
             );
+            let bidding = async {
+                if let Some((opens, _)) = span {
+                    host.sleep_until_wall_clock(opens).await;
+                }
+                let (bidding, ()) = try_join(bidding, self.post(window)).await?;
+                Ok(bidding)
+            };
 
             let outcome = async {
                 if let Some((_, close)) = span {
@@ -413,221 +439,4 @@ async fn choose_residents(
         parties.truncate((play.clients_max - turns).max(1));
     }
     parties.into_iter().collect()
-}
-
-/// Sends one party's rows of one window, each when it is due.
-async fn bid(
-    play: Arc<Play>,
-    member: Arc<Member>,
-    window: Window,
-    rows: Vec<Row>,
-    timing: BidTiming,
-) -> Result<Bidding> {
-    let mut bidding = Bidding::default();
-    let mut under_way = VecDeque::new();
-    // At full speed a visitor sends all in one visit.
-    let mut _whole_visit = None;
-    if matches!(timing, BidTiming::FullSpeed) && !rows.is_empty() {
-        _whole_visit = Some(member.visit().await?);
-    }
-    let mut rows = rows.into_iter().peekable();
-    while let Some(first) = rows.next() {
-        let at_ms = first.at_ms;
-        let mut moment = vec![first];
-        while !play.singly
-            && let Some(row) = rows.next_if(|row| row.at_ms == at_ms)
-        {
-            moment.push(row);
-        }
-        bidding.bids_sent += moment.len() as u64;
-        let submit = |due| submit(play.clone(), member.clone(), window, moment, due);
-        under_way.push_back(match timing {
-            BidTiming::FullSpeed => {
-                let submitted = submit(play.host.wall_clock()).await?;
-                Either::Left(submitted.settle())
-            }
-            // A task of its own, so that no sheet waits for the party's earlier ones to be made.
-            BidTiming::Clock {
-                opens,
-                lasts,
-                out_of_ms,
-            } => {
-                let micros = lasts.as_micros() * u128::from(at_ms) / u128::from(out_of_ms.max(1));
-                let due = opens + Duration::from_micros(micros.try_into().unwrap_or(u64::MAX));
-                play.host.sleep_until_wall_clock(due).await;
-                let submitting = submit(due);
-                Either::Right(
-                    play.host
-                        .spawn(async move { submitting.await?.settle().await }),
-                )
-            }
-        });
-        let is_full =
-            matches!(timing, BidTiming::FullSpeed) && under_way.len() >= MOMENTS_IN_FLIGHT;
-        if is_full && let Some(oldest) = under_way.pop_front() {
-            bidding.add(oldest.await?);
-        }
-    }
-    for moment in under_way {
-        bidding.add(moment.await?);
-    }
-    Ok(bidding)
-}
-
-/// The rows of one moment, on their way.
-struct Submitted {
-    visit: Arc<Visit>,
-    rows: Vec<Row>,
-    tickets: Vec<Ticket>,
-    due: Time,
-}
-
-/// Sends the rows that the party may send.
-async fn submit(
-    play: Arc<Play>,
-    member: Arc<Member>,
-    window: Window,
-    mut rows: Vec<Row>,
-    due: Time,
-) -> Result<Submitted> {
-    let visit = member.visit().await?;
-    let client = &visit.client;
-    let tickets = loop {
-        match client.replay(window, orders(&play, &rows).await).await {
-            Err(Error::Orders(complaints)) => {
-                for (index, reason) in complaints.into_iter().rev() {
-                    play.tell(Happening::Rejected {
-                        row: rows.remove(index),
-                        reason,
-                    });
-                }
-            }
-            tickets => break tickets?,
-        }
-    };
-    for ticket in &tickets {
-        play.tell(Happening::Placed {
-            party: client.party(),
-            sheet: ticket.sheet,
-            due,
-        });
-    }
-    Ok(Submitted {
-        visit,
-        rows,
-        tickets,
-        due,
-    })
-}
-
-/// Many rows are turned into JSON on several threads, since that time counts in the wait for their
-/// receipts.
-async fn orders(play: &Arc<Play>, rows: &[Row]) -> Vec<Order> {
-    if rows.len() <= ROWS_A_TASK {
-        return rows.iter().map(|row| order(play, row)).collect();
-    }
-    let mut tasks = Vec::new();
-    for some in rows.chunks(ROWS_A_TASK) {
-        let shared = play.clone();
-        let some = some.to_vec();
-        tasks.push(play.host.compute(move || {
-            some.iter()
-                .map(|row| order(&shared, row))
-                .collect::<Vec<_>>()
-        }));
-    }
-    join_all(tasks).await.into_iter().flatten().collect()
-}
-
-fn order(play: &Play, row: &Row) -> Order {
-    let interface = play.interface();
-    let shape = &interface.inputs[row.input].shape;
-    let value = row
-        .words
-        .as_ref()
-        .map(|words| interface.words_to_json(shape, words));
-    Order {
-        auction: row.auction,
-        input: row.input as u8,
-        slot: row.slot,
-        version: Some(row.version),
-        value,
-    }
-}
-
-/// What became of the rows of one moment.
-#[derive(Default)]
-struct Settled {
-    saved: Vec<Row>,
-    sheets: u64,
-    /// For each saved sheet, how long it waited for its receipts, and how many bids it carried.
-    waits: Vec<(Duration, u64)>,
-    last_verdict: Option<Time>,
-}
-
-impl Submitted {
-    async fn settle(self) -> Result<Settled> {
-        let mut settled = Settled::default();
-        let mut rows: Vec<_> = self.rows.into_iter().map(Some).collect();
-        for mut ticket in self.tickets {
-            let carried = std::mem::take(&mut ticket.orders);
-            let verdict = ticket.verdict().await?;
-            settled.sheets += 1;
-            settled.last_verdict = settled.last_verdict.max(Some(verdict.at));
-            match verdict.fate {
-                Fate::Saved => {
-                    settled
-                        .waits
-                        .push((verdict.at.since(self.due), carried.len() as u64));
-                    settled
-                        .saved
-                        .extend(carried.into_iter().filter_map(|index| rows[index].take()));
-                }
-                Fate::Refused(_) => {}
-                Fate::Contested => bail!("a sheet whose versions were given is contested"),
-                Fate::Forgotten => {
-                    bail!("the operators forgot a window before a bidder had heard of its sheet")
-                }
-            }
-        }
-        self.visit.wind_up().await?;
-        Ok(settled)
-    }
-}
-
-impl Bidding {
-    fn add(&mut self, moment: Settled) {
-        self.saved.extend(moment.saved);
-        self.sheets_sent += moment.sheets;
-        self.waits.extend(moment.waits);
-        self.last_verdict = self.last_verdict.max(moment.last_verdict);
-    }
-
-    fn sum(parts: Vec<Self>) -> Self {
-        let mut sum = Self::default();
-        for part in parts {
-            sum.saved.extend(part.saved);
-            sum.bids_sent += part.bids_sent;
-            sum.sheets_sent += part.sheets_sent;
-            sum.waits.extend(part.waits);
-            sum.close_moved = sum.close_moved.max(part.close_moved);
-
-            sum.last_verdict = sum.last_verdict.max(part.last_verdict);
-        }
-        sum
-    }
-
-    fn figures(&self) -> Figures {
-        let mut figures = Figures {
-            bids_sent: self.bids_sent,
-            sheets_sent: self.sheets_sent,
-            close_moved_us: self.close_moved.as_micros() as u64,
-            ..Figures::default()
-        };
-        for &(wait, bids) in &self.waits {
-            figures.bids_saved += bids;
-            figures.receipt.note(wait, bids);
-        }
-        figures
-    }
 }

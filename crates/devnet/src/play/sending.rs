@@ -119,7 +119,7 @@ async fn submit(
     let visit = member.visit().await?;
     let client = &visit.client;
     let tickets = loop {
-        match client.submit(window, orders(&play, &rows).await).await {
+        match client.replay(window, orders(&play, &rows).await).await {
             Err(Error::Orders(complaints)) => {
                 for (index, reason) in complaints.into_iter().rev() {
                     play.tell(Happening::Rejected {
@@ -210,6 +210,7 @@ impl Submitted {
                         .extend(carried.into_iter().filter_map(|index| rows[index].take()));
                 }
                 Fate::Refused(_) => {}
+                Fate::Contested => bail!("a sheet whose versions were given is contested"),
                 Fate::Forgotten => {
                     bail!("the operators forgot a window before a bidder had heard of its sheet")
                 }

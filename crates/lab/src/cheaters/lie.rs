@@ -1,4 +1,4 @@
-//! Sends wrong shares, triples, proofs and pad keys, under good signatures.
+//! Sends wrong shares, triples, proofs, pad keys and commitments to pads, under good signatures.
 //!
 //! It changes one bit of a message, which is as hard to notice as a lie can be.
 
@@ -8,8 +8,12 @@ use bulkhead_mpc_core::{
     proof::{TripleProof, VerifierShares},
 };
 use bulkhead_mpc_net::wire::{Message as Mpc, Part};
-use bulkhead_primitives::Digest;
-use bulkhead_protocol::bidder::Reply;
+use bulkhead_primitives::{Certificate, Digest, OperatorId, Signed, merkle};
+use bulkhead_protocol::{
+    bidder::Reply,
+    voucher::{StoredVoucher, Voucher},
+};
+use bulkhead_worker::{VouchingMessage, wire::Note};
 use bytes::Bytes;
 
 #[derive(Default)]
@@ -36,9 +40,33 @@ impl Meddler for Lie {
                     commitment.0[0] ^= 1;
                 }
             }
+            Message::Note(Note::Vouching(_, VouchingMessage::Column(_, column))) => {
+                column.fill(Digest::ZERO);
+            }
+            Message::Note(Note::Vouching(_, vouching)) => {
+                if let VouchingMessage::Vote(vote) = vouching {
+                    *vouching = VouchingMessage::Voucher(false_voucher(vote));
+                }
+            }
             _ => {}
         }
         vec![message]
+    }
+}
+
+/// A voucher for no pads at all, under copies of one signature.
+fn false_voucher(vote: &Signed<Voucher>) -> StoredVoucher {
+    let statement = Voucher {
+        pads: merkle::Tree::new(Vec::new()).root(),
+        ..vote.statement.clone()
+    };
+    let signatures = (0..5).map(|signer| (OperatorId(signer), vote.signature));
+    StoredVoucher {
+        certificate: Certificate {
+            statement,
+            signatures: signatures.collect(),
+        },
+        leaves: Vec::new(),
     }
 }
 

@@ -43,8 +43,7 @@ impl Meddler for Omit {
         match &mut message {
             Message::Note(Note::Intake(_, Intake::Sheets(sheets))) => sheets.clear(),
             Message::Reply(Reply::MySheets { sheets, .. }) => sheets.clear(),
-            Message::Reply(Reply::Results(excerpt)) => excerpt.results.clear(),
-            Message::Reply(Reply::Contents { auctions, .. }) => auctions.clear(),
+            Message::Reply(Reply::Results(answer)) => answer.parts.clear(),
             Message::Reply(Reply::Page { bytes, .. }) => bytes.clear(),
             _ => {}
         }

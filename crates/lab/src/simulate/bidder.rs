@@ -4,12 +4,13 @@
 use super::{
     exchange::Exchange,
     history::History,
+    postings::draw_posts,
     scenario::{Scenario, pick, some_millis},
 };
-use bulkhead_client::{Client, Config, Error, Focus, Order, Published, Ticket};
+use bulkhead_client::{Client, Config, Error, Focus, Order, Post, Published, Ticket};
 use bulkhead_host::{Host, Rng};
 use bulkhead_primitives::{Party, Time, Window};
-use bulkhead_protocol::{genesis::Cluster, motion::Schedule};
+use bulkhead_protocol::{bidder::Interest, genesis::Cluster, motion::Schedule};
 use futures::{StreamExt, future::try_join_all, stream};
 use rand::RngExt;
 use std::{collections::BTreeMap, sync::Arc};
@@ -22,6 +23,8 @@ pub struct Bidder {
     focus: Focus,
     /// What it sends at each moment, by its own clock.
     agenda: BTreeMap<Window, BTreeMap<Time, Vec<Order>>>,
+    posts: BTreeMap<Window, BTreeMap<Time, Vec<Post>>>,
+    bids_in_posted_auctions: bool,
 }
 
 impl Bidder {
@@ -42,16 +45,17 @@ impl Bidder {
             } else {
                 Focus::OWN
             };
-            let exchange = exchange.clone();
             let forgetful = (random.random_bool(0.3) && !scenario.punctual) || scenario.all_reserve;
             bidders.insert(
                 party,
                 Self {
-                    exchange,
+                    exchange: exchange.clone(),
                     party,
                     forgetful,
                     focus,
                     agenda: BTreeMap::new(),
+                    posts: BTreeMap::new(),
+                    bids_in_posted_auctions: exchange.is_posted_to,
                 },
             );
         }
@@ -89,11 +93,33 @@ impl Bidder {
             let agenda = bidder.agenda.entry(window).or_default();
             agenda.entry(moment).or_default().push(order);
         }
+        for bidder in bidders.values_mut() {
+            bidder.draw_posts(schedule, punctual, random);
+        }
         bidders.into_values().collect()
+    }
+
+    fn draw_posts(&mut self, schedule: Schedule, punctual: bool, random: &mut Rng) {
+        let exchange = &self.exchange;
+        for window in exchange.windows() {
+            if !exchange.takes_posts_of(self.party, window) {
+                continue;
+            }
+            let close = schedule.close_of(window, exchange.program.form.stages);
+            let mut posts = draw_posts(exchange, self.party, close, schedule, punctual, random);
+            if self.forgetful {
+                for post in posts.values_mut().flatten() {
+                    post.version = None;
+                }
+            }
+            self.posts.insert(window, posts);
+        }
     }
 
     pub fn send_nothing(&mut self) {
         self.agenda.clear();
+        self.posts.clear();
+        self.bids_in_posted_auctions = false;
     }
 
     /// Ends once the last window has been read and every sheet has a fate.
@@ -122,7 +148,14 @@ impl Bidder {
         }
         let windows = self.exchange.windows().filter(|window| *window >= unread);
         let mut results = stream::iter(windows)
-            .map(|window| host.spawn(self.clone().take_part(host.clone(), client.clone(), window)))
+            .map(|window| {
+                host.spawn(self.clone().take_part(
+                    host.clone(),
+                    client.clone(),
+                    history.clone(),
+                    window,
+                ))
+            })
             .buffered(3);
         while let Some(published) = results.next().await {
             let published = published?;
@@ -164,29 +197,96 @@ impl Bidder {
         self: Arc<Self>,
         host: Host,
         client: Client,
+        history: History,
         window: Window,
     ) -> Result<Published, Error> {
         let send = async |(moment, orders): (&Time, &Vec<Order>)| {
             host.sleep_until_wall_clock(*moment).await;
-            let tickets = match client.submit(window, orders.clone()).await {
-                // The operators no longer list a round that is long over.
+            submit(&client, window, orders.clone()).await
+        };
+        let post = async |(moment, posts): (&Time, &Vec<Post>)| {
+            host.sleep_until_wall_clock(*moment).await;
+            let tickets = match client.post(window, posts.clone()).await {
+                // Terms are refused only when the round of their auction is over too.
                 Err(Error::Orders(_)) if client.calendar().await.open > window => Vec::new(),
+                Err(Error::Orders(complaints)) if is_over_quota(&complaints) => Vec::new(),
                 tickets => tickets?,
             };
-            tracing::debug!(%window, sheets = tickets.len(), "submitted");
-            let verdicts = try_join_all(tickets.into_iter().map(Ticket::verdict)).await;
-            tracing::debug!(%window, ?verdicts);
-            verdicts
+            try_join_all(tickets.into_iter().map(Ticket::verdict)).await
         };
-        let sending = try_join_all(self.agenda.get(&window).into_iter().flatten().map(send));
-        let (_, published) =
-            futures::future::try_join(sending, client.results(window, &self.focus)).await?;
+        let (.., published) = futures::try_join!(
+            try_join_all(self.agenda.get(&window).into_iter().flatten().map(send)),
+            try_join_all(self.posts.get(&window).into_iter().flatten().map(post)),
+            self.bid_in_posted_auctions(&client, &history, window),
+            client.results(window, &self.focus),
+        )?;
         Ok(published)
+    }
+
+    /// Bids as soon as they are listed.
+    async fn bid_in_posted_auctions(
+        &self,
+        client: &Client,
+        history: &History,
+        window: Window,
+    ) -> Result<(), Error> {
+        if !self.bids_in_posted_auctions {
+            return Ok(());
+        }
+        let exchange = &self.exchange;
+        let Some(posted) = client.postings(window.round).await else {
+            return Ok(());
+        };
+        let own = (exchange.id, window.round, self.party);
+        history.facts().posted.insert(own, posted);
+
+        let first_posted = exchange.workload.listings(window.round).len() as u32;
+        let listing = client.auctions(window.round, Interest::All).await;
+        let mut orders = Vec::new();
+        for (auction, parameters) in listing.range(first_posted..) {
+            let known = listing.iter().map(|(number, words)| (*number, &words[..]));
+            let interface = exchange.engine.interface();
+            let is_first = interface.first_of_group(*auction, parameters, known) == *auction;
+            for order in exchange.orders_in_posted(self.party, window, *auction, parameters) {
+                if is_first || !interface.inputs[usize::from(order.input)].of_group {
+                    orders.push(order);
+                }
+            }
+        }
+        if self.forgetful {
+            for order in &mut orders {
+                order.version = None;
+            }
+        }
+        submit(client, window, orders).await
     }
 }
 
+/// Ends once every sheet has a fate.
+async fn submit(client: &Client, window: Window, orders: Vec<Order>) -> Result<(), Error> {
+    let tickets = match client.submit(window, orders).await {
+        // The operators no longer list a round that is long over.
+        Err(Error::Orders(_)) if client.calendar().await.open > window => Vec::new(),
+        Err(Error::Orders(complaints)) if is_over_quota(&complaints) => Vec::new(),
+        tickets => tickets?,
+    };
+    tracing::debug!(%window, sheets = tickets.len(), "submitted");
+    let verdicts = try_join_all(tickets.into_iter().map(Ticket::verdict)).await;
+    tracing::debug!(%window, ?verdicts);
+    verdicts.map(drop)
+}
+
+/// Only rules with groups have quotas so small that an honest bidder meets them.
+fn is_over_quota(complaints: &[(usize, String)]) -> bool {
+    let is_over = complaints.iter().all(|(_, why)| why.contains("its quota"));
+    if is_over {
+        tracing::info!(path = "bidder-met-its-quota");
+    }
+    is_over
+}
+
 /// Half of all sheets race the close, and some of those are late.
-fn draw_moment(close: Time, schedule: Schedule, random: &mut Rng) -> Time {
+pub fn draw_moment(close: Time, schedule: Schedule, random: &mut Rng) -> Time {
     match random.random_range(0..8) {
         0 => close + some_millis(1, 500, random),
         1..4 => close - some_millis(1, 500, random),

@@ -59,7 +59,13 @@ fn vary(entry: &mut Entry, serial: u64) {
             .reports
             .last_mut()
             .map(|report| &mut report.signature),
-        Entry::Evidence(_) | Entry::Seat(_) | Entry::Continuation(_) | Entry::PartySeal(_) => None,
+        Entry::Evidence(_)
+        | Entry::Seat(_)
+        | Entry::Continuation(_)
+        | Entry::PartySeal(_)
+        | Entry::PostingsVote(_)
+        | Entry::Voucher(_)
+        | Entry::PostingsPage(_) => None,
     };
     if let Some(Signature(bytes)) = last_signature {
         bytes[32..40].copy_from_slice(&serial.to_le_bytes());
