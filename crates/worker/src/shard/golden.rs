@@ -1,7 +1,7 @@
 //! The golden vectors of this crate. A change to one needs a new `FORMAT`: see CONTRIBUTING.md.
 
 use super::{attempts, handover, incarnation, record_handover};
-use crate::wire::{Greeting, MpcHeader, Note, Relayed};
+use crate::wire::{Greeting, MpcHeader, Note, SiblingMessage};
 use bulkhead_primitives::golden::Vectors;
 
 #[test]
@@ -10,7 +10,7 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<Greeting>("greeting");
     vectors.encodings::<Note>("message between counterparts");
     vectors.encodings::<MpcHeader>("header of an MPC frame");
-    vectors.encodings::<Relayed>("relayed frame");
+    vectors.encodings::<SiblingMessage>("message between siblings");
     vectors.encodings::<handover::Need>("request for a sibling's journals");
     vectors.encodings::<handover::Answer>("answer with a sibling's journals");
     vectors.encodings::<incarnation::Note>("record of a disk's history");

@@ -78,7 +78,7 @@ impl EncodedRecord {
         for result in &results.auctions {
             writer.write(result);
         }
-        writer.write(&results.carry);
+        writer.write(&(&results.carry, &results.participation));
         Ok(writer.finish())
     }
 
@@ -122,7 +122,7 @@ impl EncodedRecord {
         if reader.buffer.len() > results_bytes {
             return Err(Unreadable::Malformed);
         }
-        let (results, carry) = reader.next(0)?;
+        let (results, carry, participation) = reader.next(0)?;
         if reader.start < reader.buffer.len() {
             return Err(Unreadable::Malformed);
         }
@@ -135,6 +135,7 @@ impl EncodedRecord {
             struck_sheets: Vec::new(),
             results,
             carry,
+            participation,
         })
     }
 
@@ -158,10 +159,11 @@ pub fn size_of(agreed: &AgreedSet, results: &Results) -> RecordSize {
     for (_, sheet) in agreed.sheets.iter().chain(&agreed.struck) {
         sheets_bytes += u64::from(sheet.summary().encoded_bytes);
     }
+    let rest = (&results.auctions, &results.carry, &results.participation);
     RecordSize {
         sheets: (agreed.sheets.len() + agreed.struck.len()) as u64,
         sheets_bytes,
-        results_bytes: codec::encoded_bytes(&(&results.auctions, &results.carry)) as u64,
+        results_bytes: codec::encoded_bytes(&rest) as u64,
     }
 }
 

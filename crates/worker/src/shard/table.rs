@@ -389,17 +389,6 @@ impl AgreedTable {
         &self.parties
     }
 
-    /// The parties that have a fragment which counts.
-    pub fn bidders(&self) -> BTreeSet<Party> {
-        let mut bidders = BTreeSet::new();
-        for (party, lines) in &self.parties {
-            if *lines > 0 {
-                bidders.insert(*party);
-            }
-        }
-        bidders
-    }
-
     /// Deals the shard's auctions out to the streams in runs of about equal weight, and each run
     /// into batches. `busy_streams` says how many of the streams so many bids are worth, and
     /// `bytes_a_bid` is the memory that the program needs for each bid of an auction with so many.

@@ -122,7 +122,7 @@ impl<'a> Caller<'a> {
                 .timeout(Duration::from_millis(500), self.link.receiver.recv())
                 .await??;
             match codec::decode(&frame).unwrap() {
-                Reply::Calendar(_) => {}
+                Reply::Calendar(_) | Reply::Home(_) => {}
                 reply => return Some(reply),
             }
         }
@@ -140,7 +140,7 @@ impl<'a> Caller<'a> {
         let header = Header {
             program: program.hash,
             epoch: 0,
-            shard: Window::first(0).shard(program.shard_of(auction)),
+            shard: Window::first(0).shard(program.intake_shard(self.party)),
             party: self.party,
             salt: [0; 16],
             bids: vec![Bid {
@@ -151,6 +151,8 @@ impl<'a> Caller<'a> {
                 withdrawn: true,
             }],
             clear: Bytes::new(),
+            postings: Vec::new(),
+            terms: Vec::new(),
         };
         Sheet::sign(header, Bytes::new(), &self.genesis, &bidder_key(self.party))
     }
@@ -187,9 +189,13 @@ fn each_bad_sheet_gets_its_reason_from_whichever_sibling_serves_it() {
         ..Trial::default()
     }
     .run(21, async |site| {
-        let mut caller = Caller::admitted(site).await.remove(3);
-        caller.send_copies_to([4, 5]).await;
-        for auction in [0, 1] {
+        // Each of the two workers takes the sheets of one of these.
+        let carriers = [77, 78].map(|number| Party { number, ..CARRIER });
+        site.at(0, -3500).await;
+        Caller::admit(site, &carriers, 3).await;
+        for (auction, carrier) in (0..).zip(carriers) {
+            let mut caller = Caller::of(site, 3, carrier).await;
+            caller.send_copies_to([4, 5]).await;
             let mut forged = caller.sheet(auction, 9);
             forged.signature.0[0] ^= 1;
             assert_eq!(caller.submit(forged).await, Err(Refusal::BadSignature));

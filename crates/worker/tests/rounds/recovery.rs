@@ -117,6 +117,7 @@ fn an_empty_disk_gets_every_record_back_and_is_then_relied_on() {
         site.kill(1);
         site.at(7, 2000).await;
         let records = (0..8).map(|round| format!("record-d0-r{round}-s0-0"));
+        let vouchers = (0..8).map(|round| format!("voucher-d0-r{round}-s0-0"));
         let open = [
             "folder",
             "grants-d0-0-a",
@@ -131,6 +132,7 @@ fn an_empty_disk_gets_every_record_back_and_is_then_relied_on() {
             open.into_iter()
                 .chain(records)
                 .chain(["start".into()])
+                .chain(vouchers)
                 .collect::<Vec<_>>()
         );
     });
