@@ -1,40 +1,75 @@
 //! The web page. It is plain files, the same for every program and party, which learn the rest from
 //! the API.
 //!
-//! A browser loads a page anew from whoever holds its port by then. So the page is never served. It is
-//! put into the bidder's folder, where no other user can replace it.
+//! A browser loads a page anew from whoever holds its port by then. So the owner's page is never
+//! served. It is put into the bidder's folder, where no other user can replace it. Colleagues get the
+//! same page over TLS, where the certificate tells the agent from a stranger.
 
+use axum::{
+    http::header,
+    response::{Html, IntoResponse},
+};
 use std::collections::BTreeMap;
 
 const PAGE: &str = include_str!("../page/index.html");
 
-/// Each with its name and its media type.
-const RESOURCES: [(&str, &str, &str); 2] = [
-    (
-        "icon.svg",
-        "image/svg+xml",
-        include_str!("../page/icon.svg"),
-    ),
-    (
-        "page.css",
-        "text/css;charset=utf-8",
-        include_str!("../page/page.css"),
-    ),
+/// A file's name, and its text.
+macro_rules! page_file {
+    ($name:literal) => {
+        ($name, include_str!(concat!("../page/", $name)))
+    };
+}
+
+/// Each with its media type.
+const RESOURCES: [((&str, &str), &str); 3] = [
+    (page_file!("icon.svg"), "image/svg+xml"),
+    (page_file!("page.css"), "text/css;charset=utf-8"),
+    (page_file!("board.css"), "text/css;charset=utf-8"),
 ];
 
-const MODULES: [(&str, &str); 6] = [
-    ("main.js", include_str!("../page/main.js")),
-    ("api.js", include_str!("../page/api.js")),
-    ("parts.js", include_str!("../page/parts.js")),
-    ("bidding.js", include_str!("../page/bidding.js")),
-    ("results.js", include_str!("../page/results.js")),
-    ("rule.js", include_str!("../page/rule.js")),
+const MODULES: &[(&str, &str)] = &[
+    page_file!("api.js"),
+    page_file!("awards.js"),
+    page_file!("bidding.js"),
+    page_file!("colleagues.js"),
+    page_file!("fields.js"),
+    page_file!("main.js"),
+    page_file!("outliers.js"),
+    page_file!("parts.js"),
+    page_file!("posting.js"),
+    page_file!("preferences.js"),
+    page_file!("results.js"),
+    page_file!("rule.js"),
+    page_file!("search.js"),
+    page_file!("sending.js"),
+    page_file!("standing.js"),
+    page_file!("successor.js"),
 ];
 
-/// The page as one file. A browser lets a file load no modules from beside it, so they are all inside.
+/// The owner's page, for the bidder's folder.
 pub fn as_one_file() -> String {
+    assemble("http://127.0.0.1:*").html
+}
+
+/// The answer to `GET /` on the TLS port. It has no secret in it, and needs no token.
+pub async fn for_colleagues() -> impl IntoResponse {
+    let Assembled { html, policy } = assemble("'self'");
+    // Only a header can forbid frames.
+    let policy = format!("{policy}; frame-ancestors 'none'");
+    ([(header::CONTENT_SECURITY_POLICY, policy)], Html(html))
+}
+
+struct Assembled {
+    html: String,
+    /// The content security policy, which `html` states too.
+    policy: String,
+}
+
+/// A page that may talk to `agent` alone. A browser lets a file load no modules from beside it, so they
+/// are all inside.
+fn assemble(agent: &str) -> Assembled {
     let mut page = PAGE.to_owned();
-    for (name, kind, text) in RESOURCES {
+    for ((name, text), kind) in RESOURCES {
         let address = data_address(kind, text);
         page = page.replace(&format!("\"{name}\""), &format!("\"{address}\""));
     }
@@ -47,7 +82,7 @@ pub fn as_one_file() -> String {
     let nonce = hex::encode(rand::random::<[u8; 16]>());
     let policy = format!(
         "default-src 'none'; script-src 'nonce-{nonce}'; style-src data:; img-src data:; \
-         connect-src http://127.0.0.1:*; base-uri 'none'; form-action 'none'"
+         connect-src {agent}; base-uri 'none'; form-action 'none'"
     );
     let imports = serde_json::json!({ "imports": modules });
     let scripts = format!(
@@ -55,7 +90,8 @@ pub fn as_one_file() -> String {
   <script type="importmap" nonce="{nonce}">{imports}</script>
   <script type="module" nonce="{nonce}">import "main.js";</script>"#
     );
-    page.replace(r#"<script type="module" src="main.js"></script>"#, &scripts)
+    let html = page.replace(r#"<script type="module" src="main.js"></script>"#, &scripts);
+    Assembled { html, policy }
 }
 
 fn data_address(kind: &str, text: &str) -> String {

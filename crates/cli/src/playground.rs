@@ -1,5 +1,8 @@
 //! What `bulkhead demo --serve` runs: a cluster, made-up rivals who bid in every round, and an
 //! agent for the user.
+//!
+//! If the program is `posted by` somebody, the made-up parties post its auctions. Round 0 then only
+//! takes the postings for round 1, and once the clock is set no administrator does anything more.
 
 use crate::{
     access::ADMIN_KEY,
@@ -8,24 +11,33 @@ use crate::{
     supervisor::keep_running,
 };
 use anyhow::{Context, Result, ensure};
-use bulkhead_agent::Agent;
-use bulkhead_client::{Admin, Client, Config, Focus, Order};
+use bulkhead_agent::{Agent, NAMES_FILE, Remote};
+use bulkhead_client::{Admin, Client, Config, Focus, Order, Post};
 use bulkhead_devnet::local::{self, Layout, LocalCluster, Size};
 use bulkhead_host::{Host, Runtime, Threads};
-use bulkhead_primitives::{DeploymentId, Party, Window};
+use bulkhead_primitives::{AuctionId, DeploymentId, Party, Window};
 use bulkhead_protocol::{
+    bidder::Interest,
     motion::{Change, Program, Schedule},
     operator::Policy,
+    posting::PostingFate,
 };
-use bulkhead_workload::{Arbitrary, Row, Tidewater, Workload};
-use futures::{FutureExt, future::try_join_all};
-use std::{collections::VecDeque, convert::Infallible, path::PathBuf, time::Duration};
-use tokio::sync::Notify;
+use bulkhead_workload::{Arbitrary, LoadBoard, Row, Tidewater, Workload};
+use futures::future::try_join_all;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    net::SocketAddr,
+    path::PathBuf,
+    time::Duration,
+};
 
 /// In each of the program's families.
-const MEMBERS: u32 = 6;
+const MEMBERS: u32 = LoadBoard::MEMBERS;
 /// Two rounds take bids at once, and one more is slack.
 const ROUNDS_LISTED: u64 = 3;
+/// Made-up postings have references from here on, which leaves the short ones to the user.
+const FIRST_REFERENCE: u64 = 1_000_000;
 
 pub struct Playground {
     pub rule: Rule,
@@ -34,11 +46,27 @@ pub struct Playground {
     /// Whom the user plays.
     pub party: Party,
     pub port: u16,
+    /// Where colleagues reach the agent, if they may.
+    pub listen: Option<SocketAddr>,
     pub workers: u16,
     pub period: Duration,
     pub auctions: u32,
     pub bids: u32,
     pub seed: u64,
+    /// In days since 1970. Made-up loads are picked up in the week after it.
+    pub today: u64,
+}
+
+struct Cast {
+    rivals: Vec<Client>,
+    /// The agent's own client. The demo posts made-up auctions through it, and never bids.
+    user: Client,
+}
+
+impl Cast {
+    fn all(&self) -> impl Iterator<Item = &Client> {
+        self.rivals.iter().chain([&self.user])
+    }
 }
 
 impl Playground {
@@ -104,22 +132,36 @@ impl Playground {
         let rivals = try_join_all(others.map(start)).await?;
 
         let host = runtime.host_without_disk();
-        let started = Notify::new();
-        let serve_user = async {
-            started.notified().await;
-            let home = self.home(self.party);
-            let (config, _lock) = home::open(&home)?;
-            let agent = Agent::open(runtime.host(&home), config, &home, self.port).await?;
-            let address = agent.write_page()?;
-            let welcomed = agent.welcomed();
-            let announcing = welcomed.map(|()| self.announce(rivals.len(), &address));
-            let (never, ()) = tokio::try_join!(agent.run(Focus::OWN), announcing)?;
-            Ok(never)
+        let home = self.home(self.party);
+        let (config, _lock) = home::open(&home)?;
+        if let Some(board) = self.load_board(0) {
+            std::fs::write(
+                home.join(NAMES_FILE),
+                serde_json::to_vec_pretty(&board.names())?,
+            )?;
+        }
+        let mut agent = Agent::open(runtime.host(&home), config, &home, self.port).await?;
+        if let Some(listen) = self.listen {
+            let remote = Remote {
+                listen,
+                name: listen.ip().to_string(),
+                certificate: None,
+            };
+            agent.share(remote).await?;
+        }
+        let address = agent.write_page()?;
+        let welcomed = agent.welcomed();
+        let playing = async {
+            let user = welcomed.await.context("the agent has stopped")?;
+            let cast = Cast { rivals, user };
+            let first = self.open(&host, admin, deployment, &cast).await?;
+            self.announce(cast.rivals.len(), &address)?;
+            self.play(admin, first, &cast).await
         };
         tokio::select! {
             biased;
-            outcome = serve_user => outcome,
-            outcome = self.play(&host, admin, deployment, &rivals, &started) => outcome,
+            outcome = agent.run(Focus::OWN) => outcome,
+            outcome = playing => outcome,
         }
     }
 
@@ -141,7 +183,14 @@ impl Playground {
             let key = home::create(&self.home(party), admin.cluster(), &self.program.name)?;
             keys.push((party, key));
         }
-        let bidders = first_bidders(&self.program, keys);
+        let mut bidders = first_bidders(&self.program, keys);
+        for bidder in &mut bidders {
+            // One made-up party may post most of a round, and give its terms for each posting.
+            if self.program.form.may_post(bidder.party) {
+                bidder.quota.postings += u64::from(self.auctions);
+                bidder.quota.bids += u64::from(self.auctions);
+            }
+        }
         admin
             .change(Change::Admit {
                 deployment,
@@ -151,52 +200,164 @@ impl Playground {
         Ok(deployment)
     }
 
-    /// Lists each round ahead of time, and has the rivals bid as each window opens. The clock
-    /// starts once they have bid in the first.
-    async fn play(
+    fn is_posted(&self) -> bool {
+        self.program.form.poster.is_some()
+    }
+
+    /// Has the rivals bid in the first window that has auctions, and only then starts the clock.
+    /// Gives that window.
+    async fn open(
         &self,
         host: &Host,
         admin: &Admin,
         deployment: DeploymentId,
-        rivals: &[Client],
-        started: &Notify,
-    ) -> Result<Infallible> {
+        cast: &Cast,
+    ) -> Result<Window> {
         let mut window = Window::first(deployment);
-        let mut rounds = VecDeque::new();
-        let mut listed = 0;
-        loop {
-            while listed < window.round + ROUNDS_LISTED {
-                let workload = self.draw(listed);
-                let parameters = workload
-                    .auctions
-                    .iter()
-                    .map(|listing| listing.parameters.clone());
-                // If this machine has slept, the round is over and stays empty.
-                admin.list(deployment, listed, 0, parameters).await.ok();
-                rounds.push_back(workload);
-                listed += 1;
+        if self.is_posted() {
+            self.post(1, cast).await?;
+            while window.round == 0 {
+                admin.close(window).await;
+                try_join_all(cast.rivals.iter().map(|rival| read_results(rival, window))).await?;
+                window = window.next(self.program.form.stages);
             }
-            try_join_all(rivals.iter().map(|rival| bid(rival, window, &rounds[0]))).await?;
-            if window == Window::first(deployment) {
-                let schedule = Schedule {
-                    round: 0,
-                    close: host.wall_clock() + self.period,
-                    period: self.period,
-                };
-                admin
-                    .change(Change::Reschedule {
-                        deployment,
-                        schedule,
-                    })
-                    .await?;
-                started.notify_one();
-            }
-            try_join_all(rivals.iter().map(|rival| read_results(rival, window))).await?;
-            window = window.next(self.program.form.stages);
-            if window.stage == 0 {
-                rounds.pop_front();
+        } else {
+            for round in 0..ROUNDS_LISTED - 1 {
+                self.list(admin, deployment, round).await;
             }
         }
+        self.fill(admin, window, cast).await?;
+        let schedule = Schedule {
+            round: window.round,
+            close: host.wall_clock() + self.period,
+            period: self.period,
+        };
+        admin
+            .change(Change::Reschedule {
+                deployment,
+                schedule,
+            })
+            .await?;
+        Ok(window)
+    }
+
+    /// Fills each window after the first as it opens.
+    async fn play(&self, admin: &Admin, first: Window, cast: &Cast) -> Result<Infallible> {
+        let mut window = first;
+        loop {
+            try_join_all(cast.rivals.iter().map(|rival| read_results(rival, window))).await?;
+            window = window.next(self.program.form.stages);
+            if cast
+                .user
+                .calendar()
+                .await
+                .retired_before(window.round)
+                .is_some()
+            {
+                return std::future::pending().await;
+            }
+            self.fill(admin, window, cast).await?;
+            eprintln!("The others have bid in round {}.", window.round);
+        }
+    }
+
+    /// Sees to a later round's auctions, and has the rivals bid in this window.
+    async fn fill(&self, admin: &Admin, window: Window, cast: &Cast) -> Result<()> {
+        let mut workload = self.draw(window.round);
+        if self.is_posted() {
+            if window.stage == 0 {
+                self.post(window.round + 1, cast).await?;
+            }
+            let made_up = self.renumber(&mut workload, window.round, cast).await;
+            // The user's own loads get offers too.
+            if let Some(mut board) = self.load_board(window.round) {
+                let listing = cast.user.auctions(window.round, Interest::All).await;
+                for (&auction, parameters) in listing.iter() {
+                    if !made_up.contains(&auction) {
+                        workload
+                            .rows
+                            .extend(board.offers(auction, parameters).unwrap_or_default());
+                    }
+                }
+            }
+        } else if window.stage == 0 {
+            let round = window.round + ROUNDS_LISTED - 1;
+            self.list(admin, window.deployment, round).await;
+        }
+        try_join_all(
+            cast.rivals
+                .iter()
+                .map(|rival| bid(rival, window, &workload)),
+        )
+        .await?;
+        Ok(())
+    }
+
+    async fn list(&self, admin: &Admin, deployment: DeploymentId, round: u64) {
+        let auctions = self.draw(round).auctions;
+        let parameters = auctions.into_iter().map(|listing| listing.parameters);
+        // If this machine has slept, the round is over and stays empty.
+        admin.list(deployment, round, 0, parameters).await.ok();
+    }
+
+    /// Has each party post the made-up auctions of `round` that name it.
+    async fn post(&self, round: u64, cast: &Cast) -> Result<()> {
+        let auctions = self.draw(round).auctions;
+        let post_own = async |client: &Client| {
+            let mut posts = Vec::new();
+            for listing in &auctions {
+                if self
+                    .program
+                    .form
+                    .allows_posting(client.party(), &listing.parameters)
+                {
+                    let reference = FIRST_REFERENCE + u64::from(listing.auction);
+                    posts.push(Post::new(reference, listing.parameters.clone()));
+                }
+            }
+            let Some(window) = client.posting_window(round).filter(|_| !posts.is_empty()) else {
+                return Ok(());
+            };
+            // If this machine has slept, or the rule is retired, the round stays empty.
+            let Ok(tickets) = client.post(window, posts).await else {
+                return Ok(());
+            };
+            try_join_all(tickets.into_iter().map(|ticket| ticket.verdict())).await?;
+            anyhow::Ok(())
+        };
+        try_join_all(cast.all().map(post_own)).await?;
+        Ok(())
+    }
+
+    /// Aims a made-up round's bids at the numbers that its postings were given. Those for an auction
+    /// that was not listed are dropped. Gives those numbers.
+    async fn renumber(
+        &self,
+        workload: &mut Workload,
+        round: u64,
+        cast: &Cast,
+    ) -> BTreeSet<AuctionId> {
+        let mut numbers = BTreeMap::new();
+        for client in cast
+            .all()
+            .filter(|it| self.program.form.may_post(it.party()))
+        {
+            for posted in client.postings(round).await.unwrap_or_default() {
+                if let PostingFate::Listed(auction) = posted.fate {
+                    numbers.insert(posted.reference, auction);
+                }
+            }
+        }
+        let mut made_up = BTreeSet::new();
+        workload.rows.retain_mut(|row| {
+            let Some(&auction) = numbers.get(&(FIRST_REFERENCE + u64::from(row.auction))) else {
+                return false;
+            };
+            row.auction = auction;
+            made_up.insert(auction);
+            true
+        });
+        made_up
     }
 
     fn announce(&self, rivals: usize, address: &str) -> Result<()> {
@@ -213,9 +374,27 @@ impl Playground {
         crate::print_line(format!("Open {address}"))
     }
 
+    /// `None` unless the rule has the loads and offers of `freight`.
+    fn load_board(&self, round: u64) -> Option<LoadBoard<'_>> {
+        let seed = self.seed.wrapping_add(round);
+        LoadBoard::new(
+            self.rule.interface(),
+            self.party,
+            self.today,
+            self.bids,
+            seed,
+        )
+    }
+
     /// One round: like real freight traffic for the rules that it is known for, and otherwise by
     /// types alone.
     fn draw(&self, round: u64) -> Workload {
+        if let Some(workload) = self
+            .load_board(round)
+            .and_then(|mut board| board.round(self.auctions))
+        {
+            return workload;
+        }
         let auctions = self.auctions;
         let bids = self.bids;
         let seed = self.seed.wrapping_add(round);
@@ -258,9 +437,14 @@ async fn bid(rival: &Client, window: Window, workload: &Workload) -> Result<()> 
         value: workload.json(row),
     };
     let orders = workload.rows.iter().filter(is_due).map(order).collect();
-    // The only orders that it can refuse are those for a round that stayed empty.
-    let Ok(tickets) = rival.submit(window, orders).await else {
-        return Ok(());
+    let tickets = match rival.submit(window, orders).await {
+        Ok(tickets) => tickets,
+        // The round has stayed empty, or the quota is too small. The demo goes on without these bids.
+        Err(error) => {
+            let round = window.round;
+            eprintln!("A made-up party cannot bid in round {round}: {error}");
+            return Ok(());
+        }
     };
     try_join_all(tickets.into_iter().map(|ticket| ticket.verdict())).await?;
     Ok(())
