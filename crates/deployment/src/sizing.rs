@@ -7,7 +7,7 @@ use bulkhead_engine::{Engine, RECIPIENT_BYTES};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     input_schema::{InputSchema, InputSpec, SenderRole},
-    limits::{Capacity, Quota},
+    limits::{Capacity, QUOTAS_MAX, Quota},
     motion::Program,
 };
 use std::{
@@ -26,6 +26,9 @@ pub const BATCH_BYTES_MIN: u64 = 80 << 20;
 /// two operators can make a worker hold six quotas. At about 300 bytes for each sheet, they then
 /// take three tenths of this.
 const MEMORY_A_SHEET_BYTES: u64 = 12 << 10;
+/// An entry grows by 4 bytes for each further shard that the sheet has bids for. This prices those
+/// in the same proportion.
+const MEMORY_A_SHEET_AND_SHARD_BYTES: u64 = 192;
 /// A bid itself goes to disk when memory is short. What stays is its part of the results: an
 /// opening or a receipt, which is like its fields, or what the rule can make of it if that is more.
 const MEMORY_A_BID_BYTES: u64 = 16;
@@ -43,7 +46,9 @@ const MEMORY_A_PARAMETER_BYTES: u64 = 512;
 const BIDS_MAX: u64 = 400_000;
 /// The same for a role that has one slot in an auction.
 const SINGLE_SLOT_BIDS_MAX: u64 = 10_000;
+/// Like the two above, it is for each of the deployment's shards.
 const SHEETS_MAX: u64 = 20_000;
+const POSTINGS_MAX: u64 = 2_000;
 
 /// A role's share is cut for at least so many members, so that the first to come leave room for the
 /// next.
@@ -114,36 +119,72 @@ pub fn capacity(
     } else {
         u64::MAX
     };
+    let further_shards = u64::from(program.shards).saturating_sub(1);
+    let sheet_bytes = MEMORY_A_SHEET_BYTES + further_shards * MEMORY_A_SHEET_AND_SHARD_BYTES;
+    // A round with groups is cleared as one, so the budget for an auction must pay for all of it.
+    let round_max = match program.max_auction_bids {
+        Some(most) if engine.has_groups() => most,
+        _ => u64::MAX,
+    };
+    let mut auctions = (divisible_bytes / auction_bytes).min(round_max);
+    if engine.has_groups() {
+        auctions = auctions_with_room_for_results(engine, auctions, divisible_bytes);
+    }
+    // With groups, so many quotas of each party can count.
+    let quotas = if engine.has_groups() { QUOTAS_MAX } else { 1 };
     Capacity {
-        bids: window_bytes / bid_bytes,
-        sheets: window_bytes / MEMORY_A_SHEET_BYTES,
-        auctions: divisible_bytes / auction_bytes,
+        bids: (window_bytes / bid_bytes).min(round_max) / quotas,
+        sheets: window_bytes / sheet_bytes,
+        auctions: auctions / quotas,
         sender_entries,
         memory_bytes: memory_bytes.max(auction_budget_bytes.saturating_mul(4)),
         ..Capacity::UNLIMITED
     }
 }
 
+/// Up to `most`. Each auction of a group may output a list of them all, so a round's results can
+/// grow with the square of its auctions, without a single bid.
+fn auctions_with_room_for_results(engine: &Engine, most: u64, memory_bytes: u64) -> u64 {
+    let mut fitting = 0;
+    let mut too_many = most + 1;
+    while too_many - fitting > 1 {
+        let auctions = fitting.midpoint(too_many);
+        let result_bytes = engine.footprint(auctions).result_bytes;
+        if result_bytes.saturating_mul(2 * MEMORY_A_RESULT_BYTE) <= memory_bytes {
+            fitting = auctions;
+        } else {
+            too_many = auctions;
+        }
+    }
+    fitting
+}
+
 /// By role, the quota of each member if these are all the parties.
 ///
 /// The roles that give inputs have equal shares of the capacity, and a role's members equal parts
-/// of its share.
+/// of its share: of the bids with all members, and of the sheets with those of one intake shard.
+/// Posters share half of the auctions, which leaves the rest to the administrators' listings and to
+/// quotas that they raise.
 pub fn default_quotas(
     program: &Program,
     capacity: Capacity,
     parties: impl IntoIterator<Item = Party>,
 ) -> BTreeMap<u8, Quota> {
-    let mut members = BTreeMap::<u8, u64>::new();
+    let mut members = BTreeMap::<u8, Vec<u64>>::new();
     for party in parties {
-        *members.entry(party.role).or_default() += 1;
+        let by_shard = members
+            .entry(party.role)
+            .or_insert_with(|| vec![0; program.shards.into()]);
+        by_shard[usize::from(program.intake_shard(party).index())] += 1;
     }
     members
         .into_iter()
-        .map(|(role, count)| (role, default_quota(program, capacity, role, count)))
+        .map(|(role, by_shard)| (role, default_quota(program, capacity, role, &by_shard)))
         .collect()
 }
 
-fn default_quota(program: &Program, capacity: Capacity, role: u8, members: u64) -> Quota {
+/// `members` has the number of the role's members in each intake shard.
+fn default_quota(program: &Program, capacity: Capacity, role: u8, members: &[u64]) -> Quota {
     let mut bids_max = 0;
     let mut members_min = 1;
     let mut is_open_to_all = false;
@@ -160,10 +201,22 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: u64) 
             SenderRole::Only(_) => {}
         }
     }
+    let poster = program.form.poster.as_ref();
+    let posts = program.form.may_post(Party { role, number: 0 });
+    if posts {
+        // Postings travel in sheets, even if the poster gives no input.
+        bids_max = bids_max.max(POSTINGS_MAX);
+        if poster.is_some_and(|poster| matches!(poster.role, SenderRole::Role(_))) {
+            members_min = NAMED_MEMBERS_MIN;
+        }
+    }
     if is_open_to_all {
         members_min = MEMBERS_MIN;
     }
-    let planned = round_up(members).max(members_min);
+    let planned = round_up(members.iter().sum()).max(members_min);
+    let shards = u64::from(program.shards);
+    let in_fullest_shard = members.iter().copied().max().unwrap_or(0);
+    let planned_in_a_shard = round_up(in_fullest_shard).max(members_min.div_ceil(shards));
 
     let mut slots = u64::from(Quota::UNLIMITED.slots);
     for (input, sender) in sources(&program.form, role) {
@@ -178,11 +231,22 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: u64) 
             slots = slots.min(slots_each);
         }
     }
-    let parts = planned * giving_roles(&program.form);
+    let mut postings = 0;
+    if posts {
+        let auctions = capacity
+            .auctions
+            .saturating_mul(program.clearing_shards().into());
+        postings = (auctions / 2 / planned).min(POSTINGS_MAX);
+    }
+    let roles = giving_roles(&program.form);
+    let bids = capacity.bids / (planned * roles);
+    let sheets = capacity.sheets / (planned_in_a_shard * roles);
+    let sheets_max = SHEETS_MAX.min(bids_max) * shards;
     Quota {
-        bids: (capacity.bids / parts).max(1).min(bids_max),
-        sheets: (capacity.sheets / parts).clamp(1, SHEETS_MAX).min(bids_max),
+        bids: bids.max(1).min(bids_max),
+        sheets: sheets.max(1).min(sheets_max),
         slots: slots.max(1) as u16,
+        postings,
     }
 }
 
@@ -205,13 +269,19 @@ fn sources(schema: &InputSchema, role: u8) -> Vec<(&InputSpec, SenderRole)> {
     sources
 }
 
-/// At most. Each parameter that gives an input is taken to have a role of its own.
+/// At most. Each parameter that gives an input or posts is taken to have a role of its own.
 fn giving_roles(schema: &InputSchema) -> u64 {
     let mut senders = Vec::new();
     for sender in schema.inputs.iter().flat_map(|input| &input.senders) {
         if !senders.contains(sender) {
             senders.push(*sender);
         }
+    }
+    if let Some(poster) = &schema.poster
+        && !senders.contains(&poster.role)
+        && !senders.contains(&SenderRole::Parameter(poster.word))
+    {
+        senders.push(poster.role);
     }
     senders.len().max(1) as u64
 }
@@ -302,5 +372,41 @@ mod tests {
             capacity.auctions * 8192 >= MEMORY_BYTES / 32,
             "{capacity:?}"
         );
+    }
+
+    fn with_groups(output: &str, shards: u16) -> (Program, Engine) {
+        let source = format!(
+            "committee 7 tolerating 2; family Shipper;
+            program wordy(shipper: Shipper) posted by shipper {{
+                group per round;
+                output table to all = {output};
+            }}"
+        );
+        let compiled = bulkhead_compiler::compile(&source, Default::default()).unwrap();
+        let engine = Engine::new(Arc::new(compiled));
+        let layout = bulkhead_mpc_core::TripleLayout::SMALL;
+        let program = crate::describe("wordy", &source, &engine, shards, layout);
+        (program, engine)
+    }
+
+    #[test]
+    fn the_capacity_pays_for_results_that_grow_with_the_auctions_of_a_group() {
+        let output = "across_group(indices(256).map(|step| auction as u64 + step as u64))";
+        let (program, engine) = with_groups(output, 1);
+        let auctions = capacity(&program, &engine, MEMORY_BYTES, 0).auctions;
+        // Each auction's result has 256 words for every auction.
+        let result_bytes = auctions * auctions * 256 * 8;
+        assert!(result_bytes <= MEMORY_BYTES / 4, "{auctions}");
+        assert!(result_bytes >= MEMORY_BYTES / 1024, "{auctions}");
+    }
+
+    #[test]
+    fn the_postings_of_a_program_with_groups_fit_the_one_shard_that_clears_them() {
+        let (program, engine) = with_groups("across_group(auction).sum()", 8);
+        let capacity = capacity(&program, &engine, MEMORY_BYTES, 0);
+        let posters = (0..1024).map(|number| Party { role: 0, number });
+        let postings = default_quotas(&program, capacity, posters)[&0].postings;
+        assert!(postings > 0);
+        assert!(1024 * postings <= capacity.auctions, "{postings}");
     }
 }

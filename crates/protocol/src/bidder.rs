@@ -12,17 +12,20 @@ use crate::{
     genesis::Genesis,
     incarnation::{NewIncarnation, Scope},
     ledger::{Deployment, OPEN_ROUNDS},
+    limits::Quota,
     log,
-    motion::{Program, Schedule},
+    motion::{Program, Schedule, Successor},
     page::PieceName,
+    posting::Posted,
     receipt::Receipt,
     record::Piece,
-    results::{Attestation, ProvedResults, SignedHead},
+    results::SignedHead,
     sheet::{Refusal, Sheet, SheetId},
     versions::{Reservation, Reserved, VersionRange},
+    voucher::VoucherExcerpt,
 };
 use bulkhead_primitives::{
-    AuctionId, DeploymentId, Digest, Party, SeedEpoch, Shard, Signed, Time, Window,
+    AuctionId, DeploymentId, Digest, OperatorId, Party, SeedEpoch, Shard, Signed, Time, Window,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -65,7 +68,7 @@ pub enum Request {
     /// party has a bid in the agreed set, is a parameter, gets an output or is named by the public
     /// outcome, and with these besides.
     Watch {
-        shard: Shard,
+        window: Window,
         also: Interest,
     },
     /// A piece of a published shard's [`Record`](crate::record::Record).
@@ -110,6 +113,42 @@ pub enum Request {
     Appeal(Box<Appeal>),
     /// The same for what `Calendar` or `PadKeys` has not brought.
     FactsAppeal(FactsAppeal),
+    /// What became of the party's postings for a round, from the reference after this one. It is
+    /// answered once the round's postings are listed.
+    Postings {
+        round: u64,
+        after: Option<u64>,
+    },
+    /// What the party needs to prove one auction's result. It is answered once the shard has its
+    /// [voucher](crate::voucher).
+    Voucher {
+        shard: Shard,
+        auction: AuctionId,
+    },
+}
+
+impl Request {
+    /// Whether an [auditor] may make it.
+    pub fn is_public(&self) -> bool {
+        matches!(
+            self,
+            Self::Hello { .. }
+                | Self::Calendar
+                | Self::Links
+                | Self::Auctions { .. }
+                | Self::Record { .. }
+                | Self::Log(_)
+        )
+    }
+}
+
+/// The party as which a gateway welcomes an operator's key. Its number is beyond any that can be
+/// admitted, and it may only read what is public.
+pub fn auditor(operator: OperatorId) -> Party {
+    Party {
+        number: u32::MAX - u32::from(operator.0),
+        role: u8::MAX,
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -172,6 +211,8 @@ pub enum Reply {
         round: u64,
         wanted: Vec<AuctionId>,
         epoch: SeedEpoch,
+        /// The asker's, if it must not sign beyond it.
+        strict_quota: Option<Quota>,
         listed: u32,
         auctions: Vec<Listed>,
     },
@@ -186,15 +227,8 @@ pub enum Reply {
         sheets: Vec<Sheet>,
         is_last: bool,
     },
-    Results(Box<ProvedResults>),
+    Results(Box<Answer>),
     Record(Piece),
-    /// In place of results that others are sending, or that are too large to be
-    /// [sent unasked](crate::page::Delivery): which of the shard's auctions they are for, rising,
-    /// each with the [size](crate::result_view::ResultView::size_bytes) of its result.
-    Contents {
-        attestation: Box<Attestation>,
-        auctions: Vec<(AuctionId, u64)>,
-    },
     /// Follows an answer to `Watch` that had only the operator's own signature: the head under a
     /// quorum's.
     Certified(Box<SignedHead>),
@@ -231,6 +265,60 @@ pub enum Reply {
     Ruling(Shard, Ruling),
     /// To `FactsAppeal`.
     FactsRuling(Box<FactsRuling>),
+    Postings {
+        round: u64,
+        after: Option<u64>,
+        /// `None` if the operator has forgotten the round.
+        page: Option<PostedPage>,
+    },
+    /// Comes unasked, after the welcome if it is another worker, and whenever it changes: the address
+    /// of the worker that takes the party's sheets. It is advice, since any gateway relays.
+    Home(String),
+    Voucher {
+        shard: Shard,
+        auction: AuctionId,
+        excerpt: Box<VoucherExcerpt>,
+    },
+}
+
+/// All honest operators give the same page, however far each has got in the log.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PostedPage {
+    /// How many auctions the round had once the posted ones were added.
+    pub listed: u32,
+    /// In order of reference. Only a [full](crate::posting::REPLY_POSTINGS_MAX) page can have
+    /// another after it.
+    pub postings: Vec<Posted>,
+}
+
+/// One operator's answer to `Watch`. When all is well there is one, which speaks for every shard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    pub head: SignedHead,
+    /// The shards that it does not speak for, rising. Another answer may.
+    pub absent: Vec<u16>,
+    /// By rising shard. One that is neither here nor absent has nothing for the party.
+    pub parts: Vec<(u16, Part)>,
+}
+
+/// What one shard has for one party.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// The auctions, rising, each with the [size](crate::result_view::ResultView::size_bytes) of
+    /// its result.
+    pub contents: Vec<(AuctionId, u64)>,
+    /// Their [`ProvedResults`](crate::results::ProvedResults), unless others are sending those, or
+    /// they are too large to be [sent unasked](crate::page::Delivery). They stay encoded, so that a
+    /// gateway only copies them and a bidder decodes only the first that come.
+    pub excerpt: Option<Bytes>,
+}
+
+impl Part {
+    /// About what it takes in memory.
+    pub fn size_bytes(&self) -> u64 {
+        let excerpt_bytes = self.excerpt.as_ref().map_or(0, Bytes::len);
+        (size_of_val(self.contents.as_slice()) + excerpt_bytes) as u64
+    }
 }
 
 /// What never changes about a party's membership of a deployment.
@@ -254,6 +342,8 @@ pub struct Calendar {
     /// Set once the deployment is retired. After this round, `open` is a window that will never
     /// open.
     pub last_round: Option<u64>,
+    /// Set once the administrators have named the rule's next version.
+    pub successor: Option<Successor>,
 }
 
 impl Calendar {
@@ -263,6 +353,7 @@ impl Calendar {
             schedule: deployment.schedule,
             moves: deployment.moves().clone(),
             last_round: deployment.last_round(),
+            successor: deployment.successor().cloned(),
         }
     }
 
@@ -282,8 +373,8 @@ impl Calendar {
             .close_of(&self.schedule, shard, program.form.stages)
     }
 
-    /// Until when every auction of a window takes bids. Those whose shard had an outage may take
-    /// them for longer.
+    /// Until when every party of a window can bid. Those whose intake shard had an outage may have
+    /// longer.
     pub fn close_of(&self, window: Window, program: &Program) -> Time {
         let closes =
             (0..program.shards).map(|index| self.close_of_shard(window.shard(index), program));

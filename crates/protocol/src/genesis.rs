@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 ///
 /// A node that replayed a log of another format would skip the entries that it cannot decode, and
 /// so could open a closed window again. So a node takes part only in a cluster of its own format.
-pub const FORMAT: u32 = 11;
+pub const FORMAT: u32 = 12;
 
 /// The file that every operator and bidder starts from. Its keys are the root of all trust.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

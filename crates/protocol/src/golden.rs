@@ -14,6 +14,7 @@ use crate::{
     log,
     motion::{Approval, Motion},
     party_seal::PartySeal,
+    posting::{PostingsPage, PostingsVote, Resolved},
     receipt::Promise,
     record::{Carry, Record},
     results::{AuctionResult, Head, ShardResult},
@@ -22,7 +23,9 @@ use crate::{
     sighting::Sighting,
     stock::Continuation,
     versions::reservation_digest,
+    voucher::{self, StoredVoucher, Voucher},
 };
+use bulkhead_mpc_core::PadPart;
 use bulkhead_primitives::{
     Digest, Outcome, Party,
     golden::{GENESIS, Vectors, sample},
@@ -44,6 +47,8 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<Entry>("log entry");
     vectors.encodings::<Snapshot>("snapshot of the ledger");
     vectors.encodings::<Record>("record of a shard");
+    vectors.encodings::<Vec<Resolved>>("resolved postings");
+    vectors.encodings::<StoredVoucher>("stored voucher");
     vectors.encodings::<Folder>("data folder");
     vectors.encodings::<Identity>("identity of a folder");
 
@@ -59,10 +64,12 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<AvailabilityAck>();
     vectors.statement::<PartySeal>();
     vectors.statement::<Continuation>();
+    vectors.statement::<PostingsVote>();
     vectors.statement::<ShardResult>();
     vectors.statement::<Head>();
     vectors.statement::<Grant>();
     vectors.statement::<Facts>();
+    vectors.statement::<Voucher>();
 
     vectors.digest("id of a genesis", sample::<Genesis>().id());
     vectors.digest("id of a motion", sample::<Motion>().id());
@@ -85,9 +92,13 @@ fn golden_vectors_are_unchanged() {
     vectors.digest("calendar", sample::<bidder::Calendar>().digest());
     let held = sample::<bulkhead_mpc_core::HeldPadKeys>();
     vectors.value("hashes of pad keys", &held.hashes(&GENESIS));
+    vectors.digest("page of postings", sample::<PostingsPage>().digest());
     vectors.digest("carry", sample::<Carry>().digest());
     vectors.digest("leaf of a shard result", sample::<ShardResult>().leaf());
     vectors.digest("link to a head", sample::<Head>().link());
+    vectors.digest("vouched program", voucher::program_digest(&sample()));
+    vectors.digest("part of a pad", sample::<PadPart>().commitment(sample(), 9));
+    vectors.digest("recipient's pads", voucher::leaf(sample(), &[sample()]));
 
     let mut result = sample::<AuctionResult>();
     result.openings_bytes = 1;

@@ -1,5 +1,6 @@
 //! The shape of a program's inputs: all that it takes to check a sheet without knowing the program.
 
+use crate::sheet::Bid;
 use bulkhead_primitives::Party;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,22 @@ pub struct InputSchema {
     pub party_words: Vec<usize>,
     /// Which of them make up the key of persistent state, if the program declares one.
     pub state_key: Option<Vec<KeyWord>>,
+    /// The words on which the auctions of a group agree, if the program clears them in groups.
+    pub group_key: Option<Vec<usize>>,
     pub inputs: Vec<InputSpec>,
+    /// `None` if only the administrators list auctions.
+    pub poster: Option<Poster>,
+}
+
+/// Who may post auctions of its own, and with which parameters.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Poster {
+    /// The word of an auction's parameters that names its poster.
+    pub word: usize,
+    /// The role of that parameter: [`SenderRole::Role`], or [`SenderRole::Only`].
+    pub role: SenderRole,
+    /// For each word of the parameters, the largest that its type has.
+    pub words_max: Vec<u64>,
 }
 
 /// One word of the key of persistent state.
@@ -37,6 +53,58 @@ impl InputSchema {
     pub fn is_open_to(&self, role: u8) -> bool {
         let mut inputs = self.inputs.iter();
         inputs.any(|input| input.senders.contains(&SenderRole::Role(role)))
+    }
+
+    /// An auction's key of persistent state, if the program declares one.
+    pub fn key_of(&self, parameters: &[u64]) -> Option<Vec<u64>> {
+        let key_words = self.state_key.as_ref()?;
+        key_words
+            .iter()
+            .map(|word| parameters.get(word.index).copied())
+            .collect()
+    }
+
+    /// The key of an auction's group, if the program clears them in groups.
+    pub fn group_of(&self, parameters: &[u64]) -> Option<Vec<u64>> {
+        let words = self.group_key.as_ref()?;
+        words
+            .iter()
+            .map(|&word| parameters.get(word).copied())
+            .collect()
+    }
+
+    /// Whether the program lets this party post auctions.
+    pub fn may_post(&self, party: Party) -> bool {
+        self.poster
+            .as_ref()
+            .is_some_and(|poster| poster.role.includes(party, &[]))
+    }
+
+    /// Whether this party may post an auction with these parameters.
+    pub fn allows_posting(&self, party: Party, parameters: &[u64]) -> bool {
+        let Some(poster) = &self.poster else {
+            return false;
+        };
+        if !self.may_post(party) || parameters.len() != self.parameters {
+            return false;
+        }
+        // Bits that the program never sees must not make one key of state pass for two.
+        let mut words = parameters.iter().zip(&poster.words_max);
+        if words.any(|(word, max)| word > max) {
+            return false;
+        }
+        // A party is named as a parameter only by its own signature.
+        let is_signer = |word: &usize| parameters.get(*word) == Some(&party.to_word());
+        is_signer(&poster.word) && self.party_words.iter().all(is_signer)
+    }
+
+    /// How many bytes of its sheet's plaintext a checked bid has, and how many of the ciphertext.
+    pub fn sizes_of(&self, bid: &Bid) -> (usize, usize) {
+        if bid.withdrawn {
+            return (0, 0);
+        }
+        let input = &self.inputs[usize::from(bid.input)];
+        (input.plaintext_bytes, input.ciphertext_bytes)
     }
 
     /// The most bids that one input could have in one auction, among parties with so many slots
@@ -73,6 +141,8 @@ pub struct InputSpec {
     pub senders: Vec<SenderRole>,
     /// 1 for an input that comes once, up to 256.
     pub slots: u16,
+    /// Whether it is given once for a whole group, in the first of its auctions.
+    pub of_group: bool,
     pub plaintext_bytes: usize,
     pub ciphertext_bytes: usize,
 }
@@ -87,12 +157,31 @@ pub enum SenderRole {
     Only(Party),
 }
 
+impl SenderRole {
+    fn includes(self, party: Party, parameters: &[u64]) -> bool {
+        match self {
+            Self::Only(only) => party == only,
+            Self::Role(role) => party.role == role,
+            Self::Parameter(word) => parameters.get(word) == Some(&party.to_word()),
+        }
+    }
+}
+
 impl InputSpec {
+    /// Whether a party may give it in every auction that it posts. It is then the only party among
+    /// the parameters.
+    pub fn may_come_from_poster(&self, party: Party) -> bool {
+        // A posting may turn out not to be the first of its group, where such a bid would not count.
+        if self.of_group {
+            return false;
+        }
+        let is_parameter = |sender| matches!(sender, &SenderRole::Parameter(_));
+        self.senders.iter().any(is_parameter) || self.may_come_from(party, &[])
+    }
+
     pub fn may_come_from(&self, party: Party, parameters: &[u64]) -> bool {
-        self.senders.iter().any(|sender| match *sender {
-            SenderRole::Only(only) => party == only,
-            SenderRole::Role(role) => party.role == role,
-            SenderRole::Parameter(word) => parameters.get(word) == Some(&party.to_word()),
-        })
+        self.senders
+            .iter()
+            .any(|sender| sender.includes(party, parameters))
     }
 }

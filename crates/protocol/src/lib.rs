@@ -3,7 +3,7 @@
 //! In the order of a bid's life:
 //!
 //! - [`genesis`] founds a cluster, and a [`motion`] deploys a program, admits bidders and lists
-//!   auctions.
+//!   auctions. A party may ask for an auction itself, by a [`posting`].
 //! - A bidder sends a [`sheet`] to every operator, and gathers a [`receipt`] from five. An operator
 //!   gives one only on a [`sighting`] from three, which shows that the sheet came in time.
 //! - At the [`close`] each operator's [`seal`] goes into the log. The first five fix the agreed
@@ -38,14 +38,19 @@ pub mod motion;
 pub mod operator;
 pub mod page;
 pub mod party_seal;
+pub mod posting;
 pub mod receipt;
 pub mod record;
 pub mod result_view;
 pub mod results;
 pub mod seal;
+pub mod shards;
 pub mod sheet;
+pub mod shuffle;
 pub mod sighting;
 pub mod standing;
 pub mod stock;
+pub mod terms;
 pub mod timing;
 pub mod versions;
+pub mod voucher;

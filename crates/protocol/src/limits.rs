@@ -3,17 +3,31 @@
 //! There is no shared pool. Every party has a [`Quota`] of its own, and the ledger lets the quotas
 //! of a round add up to the deployment's [`Capacity`] at most. So nothing that one party sends can
 //! use up the room of another.
+//!
+//! A sheet takes room in the shard that takes it, and a bid in the shard that clears it. So a party
+//! has its sheets once, and its bids once for each shard.
 
 use serde::{Deserialize, Serialize};
 
-/// What one party may send to one shard of one window.
+/// In a program with groups, a party with more than so many quotas in the agreed set has
+/// *overdrawn*, and the budget pays for this many of every party (rules Q1 to Q3).
+///
+/// An honest client signs one quota at most. The second is slack for sheets that were never saved,
+/// and that cheating operators hide from it after it has lost its disk.
+pub const QUOTAS_MAX: u64 = 2;
+
+/// What one party may send in one window.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
-    /// An amendment or a withdrawal counts as one more.
+    /// For the auctions of any one shard. An amendment or a withdrawal counts as one more.
     pub bids: u64,
+    /// All of them go to its intake shard.
     pub sheets: u64,
     /// The party may use only the slots below this, however many an input has.
     pub slots: u16,
+    /// How many auctions it may post for the next round, if the program lets it post. A change or a
+    /// withdrawal counts as one more.
+    pub postings: u64,
 }
 
 impl Quota {
@@ -22,16 +36,18 @@ impl Quota {
         bids: u64::MAX,
         sheets: u64::MAX,
         slots: 256,
+        postings: u64::MAX,
     };
 }
 
-/// What one shard of one window has room for. All parties' quotas may add up to its bids and its
-/// sheets.
+/// What one shard of one window has room for. All parties' quotas may add up to its bids, and those
+/// of the parties whose sheets it takes to its sheets.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capacity {
     pub bids: u64,
     pub sheets: u64,
-    /// An auction has a listing and a result even if nobody bids in it.
+    /// An auction has a listing and a result even if nobody bids in it. The quotas of postings and
+    /// the administrators' listing may add up to this many for each shard.
     ///
     /// It also bounds the keys of persistent state that all rounds and shards have ever listed,
     /// since all of them can come to wait in one shard.

@@ -116,7 +116,7 @@ pub enum Change {
         quotas: Vec<(Party, Quota)>,
     },
     /// Its new sheets get no sightings, and so do not count. Those that were taken before still do,
-    /// in the rounds that are open.
+    /// in the rounds that are open. Its key is revoked in every later version of the rule too.
     Revoke {
         deployment: DeploymentId,
         party: Party,
@@ -144,6 +144,20 @@ pub enum Change {
         /// and is refused if the network changes and there is a budget to keep.
         auction_bids_max: Option<u64>,
     },
+    /// Names a later deployment as the rule's next version, for good, and admits some of the
+    /// parties to it under the keys that they have. Nothing else carries over.
+    Succeed {
+        deployment: DeploymentId,
+        successor: DeploymentId,
+        bidders: Vec<Bidder>,
+    },
+}
+
+/// The deployment that has a rule's next version.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successor {
+    pub id: DeploymentId,
+    pub name: String,
 }
 
 impl Change {
@@ -157,6 +171,7 @@ impl Change {
             | Self::List { deployment, .. }
             | Self::Reschedule { deployment, .. }
             | Self::Retire { deployment }
+            | Self::Succeed { deployment, .. }
             | Self::MoveCircuits { deployment, .. } => Some(*deployment),
         }
     }
@@ -174,7 +189,7 @@ pub struct Program {
     pub form: InputSchema,
     /// Those that it is deployed with. The ledger has the latest.
     pub first_circuits: Circuits,
-    /// Auction `k` is in shard `k % shards`.
+    /// All take sheets. Auction `k` is cleared in shard `k % clearing_shards()`.
     pub shards: u16,
     pub shape: TripleLayout,
     /// The capacity that the deployment starts with. A [`Change::Limit`] may state another.
@@ -182,6 +197,8 @@ pub struct Program {
     /// The most bids that one input may have in one auction: as many as the operators' budget for
     /// an auction pays for. The ledger admits no party whose slots could add up to more. `None` is
     /// no budget.
+    ///
+    /// In a program with groups it bounds the bids of a whole round, and its auctions too.
     pub max_auction_bids: Option<u64>,
     /// The memory that one batch of auctions is meant to take. How a round is cut picks the masks,
     /// so this is never one operator's own setting.
@@ -195,12 +212,6 @@ pub struct Program {
     pub auction_time: Duration,
     /// An auction in which no input has more bids than this takes no more than `batch_bytes`.
     pub batch_bids_max: u64,
-}
-
-impl Program {
-    pub fn shard_of(&self, auction: AuctionId) -> u16 {
-        (auction % u32::from(self.shards)) as u16
-    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

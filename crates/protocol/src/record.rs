@@ -1,6 +1,8 @@
 //! The public record of one shard of one window: what went in, what came out, and who vouches for
 //! it.
 //!
+//! The sheets are those of the shard's parties, and the results those of its auctions.
+//!
 //! All of it hangs from the certified head, so it may be taken from anybody. An auditor reads it,
 //! and an operator that has fallen behind adopts it in place of computing. The head also certifies
 //! its [size](RecordSize), and is in the first piece. So no source can make a receiver take more
@@ -12,6 +14,7 @@ use crate::{
     results::{AuctionResult, Publication, results_tree},
     seal::{BookPrefix, Seal, agreed_set_digest},
     sheet::{Sheet, SheetId},
+    shuffle::Participation,
 };
 use bulkhead_primitives::{
     Digest, Party, Roster, Shard, Signature, Signed, codec, verify_together,
@@ -53,6 +56,7 @@ pub struct Record {
     /// In order of auction.
     pub results: Vec<AuctionResult>,
     pub carry: Carry,
+    pub participation: Participation,
 }
 
 /// The size of those parts of a record that are equally long in every copy.
@@ -211,6 +215,8 @@ pub enum Flaw {
     Results,
     #[error("its carry is not the certified one")]
     Carry,
+    #[error("its list of who bid where is not the certified one")]
+    Participation,
 }
 
 impl Record {
@@ -268,6 +274,10 @@ impl Record {
             Flaw::Results,
         )?;
         require(self.carry.digest() == cleared.carry, Flaw::Carry)?;
+        require(
+            self.participation.digest() == cleared.participation,
+            Flaw::Participation,
+        )?;
         let mut ids: Vec<_> = sheets.iter().map(|sheet| sheet.id).collect();
         require(self.is_union_of_books(&ids), Flaw::Sheets)?;
         require(

@@ -282,7 +282,7 @@ impl Sheet {
             .quota(window.round)
             .ok_or(Refusal::AdmittedFrom(admission.first_quota().0))?;
         // The party has its quota in this shard alone.
-        if program.intake_shard(*party) != *index {
+        if program.intake_shard(*party).index() != *index {
             return Err(Refusal::WrongShard);
         }
         if self.header.program != program.hash {

@@ -64,7 +64,7 @@ impl Fragment {
                 let plaintext = &sheet.header.clear[plaintext_start..][..row.plaintext_bytes];
                 let ciphertext = &sheet.sealed[offset..][..row.ciphertext_bytes];
 
-                let clearing = program.shard_of(bid.auction);
+                let clearing = program.clearing_shard(bid.auction).index();
                 let fragment = fragments.entry(clearing).or_insert_with(empty);
                 fragment.rows.push(Row {
                     bid,

@@ -230,6 +230,7 @@ fn cleared(ledger: &Ledger, shard: Shard) -> Certificate<ShardResult> {
         agreed_set: Digest::ZERO,
         results,
         carry: Digest::ZERO,
+        participation: Digest::ZERO,
         record: Default::default(),
     };
     let votes: Vec<_> = committee

@@ -1,14 +1,14 @@
 //! One deployed program: its bidders, its auctions, and how far its windows have come.
 
 use super::{
-    Admission, LISTED_TOO_FAR_AHEAD, Rejection, UNUSABLE_NETWORK, quotas::TOO_MANY_SENDER_ENTRIES,
-    require, require_now,
+    Admission, LISTED_TOO_FAR_AHEAD, Rejection, UNUSABLE_NETWORK, postings::Postings,
+    quotas::TOO_MANY_SENDER_ENTRIES, require, require_now,
 };
 use crate::{
     circuits::{Circuits, CircuitsSerial},
     close::{MoveClose, Moves},
     limits::Capacity,
-    motion::{Program, Schedule, Serials},
+    motion::{Program, Schedule, Serials, Successor},
     party_seal::PartySeals,
     seal::Seal,
     stock::{Continuation, Continuations},
@@ -56,12 +56,17 @@ pub struct Deployment {
     pub(super) former_capacities: BTreeMap<u64, Capacity>,
     pub(super) admissions: Arc<BTreeMap<Party, Admission>>,
     pub(super) parties: Arc<BTreeMap<[u8; 32], Party>>,
-    listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
+    pub(super) listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
+    /// For each round, the first auction of each group, by the group's key.
+    groups: BTreeMap<u64, Arc<BTreeMap<Vec<u64>, AuctionId>>>,
+    pub(super) postings: Postings,
     /// Every key of persistent state that any round has listed. Its state is kept for good.
     state_keys: Arc<BTreeSet<Vec<u64>>>,
     seals: BTreeMap<Shard, Vec<Signed<Seal>>>,
     pub(super) party_seals: BTreeMap<Shard, Arc<BTreeMap<Party, Arc<PartySeals>>>>,
     continuations: BTreeMap<Shard, Continuations>,
+    /// For each shard's index, the latest window whose voucher is in the log.
+    vouched: BTreeMap<u16, Window>,
     /// The epoch of the rounds from each of these on.
     epochs: BTreeMap<u64, SeedEpoch>,
     first_remembered: Window,
@@ -70,6 +75,7 @@ pub struct Deployment {
     /// For each operator, the first round that was not open when it last replaced a node's folder.
     replaced_before: BTreeMap<OperatorId, u64>,
     retired: bool,
+    pub(super) successor: Option<Successor>,
 }
 
 /// How far a window has come.
@@ -105,16 +111,20 @@ impl Deployment {
             admissions: Arc::default(),
             parties: Arc::default(),
             listings: BTreeMap::new(),
+            groups: BTreeMap::new(),
+            postings: Postings::default(),
             state_keys: Arc::default(),
             seals: BTreeMap::new(),
             party_seals: BTreeMap::new(),
             continuations: BTreeMap::new(),
+            vouched: BTreeMap::new(),
             epochs: BTreeMap::from([(0, epoch)]),
             first_remembered: Window::first(id),
             first_open: Window::first(id),
             first_future_round: OPEN_ROUNDS,
             replaced_before: BTreeMap::new(),
             retired: false,
+            successor: None,
         }
     }
 
@@ -286,11 +296,22 @@ impl Deployment {
             .map_or(&[], |listing| listing.as_slice())
     }
 
+    /// Whether an auction is listed, and no earlier one is in its group.
+    ///
+    /// A sheet may ask this of every auction, before its signature or its quota is checked. So it
+    /// must not search the listing.
+    pub fn is_first_of_group(&self, round: u64, auction: AuctionId) -> bool {
+        let parameters = self.auctions(round).get(auction as usize);
+        let key = parameters.and_then(|words| self.program.form.group_of(words));
+        let first = key.and_then(|key| self.groups.get(&round)?.get(&key));
+        first == Some(&auction)
+    }
+
     /// How many auctions a round may list. They fall into the shards in turn.
     pub fn auctions_max(&self) -> u64 {
         self.capacity
             .auctions
-            .saturating_mul(self.program.shards.into())
+            .saturating_mul(self.program.clearing_shards().into())
     }
 
     /// How many auctions a round lists. For one that is not open yet, the most that any such lists.
@@ -394,6 +415,13 @@ impl Deployment {
             auctions <= self.auctions_max(),
             "the round would have more auctions than the capacity",
         )?;
+        if !self.has_postings_for(round) {
+            let promised = self.load(round - 1, &[]).postings;
+            require_now(
+                auctions.saturating_add(promised) <= self.auctions_max(),
+                "the rest of the round's capacity is kept for the quotas of postings",
+            )?;
+        }
         match self.auctions(round).len().cmp(&(first as usize)) {
             std::cmp::Ordering::Less => Err(Rejection::OutOfTurn),
             std::cmp::Ordering::Equal => {
@@ -450,6 +478,13 @@ impl Deployment {
         let new_keys = self.new_state_keys(parameters);
         if !new_keys.is_empty() {
             Arc::make_mut(&mut self.state_keys).extend(new_keys);
+        }
+        let first_added = self.auctions(round).len() as AuctionId;
+        for (auction, words) in (first_added..).zip(parameters) {
+            if let Some(key) = self.program.form.group_of(words) {
+                let groups = Arc::make_mut(self.groups.entry(round).or_default());
+                groups.entry(key).or_insert(auction);
+            }
         }
         Arc::make_mut(self.listings.entry(round).or_default()).extend_from_slice(parameters);
     }
@@ -580,6 +615,10 @@ impl Deployment {
         {
             return Err(Rejection::OutOfTurn);
         }
+        // The first seal ends the round's listing, and a saved posting must be in it.
+        if !self.has_postings_for(shard.window.round) {
+            return Err(Rejection::OutOfTurn);
+        }
         // Since a move, the signer may have given receipts for sheets that are not under this seal.
         if moves != self.moves.count(shard) {
             return Err(Rejection::Superseded);
@@ -610,6 +649,16 @@ impl Deployment {
             }
             self.first_future_round = horizon;
         }
+    }
+
+    /// The log takes a shard's vouchers in order, so keys that leak later cannot add one for the
+    /// past.
+    pub fn takes_voucher_of(&self, shard: Shard) -> bool {
+        self.vouched.get(&shard.index) < Some(&shard.window)
+    }
+
+    pub(super) fn add_voucher_of(&mut self, shard: Shard) {
+        self.vouched.insert(shard.index, shard.window);
     }
 
     pub(super) fn allows_continuation(&self, vote: &Signed<Continuation>) -> Result<(), Rejection> {
@@ -644,5 +693,7 @@ impl Deployment {
             .continuations
             .split_off(&self.first_remembered.shard(0));
         self.listings = self.listings.split_off(&self.first_remembered.round);
+        self.groups = self.groups.split_off(&self.first_remembered.round);
+        self.postings.forget_before(self.first_remembered.round);
     }
 }

@@ -22,6 +22,9 @@ pub(super) enum Kind {
     Seat,
     Continuation,
     PartySeal,
+    PostingsVote,
+    PostingsPage,
+    Voucher,
 }
 
 impl Kind {
@@ -39,6 +42,12 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         Some(Kind::Continuation) => 4,
         // One signature, and a list of ids that its length pays for.
         Some(Kind::PartySeal) => 4,
+        // One signature, and a list of digests to decode and hash.
+        Some(Kind::PostingsVote) => 4,
+        // One hash. Only an honest page is decoded, and a round's are listed once.
+        Some(Kind::PostingsPage) => 1,
+        // Its five signatures.
+        Some(Kind::Voucher) => 5,
         // One signature, but an operator may restart at will, and each restart goes to every
         // worker.
         Some(Kind::Incarnation | Kind::Seat) => 16,

@@ -9,7 +9,7 @@ mod tests;
 
 use super::{Deployment, LISTED_TOO_FAR_AHEAD, Rejection, require, require_now};
 use crate::{
-    limits::{Capacity, Quota},
+    limits::{Capacity, QUOTAS_MAX, Quota},
     motion::Bidder,
 };
 use bulkhead_primitives::{Party, PublicKey, Window};
@@ -56,9 +56,13 @@ impl Admission {
 /// What the quotas of one round add up to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Load {
+    /// That any one shard may have to clear.
     pub bids: u64,
+    /// That the fullest intake shard may have to take.
     pub sheets: u64,
-    /// The most bids that one input could have in one auction.
+    /// Of the parties that may post.
+    pub postings: u64,
+    /// The most bids that one input could have in one auction, or with groups in the round.
     pub largest_auction: u64,
     /// Those that are listed in one shard.
     pub auctions: u64,
@@ -91,6 +95,29 @@ impl Deployment {
         quotas
     }
 
+    /// The party's quota, if it must not even sign beyond it.
+    ///
+    /// Each operator takes a quota, so the agreed set can have several. That only costs time, unless
+    /// the program has groups: then the whole round is one computation, which must fit its budget.
+    pub fn strict_quota(&self, party: Party, round: u64) -> Option<Quota> {
+        self.program.form.group_key.as_ref()?;
+        self.admission(party)?.quota(round)
+    }
+
+    /// Those who have more bids in a round than an honest party can have signed. `bids` counts each
+    /// party's, with amendments and withdrawals.
+    pub fn overdrawn(&self, round: u64, bids: &BTreeMap<Party, u64>) -> BTreeSet<Party> {
+        let mut overdrawn = BTreeSet::new();
+        for (&party, &count) in bids {
+            if let Some(quota) = self.strict_quota(party, round)
+                && count > quota.bids.saturating_mul(QUOTAS_MAX)
+            {
+                overdrawn.insert(party);
+            }
+        }
+        overdrawn
+    }
+
     /// The largest round that the quotas allow, with `changes` added to them or in their place.
     /// The rounds that are not open yet share their quotas, so each stands for all of them.
     pub fn load(&self, round: u64, changes: &[(Party, Quota)]) -> Load {
@@ -100,17 +127,23 @@ impl Deployment {
     /// The same, if the round listed so many auctions.
     pub fn load_of(&self, listed: u64, round: u64, changes: &[(Party, Quota)]) -> Load {
         let form = &self.program.form;
-        let auctions = listed.div_ceil(self.program.shards.into());
+        let auctions = listed.div_ceil(self.program.clearing_shards().into());
         let mut quotas = self.quotas(round);
         quotas.extend(changes.iter().copied());
         let mut bids: u64 = 0;
-        let mut sheets: u64 = 0;
+        let mut sheets_by_shard = vec![0_u64; self.program.shards.into()];
+        let mut postings: u64 = 0;
         let mut sender_entries: u64 = 0;
         let mut slots = Vec::new();
         for (party, quota) in quotas {
             // A sum that wrapped round could pass for one that fits the capacity.
             bids = bids.saturating_add(quota.bids);
-            sheets = sheets.saturating_add(quota.sheets);
+            let sheets =
+                &mut sheets_by_shard[usize::from(self.program.intake_shard(party).index())];
+            *sheets = sheets.saturating_add(quota.sheets);
+            if self.program.form.may_post(party) {
+                postings = postings.saturating_add(quota.postings);
+            }
             // An auction pays for the few parties that it names. An output can go to those who bid
             // in any earlier stage.
             if form.is_open_to(party.role) {
@@ -119,10 +152,15 @@ impl Deployment {
             }
             slots.push((party, quota.slots));
         }
+        let largest_auction = match self.program.form.group_key {
+            Some(_) => bids.saturating_mul(QUOTAS_MAX),
+            None => self.program.form.largest_auction(&slots),
+        };
         Load {
             bids,
-            sheets,
-            largest_auction: form.largest_auction(&slots),
+            sheets: sheets_by_shard.into_iter().max().unwrap_or(0),
+            postings,
+            largest_auction,
             auctions,
             sender_entries,
         }
@@ -143,12 +181,31 @@ impl Deployment {
         )?;
         require_now(
             load.sheets <= capacity.sheets,
-            "the quotas of sheets would add up to more than the capacity",
+            "the quotas of sheets in one shard would add up to more than the capacity",
         )?;
         require_now(
             load.sender_entries <= capacity.sender_entries,
             TOO_MANY_SENDER_ENTRIES,
         )?;
+        // These quotas may stay in force for any round that the administrators have listed ahead.
+        let later_listings = self.listings.range(round.saturating_add(1)..);
+        let listed = later_listings.map(|(_, listing)| listing.len()).max();
+        let auctions = load.postings.saturating_add(listed.unwrap_or(0) as u64);
+        let auctions_max = capacity
+            .auctions
+            .saturating_mul(self.program.clearing_shards().into());
+        require_now(
+            load.postings == 0 || auctions <= auctions_max,
+            "the quotas of postings and the listed auctions would add up to more than the capacity",
+        )?;
+        if self.program.form.group_key.is_some() {
+            // Postings that have not overdrawn can pass the capacity by their quotas once more.
+            let auctions = capacity.auctions.saturating_mul(QUOTAS_MAX);
+            return require_now(
+                load.largest_auction.max(auctions) <= self.auction_bids_max(),
+                "a round is cleared as one, and with so many bids or auctions it could exceed the deployment's budget",
+            );
+        }
         require_now(
             load.largest_auction <= self.auction_bids_max(),
             "with these parties' slots, one auction could exceed the deployment's budget",

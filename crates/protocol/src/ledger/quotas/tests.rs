@@ -12,6 +12,7 @@ const SMALL: Quota = Quota {
     bids: 1,
     sheets: 1,
     slots: 1,
+    postings: 0,
 };
 
 fn enact(ledger: &mut Ledger, change: Change) -> Result<(), Rejection> {
@@ -83,6 +84,7 @@ fn quotas_never_add_up_to_more_than_the_capacity() {
         bids: 2 * QUOTA.bids,
         sheets: 2 * QUOTA.sheets,
         slots: 1,
+        postings: 0,
     };
     assert!(
         enact(
@@ -133,6 +135,22 @@ fn quotas_never_add_up_to_more_than_the_capacity() {
     assert!(enact(&mut ledger, limit(0, more, None)).is_err());
     assert!(enact(&mut ledger, limit(0, QUOTA, capacity(CAPACITY.bids - 1))).is_err());
     enact(&mut ledger, limit(0, more, capacity(CAPACITY.bids + 1))).unwrap();
+}
+
+#[test]
+fn sheets_take_room_only_in_their_intake_shard_and_bids_in_every_shard() {
+    // Each shard takes the sheets of two of the fixture's four parties.
+    let mut ledger = ledger(2);
+    let sheets = |sheets| Quota { sheets, ..SMALL };
+    let room = CAPACITY.sheets - 2 * QUOTA.sheets;
+    enact(&mut ledger, admit(4, sheets(room))).unwrap();
+    assert!(enact(&mut ledger, admit(6, SMALL)).is_err());
+    assert!(enact(&mut ledger, admit(5, sheets(room + 1))).is_err());
+
+    let bids = |bids| Quota { bids, ..SMALL };
+    let room = CAPACITY.bids - 4 * QUOTA.bids - SMALL.bids;
+    assert!(enact(&mut ledger, admit(5, bids(room + 1))).is_err());
+    enact(&mut ledger, admit(5, bids(room))).unwrap();
 }
 
 #[test]
@@ -250,4 +268,99 @@ fn keys_that_are_no_longer_listed_count_against_the_capacity() {
     assert!(is_not_now(enact(&mut ledger, resize(1, with_auctions(9)))));
     assert_eq!(enact(&mut ledger, resize(1, with_auctions(11))), Ok(()));
     assert_eq!(enact(&mut ledger, list(1, 3, 0, 6..11)), Ok(()));
+}
+
+/// Adds deployment 1: the fixture's program, with a group for each value of its parameter, to which
+/// its first input belongs.
+fn with_groups(max_auction_bids: u64) -> Ledger {
+    let mut ledger = ledger(1);
+    let mut program = Box::new(ledger.deployments()[0].program.clone());
+    program.name = "groups".into();
+    program.form.group_key = Some(vec![0]);
+    program.form.inputs[0].of_group = true;
+    program.capacity.auctions = 4;
+    program.max_auction_bids = Some(max_auction_bids);
+    let schedule = Schedule::BY_HAND;
+    enact(&mut ledger, Change::Deploy { program, schedule }).unwrap();
+    ledger
+}
+
+fn admit_to_groups(ledger: &mut Ledger, number: u32, bids: u64) -> Result<(), Rejection> {
+    let bidders = vec![Bidder {
+        party: party(number),
+        key: bidder_key(party(number)).public().clone(),
+        quota: Quota { bids, ..SMALL },
+    }];
+    enact(
+        ledger,
+        Change::Admit {
+            deployment: 1,
+            bidders,
+        },
+    )
+}
+
+#[test]
+fn with_groups_the_budget_must_pay_for_all_bids_and_auctions_of_a_round() {
+    // It pays for two quotas of each party.
+    let mut ledger = with_groups(11);
+    admit_to_groups(&mut ledger, 0, 3).unwrap();
+    assert!(admit_to_groups(&mut ledger, 1, 3).is_err());
+    admit_to_groups(&mut ledger, 1, 2).unwrap();
+
+    assert!(admit_to_groups(&mut with_groups(7), 0, 1).is_err());
+    admit_to_groups(&mut with_groups(8), 0, 1).unwrap();
+}
+
+#[test]
+fn an_input_of_a_group_is_taken_only_in_its_first_auction() {
+    let mut ledger = with_groups(10);
+    admit_to_groups(&mut ledger, 0, 1).unwrap();
+    let parameters = vec![
+        vec![party(0).to_word()],
+        vec![party(1).to_word()],
+        vec![party(0).to_word()],
+    ];
+    let listing = Change::List {
+        deployment: 1,
+        round: 0,
+        first: 0,
+        parameters,
+    };
+    enact(&mut ledger, listing).unwrap();
+    let refusal_in = |auction| {
+        let mut header = header(Window::first(1).shard(0), party(0), 1);
+        header.bids[0].auction = auction;
+        sheet(&ledger, header).inspect(&ledger).err()
+    };
+    assert!(!ledger.deployments()[1].program.form.inputs[0].may_come_from_poster(party(0)));
+    assert_eq!(refusal_in(0), None);
+    assert_eq!(refusal_in(1), None);
+    assert_eq!(
+        refusal_in(2),
+        Some(Refusal::MayNotGive {
+            auction: 2,
+            input: 0,
+            slot: 0
+        })
+    );
+}
+
+#[test]
+fn a_group_keeps_its_first_auction_while_the_listing_grows() {
+    let mut ledger = with_groups(10);
+    for (first, keys) in [(0, [0, 1]), (2, [1, 2])] {
+        let listing = Change::List {
+            deployment: 1,
+            round: 0,
+            first,
+            parameters: keys.map(|key| vec![party(key).to_word()]).into(),
+        };
+        enact(&mut ledger, listing).unwrap();
+    }
+    let is_first = |auction| ledger.deployments()[1].is_first_of_group(0, auction);
+    assert_eq!(
+        [0, 1, 2, 3, 4].map(is_first),
+        [true, true, false, true, false]
+    );
 }
