@@ -20,7 +20,7 @@ use crate::{
 };
 use bulkhead_primitives::{AuctionId, Instant, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
-    bidder::{Answer, Interest, Part, REPLY_LIST_BYTES_MAX, Reply, Request},
+    bidder::{Answer, EXACT_WATCH_MAX, Interest, Part, REPLY_LIST_BYTES_MAX, Reply, Request},
     motion::Program,
     page::{self, Delivery},
     result_view::ResultView,
@@ -52,6 +52,26 @@ pub(crate) async fn gather(
     window: Window,
     also: Interest,
 ) -> Result<Vec<Opened>, Error> {
+    let mut asked = match also {
+        Interest::These(asked) if asked.len() > EXACT_WATCH_MAX => asked,
+        also => return watch(opener, window, also).await,
+    };
+    // The answer to so long a list may have every auction, and would not show which are ours.
+    let mut results = watch(opener.clone(), window, Interest::NamingMe).await?;
+    let is_ours = |auction: &AuctionId| results.binary_search_by_key(auction, |it| it.auction);
+    asked.retain(|auction| is_ours(auction).is_err());
+    if !asked.is_empty() {
+        let mut shown = watch(opener, window, Interest::These(asked.clone())).await?;
+        asked.sort_unstable();
+        shown.retain(|result| asked.binary_search(&result.auction).is_ok());
+        results.append(&mut shown);
+        results.sort_by_key(|result| result.auction);
+    }
+    Ok(results)
+}
+
+/// What the operators agree is the answer to one question, in order of auction.
+async fn watch(opener: Arc<Opener>, window: Window, also: Interest) -> Result<Vec<Opened>, Error> {
     let client = opener.client.clone();
     let shards = client.program().shards;
     let is_answer = move |reply: &Reply| match reply {
@@ -358,6 +378,8 @@ fn add_claims(
     let mut parts = answer.parts;
     let mut room_bytes = CLAIMS_BYTES_MAX.saturating_sub(held_bytes(unsettled, operator));
 
+    let shard_auctions_max = head.auctions.div_ceil(program.clearing_shards().into());
+
     let mut is_news = false;
     for state in unsettled {
         let index = state.shard.index;
@@ -378,9 +400,10 @@ fn add_claims(
             let named = named.remove(&index).unwrap_or_default();
             covers(claim.contents(), named)
         };
-        // A list of auctions that the head does not have would be sorted anew after every answer.
+        // All the claims are sorted together after each, so none may be longer than its shard.
         let last = claim.contents().last();
         let is_possible = last.is_none_or(|(auction, _)| *auction < head.auctions);
+        let is_possible = is_possible && claim.contents().len() <= shard_auctions_max as usize;
         if is_complete && is_possible && claim.size_bytes() <= room_bytes {
             room_bytes -= claim.size_bytes();
             is_news |= state.add(claim);
@@ -508,13 +531,14 @@ mod tests {
     }
 
     #[test]
-    fn a_claim_is_no_longer_than_its_head_has_auctions() {
+    fn a_claim_is_no_longer_than_its_shard() {
         let mut unsettled = unsettled();
         let part = |auctions| Part {
             contents: (0..auctions).map(|auction| (auction, 1)).collect(),
             excerpt: None,
         };
-        assert!(!hear(&mut unsettled, CHEATER, 0, part(AUCTIONS + 1)));
-        assert!(hear(&mut unsettled, CHEATER, 0, part(AUCTIONS)));
+        let in_shard = AUCTIONS.div_ceil(SHARDS.into());
+        assert!(!hear(&mut unsettled, CHEATER, 0, part(in_shard + 1)));
+        assert!(hear(&mut unsettled, CHEATER, 0, part(in_shard)));
     }
 }

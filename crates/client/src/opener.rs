@@ -17,7 +17,6 @@ use futures::{
 };
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
-use tokio::sync::Notify;
 
 /// So many results are opened by one heavy task. Fewer are opened on the spot.
 const CHUNK: usize = 128;
@@ -30,9 +29,7 @@ pub(crate) struct Opener {
     output_keys: Shared<Task<Arc<PadKeys>>>,
     /// A party that watches a window may be about to bid in it, and should not have to wait then.
     _fetching_pad_keys: Task<()>,
-    /// From the answers about all of the window's shards.
     votes: Mutex<HeadVotes>,
-    certified: Notify,
 }
 
 impl Opener {
@@ -51,22 +48,12 @@ impl Opener {
             window,
             output_keys,
             votes: Mutex::new(HeadVotes::new(window)),
-            certified: Notify::new(),
         }
     }
 
     /// `None` until a quorum has signed one.
     pub fn head(&self) -> Option<Certificate<Head>> {
         self.votes.lock().certificate().cloned()
-    }
-
-    /// Waits until there is a [head](Self::head).
-    pub async fn certified(&self) {
-        // Listening begins before the look, or the news could fall between the two.
-        let certified = self.certified.notified();
-        if self.head().is_none() {
-            certified.await;
-        }
     }
 
     /// Counts the signatures that an operator shows.
@@ -81,31 +68,23 @@ impl Opener {
                 .submitter
                 .send(Command::Published(self.window))
                 .ok();
-            self.certified.notify_waiters();
         }
         Ok(())
     }
 
-    pub fn is_certified(&self, head: &Head) -> bool {
-        self.votes
-            .lock()
-            .certificate()
-            .is_some_and(|certificate| certificate.statement == *head)
-    }
-
-    /// Whether the certified head covers these results. Their own signatures play no part.
+    /// Whether the certified head covers these results.
     pub fn verify(&self, excerpt: &ProvedResults) -> bool {
-        if !self.is_certified(&excerpt.attestation.head.statement) {
+        let Some(head) = self.head() else {
             return false;
-        }
-        excerpt.is_covered(self.client.program().shards, self.client.party())
+        };
+        let shards = self.client.program().clearing_shards();
+        excerpt.is_covered(&head.statement, shards, self.client.party())
     }
 
     pub fn report(&self, operator: OperatorId, excerpt: &ProvedResults, valid: bool) {
         self.client.0.reporter.report(|| Event::Excerpt {
             operator,
-            shard: excerpt.attestation.cleared.shard,
-            head: excerpt.attestation.head.statement.link(),
+            shard: excerpt.cleared.shard,
             results: excerpt.results.len(),
             valid,
         });

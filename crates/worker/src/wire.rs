@@ -1,13 +1,19 @@
 //! What workers send each other. Bidders' and control nodes' messages are in `bulkhead_protocol`.
 
-use bulkhead_host::{Limits, LinkKind};
+use bulkhead_host::{Host, Limits, LinkKind};
 use bulkhead_primitives::{DeploymentId, Party, Shard, Signed, Window, codec};
 use bulkhead_protocol::{
-    bidder::REQUEST_BYTES_MAX, circuits::CircuitsSerial, incarnation::Incarnation, record::Piece,
-    results::ShardResult, versions::GrantPage,
+    bidder::{Interest, Part, REQUEST_BYTES_MAX},
+    circuits::CircuitsSerial,
+    incarnation::Incarnation,
+    record::Piece,
+    results::{ShardResult, SignedHead},
+    versions::GrantPage,
 };
 use bytes::Bytes;
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 pub const COUNTERPART_LIMITS: Limits = Limits {
     kind: LinkKind::Counterpart,
@@ -44,7 +50,8 @@ pub enum Greeting {
         deployment: DeploymentId,
         index: u16,
     },
-    /// From another worker of this operator. Each frame after it, both ways, is a [`Relayed`].
+    /// From another worker of this operator. Each frame after it, both ways, is a
+    /// [`SiblingMessage`].
     Sibling,
     /// From a sibling that served this shard before, and offers its journals.
     Bequest {
@@ -59,6 +66,19 @@ pub enum Greeting {
         deployment: DeploymentId,
         index: u16,
     },
+    /// From the sibling that clears a shard, for the bids that this one takes. Each frame back is
+    /// [`Streamed`]. The sibling greets again to have the stream's end repeated.
+    Stream {
+        intake: Shard,
+        clearing: u16,
+        first_page: u32,
+    },
+    /// From any operator's worker for a clearing shard, which has not had that stream whole.
+    Rescue {
+        intake: Shard,
+        clearing: u16,
+        request: RescueRequest,
+    },
 }
 
 impl Greeting {
@@ -67,10 +87,10 @@ impl Greeting {
         match self {
             Self::Counterpart { .. } => matches!(kind, LinkKind::Counterpart | LinkKind::Archive),
             Self::Mpc { .. } => kind == LinkKind::Mpc,
-            Self::Sibling | Self::Bequest { .. } | Self::Records { .. } => {
+            Self::Sibling | Self::Bequest { .. } | Self::Records { .. } | Self::Stream { .. } => {
                 kind == LinkKind::Sibling
             }
-            Self::Carry(_) => kind == LinkKind::Carry,
+            Self::Carry(_) | Self::Rescue { .. } => kind == LinkKind::Carry,
         }
     }
 }
@@ -94,6 +114,78 @@ pub enum Note {
         nonce: u64,
         page: GrantPage,
     },
+    Vouching(Window, crate::shard::vouching::Message),
+}
+
+/// Names one process's fragments of one shard of one window. The numbers of sheets and pages mean
+/// nothing outside their stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StreamId(pub [u8; 16]);
+
+impl StreamId {
+    pub fn random(host: &Host) -> Self {
+        Self(host.rng().random())
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Streamed {
+    /// Some [fragments](bulkhead_protocol::shuffle::Fragment), encoded one after another.
+    Page {
+        stream: StreamId,
+        number: u32,
+        bytes: Bytes,
+    },
+    Manifest(Manifest),
+}
+
+/// Ends a stream, once the log has agreed the window.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub stream: StreamId,
+    pub pages: u32,
+    /// The stream's sheets that are not in the agreed set, rising.
+    pub left_out: Vec<u32>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RescueRequest {
+    /// Answered by one frame, with the digest of each page.
+    Digests,
+    /// Answered by a frame for each page.
+    Pages,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum SiblingMessage {
+    Relayed(Relayed),
+    /// From a gateway: some of its bidders wait for this shard's results.
+    Subscribe(Shard, Vec<Watch>),
+    Report(ShardReport),
+    /// Follows reports that had only the operator's own signature: the head under a quorum's.
+    Certified(SignedHead),
+}
+
+/// Names a watch, among all that one gateway's process ever has.
+pub type Ticket = u64;
+
+/// One bidder's wait for one shard's results.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Watch {
+    pub ticket: Ticket,
+    pub party: Party,
+    pub also: Interest,
+}
+
+/// A shard's answer to many watches of one gateway.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ShardReport {
+    pub index: u16,
+    pub head: SignedHead,
+    /// Rising.
+    pub answered: Vec<Range<Ticket>>,
+    /// For those of them that the shard has anything for, rising.
+    pub parts: Vec<(Ticket, Part)>,
 }
 
 /// A bidder's request on its way to the worker that serves its shard, or a reply on its way back.

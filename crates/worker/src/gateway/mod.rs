@@ -7,18 +7,22 @@
 
 mod account;
 mod bidder;
+mod delivery;
 mod listing;
 mod log;
 mod relay;
 mod subscription;
+mod watches;
 
 pub use account::{Account, Room, TokenBucket};
+pub use delivery::Subscriber;
+pub use watches::INTERESTS_MAX;
 
 use crate::{
     wire::{Greeting, SIBLING_LIMITS},
     worker::Worker,
 };
-use bulkhead_host::{Incoming, Limits, Listener, Task};
+use bulkhead_host::{Incoming, Limits, LinkKind, Listener, Task};
 use bulkhead_primitives::{DeploymentId, OperatorId, Party, PublicKey, codec};
 use bulkhead_protocol::timing;
 use parking_lot::Mutex;
@@ -33,16 +37,18 @@ const STRANGER_LINKS_MAX: usize = 256;
 const OPERATOR_LINKS_MAX: usize = 4096;
 /// In how many bytes a caller must say what it comes for.
 const GREETING_BYTES: usize = 1024;
+const CARRY_QUEUE_BYTES: usize = 256 << 10;
 
 struct Gateway {
     worker: Arc<Worker>,
     accounts: Mutex<BTreeMap<(DeploymentId, Party), Arc<Account>>>,
     siblings: relay::Siblings,
     log_questions: log::LogQuestions,
+    delivery: delivery::Delivery,
 }
 
 impl Gateway {
-    /// Only for a party that has been admitted, which bounds their number.
+    /// Only for a party that has been admitted or an auditor, which bounds their number.
     fn account(&self, deployment: DeploymentId, party: Party) -> Arc<Account> {
         let common_room = &self.worker.budgets.unchecked_sheets;
         let open = || {
@@ -67,15 +73,24 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
         accounts: Mutex::default(),
         siblings: Default::default(),
         log_questions: Default::default(),
+        delivery: Default::default(),
     });
     let worker = &gateway.worker;
     let _announcing = worker.host.spawn(subscription::announce(gateway.clone()));
     let _asking = worker.host.spawn(log::pass_on(gateway.clone()));
-    let mut links = BTreeMap::<Option<PublicKey>, VecDeque<Task>>::new();
+    let _dialling = worker.host.spawn(relay::dial_siblings(gateway.clone()));
+    let _subscribing = worker.host.spawn(delivery::subscribe(gateway.clone()));
+    let _releasing = worker.host.spawn(delivery::release(gateway.clone()));
+    let mut links = BTreeMap::<(Option<PublicKey>, bool), VecDeque<Task>>::new();
     loop {
         let incoming = listener.accept().await;
         let key = incoming.peer().clone();
-        let (owner, links_max, task) = if let Some(operator) = worker.roster.operator(&key) {
+        let operator = worker.roster.operator(&key);
+        // An operator that audits is served as a bidder is, and within a bidder's limits.
+        let is_audit = operator.is_some() && incoming.kind() == LinkKind::Bidder;
+        let (owner, links_max, task) = if let Some(operator) = operator
+            && !is_audit
+        {
             incoming.recognise();
             (
                 Some(key),
@@ -86,11 +101,12 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
             )
         } else {
             let view = worker.view();
-            let is_admitted = view
-                .ledger
-                .deployments()
-                .iter()
-                .any(|it| it.party_with_key(&key).is_some());
+            let is_admitted = is_audit
+                || view
+                    .ledger
+                    .deployments()
+                    .iter()
+                    .any(|it| it.party_with_key(&key).is_some());
             if is_admitted {
                 incoming.recognise();
             }
@@ -101,7 +117,7 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
                 (None, STRANGER_LINKS_MAX, task)
             }
         };
-        let tasks = links.entry(owner).or_default();
+        let tasks = links.entry((owner, is_audit)).or_default();
         tasks.retain(|task| !task.is_finished());
         if tasks.len() == links_max {
             tasks.pop_front();
@@ -116,7 +132,12 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
     let mut link = incoming.admit(Limits {
         kind,
         frame_bytes: GREETING_BYTES,
-        ..SIBLING_LIMITS
+        // Any operator may open these, and leave what we send unread.
+        queue_bytes: if kind == LinkKind::Carry {
+            CARRY_QUEUE_BYTES
+        } else {
+            SIBLING_LIMITS.queue_bytes
+        },
     });
     let frame = worker
         .host
@@ -144,6 +165,30 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
         (Greeting::Carry(shard), _) => {
             if let Some(server) = worker.server(shard.window.deployment, shard.index) {
                 server.send_carry(operator, shard.window, link).await;
+            }
+        }
+        (
+            Greeting::Stream {
+                intake, clearing, ..
+            },
+            true,
+        ) => {
+            if let Some(server) = worker.server(intake.window.deployment, intake.index) {
+                server.send_stream(intake.window, clearing, link);
+            }
+        }
+        (
+            Greeting::Rescue {
+                intake,
+                clearing,
+                request,
+            },
+            _,
+        ) => {
+            if let Some(server) = worker.server(intake.window.deployment, intake.index) {
+                server
+                    .rescue(operator, intake.window, clearing, request, link)
+                    .await;
             }
         }
         (Greeting::Counterpart { deployment, index }, false) => {

@@ -9,8 +9,8 @@
 //! So the more siblings a worker has, the less often it writes to each, and its packets to all of
 //! them together stay few.
 
-use super::{Account, Gateway, account::Outlet, bidder::shard_of};
-use crate::wire::{Greeting, Relayed, SIBLING_LIMITS};
+use super::{Account, Gateway, Subscriber, account::Outlet, bidder::shard_of};
+use crate::wire::{Greeting, Relayed, SIBLING_LIMITS, SiblingMessage};
 use bulkhead_host::{Dial, Event, Events, Link, Sender, Task};
 use bulkhead_primitives::{DeploymentId, Instant, codec};
 use bulkhead_protocol::{
@@ -56,12 +56,11 @@ impl Sibling {
 }
 
 impl Siblings {
-    fn spacing(&self) -> Duration {
+    pub fn spacing(&self) -> Duration {
         SPACING_MAX.min(SPACING_A_SIBLING * self.0.lock().len() as u32)
     }
 
-    /// How far apart the receipts for sheets that were sent together may come back, when all is
-    /// well.
+    /// How far apart the shards' answers to what was sent together may come back, when all is well.
     pub fn spread(&self) -> Duration {
         2 * self.spacing() + RECEIPT_TIME
     }
@@ -93,20 +92,30 @@ impl Gateway {
         index: u16,
         request: &Request,
     ) -> bool {
-        let worker = &self.worker;
-        let view = self.worker.view();
-        let route = view.route(worker.me, account.deployment, index);
-        let Some(address) = route.filter(|address| *address != worker.config.address) else {
-            return false;
-        };
         let relayed = Relayed {
             deployment: account.deployment,
             party: account.party,
             frame: codec::encode(request),
         };
+        self.tell_sibling(account.deployment, index, &SiblingMessage::Relayed(relayed))
+    }
+
+    /// Whether the message is on its way to the sibling that serves this shard.
+    pub(super) fn tell_sibling(
+        self: &Arc<Self>,
+        deployment: DeploymentId,
+        index: u16,
+        message: &SiblingMessage,
+    ) -> bool {
+        let worker = &self.worker;
+        let view = self.worker.view();
+        let route = view.route(worker.me, deployment, index);
+        let Some(address) = route.filter(|address| *address != worker.config.address) else {
+            return false;
+        };
         let sibling = self.sibling(address);
         sibling.space_writes(self.siblings.spacing());
-        sibling.send(codec::encode(&relayed))
+        sibling.send(codec::encode(message))
     }
 
     fn sibling(self: &Arc<Self>, address: &str) -> Sender {
@@ -137,6 +146,25 @@ impl Gateway {
     }
 }
 
+/// Keeps a link to each sibling that serves a shard, so that no result waits for a handshake.
+pub async fn dial_siblings(gateway: Arc<Gateway>) {
+    let worker = &gateway.worker;
+    let mut view = worker.view();
+    loop {
+        for ((_, operator), addresses) in &view.routes {
+            if *operator != worker.me {
+                continue;
+            }
+            for address in addresses.iter() {
+                if !address.is_empty() && *address != worker.config.address {
+                    gateway.sibling(address);
+                }
+            }
+        }
+        view = worker.view_after(&view).await;
+    }
+}
+
 async fn pass_back(gateway: Weak<Gateway>, address: String, mut events: Events) {
     loop {
         let event = events.recv().await;
@@ -149,41 +177,44 @@ async fn pass_back(gateway: Weak<Gateway>, address: String, mut events: Events) 
             sibling.silent_since = None;
         }
         if let Event::Frame(frame) = event
-            && let Ok(Relayed {
-                deployment,
-                party,
-                frame,
-            }) = codec::decode(&frame)
+            && let Ok(message) = codec::decode(&frame)
         {
-            gateway.account(deployment, party).relay(&frame);
+            gateway.hear_shard(message);
         }
     }
 }
 
 /// Serves a link that a sibling has dialled.
-pub async fn attend(gateway: &Gateway, mut link: Link) {
+pub async fn attend(gateway: &Arc<Gateway>, mut link: Link) {
     link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
     while let Some(frame) = link.receiver.recv().await {
         if frame.is_empty() {
             link.sender.send(frame);
             continue;
         }
-        let Ok(Relayed {
-            deployment,
-            party,
-            frame,
-        }) = codec::decode(&frame)
-        else {
-            continue;
-        };
-        let account = gateway.account(deployment, party);
-        if account.debt().is_zero()
-            && let Ok(request) = codec::decode(&frame)
-        {
-            link.sender.space_writes(gateway.siblings.spacing());
-            account.add_outlet(Outlet::Sibling(link.sender.clone()));
-            account.charge_request(&frame);
-            serve(gateway, &account, request);
+        link.sender.space_writes(gateway.siblings.spacing());
+        match codec::decode(&frame) {
+            Ok(SiblingMessage::Relayed(Relayed {
+                deployment,
+                party,
+                frame,
+            })) => {
+                let account = gateway.account(deployment, party);
+                if account.debt().is_zero()
+                    && let Ok(request) = codec::decode(&frame)
+                {
+                    account.add_outlet(Outlet::Sibling(link.sender.clone()));
+                    account.charge_request(&frame);
+                    serve(gateway, &account, request);
+                }
+            }
+            Ok(SiblingMessage::Subscribe(shard, watches)) => {
+                if let Some(server) = gateway.worker.server(shard.window.deployment, shard.index) {
+                    let subscriber = Subscriber::new(gateway, Some(link.sender.clone()));
+                    server.subscribe(shard.window, &subscriber, watches);
+                }
+            }
+            _ => {}
         }
     }
 }

@@ -1,7 +1,9 @@
 //! Telling bidders, unasked, of each change to the calendar: a window that has closed, a new
 //! schedule, a close that an outage has moved, a retirement. Nobody then needs to keep asking.
+//! A bidder is told in the same way which worker takes its sheets, so that it can go there.
 
 use super::{Account, Gateway};
+use crate::view::FeedState;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{DeploymentId, codec};
 use bulkhead_protocol::bidder::{Calendar, Reply};
@@ -13,11 +15,41 @@ pub(super) fn open(gateway: &Gateway, account: &Account, link: &Sender) {
     // `announce` holds this lock too, so what it sends cannot be overtaken by something older from
     // here.
     let _accounts = gateway.accounts.lock();
-    let frame = codec::encode(&Reply::Calendar(Calendar::of(
-        gateway.worker.view().deployment(account.deployment),
-    )));
-    account.charge(frame.len());
-    link.send(frame);
+    let view = gateway.worker.view();
+    let mut news = vec![Reply::Calendar(Calendar::of(
+        view.deployment(account.deployment),
+    ))];
+    if let Some(address) = home(gateway, &view, account)
+        && address != gateway.worker.config.address
+    {
+        news.push(Reply::Home(address.into()));
+    }
+    for reply in news {
+        let frame = codec::encode(&reply);
+        account.charge(frame.len());
+        link.send(frame);
+    }
+}
+
+/// The address of the worker that serves the party's intake shard.
+fn home<'a>(gateway: &Gateway, view: &'a FeedState, account: &Account) -> Option<&'a str> {
+    let program = &view.ledger.deployment(account.deployment)?.program;
+    let index = program.intake_shard(account.party);
+    view.route(gateway.worker.me, account.deployment, index)
+}
+
+/// Tells the bidders whose intake shard has moved between two views.
+fn announce_homes(gateway: &Gateway, before: &FeedState, now: &FeedState) {
+    if before.routes == now.routes {
+        return;
+    }
+    for account in gateway.accounts.lock().values() {
+        if let Some(address) = home(gateway, now, account)
+            && home(gateway, before, account) != Some(address)
+        {
+            account.relay(&codec::encode(&Reply::Home(address.into())));
+        }
+    }
 }
 
 pub(super) async fn announce(gateway: Arc<Gateway>) {
@@ -37,6 +69,8 @@ pub(super) async fn announce(gateway: Arc<Gateway>) {
                 }
             }
         }
-        view = gateway.worker.view_after(&view).await;
+        let next = gateway.worker.view_after(&view).await;
+        announce_homes(&gateway, &view, &next);
+        view = next;
     }
 }

@@ -16,13 +16,19 @@ use super::{
     query_queue::QueryQueue,
     record::EncodedRecord,
     record_reader::{CarryReader, Query},
-    results::{Audience, ResultIndex, Results},
+    results::{ResultIndex, Results},
+    watchers::{self, Watchers},
 };
-use crate::{Error, gateway::Account, latest::Latest};
+use crate::{
+    Error,
+    gateway::{Account, Subscriber},
+    latest::Latest,
+    wire::Watch,
+};
 use bulkhead_host::Host;
-use bulkhead_primitives::{DeploymentId, Party, Shard, Window, codec};
+use bulkhead_intake::KeptSheet;
+use bulkhead_primitives::{DeploymentId, Shard, Window};
 use bulkhead_protocol::{
-    bidder::{Interest, Reply},
     page::PieceName,
     record::Record,
     results::{Attestation, Publication},
@@ -36,10 +42,6 @@ use tokio::sync::{OwnedMutexGuard, oneshot};
 
 /// How many windows' results stay in memory.
 const RECENT_WINDOWS: usize = 3;
-/// How many tasks share the telling of watchers.
-const TELLING_TASKS_MAX: usize = 8;
-/// How many different interests one party may have waiting on one window.
-const INTERESTS_MAX: usize = 4;
 
 pub fn intake_journal(shard: Shard) -> String {
     format!("intake-{shard}")
@@ -71,10 +73,14 @@ pub struct Announcement {
 }
 
 impl Announcement {
-    pub fn of(record: Record, bidders: Audience, server: &ShardServer) -> Self {
-        let results = Arc::new(Results::new(record.results, record.carry));
+    pub fn of(record: Record, server: &ShardServer) -> Self {
+        let results = Arc::new(Results::new(
+            record.results,
+            record.carry,
+            record.participation,
+        ));
         Self {
-            result_index: Arc::new(ResultIndex::new(server, results, bidders)),
+            result_index: Arc::new(ResultIndex::new(server, results)),
             publication: record.publication,
         }
     }
@@ -90,15 +96,11 @@ impl Announcement {
 /// A shard's results, under the signatures that we have for them.
 #[derive(Clone)]
 pub struct Attested {
-    result_index: Arc<ResultIndex>,
-    attestation: Attestation,
+    pub result_index: Arc<ResultIndex>,
+    pub attestation: Attestation,
 }
 
 impl Attested {
-    pub fn tell(&self, account: &Account, also: &Interest) {
-        self.result_index.tell(&self.attestation, account, also);
-    }
-
     pub fn send_piece(&self, account: &Account, name: PieceName) {
         self.result_index
             .send_piece(&self.attestation, account, name);
@@ -122,7 +124,7 @@ struct ArchiveState {
     stored: BTreeSet<Window>,
     /// Windows too old to be live, whose records have to come from a peer.
     missing: BTreeSet<Window>,
-    watchers: BTreeMap<Window, BTreeMap<Party, Watcher>>,
+    watchers: BTreeMap<Window, Watchers>,
     rewrites: u64,
 }
 
@@ -137,25 +139,6 @@ impl ArchiveState {
     fn is_published(&self, window: Window) -> bool {
         self.recent.contains_key(&window) || self.stored.contains(&window)
     }
-
-    fn add_watcher(&mut self, window: Window, account: &Arc<Account>, also: &Interest) {
-        let watchers = self.watchers.entry(window).or_default();
-        let new = || Watcher {
-            account: account.clone(),
-            interests: Vec::new(),
-        };
-        let Watcher { interests, .. } = watchers.entry(account.party).or_insert_with(new);
-        if !interests.contains(also) {
-            interests.truncate(INTERESTS_MAX - 1);
-            interests.insert(0, also.clone());
-        }
-    }
-}
-
-#[derive(Clone)]
-struct Watcher {
-    account: Arc<Account>,
-    interests: Vec<Interest>,
 }
 
 impl Archive {
@@ -276,6 +259,24 @@ impl Archive {
         }
     }
 
+    /// Waits for a window's record, and gives its agreed set. If the record has to be read, `reader`
+    /// pays for that.
+    pub async fn stored_sheets(
+        &self,
+        window: Window,
+        reader: Option<CarryReader>,
+    ) -> Vec<KeptSheet> {
+        loop {
+            self.stored(window).await;
+            let (answer, answered) = oneshot::channel();
+            self.queries
+                .push(window, Query::Sheets(reader.clone(), answer));
+            if let Ok(sheets) = answered.await {
+                return sheets;
+            }
+        }
+    }
+
     /// Dropped if the window is not stored, or if its asker has too many waiting.
     pub fn ask(&self, window: Window, query: Query) {
         if self.is_stored(window) {
@@ -290,16 +291,21 @@ impl Archive {
         }
     }
 
-    pub fn watch(&self, window: Window, account: Arc<Account>, also: Interest) {
+    pub fn subscribe(&self, window: Window, subscriber: &Subscriber, watches: Vec<Watch>) {
         let attested = self.state.update(|state| {
             if !state.is_published(window) {
-                state.add_watcher(window, &account, &also);
+                let watchers = state.watchers.entry(window).or_default();
+                watchers.add(subscriber, &watches);
             }
             state.attested(window)
         });
-        match attested {
-            Some(attested) => attested.tell(&account, &also),
-            None => self.ask(window, Query::Watch(account, also)),
+        if let Some(attested) = attested {
+            watchers::report_now(&attested, subscriber, watches);
+        } else if self.is_stored(window) {
+            for watch in watches {
+                let account = subscriber.account(window.deployment, watch.party);
+                self.ask(window, Query::Watch(account, subscriber.clone(), watch));
+            }
         }
     }
 
@@ -322,12 +328,12 @@ impl Archive {
         };
         let watchers = self.state.update(|state| {
             if state.is_published(window) {
-                return BTreeMap::new();
+                return Watchers::default();
             }
             state.early.insert(window, attested.clone());
             state.watchers.get(&window).cloned().unwrap_or_default()
         });
-        self.tell_results(watchers, attested);
+        watchers.report(&self.host, &attested);
     }
 
     /// Tells everyone who is watching, and from now on anyone who asks.
@@ -344,46 +350,10 @@ impl Archive {
         });
         let head = &announcement.publication.head;
         if early.is_some_and(|early| early.attestation.head.statement == head.statement) {
-            // They have the results. But a bidder may hear fewer than five of us, or cheaters may
-            // have signed only here.
-            let frame = codec::encode(&Reply::Certified(Box::new(head.clone().into())));
-            self.for_each_watcher(watchers, move |watcher| {
-                watcher.account.tell_encoded(&frame)
-            });
+            // They have the results already.
+            watchers.certify(&head.clone().into());
         } else {
-            self.tell_results(watchers, announcement.attested());
-        }
-    }
-
-    fn tell_results(&self, watchers: BTreeMap<Party, Watcher>, attested: Attested) {
-        self.for_each_watcher(watchers, move |watcher| {
-            for also in &watcher.interests {
-                attested.tell(&watcher.account, also);
-            }
-        });
-    }
-
-    /// In the background, on several threads.
-    fn for_each_watcher(
-        &self,
-        watchers: BTreeMap<Party, Watcher>,
-        act: impl Fn(&Watcher) + Send + Sync + 'static,
-    ) {
-        let tasks = self
-            .host
-            .parallelism()
-            .min(TELLING_TASKS_MAX)
-            .min(watchers.len());
-        let job = Arc::new((watchers, act));
-        for task in 0..tasks {
-            let job = job.clone();
-            let work = move || {
-                let (watchers, act) = &*job;
-                for watcher in watchers.values().skip(task).step_by(tasks) {
-                    act(watcher);
-                }
-            };
-            self.host.compute(work).detach();
+            watchers.report(&self.host, &announcement.attested());
         }
     }
 

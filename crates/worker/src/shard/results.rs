@@ -1,19 +1,19 @@
 //! A shard's results, arranged for handing each bidder its own.
 
-use super::ShardServer;
+use super::{ShardServer, watchers::Drafting};
 use crate::gateway::Account;
 use bulkhead_engine::Engine;
 use bulkhead_primitives::{
     AuctionId, Committee, Digest, OperatorId, Outcome, Party, codec, merkle,
 };
 use bulkhead_protocol::{
-    bidder::{Interest, Reply},
+    bidder::{Interest, Part, Reply},
     input_schema::InputSchema,
     page::{self, Delivery, PieceName},
     record::Carry,
     result_view::ViewCache,
     results::{Attestation, AuctionResult, ProvedResults},
-    sheet::Sheet,
+    shuffle::Participation,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -32,10 +32,13 @@ pub struct ResultIndex {
     shards: u16,
     /// The parties that we have sent a long excerpt as one of their senders.
     served: Mutex<BTreeSet<Party>>,
+    pub drafting: Drafting,
 }
 
 impl ResultIndex {
-    pub fn new(server: &ShardServer, results: Arc<Results>, mut bidders: Audience) -> Self {
+    pub fn new(server: &ShardServer, results: Arc<Results>) -> Self {
+        let mut bidders =
+            Audience::of_bidders(&results.participation, server.program.clearing_shards());
         match &server.engine {
             Ok(engine) => bidders.add_publicly_named(&results, engine),
             // We cannot read whom an outcome names, and a party must not miss its own.
@@ -48,13 +51,16 @@ impl ResultIndex {
             committee: server.worker.roster.committee(),
             shards: server.program.shards,
             served: Mutex::default(),
+            drafting: Drafting::default(),
         }
     }
 
-    /// Sends a party its excerpt, or the table of contents. See [`Delivery`].
-    pub fn tell(&self, attestation: &Attestation, account: &Account, also: &Interest) {
-        let party = account.party;
+    /// What a party is sent unasked, if anything here concerns it. See [`Delivery`].
+    pub fn part(&self, attestation: &Attestation, party: Party, also: &Interest) -> Option<Part> {
         let indexes = self.places(party, also);
+        if indexes.is_empty() {
+            return None;
+        }
         let contents = self.results.contents(party, &indexes);
         let size_bytes = contents.iter().map(|(_, size_bytes)| size_bytes).sum();
         let sends_excerpt = match Delivery::of(size_bytes, self.shards) {
@@ -67,18 +73,12 @@ impl ResultIndex {
             }
             Delivery::InPages => false,
         };
+        let mut excerpt = None;
         if sends_excerpt {
-            account.tell(&Reply::Results(Box::new(self.results.excerpt(
-                attestation,
-                party,
-                &indexes,
-            ))));
-        } else {
-            account.tell(&Reply::Contents {
-                attestation: Box::new(attestation.clone()),
-                auctions: contents,
-            });
+            let proved = self.results.excerpt(attestation, party, &indexes);
+            excerpt = Some(codec::encode(&proved));
         }
+        Some(Part { contents, excerpt })
     }
 
     pub fn send_piece(&self, attestation: &Attestation, account: &Account, name: PieceName) {
@@ -112,6 +112,7 @@ impl ResultIndex {
 pub struct Results {
     pub auctions: Vec<AuctionResult>,
     pub carry: Carry,
+    pub participation: Participation,
     tree: merkle::Tree,
     /// By place.
     view_caches: Vec<ViewCache>,
@@ -126,7 +127,7 @@ pub struct Results {
 /// Bids choose the recipients, who need not even be admitted. So its size follows the number of
 /// such pairs, which the capacity pays for, and never the number of parties times that of auctions.
 #[derive(Default)]
-pub struct Audience {
+struct Audience {
     /// The places of each party's bids, in any order.
     bids: BTreeMap<Party, Vec<u32>>,
     /// Each parameter, recipient and publicly named party, with the place of its auction. Sorted.
@@ -136,16 +137,13 @@ pub struct Audience {
 }
 
 impl Audience {
-    /// For the part that is known before the results.
-    pub fn add_bidder(&mut self, sheet: &Sheet, shards: u16) {
-        let indexes = self.bids.entry(sheet.header.party).or_default();
-        for bid in &sheet.header.bids {
-            let index = bid.auction / u32::from(shards);
-            // A sheet's bids are in order of auction.
-            if indexes.last() != Some(&index) {
-                indexes.push(index);
-            }
+    fn of_bidders(participation: &Participation, shards: u16) -> Self {
+        let mut audience = Self::default();
+        for (party, auctions) in &participation.0 {
+            let indexes = auctions.iter().map(|auction| auction / u32::from(shards));
+            audience.bids.insert(*party, indexes.collect());
         }
+        audience
     }
 
     /// A winner or a guilty party need not have a bid: another's bid, a constant or persistent state
@@ -173,9 +171,6 @@ impl Audience {
         }
         self.named.sort_unstable();
         self.named.shrink_to_fit();
-        for indexes in self.bids.values_mut() {
-            indexes.shrink_to_fit();
-        }
         self
     }
 
@@ -192,17 +187,23 @@ impl Audience {
 }
 
 impl Results {
-    pub fn new(auctions: Vec<AuctionResult>, carry: Carry) -> Self {
+    pub fn new(auctions: Vec<AuctionResult>, carry: Carry, participation: Participation) -> Self {
         let leaves = auctions.iter().map(AuctionResult::digest).collect();
-        Self::with_leaves(auctions, leaves, carry)
+        Self::with_leaves(auctions, leaves, carry, participation)
     }
 
     /// For results whose digests have been taken already.
-    pub fn with_leaves(auctions: Vec<AuctionResult>, leaves: Vec<Digest>, carry: Carry) -> Self {
+    pub fn with_leaves(
+        auctions: Vec<AuctionResult>,
+        leaves: Vec<Digest>,
+        carry: Carry,
+        participation: Participation,
+    ) -> Self {
         let view_caches = auctions.iter().map(|_| ViewCache::default()).collect();
         Self {
             auctions,
             carry,
+            participation,
             tree: merkle::Tree::new(leaves),
             view_caches,
             long_pages: Mutex::default(),
@@ -267,7 +268,8 @@ impl Results {
             self.auctions[index as usize].view(party, &self.view_caches[index as usize])
         };
         ProvedResults {
-            attestation: attestation.clone(),
+            cleared: attestation.cleared.clone(),
+            shard_proof: attestation.proof.clone(),
             results: indexes.iter().map(view).collect(),
             proof: self.tree.prove(indexes.iter().copied()),
         }
@@ -314,7 +316,7 @@ mod tests {
         };
         let mut auctions: Vec<_> = (0..AUCTIONS).map(|auction| result(auction, 0)).collect();
         auctions.push(result(AUCTIONS, RECIPIENTS));
-        let results = Results::new(auctions, Carry(Vec::new()));
+        let results = Results::new(auctions, Carry(Vec::new()), Participation::default());
         let schema = InputSchema {
             stages: 1,
             parameters: 0,
