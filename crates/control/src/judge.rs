@@ -125,10 +125,25 @@ impl LedgerJudge {
                     Effect::Joint
                 }
             }
-            // An honest operator has signed each of these, and each counts once.
-            Entry::Motion(_) | Entry::Epoch(_) | Entry::Seal(_) | Entry::MoveClose(_) => {
-                Effect::Joint
+            // The same holds for these.
+            Entry::PostingsVote(vote) => {
+                let window = vote.statement.shard.window;
+                let deployment = self.ledger.deployment(window.deployment);
+                let committee = self.ledger.roster().committee();
+                let most = deployment.map_or(0, |it| it.postings_pages_max(window, committee));
+                if vote.statement.pages.len() as u64 > most {
+                    Effect::Void
+                } else {
+                    Effect::Joint
+                }
             }
+            // An honest operator has signed each of these, or its digest, and each counts once.
+            Entry::Motion(_)
+            | Entry::Epoch(_)
+            | Entry::Seal(_)
+            | Entry::MoveClose(_)
+            | Entry::PostingsPage(_)
+            | Entry::Voucher(_) => Effect::Joint,
             // Each operator has one for each revocation and open shard, and the ledger bounds its length.
             Entry::PartySeal(_) => Effect::Joint,
             // There is one for each cheater, ever.

@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 pub const PARAMETER_WORDS_MAX: usize = 4096;
 /// A page ends with the posting that brings it to this size.
 const PAGE_BYTES: usize = 64 << 10;
+/// What an encoded [`Resolved`] can take, without the words of its parameters.
+const RESOLVED_BYTES_MAX: u64 = 32;
+const WORD_BYTES_MAX: u64 = 10;
 /// How many of its own postings a party is told of in one reply.
 pub const REPLY_POSTINGS_MAX: usize = 8192;
 /// A party may bring so many keys of persistent state into being, over all rounds, for each posting
@@ -136,6 +139,14 @@ impl PostingsPage {
             }
         }
         pages
+    }
+
+    /// How many pages so many postings can fill, each with so many words of parameters.
+    pub fn count_max(postings: u64, words: usize) -> u64 {
+        let posting_bytes = RESOLVED_BYTES_MAX + WORD_BYTES_MAX * words as u64;
+        postings
+            .saturating_mul(posting_bytes)
+            .div_ceil(PAGE_BYTES as u64)
     }
 
     pub fn digest(&self) -> Digest {

@@ -16,7 +16,7 @@ use crate::{
     terms::ListedPostings,
 };
 use bulkhead_primitives::{
-    AuctionId, Digest, OperatorId, Party, Shard, Signed, Window, codec,
+    AuctionId, Committee, Digest, OperatorId, Party, Shard, Signed, Window, codec,
     work::{self, Work},
 };
 use bytes::Bytes;
@@ -130,6 +130,17 @@ impl Deployment {
             self.collection(shard),
             Ok(Some(Collection::Confirmed { .. }))
         )
+    }
+
+    /// How many pages an honest vote on one of the window's shards can name.
+    pub fn postings_pages_max(&self, window: Window, committee: Committee) -> u64 {
+        let capacity = self.former_capacity(window.round).unwrap_or(self.capacity);
+        let quotas = capacity
+            .auctions
+            .saturating_mul(self.program.clearing_shards().into());
+        // Each operator may have taken another quota of each party.
+        let postings = quotas.saturating_mul(committee.size() as u64);
+        PostingsPage::count_max(postings, self.program.form.parameters)
     }
 
     fn collection(&self, shard: Shard) -> Result<Option<&Collection>, Rejection> {
