@@ -1,21 +1,27 @@
 //! Checks a record offline, trusting nothing but the operators' keys.
 //!
 //! It shows that five operators certified these results, in this order, for the very sets of signed
-//! sheets that the log fixed; that whoever is blamed is blamed on evidence; and that opened
-//! commitments are what their bidders signed. That a secret computation was right rests on the five
+//! sheets that the log fixed; that the auctions are those that were listed or posted; that whoever
+//! is blamed is blamed on evidence; and that opened commitments are what their bidders signed.
+//! That a secret computation was right rests on the five
 //! signatures, of which three are honest.
 
-use crate::PublicRecord;
+use crate::{PublicRecord, log::Replay};
 use anyhow::{Context, Result, ensure};
 use bulkhead_engine::Engine;
 use bulkhead_language::interface::StateKey;
-use bulkhead_primitives::{AuctionId, Digest, OperatorId, Outcome, Party, PublicKey, Window};
+use bulkhead_primitives::{
+    AuctionId, Digest, OperatorId, Outcome, Party, PublicKey, Shard, Window,
+};
 use bulkhead_protocol::{
+    input_schema::InputSchema,
     ledger::{Deployment, Ledger},
     record::Record,
     results::AuctionResult,
     sheet::{Sheet, SheetId},
-    standing::{BidEntry, resolve},
+    shuffle::ParticipationBuilder,
+    standing::{BidEntry, Stands, resolve_in},
+    terms::ListedPostings,
 };
 use serde::Serialize;
 use std::{
@@ -41,6 +47,20 @@ pub struct Findings {
     pub named_bidders: BTreeSet<String>,
     /// The sheets that count although fewer than t + 1 of the sealed books have them.
     pub thinly_held: Vec<ThinlyHeld>,
+    /// The shards whose voucher is not in the log. Those of the last window are left out, since a
+    /// voucher is made after its window is published.
+    pub unvouched: Vec<Unvouched>,
+}
+
+/// A shard's results for which the log has no voucher.
+///
+/// The results stand. But an award among them may be impossible to prove, and a proof of one cannot
+/// be held against this record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Unvouched {
+    pub round: u64,
+    pub stage: u8,
+    pub shard: u16,
 }
 
 /// A sheet that may count only because cheaters chose so after the close.
@@ -62,71 +82,68 @@ pub struct ThinlyHeld {
 impl PublicRecord {
     /// Reads a folder, and checks every byte of it.
     pub fn audit_folder(folder: &Path) -> Result<Findings> {
-        let (record, ledger) = Self::read(folder)?;
-        let engine = bulkhead_deployment::load(&record.deployed(&ledger)?.program)?;
-        let findings = record.check(&ledger, &engine)?;
+        let (record, replay) = Self::read(folder)?;
+        let engine = bulkhead_deployment::load(&record.deployed(&replay.ledger)?.program)?;
+        let findings = record.check(&replay, &engine)?;
         record.compare(folder, &engine)?;
         Ok(findings)
     }
 
     /// `engine` runs the deployed program.
     pub fn audit(&self, engine: &Engine) -> Result<Findings> {
-        self.check(&self.ledger()?, engine)
+        self.check(&self.replay()?, engine)
     }
 
-    fn check(&self, ledger: &Ledger, engine: &Engine) -> Result<Findings> {
-        let deployment = self.deployed(ledger)?;
-        let mut audit = Audit::new(ledger, deployment, engine)?;
+    fn check(&self, replay: &Replay, engine: &Engine) -> Result<Findings> {
+        let deployment = self.deployed(&replay.ledger)?;
+        Auditor::check_program(deployment, engine)?;
         let shards = self.shards.iter().map(Record::shard);
         ensure!(
             shards.eq(crate::agreed_shards(deployment)),
             "the results are not those of the agreed windows"
         );
+        let mut auditor = Auditor::default();
         for window in self.shards.chunks(deployment.program.shards.into()) {
-            audit.check_window(window)?;
+            auditor.check_window(window, replay, engine)?;
         }
-        Ok(audit.findings())
+        Ok(auditor.findings(replay, deployment))
     }
 }
 
-/// An audit that takes a deployment's windows one after another, from the first.
-pub(crate) struct Audit<'a> {
-    ledger: &'a Ledger,
-    deployment: &'a Deployment,
-    engine: &'a Engine,
-    /// The link of the last window's head.
+/// Checks a deployment's windows in their order, and keeps what ties each to the next.
+#[derive(Default)]
+pub(crate) struct Auditor {
+    /// The link of the last head, or zero.
     previous: Digest,
     state_keys: BTreeSet<StateKey>,
-    findings: Findings,
+    /// A window whose postings the log had not listed when it was checked. They are listed before
+    /// the next round is agreed, so there is at most one.
+    unlisted: Option<Vec<Record>>,
+    /// The shards of the last window, and those before it that have lacked a voucher so far.
+    awaiting_vouchers: Vec<Shard>,
+    counted: Findings,
 }
 
-impl<'a> Audit<'a> {
-    pub fn new(ledger: &'a Ledger, deployment: &'a Deployment, engine: &'a Engine) -> Result<Self> {
+impl Auditor {
+    pub fn check_program(deployment: &Deployment, engine: &Engine) -> Result<()> {
         ensure!(
             engine.program().hash() == deployment.program.hash,
             "another program was deployed"
         );
-        let findings = Findings {
-            genesis: *ledger.roster().genesis(),
-            operators: ledger.roster().keys().to_vec(),
-            deployment: deployment.program.name.clone(),
-            program: deployment.program.hash,
-            blamed: ledger.blamed().iter().map(OperatorId::to_string).collect(),
-            ..Findings::default()
-        };
-        Ok(Self {
-            ledger,
-            deployment,
-            engine,
-            previous: Digest::ZERO,
-            state_keys: BTreeSet::new(),
-            findings,
-        })
+        Ok(())
     }
 
-    /// Takes every shard of the next window, in order.
-    pub fn check_window(&mut self, window: &[Record]) -> Result<()> {
+    /// `window` has the record of each shard of the next window.
+    pub fn check_window(
+        &mut self,
+        window: &[Record],
+        replay: &Replay,
+        engine: &Engine,
+    ) -> Result<()> {
+        let ledger = &replay.ledger;
         let head = &window[0].publication.head.statement;
+        let deployment = ledger.deployment(window[0].shard().window.deployment);
+        let deployment = deployment.context("the log has no such deployment")?;
         ensure!(
             head.previous == self.previous,
             "{} does not follow from the window before it",
@@ -138,22 +155,65 @@ impl<'a> Audit<'a> {
                 "{} has two heads",
                 head.window
             );
-            let checked = check_shard(shard, self.ledger, self.deployment, self.engine);
+            let checked = check_shard(shard, ledger, deployment);
             checked.with_context(|| format!("shard {} is unsound", shard.shard()))?;
-            self.findings.count(shard, self.engine);
-            self.findings
+            self.counted.count(shard, engine);
+            self.counted
                 .thinly_held
-                .extend(thinly_held(shard, self.ledger, self.engine));
+                .extend(thinly_held(shard, ledger, engine));
         }
-        crate::state::check(window, self.engine, &mut self.state_keys)
+        check_shuffle(window, deployment, engine)?;
+        crate::state::check(window, engine, &mut self.state_keys)
             .with_context(|| format!("the persistent state of {} is unsound", head.window))?;
+        if let Some(earlier) = self.unlisted.take() {
+            self.check_postings(&earlier, deployment)?;
+        }
+        self.check_postings(window, deployment)?;
+        self.awaiting_vouchers
+            .retain(|shard| !replay.has_voucher_of(*shard));
+        self.awaiting_vouchers
+            .extend(window.iter().map(Record::shard));
         self.previous = head.link();
-        self.findings.windows += 1;
+        self.counted.windows += 1;
         Ok(())
     }
 
-    pub fn findings(self) -> Findings {
-        self.findings
+    fn check_postings(&mut self, window: &[Record], deployment: &Deployment) -> Result<()> {
+        let sent_in = window[0].shard().window;
+        if sent_in.stage == 0 && !deployment.has_postings_for(sent_in.round + 1) {
+            self.unlisted = Some(window.to_vec());
+            return Ok(());
+        }
+        crate::check_postings(window, deployment)
+            .with_context(|| format!("the postings of {sent_in} are unsound"))
+    }
+
+    pub fn findings(&self, replay: &Replay, deployment: &Deployment) -> Findings {
+        let ledger = &replay.ledger;
+        Findings {
+            genesis: *ledger.roster().genesis(),
+            operators: ledger.roster().keys().to_vec(),
+            deployment: deployment.program.name.clone(),
+            program: deployment.program.hash,
+            blamed: ledger.blamed().iter().map(OperatorId::to_string).collect(),
+            unvouched: self.unvouched(replay),
+            ..self.counted.clone()
+        }
+    }
+
+    fn unvouched(&self, replay: &Replay) -> Vec<Unvouched> {
+        let last_window = self.awaiting_vouchers.last().map(|shard| shard.window);
+        let mut unvouched = Vec::new();
+        for shard in &self.awaiting_vouchers {
+            if Some(shard.window) != last_window && !replay.has_voucher_of(*shard) {
+                unvouched.push(Unvouched {
+                    round: shard.window.round,
+                    stage: shard.window.stage,
+                    shard: shard.index,
+                });
+            }
+        }
+        unvouched
     }
 }
 
@@ -163,7 +223,7 @@ impl Findings {
         self.bids += shard
             .sheets
             .iter()
-            .map(|sheet| sheet.header.bids.len() as u64)
+            .map(|sheet| sheet.header.bids_and_terms() as u64)
             .sum::<u64>();
         self.results += shard.results.len() as u64;
         let blamed = shard.results.iter().flat_map(|result| &result.blamed);
@@ -197,12 +257,7 @@ fn thinly_held(record: &Record, ledger: &Ledger, engine: &Engine) -> Vec<ThinlyH
     found
 }
 
-fn check_shard(
-    record: &Record,
-    ledger: &Ledger,
-    deployment: &Deployment,
-    engine: &Engine,
-) -> Result<()> {
+fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment) -> Result<()> {
     let shard = record.shard();
     let program = &deployment.program;
     record.verify(ledger, &mut rand::rng())?;
@@ -243,43 +298,70 @@ fn check_shard(
         counted && own.eq(cleared),
         "its results are not one for each listed auction, in order"
     );
+    Ok(())
+}
 
-    let mut lines = lines_by_auction(record, deployment);
-    for result in &record.results {
-        let mut lines = lines.remove(&result.auction).unwrap_or_default();
-        lines.sort_unstable();
-        check_guilt(shard.window, result, &lines, engine)
-            .with_context(|| format!("auction {}", result.auction))?;
+/// Repeats the shuffle: holds each shard's results against the bids that all shards took for it.
+fn check_shuffle(window: &[Record], deployment: &Deployment, engine: &Engine) -> Result<()> {
+    let listed = deployment.listed_postings(window[0].shard().window);
+    let listed = listed.context("the postings for the round are not in the log")?;
+    let mut lines = lines_by_auction(window, deployment, &listed);
+    let mut bids_by_party = BTreeMap::new();
+    for line in lines.values().flatten() {
+        *bids_by_party.entry(line.party).or_default() += 1;
+    }
+    let overdrawn = deployment.overdrawn(window[0].shard().window.round, &bids_by_party);
+    for record in window {
+        let shard = record.shard();
+        let mut participation = ParticipationBuilder::default();
+        for result in &record.results {
+            let auction = result.auction;
+            let mut lines = lines.remove(&auction).unwrap_or_default();
+            lines.sort_unstable();
+            check_guilt(
+                shard.window,
+                result,
+                &lines,
+                &overdrawn,
+                &deployment.program.form,
+                engine,
+            )
+            .with_context(|| format!("auction {auction} of shard {shard} is unsound"))?;
+            for line in &lines {
+                participation.add(line.party, [auction]);
+            }
+        }
+        ensure!(
+            participation.finish() == record.participation,
+            "shard {shard} has another list of who bid where than the agreed sets show"
+        );
     }
     Ok(())
 }
 
-/// Each line holds its bid's clear part. The sheets have been inspected, so their lengths add up.
+/// The bids and terms of all shards' agreed sheets, so none that is struck. Each line holds its
+/// bid's clear part. The sheets have been inspected, so their lengths add up.
 fn lines_by_auction<'a>(
-    record: &'a Record,
+    window: &'a [Record],
     deployment: &Deployment,
+    listed: &ListedPostings,
 ) -> BTreeMap<AuctionId, Vec<BidEntry<&'a [u8]>>> {
     let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for header in record.sheets.iter().map(|sheet| &sheet.header) {
+    for sheet in window.iter().flat_map(|record| &record.sheets) {
+        let header = &sheet.header;
         let party = header.party;
         let mut clear = &header.clear[..];
-        for bid in &header.bids {
-            let input = bid.input;
-            let slot = bid.slot;
-            let version = bid.version;
-            let withdrawn = bid.withdrawn;
-            let length = if withdrawn {
-                0
-            } else {
-                deployment.program.form.inputs[usize::from(input)].plaintext_bytes
+        for row in listed.rows(header, &deployment.program.form) {
+            let content = clear.split_off(..row.plaintext_bytes).unwrap_or_default();
+            let Some(bid) = row.bid else {
+                continue;
             };
-            let content = clear.split_off(..length).unwrap_or_default();
             lines.entry(bid.auction).or_default().push(BidEntry {
                 party,
-                input,
-                slot,
-                version,
-                withdrawn,
+                input: bid.input,
+                slot: bid.slot,
+                version: bid.version,
+                withdrawn: bid.withdrawn,
                 content,
             });
         }
@@ -287,21 +369,29 @@ fn lines_by_auction<'a>(
     lines
 }
 
-/// Those who are named must be those who equivocated or committed falsely, and no others.
+/// Those who are named must be those who equivocated, overdrew or committed falsely, and no others.
 fn check_guilt(
     window: Window,
     result: &AuctionResult,
     lines: &[BidEntry<&[u8]>],
+    overdrawn: &BTreeSet<Party>,
+    schema: &InputSchema,
     engine: &Engine,
 ) -> Result<()> {
     let mut standing = BTreeMap::new();
-    let stands = |line: &BidEntry<_>| {
-        standing.insert(
-            (usize::from(line.input), line.party, line.slot),
-            line.content,
-        );
-    };
-    let mut guilty: BTreeSet<Party> = resolve(lines, stands).into_iter().collect();
+    let mut guilty = BTreeSet::new();
+    let equivocators = resolve_in(schema, lines, overdrawn, |stands| match stands {
+        Stands::Sent(line) => {
+            standing.insert(
+                (usize::from(line.input), line.party, line.slot),
+                line.content,
+            );
+        }
+        Stands::Zeros { party, .. } => {
+            guilty.insert(party);
+        }
+    });
+    guilty.extend(equivocators);
     if let Outcome::Result { public, .. } = &result.outcome {
         let openings = engine.openings(public)?;
         let opened_inputs: BTreeSet<_> = openings.iter().map(|opening| opening.input).collect();

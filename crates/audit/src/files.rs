@@ -3,7 +3,7 @@
 //! ```text
 //! record.json                       the genesis, the deployment, and where the log ends
 //! log.jsonl                         one line for each lot of final blocks
-//! d0-r0-s0-0/certificate.json       one shard's head, seals, books and struck sheets
+//! d0-r0-s0-0/certificate.json       one shard's head, seals, books, struck sheets, and who bid where
 //! d0-r0-s0-0/sheets.jsonl           its agreed set
 //! d0-r0-s0-0/results.jsonl          its results, in order of auction
 //! ```
@@ -11,14 +11,13 @@
 //! In each line, `encoded` is the thing itself, and the rest is for people. A record has one
 //! spelling only: a folder is checked by writing out again what was read from it, and comparing.
 
-use crate::{PublicRecord, agreed_shards};
+use crate::{PublicRecord, agreed_shards, log::Replay};
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_consensus::Final;
 use bulkhead_engine::Engine;
 use bulkhead_primitives::{DeploymentId, Digest, Outcome, Shard, codec};
 use bulkhead_protocol::{
     genesis::{Genesis, Unanimous},
-    ledger::Ledger,
     record::Record,
     results::AuctionResult,
     sheet::Sheet,
@@ -76,8 +75,8 @@ impl PublicRecord {
         })
     }
 
-    /// Reads the shards that the log calls for. Only the genesis and the log are checked.
-    pub(crate) fn read(folder: &Path) -> Result<(Self, Ledger)> {
+    /// A record without its shards. Nothing is checked.
+    pub fn read_log(folder: &Path) -> Result<Self> {
         let path = folder.join("record.json");
         let cover = serde_json::from_str(&read(&path)?)
             .with_context(|| format!("{} is damaged", path.display()));
@@ -86,17 +85,22 @@ impl PublicRecord {
             genesis,
             ..
         } = cover?;
-        let mut record = Self {
+        Ok(Self {
             genesis,
             deployment,
             log: read_lines(&folder.join("log.jsonl"))?,
             shards: Vec::new(),
-        };
-        let ledger = record.ledger()?;
+        })
+    }
+
+    /// Reads the shards that the log calls for. Only the genesis and the log are checked.
+    pub(crate) fn read(folder: &Path) -> Result<(Self, Replay)> {
+        let mut record = Self::read_log(folder)?;
+        let replay = record.replay()?;
         let shards =
-            agreed_shards(record.deployed(&ledger)?).map(|shard| read_shard(folder, shard));
+            agreed_shards(record.deployed(&replay.ledger)?).map(|shard| read_shard(folder, shard));
         record.shards = shards.collect::<Result<_>>()?;
-        Ok((record, ledger))
+        Ok((record, replay))
     }
 
     /// Fails unless the folder holds this record, byte for byte, and nothing else.
@@ -147,6 +151,7 @@ impl PublicRecord {
             struck_sheets,
             results,
             carry,
+            participation,
         } in &self.shards
         {
             let folder = PathBuf::from(publication.cleared.shard.to_string());
@@ -161,7 +166,15 @@ impl PublicRecord {
                 folder.join("certificate.json"),
                 line(
                     gloss,
-                    &(publication, seals, struck, struck_sheets, books, carry),
+                    &(
+                        publication,
+                        seals,
+                        struck,
+                        struck_sheets,
+                        books,
+                        carry,
+                        participation,
+                    ),
                 ),
             )?;
             file(
@@ -181,7 +194,7 @@ impl PublicRecord {
 fn sheet_line(engine: &Engine, genesis: &Digest, sheet: &Sheet) -> String {
     let party = engine.interface().party_name(sheet.header.party);
     line(
-        json!({"sheet": sheet.id(genesis), "party": party, "bids": sheet.header.bids.len()}),
+        json!({"sheet": sheet.id(genesis), "party": party, "bids": sheet.header.bids_and_terms()}),
         sheet,
     )
 }
@@ -201,7 +214,7 @@ fn result_line(engine: &Engine, result: &AuctionResult) -> Result<String> {
 fn read_shard(record: &Path, shard: Shard) -> Result<Record> {
     let folder = record.join(shard.to_string());
     let certificate = read_lines(&folder.join("certificate.json"))?.pop();
-    let (publication, seals, struck, struck_sheets, books, carry) =
+    let (publication, seals, struck, struck_sheets, books, carry, participation) =
         certificate.with_context(|| format!("{shard} has no certificate"))?;
     let sheets = read_lines(&folder.join("sheets.jsonl"))?;
     let results = read_lines(&folder.join("results.jsonl"))?;
@@ -214,6 +227,7 @@ fn read_shard(record: &Path, shard: Shard) -> Result<Record> {
         struck_sheets,
         results,
         carry,
+        participation,
     })
 }
 

@@ -3,20 +3,22 @@
 //! All of it hangs from the operators' signatures, so it may come from anybody. It holds no secret.
 //!
 //! [`fetch`] gets it from a running cluster, [`PublicRecord::write`] stores it as a folder, and
-//! [`PublicRecord::audit_folder`] checks every byte of such a folder offline. A party that has no
-//! administrator's key fetches and checks in one go, with [`audit_as_party`].
+//! [`PublicRecord::audit_folder`] checks every byte of such a folder offline. A [`LiveAudit`] makes
+//! the same checks of a running cluster, window after window.
 
 mod checks;
 mod files;
+mod live;
 mod log;
-mod party;
+mod postings;
 mod state;
 
-pub use checks::{Findings, ThinlyHeld};
+pub use checks::{Findings, ThinlyHeld, Unvouched};
+pub use live::{LiveAudit, audit_as_party, fetch_as_party};
 pub use log::fetch_ledger;
-pub use party::{audit_as_party, fetch_as_party};
+pub use postings::check_postings;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bulkhead_client::{Admin, Client};
 use bulkhead_consensus::{Final, Verifier};
 use bulkhead_host::Host;
@@ -26,8 +28,10 @@ use bulkhead_protocol::{
     ledger::{Deployment, Ledger},
     record::Record,
     sheet::SheetId,
+    voucher::Voucher,
 };
 use futures::{StreamExt, stream};
+use log::Replay;
 use std::{collections::BTreeSet, sync::Arc};
 
 const SHARDS_AT_ONCE: usize = 8;
@@ -64,7 +68,10 @@ impl PublicRecord {
             .roster()
             .context("the genesis has no committee")?;
         let mut log = Vec::new();
-        log::read(admin, &roster, |next| log.push(next)).await;
+        log::read(admin, &roster, &mut Verifier::new(&roster), |next| {
+            log.push(next)
+        })
+        .await;
         Ok(Self {
             genesis,
             deployment,
@@ -75,18 +82,23 @@ impl PublicRecord {
 
     /// Checks the genesis and the log, and gives what they add up to.
     pub fn ledger(&self) -> Result<Ledger> {
-        let mut ledger =
-            Ledger::new(self.genesis.statement.clone()).context("the genesis has no committee")?;
-        ensure!(
-            self.genesis.verify(ledger.roster()),
-            "the genesis is not signed by every operator"
-        );
-        let mut verifier = Verifier::new(ledger.roster());
+        Ok(self.replay()?.into_ledger())
+    }
+
+    fn replay(&self) -> Result<Replay> {
+        let mut replay = Replay::new(&self.genesis)?;
+        let mut verifier = Verifier::new(replay.ledger.roster());
         for next in &self.log {
             verifier.extend(next)?;
-            log::apply(&mut ledger, next);
+            replay.apply(next);
         }
-        Ok(ledger)
+        Ok(replay)
+    }
+
+    /// Whether the log took this very voucher. Keys that leak afterwards can sign another, but cannot
+    /// put it into a record that was fetched before.
+    pub fn has_voucher(&self, voucher: &Voucher) -> Result<bool> {
+        Ok(self.replay()?.has_voucher(voucher))
     }
 
     pub fn sheet_ids(&self) -> BTreeSet<SheetId> {

@@ -1,145 +1,239 @@
-//! Auditing a running cluster, window after window, with a party's key or an operator's.
+//! An audit of a running deployment, through the gateways, with a party's key or an operator's.
 //!
-//! It makes the checks that a folder gets, and holds only a few windows in memory.
+//! It makes the checks that a folder gets, window after window, and trusts no operator.
 
-use crate::{Findings, PublicRecord, SHARDS_AT_ONCE, apply, checks::Auditor, take_final};
-use anyhow::{Context, Result};
-use bulkhead_client::Client;
+use crate::{
+    Findings, PublicRecord, SHARDS_AT_ONCE,
+    checks::Auditor,
+    log::{self, Replay},
+};
+use anyhow::{Context, Result, bail};
+use bulkhead_client::{Client, LogSource};
 use bulkhead_consensus::Verifier;
-use bulkhead_host::Host;
-use bulkhead_primitives::Window;
+use bulkhead_primitives::{Shard, Window};
 use bulkhead_protocol::{
-    ledger::{Deployment, Ledger, REMEMBERED_ROUNDS},
+    genesis::{Genesis, Unanimous},
+    ledger::{Deployment, REMEMBERED_ROUNDS},
+    log::{Answer, Question},
+    record::Record,
     timing,
 };
-use futures::{StreamExt, stream};
-use std::sync::Arc;
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{Either, select},
+    stream::{self, FuturesUnordered},
+};
+use std::{
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+/// Fetches the record of the client's deployment and checks it. The record has every window that
+/// was published before the call.
+///
+/// It fails if no step is made for as long as `patience`. At most two windows are in memory at a time.
+pub async fn audit_as_party(client: &Client, patience: Duration) -> Result<Findings> {
+    let mut audit = LiveAudit::start(client.clone(), patience, Keep::Nothing).await?;
+    audit.check_all().await
+}
+
+/// The same, but all of the record is kept.
+pub async fn fetch_as_party(
+    client: &Client,
+    patience: Duration,
+) -> Result<(PublicRecord, Findings)> {
+    let mut audit = LiveAudit::start(client.clone(), patience, Keep::Record).await?;
+    let findings = audit.check_all().await?;
+    Ok((audit.record, findings))
+}
 
 /// Whether an audit also gathers all that it has checked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Keep {
+enum Keep {
     Nothing,
     Record,
 }
 
 /// An audit of the client's deployment, from its first window on.
 pub struct LiveAudit {
-    host: Host,
     client: Client,
+    patience: Duration,
     verifier: Verifier,
-    ledger: Arc<Ledger>,
+    replay: Replay,
     auditor: Auditor,
+    /// The first window that is not checked.
     next: Window,
     keep: Keep,
     record: PublicRecord,
 }
 
 impl LiveAudit {
-    /// Reads the log as far as it goes now.
-    pub async fn start(host: Host, client: Client, keep: Keep) -> Result<Self> {
-        let deployment = client.welcome().deployment;
-        let record = PublicRecord {
-            genesis: client.genesis().await,
-            deployment,
-            log: Vec::new(),
-            shards: Vec::new(),
-        };
-        let mut audit = Self {
-            host,
-            verifier: Verifier::new(client.roster()),
-            ledger: Arc::new(record.ledger()?),
-            auditor: Auditor::default(),
-            next: Window::first(deployment),
-            client,
-            keep,
-            record,
-        };
-        // The calendar is the word of t + 1 operators, so the log does go that far.
-        let open = audit.client.calendar().await.open;
-        audit.read_log_until(open).await?;
-        Ok(audit)
+    /// Begins an audit that goes on as the deployment does, with [`Self::follow`].
+    pub async fn begin(client: Client, patience: Duration) -> Result<Self> {
+        Self::start(client, patience, Keep::Nothing).await
     }
 
-    /// The first window that is not checked.
-    pub fn next_window(&self) -> Window {
-        self.next
-    }
-
-    /// Checks the next window, if the log that has been read agrees it, and says which it was. It
-    /// waits until that window is published.
-    pub async fn check_next(&mut self) -> Result<Option<Window>> {
+    /// Waits until the next window is published, checks it, and says which it was. `None` once the
+    /// rule is retired and all its windows are checked.
+    ///
+    /// It never gives up. `warn` is told each time that a record has not come for as long as the
+    /// patience.
+    pub async fn follow(&mut self, warn: impl Fn(anyhow::Error)) -> Result<Option<Window>> {
         let window = self.next;
-        let deployment = self.deployment()?;
-        if window >= deployment.first_open() {
-            return Ok(None);
-        }
-        let shards = (0..deployment.program.shards).map(|index| window.shard(index));
-        let next = window.next(deployment.program.form.stages);
-        let fetching = stream::iter(shards).map(|shard| self.client.record(shard, &self.ledger));
-        let shards: Vec<_> = fetching.buffered(SHARDS_AT_ONCE).collect().await;
-
-        self.auditor
-            .check_window(&shards, &self.ledger, self.client.engine())?;
-        self.next = next;
-        if self.keep == Keep::Record {
-            self.record.shards.extend(shards);
-        }
-        Arc::make_mut(&mut self.ledger).forget_before(Window {
-            round: window.round.saturating_sub(REMEMBERED_ROUNDS),
-            stage: 0,
-            ..window
-        });
-        Ok(Some(window))
-    }
-
-    /// Waits until the log agrees the next window. False if it never will, since the rule is retired.
-    pub async fn await_next(&mut self) -> Result<bool> {
-        let mut calendar = self.client.calendar().await;
-        while calendar.open <= self.next {
-            if calendar.retired_before(self.next.round).is_some() {
-                return Ok(false);
+        while window >= self.deployment()?.first_open() {
+            if !self.await_agreement(window).await {
+                return Ok(None);
             }
-            calendar = self.client.calendar_after(&calendar).await;
+            self.read_log(&AtomicBool::default()).await;
+            if window >= self.deployment()?.first_open() {
+                self.client.host().sleep(timing::RETRY).await;
+            }
         }
-        self.read_log_until(calendar.open).await?;
-        Ok(true)
+        self.check_next(|overdue| {
+            warn(overdue);
+            Ok(())
+        })
+        .await?;
+        Ok(Some(window))
     }
 
     /// Of all the windows that have been checked.
     pub fn findings(&self) -> Result<Findings> {
-        Ok(self.auditor.findings(&self.ledger, self.deployment()?))
+        Ok(self.auditor.findings(&self.replay, self.deployment()?))
     }
 
-    /// With [`Keep::Record`], it is whole once [`Self::check_next`] has found no more to check.
-    pub fn into_record(self) -> PublicRecord {
-        self.record
-    }
+    /// Reads the log as far as it goes now.
+    async fn start(client: Client, patience: Duration, keep: Keep) -> Result<Self> {
+        let host = client.host().clone();
+        let genesis = host.timeout(patience, signed_genesis(&client)).await;
+        let genesis = genesis
+            .flatten()
+            .context("no operator has shown the signed genesis in time")?;
+        let deployment = client.welcome().deployment;
+        let mut audit = Self {
+            patience,
+            verifier: Verifier::new(client.roster()),
+            replay: Replay::new(&genesis)?,
+            auditor: Auditor::default(),
+            next: Window::first(deployment),
+            keep,
+            record: PublicRecord {
+                genesis,
+                deployment,
+                log: Vec::new(),
+                shards: Vec::new(),
+            },
+            client,
+        };
 
-    /// Reads the log to its end, and at least until all windows before `open` are agreed.
-    async fn read_log_until(&mut self, open: Window) -> Result<()> {
-        loop {
-            let tip = self.verifier.tip().view;
-            let ledger = Arc::make_mut(&mut self.ledger);
-            let take = |bytes: &[u8]| {
-                let next = take_final(&mut self.verifier, bytes)?;
-                apply(ledger, &next);
-                if self.keep == Keep::Record {
-                    self.record.log.push(next);
+        let has_grown = AtomicBool::new(true);
+        let is_whole = {
+            let reading = audit.read_log(&has_grown);
+            let stalled = async {
+                while has_grown.swap(false, Relaxed) {
+                    host.sleep(patience).await;
                 }
-                Some(self.verifier.tip().view)
             };
-            self.client.read_log(tip, take).await;
-            if let Some(deployment) = self.ledger.deployment(self.record.deployment)
-                && deployment.first_open() >= open
-            {
-                return Auditor::check_program(deployment, self.client.engine());
+            matches!(select(pin!(reading), pin!(stalled)).await, Either::Left(_))
+        };
+        // What has been read is true, but cheaters may have chosen where it ends.
+        if !is_whole {
+            bail!("too few operators have said in time where the log ends, so it may be cut short");
+        }
+        Auditor::check_program(audit.deployment()?, audit.client.engine())?;
+        Ok(audit)
+    }
+
+    async fn read_log(&mut self, has_grown: &AtomicBool) {
+        let client = &self.client;
+        log::read(client, client.roster(), &mut self.verifier, |lot| {
+            self.replay.apply(&lot);
+            if self.keep == Keep::Record {
+                self.record.log.push(lot);
             }
-            self.host.sleep(timing::RETRY).await;
+            has_grown.store(true, Relaxed);
+        })
+        .await;
+    }
+
+    /// Waits until t + 1 operators say that the log has agreed the window. False if it never will,
+    /// since the rule is retired.
+    async fn await_agreement(&self, window: Window) -> bool {
+        let mut calendar = self.client.calendar().await;
+        while calendar.open <= window {
+            if calendar.retired_before(window.round).is_some() {
+                return false;
+            }
+            calendar = self.client.calendar_after(&calendar).await;
+        }
+        true
+    }
+
+    /// Checks every window that is agreed in the log that has been read.
+    async fn check_all(&mut self) -> Result<Findings> {
+        while self.next < self.deployment()?.first_open() {
+            self.check_next(Err).await?;
+        }
+        self.findings()
+    }
+
+    /// `on_overdue` decides whether a record that is slow to come ends the audit.
+    async fn check_next(&mut self, on_overdue: impl Fn(anyhow::Error) -> Result<()>) -> Result<()> {
+        let window = self.next;
+        let program = &self.deployment()?.program;
+        let next = window.next(program.form.stages);
+        let shards = (0..program.shards).map(|index| window.shard(index));
+        let fetching = stream::iter(shards).map(|shard| self.fetch(shard, &on_overdue));
+        let records: Vec<_> = fetching.buffered(SHARDS_AT_ONCE).try_collect().await?;
+
+        self.auditor
+            .check_window(&records, &self.replay, self.client.engine())?;
+        self.next = next;
+        if self.keep == Keep::Record {
+            self.record.shards.extend(records);
+        }
+        self.replay.forget_before(Window {
+            round: window.round.saturating_sub(REMEMBERED_ROUNDS),
+            stage: 0,
+            ..window
+        });
+        Ok(())
+    }
+
+    async fn fetch(
+        &self,
+        shard: Shard,
+        on_overdue: impl Fn(anyhow::Error) -> Result<()>,
+    ) -> Result<Record> {
+        let host = self.client.host();
+        let mut fetching = pin!(self.client.record(shard, &self.replay.ledger));
+        loop {
+            if let Some(record) = host.timeout(self.patience, &mut fetching).await {
+                return Ok(record);
+            }
+            on_overdue(anyhow::anyhow!(
+                "shard {shard} is agreed, but its record has not come in time"
+            ))?;
         }
     }
 
     fn deployment(&self) -> Result<&Deployment> {
-        let deployment = self.ledger.deployment(self.record.deployment);
-        deployment.context("the log has no such deployment")
+        self.record.deployed(&self.replay.ledger)
     }
+}
+
+/// The client knows the genesis already, but not the signatures on it.
+async fn signed_genesis(client: &Client) -> Option<Unanimous<Genesis>> {
+    let ask = |operator| client.ask_about_log(operator, Question::Genesis);
+    let mut answers: FuturesUnordered<_> = client.log_operators().into_iter().map(ask).collect();
+    while let Some(answer) = answers.next().await {
+        if let Answer::Genesis(genesis) = answer
+            && genesis.statement == client.welcome().genesis
+            && genesis.verify(client.roster())
+        {
+            return Some(genesis);
+        }
+    }
+    None
 }

@@ -3,41 +3,93 @@
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::{Admin, LogSource};
 use bulkhead_consensus::{BlockRef, Final, PartialLot, Verifier, View};
-use bulkhead_primitives::{OperatorId, Roster, codec};
+use bulkhead_primitives::{Digest, OperatorId, Roster, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::REPLY_LIST_BYTES_MAX,
-    ledger::Ledger,
+    genesis::{Genesis, Unanimous},
+    ledger::{Entry, Ledger},
     log::{Answer, Question},
     timing,
+    voucher::Voucher,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::RngExt;
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// The ledger at the end of the log. Unlike [`PublicRecord::fetch_log`](crate::PublicRecord), it
 /// keeps no block.
 pub async fn fetch_ledger(admin: &Admin) -> Result<Ledger> {
     let genesis = admin.genesis().await;
-    let mut ledger =
-        Ledger::new(genesis.statement.clone()).context("the genesis has no committee")?;
-    let roster = ledger.roster().clone();
-    ensure!(
-        genesis.verify(&roster),
-        "the genesis is not signed by every operator"
-    );
-    read(admin, &roster, |next| apply(&mut ledger, &next)).await;
-    Ok(ledger)
+    let mut replay = Replay::new(&genesis)?;
+    let roster = replay.ledger.roster().clone();
+    let mut verifier = Verifier::new(&roster);
+    read(admin, &roster, &mut verifier, |next| replay.apply(&next)).await;
+    Ok(replay.into_ledger())
 }
 
-/// A cheater can put anything in the log. What the ledger rejects has no effect, here as anywhere.
-pub(crate) fn apply(ledger: &mut Ledger, next: &Final) {
-    for entry in next.entries().filter_map(|entry| codec::decode(entry).ok()) {
-        ledger.apply(&entry).ok();
+/// What the log adds up to so far.
+pub(crate) struct Replay {
+    pub ledger: Arc<Ledger>,
+    /// The digest of each voucher that the ledger took. The ledger itself keeps none.
+    vouchers: BTreeMap<Shard, Digest>,
+}
+
+impl Replay {
+    pub fn new(genesis: &Unanimous<Genesis>) -> Result<Self> {
+        let ledger =
+            Ledger::new(genesis.statement.clone()).context("the genesis has no committee")?;
+        ensure!(
+            genesis.verify(ledger.roster()),
+            "the genesis is not signed by every operator"
+        );
+        Ok(Self {
+            ledger: Arc::new(ledger),
+            vouchers: BTreeMap::new(),
+        })
+    }
+
+    /// A cheater can put anything in the log. What the ledger rejects has no effect, here as
+    /// anywhere.
+    pub fn apply(&mut self, next: &Final) {
+        let ledger = Arc::make_mut(&mut self.ledger);
+        for entry in next.entries().filter_map(|entry| codec::decode(entry).ok()) {
+            if ledger.apply(&entry).is_ok()
+                && let Entry::Voucher(logged) = entry
+            {
+                let voucher = &logged.statement;
+                self.vouchers.insert(voucher.cleared.shard, digest(voucher));
+            }
+        }
+    }
+
+    pub fn has_voucher(&self, voucher: &Voucher) -> bool {
+        self.vouchers.get(&voucher.cleared.shard) == Some(&digest(voucher))
+    }
+
+    pub fn has_voucher_of(&self, shard: Shard) -> bool {
+        self.vouchers.contains_key(&shard)
+    }
+
+    /// Forgets the earlier windows of this window's deployment.
+    pub fn forget_before(&mut self, window: Window) {
+        Arc::make_mut(&mut self.ledger).forget_before(window);
+        let earlier = Window::first(window.deployment).shard(0)..window.shard(0);
+        self.vouchers
+            .extract_if(earlier, |_, _| true)
+            .for_each(drop);
+    }
+
+    pub fn into_ledger(self) -> Ledger {
+        Arc::unwrap_or_clone(self.ledger)
     }
 }
 
-/// Hands over each lot of the log, checked, until it has all that a quorum had when they first
+fn digest(voucher: &Voucher) -> Digest {
+    Digest::of("logged voucher", voucher)
+}
+
+/// Hands over each lot after the verifier's tip, checked, until it has all that a quorum had when they first
 /// answered. If fewer can be asked, it takes all of those.
 ///
 /// A window's head is signed by a quorum, of whom an honest one is in ours. So no window that was
@@ -45,18 +97,21 @@ pub(crate) fn apply(ledger: &mut Ledger, next: &Final) {
 ///
 /// Each operator is asked at its own pace, so one that is slow, or gives little at a time, holds up
 /// nobody.
-pub(crate) async fn read(source: &impl LogSource, roster: &Roster, take: impl FnMut(Final)) {
-    let mut reader = Reader {
-        verifier: Verifier::new(roster),
-        take,
-    };
+pub(crate) async fn read(
+    source: &impl LogSource,
+    roster: &Roster,
+    verifier: &mut Verifier,
+    take: impl FnMut(Final),
+) {
+    let start = verifier.tip().view;
+    let mut reader = Reader { verifier, take };
     let operators = source.log_operators();
     let quorum = roster.committee().quorum().min(operators.len());
     let nonce = source.host().rng().random();
     let ask = |operator, after, partial, pause| ask(source, nonce, operator, after, partial, pause);
     let mut questions: FuturesUnordered<_> = operators
         .into_iter()
-        .map(|operator| ask(operator, 0, None, Duration::ZERO))
+        .map(|operator| ask(operator, start, None, Duration::ZERO))
         .collect();
     // The first that each has stated. Later ones could stay ahead of us for ever.
     let mut stated_tips = BTreeMap::new();
@@ -136,12 +191,12 @@ async fn ask(
     (operator, after, heard)
 }
 
-struct Reader<Take> {
-    verifier: Verifier,
+struct Reader<'a, Take> {
+    verifier: &'a mut Verifier,
     take: Take,
 }
 
-impl<Take: FnMut(Final)> Reader<Take> {
+impl<Take: FnMut(Final)> Reader<'_, Take> {
     /// Takes lots up to the first that is false, or that is only a head.
     fn take_lots(&mut self, lots: &[Bytes]) -> Option<Partial> {
         for bytes in lots {

@@ -1,16 +1,23 @@
+mod live;
+
 use crate::files;
 use anyhow::{Result, ensure};
-use bulkhead_audit::{PublicRecord, ThinlyHeld};
+use bulkhead_audit::{Findings, PublicRecord, ThinlyHeld, Unvouched};
 use bulkhead_protocol::genesis::Cluster;
 use std::{io::Write, path::PathBuf};
 
-/// Check a public record offline: certificates, order, agreed sets and evidence
+/// Check a public record: certificates, order, agreed sets and evidence
 ///
-/// Every byte of DIR/record/ must follow from the operators' signatures.
+/// With DIR it works offline, and every byte of DIR/record/ must follow from the operators'
+/// signatures. With --live it fetches the record from the running cluster.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// What `bulkhead run --out` or `bulkhead bidder DIR audit --out` wrote, or the record's own folder
-    dir: PathBuf,
+    /// What `bulkhead run --out`, `bulkhead audit --live --out` or `bulkhead bidder DIR audit --out`
+    /// wrote, or the record's own folder
+    #[arg(required_unless_present = "live", conflicts_with = "live")]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    cluster_access: live::Arguments,
     /// Also insist that the operators are those of this cluster.toml
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
@@ -20,7 +27,15 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { dir, cluster, json } = arguments;
+    let Arguments {
+        dir,
+        cluster_access,
+        cluster,
+        json,
+    } = arguments;
+    let Some(dir) = dir else {
+        return live::run(cluster_access, cluster.as_deref(), json);
+    };
     let folder = if dir.join("record.json").exists() {
         dir
     } else {
@@ -40,7 +55,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
             file.display()
         );
     }
+    report(found, json)
+}
 
+fn describe(
+    Unvouched {
+        round,
+        stage,
+        shard,
+    }: Unvouched,
+) -> String {
+    format!("the log has no voucher for shard {shard} of round {round}, stage {stage}")
+}
+
+fn report(found: Findings, json: bool) -> Result<()> {
     let mut out = std::io::stdout().lock();
     if json {
         return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&found)?)?);
@@ -68,6 +96,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         writeln!(out, "named    nobody")?;
     } else {
         writeln!(out, "named    {}", blamed.join(", "))?;
+    }
+    for unvouched in &found.unvouched {
+        writeln!(out, "note: {}", describe(*unvouched))?;
     }
     if !found.thinly_held.is_empty() {
         writeln!(

@@ -2,13 +2,14 @@
 
 use crate::{files, home, print_line, values::seconds};
 use anyhow::{Context, Result, ensure};
-use bulkhead_audit::{Findings, Keep, LiveAudit};
+use bulkhead_audit::{Findings, LiveAudit, audit_as_party, fetch_as_party};
 use bulkhead_client::{Client, Config};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::genesis::Cluster;
 use serde_json::json;
 use std::{
+    io::Write,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -29,7 +30,8 @@ pub struct Arguments {
     /// Also write the record to this new folder, for anyone to audit offline
     #[arg(long, value_name = "DIR", requires = "live")]
     out: Option<PathBuf>,
-    /// How long to wait for the log, or for one window's record. With --follow it only warns then
+    /// How long to wait for the log, or for one shard's record. With --follow a late record is only
+    /// warned of
     #[arg(long = "patience", value_name = "SECONDS", default_value = "300", value_parser = seconds)]
     timeout: Duration,
 }
@@ -63,57 +65,34 @@ impl Arguments {
         Ok(Config::new(cluster, deployment, key))
     }
 
-    async fn audit(&self, host: Host, config: Config, json: bool) -> Result<()> {
-        const SILENT: &str = "too few operators answer; is the cluster running?";
-        let starting = Client::start(host.clone(), config);
-        let client = host
-            .timeout(self.timeout, starting)
-            .await
-            .context(SILENT)??;
-        let keep = match self.out {
-            Some(_) => Keep::Record,
-            None => Keep::Nothing,
+    async fn audit(&self, host: Host, mut config: Config, json: bool) -> Result<()> {
+        config.start_patience = Some(self.timeout);
+        let client = Client::start(host, config).await?;
+        if self.follow {
+            return follow(LiveAudit::begin(client, self.timeout).await?, json).await;
+        }
+        let Some(out) = &self.out else {
+            return super::report(audit_as_party(&client, self.timeout).await?, json);
         };
-        let starting = LiveAudit::start(host.clone(), client.clone(), keep);
-        let mut audit = host
-            .timeout(self.timeout, starting)
-            .await
-            .context(SILENT)??;
-
-        loop {
-            let before = audit.findings()?;
-            match self.check_next(&host, &mut audit).await? {
-                Some(window) if self.follow => show(window, &before, &audit.findings()?, json)?,
-                Some(_) => {}
-                None if self.follow && audit.await_next().await? => {}
-                None => break,
-            }
-        }
-
-        let found = audit.findings()?;
-        if let Some(out) = &self.out {
-            audit.into_record().write(out, client.engine())?;
-        }
-        if self.follow && json {
-            return Ok(());
-        }
+        let (record, found) = fetch_as_party(&client, self.timeout).await?;
+        record.write(out, client.engine())?;
         super::report(found, json)
     }
+}
 
-    async fn check_next(&self, host: &Host, audit: &mut LiveAudit) -> Result<Option<Window>> {
-        let Window { round, stage, .. } = audit.next_window();
-        let mut checking = std::pin::pin!(audit.check_next());
-        loop {
-            if let Some(checked) = host.timeout(self.timeout, &mut checking).await {
-                return checked;
-            }
-            let complaint = format!(
-                "the log has agreed round {round}, stage {stage}, but no operator gives a sound record of it"
-            );
-            ensure!(self.follow, "{complaint}");
-            eprintln!("warning: {complaint}");
-        }
+async fn follow(mut audit: LiveAudit, json: bool) -> Result<()> {
+    let warn = |overdue| {
+        writeln!(std::io::stderr(), "warning: {overdue}").ok();
+    };
+    let mut found = audit.findings()?;
+    while let Some(window) = audit.follow(warn).await? {
+        let before = std::mem::replace(&mut found, audit.findings()?);
+        show(window, &before, &found, json)?;
     }
+    if json {
+        return Ok(());
+    }
+    super::report(found, json)
 }
 
 /// One line for what a window has added to the findings.
@@ -124,6 +103,8 @@ fn show(window: Window, before: &Findings, after: &Findings, json: bool) -> Resu
     let thinly_held = &after.thinly_held[before.thinly_held.len()..];
     let named_bidders = after.named_bidders.difference(&before.named_bidders);
     let named: Vec<_> = after.blamed.iter().chain(named_bidders).cloned().collect();
+    let mut unvouched = after.unvouched.clone();
+    unvouched.retain(|shard| !before.unvouched.contains(shard));
     if json {
         return print_line(json!({
             "round": round,
@@ -132,6 +113,7 @@ fn show(window: Window, before: &Findings, after: &Findings, json: bool) -> Resu
             "results": results,
             "named": named,
             "thinly_held": thinly_held,
+            "unvouched": unvouched,
         }));
     }
     let mut line = format!("round {round}, stage {stage} is sound: {bids} bids, {results} results");
@@ -140,6 +122,9 @@ fn show(window: Window, before: &Findings, after: &Findings, json: bool) -> Resu
     }
     if !thinly_held.is_empty() {
         line += &format!("; {} sheets are in few books", thinly_held.len());
+    }
+    for shard in unvouched {
+        line += &format!("; {}", super::describe(shard));
     }
     print_line(line)
 }
