@@ -1,4 +1,5 @@
 mod limits;
+mod successor;
 mod time;
 
 use super::status::describe_circuits;
@@ -94,7 +95,7 @@ enum Action {
         #[arg(long, value_name = "SIZE", value_parser = size)]
         disk: Option<u64>,
     },
-    /// Revoke a bidder's admission
+    /// Revoke a bidder's admission, to the rule's later versions too
     Revoke {
         /// The name under which the program is deployed
         deployment: String,
@@ -104,7 +105,8 @@ enum Action {
     /// List auctions, from a CSV file with a column for each of the program's parameters
     ///
     /// It may also have the columns round and auction, as a workload's auctions.csv has. Without
-    /// the latter the auctions count from 0.
+    /// the latter the auctions count from 0. Auctions that parties post are numbered after those
+    /// that are listed when the round before closes, so list a round ahead of that.
     List {
         /// The name under which the program is deployed
         deployment: String,
@@ -147,6 +149,19 @@ enum Action {
         deployment: String,
         #[command(flatten)]
         tuning: Tuning,
+    },
+    /// Offer a deployment's parties a later deployment as the rule's new version
+    ///
+    /// They are admitted to it with the names and keys that they have. Each party's agent shows what
+    /// it releases differently, and bids nothing under it until the party accepts. The old rule runs
+    /// until it is retired. Run this again to carry over parties that were admitted since.
+    Succeed {
+        /// The name under which the old version is deployed
+        deployment: String,
+        /// The name under which the new one is
+        successor: String,
+        #[command(flatten)]
+        quota: limits::QuotaOptions,
     },
     /// Make the rounds that are open the last
     Retire {
@@ -308,6 +323,15 @@ impl AdminSession {
             } => self.close(&deployment, round, stage).await,
             Action::Circuits { deployment, tuning } => {
                 self.move_circuits(&deployment, &tuning).await
+            }
+            Action::Succeed {
+                deployment,
+                successor,
+                quota,
+            } => {
+                let done = self.succeed(&deployment, &successor, quota).await?;
+                self.warn_of_overrun(&successor).await?;
+                Ok(done)
             }
             Action::Retire { deployment: name } => {
                 let (deployment, _) = self.find(&name).await?;
@@ -675,12 +699,15 @@ fn check_numbering(auctions: &[Listing], deployment: &Deployment) -> Result<()> 
             next = next.max(auction + 1);
         }
         // Operators would refuse too, but only once the first part of the file is listed for good.
+        let round = listings[0].round;
+        let mut room = deployment.auctions_max();
+        if !deployment.has_postings_for(round) {
+            room = room.saturating_sub(deployment.load(round - 1, &[]).postings);
+        }
         ensure!(
-            u64::from(next) <= deployment.auctions_max(),
-            "nothing was listed: round {} would have {next} auctions, and the memory and the disk pay \
-             for {}; raise them with `admin limit --memory` or `--disk`",
-            listings[0].round,
-            deployment.auctions_max()
+            u64::from(next) <= room,
+            "nothing was listed: round {round} would have {next} auctions, and the memory and the disk pay \
+             for {room} besides any postings; raise them with `admin limit --memory` or `--disk`"
         );
     }
     Ok(())

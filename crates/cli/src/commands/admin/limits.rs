@@ -24,23 +24,28 @@ use std::{
 /// What is left out stays as it is, or at the default.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::Args)]
 pub struct QuotaOptions {
-    /// How many bids each may send to one shard of one window, with amendments and withdrawals
+    /// How many bids each may send in a window for the auctions of any one shard, with amendments and withdrawals
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     bids: Option<u64>,
-    /// In how many sheets
+    /// How many sheets each may send in a window, for all shards together
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     sheets: Option<u64>,
     /// How many slots each may use in one auction
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     slots: Option<u16>,
+    /// How many auctions each may post for one round, with changes and withdrawals, if the program
+    /// lets it post. With 0 it can only bid
+    #[arg(long, value_name = "N")]
+    postings: Option<u64>,
 }
 
 impl QuotaOptions {
-    fn or(self, other: Quota) -> Quota {
+    pub(super) fn or(self, other: Quota) -> Quota {
         Quota {
             bids: self.bids.unwrap_or(other.bids),
             sheets: self.sheets.unwrap_or(other.sheets),
             slots: self.slots.unwrap_or(other.slots),
+            postings: self.postings.unwrap_or(other.postings),
         }
     }
 }
@@ -170,7 +175,7 @@ impl AdminSession {
         let changes_quotas = options != QuotaOptions::default();
         ensure!(
             changes_quotas != names.is_empty(),
-            "name parties or roles, and give --bids, --sheets or --slots"
+            "name parties or roles, and give --bids, --sheets, --slots or --postings"
         );
         let changes_capacity = memory_bytes.is_some() || disk_bytes.is_some();
         if !changes_quotas && !changes_capacity {
@@ -303,7 +308,7 @@ fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Re
 }
 
 /// The ledger's own check, with the numbers and the remedies, and then that of the time.
-fn check_fit(
+pub(super) fn check_fit(
     deployment: &Deployment,
     capacity: Capacity,
     changes: &[(Party, Quota)],
@@ -318,9 +323,16 @@ fn check_fit(
         let most = capacity.sender_entries;
         entries = format!("{} outputs to senders of {most}, ", load.sender_entries);
     }
+    let auctions_max = capacity
+        .auctions
+        .saturating_mul(deployment.program.clearing_shards().into());
+    let mut postings = String::new();
+    if load.postings > 0 {
+        postings = format!(" {} postings of {auctions_max} auctions,", load.postings);
+    }
     bail!(
-        "{reason}: {entries}{} bids of {}, {} sheets of {}, and {} bids in one auction of {}.\n\
-         Give less with --bids, --sheets or --slots, or make room with `admin limit --memory` or `--disk`.",
+        "{reason}: {entries}{} bids of {}, {} sheets of {},{postings} and {} bids in one auction of {}.\n\
+         Give less with --bids, --sheets, --slots or --postings, or make room with `admin limit --memory` or `--disk`.",
         load.bids,
         capacity.bids,
         load.sheets,
@@ -357,7 +369,7 @@ fn show(deployment: &Deployment, interface: &Interface) -> String {
     let capacity = deployment.capacity();
     let load = deployment.load(round, &[]);
     let mut lines = vec![format!(
-        "from round {round}, each shard has quotas for {} of {} bids and {} of {} sheets, in {} MiB of memory and {} MiB of disk",
+        "from round {round}, the fullest shard has quotas for {} of {} bids and {} of {} sheets, in {} MiB of memory and {} MiB of disk",
         load.bids,
         capacity.bids,
         load.sheets,
@@ -365,10 +377,11 @@ fn show(deployment: &Deployment, interface: &Interface) -> String {
         capacity.memory_bytes >> 20,
         capacity.disk_bytes >> 20
     )];
-    lines.push(format!(
-        "a round may list {} auctions",
-        deployment.auctions_max()
-    ));
+    let mut auctions = format!("a round may list {} auctions", deployment.auctions_max());
+    if interface.poster.is_some() {
+        auctions += &format!(", of which {} are kept for postings", load.postings);
+    }
+    lines.push(auctions);
     lines.extend(describe(
         interface,
         &Vec::from_iter(deployment.quotas(round)),
@@ -377,23 +390,31 @@ fn show(deployment: &Deployment, interface: &Interface) -> String {
 }
 
 /// One line for each quota that some members of a role have.
-fn describe(interface: &Interface, quotas: &[(Party, Quota)]) -> Vec<String> {
+pub(super) fn describe(interface: &Interface, quotas: &[(Party, Quota)]) -> Vec<String> {
     let mut groups = BTreeMap::<_, Vec<Party>>::new();
     for (party, quota) in quotas {
         groups
-            .entry((party.role, quota.bids, quota.sheets, quota.slots))
+            .entry((
+                party.role,
+                quota.bids,
+                quota.sheets,
+                quota.slots,
+                quota.postings,
+            ))
             .or_default()
             .push(*party);
     }
     let mut lines = Vec::new();
-    for ((_, bids, sheets, slots), parties) in groups {
+    for ((_, bids, sheets, slots, postings), parties) in groups {
         let mut who = interface.party_name(parties[0]);
         if parties.len() > 1 {
             who += &format!(" and {} more", parties.len() - 1);
         }
-        lines.push(format!(
-            "  {who}: {bids} bids, {sheets} sheets, {slots} slots"
-        ));
+        let mut line = format!("  {who}: {bids} bids, {sheets} sheets, {slots} slots");
+        if interface.check_poster(parties[0]).is_ok() {
+            line += &format!(", {postings} postings");
+        }
+        lines.push(line);
     }
     lines
 }

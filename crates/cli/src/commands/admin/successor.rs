@@ -59,11 +59,14 @@ impl AdminSession {
         // An administrator who comes after the others have done it must not start another motion.
         let is_linked = old.successor().is_some_and(|it| it.id == new.id);
         if !is_linked || !bidders.is_empty() {
-            self.enact(Change::Succeed {
-                deployment: old.id,
-                successor: new.id,
-                bidders,
-            })
+            self.enact(
+                &old,
+                Change::Succeed {
+                    deployment: old.id,
+                    successor: new.id,
+                    bidders,
+                },
+            )
             .await?;
         }
         lines.push(format!(
