@@ -388,7 +388,7 @@ fn terms(number: u32, reference: u64, version: u64, lane: u64) -> Terms {
 
 /// Its ciphertext counts the bytes, so that each row's part can be told.
 fn sheet_of_terms(ledger: &Ledger, party: Party, terms: &[Terms]) -> Sheet {
-    let index = ledger.deployments()[1].program.intake_shard(party);
+    let index = ledger.deployments()[1].program.intake_shard(party).index();
     let header = Header {
         bids: Vec::new(),
         terms: terms.to_vec(),
