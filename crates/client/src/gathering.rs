@@ -74,8 +74,12 @@ pub(crate) async fn gather(
 async fn watch(opener: Arc<Opener>, window: Window, also: Interest) -> Result<Vec<Opened>, Error> {
     let client = opener.client.clone();
     let shards = client.program().shards;
+    let question = also.name();
     let is_answer = move |reply: &Reply| match reply {
-        Reply::Results(answer) => answer.head.statement.window == window,
+        // Another reader of this party may have asked for more, and honest operators tell us both.
+        Reply::Results(answer) => {
+            answer.head.statement.window == window && answer.question == question
+        }
         Reply::Certified(head) => head.statement.window == window,
         _ => false,
     };
@@ -371,7 +375,7 @@ fn add_claims(
     let mut named = BTreeMap::<u16, Vec<AuctionId>>::new();
     if let Interest::These(auctions) = also {
         for &auction in auctions.iter().filter(|it| **it < head.auctions) {
-            let index = program.shard_of(auction);
+            let index = program.clearing_shard(auction).index();
             named.entry(index).or_default().push(auction);
         }
     }
@@ -447,7 +451,7 @@ async fn next_page(shards: &mut [ShardState]) -> Result<Vec<Opened>, Error> {
     select_all(pages).await.0
 }
 
-/// Whether a claim has all that was asked for by name. If not, it may answer an earlier question.
+/// Whether a claim has all that was asked for by name.
 fn covers(shown: &[(AuctionId, u64)], named: impl IntoIterator<Item = AuctionId>) -> bool {
     // An operator that names an auction twice must not count twice.
     if !shown.is_sorted_by(|earlier, later| earlier.0 < later.0) {
@@ -504,6 +508,7 @@ mod tests {
             shards: Digest::ZERO,
         };
         let answer = Answer {
+            question: Interest::NamingMe.name(),
             head: SignedHead {
                 statement,
                 signatures: Vec::new(),

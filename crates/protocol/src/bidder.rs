@@ -34,7 +34,7 @@ use std::{ops::Range, time::Duration};
 /// The largest request that a gateway takes.
 pub const REQUEST_BYTES_MAX: usize = 4 << 20;
 
-/// A [`Request::Watch`] that names more auctions than this may be answered with all of the shard's,
+/// A [`Request::Watch`] that names more auctions than this may be answered with all of the window's,
 /// since the worker need not keep so long a list.
 pub const EXACT_WATCH_MAX: usize = 1 << 10;
 
@@ -158,6 +158,13 @@ pub enum Interest {
     NamingMe,
     /// Rising.
     These(Vec<AuctionId>),
+}
+
+impl Interest {
+    /// Stands for it in an [`Answer`].
+    pub fn name(&self) -> Digest {
+        Digest::of("interest", self)
+    }
 }
 
 /// An auction's number, and its parameters.
@@ -294,6 +301,9 @@ pub struct PostedPage {
 /// One operator's answer to `Watch`. When all is well there is one, which speaks for every shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
+    /// The [name](Interest::name) of what was asked for. A party may have several questions open
+    /// about one window, and the answer to a wider one would otherwise pass for that to a narrower.
+    pub question: Digest,
     pub head: SignedHead,
     /// The shards that it does not speak for, rising. Another answer may.
     pub absent: Vec<u16>,

@@ -25,21 +25,16 @@ impl Client {
     /// Proves one auction's result in one stage, with this party's private outputs. It waits until
     /// the operators have vouched for the window, about a second after its results.
     pub async fn prove_award(&self, window: Window, auction: AuctionId) -> Result<Proof, Error> {
-        // This also takes the pad keys out of the results, if they are nowhere else any more.
-        let published = self.readable_results(window, &Focus::OWN).await?;
+        let published = self.results(window, &Focus::OWN).await?;
         if auction >= published.head.statement.auctions {
             return Err(Error::NoSuchAuction(auction));
-        }
-        let own = published.results.iter().find(|it| it.auction == auction);
-        if own.is_some_and(|result| result.is_unreadable) {
-            return Err(Error::Expired(window));
         }
         let (epoch, _) = self.listing(window.round, &[]).await;
         let download = ResultDownload {
             client: self,
-            shard: window.shard(self.program().shard_of(auction)),
+            shard: self.program().clearing_shard(auction).in_window(window),
             auction,
-            purpose: Purpose::Award(self.kept_pad_keys(epoch)),
+            purpose: Purpose::Award(self.keys_to_outputs(window, epoch).await),
         };
         let (result, disclosure) = Fetcher::new(&self.0.host, &download).run().await;
         Ok(self.proof_of(Claim::Award { result, disclosure }))
@@ -79,7 +74,10 @@ impl Client {
             }
             let download = ResultDownload {
                 client: self,
-                shard: first_stage.shard(self.program().shard_of(auction)),
+                shard: self
+                    .program()
+                    .clearing_shard(auction)
+                    .in_window(first_stage),
                 auction,
                 purpose: Purpose::Parameters,
             };
@@ -129,8 +127,7 @@ impl Client {
 
 #[derive(Clone)]
 enum Purpose {
-    /// A party that has no private output may have no pad keys.
-    Award(Option<Arc<PadKeys>>),
+    Award(Arc<PadKeys>),
     Parameters,
 }
 
@@ -194,8 +191,7 @@ impl Fetch for ResultDownload<'_> {
             let Purpose::Award(keys) = purpose else {
                 return Some((result, None));
             };
-            let disclosure =
-                keys.and_then(|keys| Disclosure::new(&keys.output_pads(), &excerpt, auction));
+            let disclosure = Disclosure::new(&keys.output_pads(), &excerpt, auction);
             let private = result.disclose(&subject, disclosure.as_ref()).ok()?;
             // A pad that masks nothing yet stays secret, whatever an operator has listed.
             Some((result, disclosure.filter(|_| private.is_some())))

@@ -17,7 +17,7 @@ use crate::{
 };
 use bulkhead_host::Sender;
 use bulkhead_primitives::{DeploymentId, Party, Shard, Window, codec};
-use bulkhead_protocol::bidder::Interest;
+use bulkhead_protocol::bidder::{EXACT_WATCH_MAX, Interest};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::Notify;
@@ -87,9 +87,10 @@ impl Gateway {
         }
         // A list of auctions waits in memory, so it may be no longer than the listing gives cause
         // for.
+        let question = also.name();
         let listed = deployment.auctions(window.round).len();
         if let Interest::These(these) = &also
-            && these.len() > listed.clamp(1 << 10, 1 << 16)
+            && these.len() > listed.clamp(EXACT_WATCH_MAX, 1 << 16)
         {
             also = Interest::All;
         }
@@ -97,7 +98,7 @@ impl Gateway {
         let watches = &self.delivery.watches;
         watches
             .lock()
-            .add(window, account.party, also, program.shards);
+            .add(window, account.party, question, also, program.shards);
         self.delivery.asked.notify_one();
     }
 
@@ -138,7 +139,7 @@ impl Gateway {
         }
         for &window in &due {
             let program = &view.deployment(window.deployment).program;
-            let shard_of = |auction| program.shard_of(auction);
+            let shard_of = |auction| program.clearing_shard(auction).index();
             let has_left = |party| self.account(window.deployment, party).direct_links() == 0;
             watches.lock().drop_departed(window, has_left);
             let by_shard = watches.lock().take_unsent(window, program.shards, shard_of);

@@ -6,7 +6,7 @@
 //! dead worker costs its operator's bidders one pause, and only its own shard's results.
 
 use crate::wire::{ShardReport, Ticket, Watch};
-use bulkhead_primitives::{DeploymentId, Instant, Party, Window};
+use bulkhead_primitives::{DeploymentId, Digest, Instant, Party, Window};
 use bulkhead_protocol::{
     bidder::{Answer, Interest, Part, Reply},
     page::PAGE_BYTES,
@@ -50,6 +50,8 @@ enum Progress {
 struct Pending {
     window: Window,
     party: Party,
+    /// Names what the bidder asked for, which `also` may go beyond.
+    question: Digest,
     also: Interest,
     /// The head that the reports so far were made under.
     head: Option<Arc<SignedHead>>,
@@ -67,11 +69,18 @@ struct Pending {
 
 impl Watches {
     /// Takes a bidder's request, or its repetition.
-    pub fn add(&mut self, window: Window, party: Party, also: Interest, shards: u16) {
+    pub fn add(
+        &mut self,
+        window: Window,
+        party: Party,
+        question: Digest,
+        also: Interest,
+        shards: u16,
+    ) {
         let own = self.by_party.entry((window.deployment, party)).or_default();
         let mut same_window = own.clone();
         same_window.retain(|ticket| self.pending[ticket].window == window);
-        let is_same = |ticket: &&Ticket| self.pending[*ticket].also == also;
+        let is_same = |ticket: &&Ticket| self.pending[*ticket].question == question;
         if let Some(&ticket) = same_window.iter().find(is_same) {
             // What we have told it may have been lost. If more is about to leave, it is only early.
             if !self.holding.contains(&ticket)
@@ -95,6 +104,7 @@ impl Watches {
         let pending = Pending {
             window,
             party,
+            question,
             also,
             head: None,
             progress: vec![Progress::Awaited; shards.into()],
@@ -337,6 +347,7 @@ impl Pending {
         self.held_bytes = 0;
         self.last_report = None;
         Some(Answer {
+            question: self.question,
             head,
             absent,
             parts: std::mem::take(&mut self.parts).into_iter().collect(),
@@ -347,7 +358,7 @@ impl Pending {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bulkhead_primitives::{Digest, OperatorId, Signature};
+    use bulkhead_primitives::{OperatorId, Signature};
     use bulkhead_protocol::results::Head;
     use bytes::Bytes;
     use std::time::Duration;
@@ -359,6 +370,12 @@ mod tests {
     };
     const SHARDS: u16 = 3;
     const NOW: Instant = Instant::LONG_AGO;
+
+    impl Watches {
+        fn ask(&mut self, window: Window, party: Party, also: Interest) {
+            self.add(window, party, also.name(), also, SHARDS);
+        }
+    }
 
     fn party(number: u32) -> Party {
         Party { number, role: 0 }
@@ -381,7 +398,7 @@ mod tests {
     fn two_watchers() -> Watches {
         let mut watches = Watches::default();
         for number in 0..2 {
-            watches.add(WINDOW, party(number), Interest::NamingMe, SHARDS);
+            watches.ask(WINDOW, party(number), Interest::NamingMe);
         }
         watches.take_unsent(WINDOW, SHARDS, |_| 0);
         watches
@@ -475,7 +492,7 @@ mod tests {
     fn a_repetition_asks_all_shards_again_unless_an_answer_is_about_to_leave() {
         let mut watches = two_watchers();
         let repeat = |watches: &mut Watches| {
-            watches.add(WINDOW, party(1), Interest::NamingMe, SHARDS);
+            watches.ask(WINDOW, party(1), Interest::NamingMe);
             let by_shard = watches.take_unsent(WINDOW, SHARDS, |_| 0);
             by_shard.iter().map(Vec::len).collect::<Vec<_>>()
         };
@@ -489,7 +506,7 @@ mod tests {
     fn while_the_shards_compute_a_repetition_goes_to_one_of_them_in_turn() {
         let mut watches = two_watchers();
         let repeat = |_| {
-            watches.add(WINDOW, party(1), Interest::NamingMe, SHARDS);
+            watches.ask(WINDOW, party(1), Interest::NamingMe);
             let by_shard = watches.take_unsent(WINDOW, SHARDS, |_| 0);
             by_shard.iter().map(Vec::len).collect::<Vec<_>>()
         };
@@ -499,7 +516,7 @@ mod tests {
     #[test]
     fn each_shard_is_asked_for_its_own_auctions_only() {
         let mut watches = Watches::default();
-        watches.add(WINDOW, party(0), Interest::These(vec![0, 2, 3]), SHARDS);
+        watches.ask(WINDOW, party(0), Interest::These(vec![0, 2, 3]));
         let by_shard = watches.take_unsent(WINDOW, SHARDS, |auction| (auction % 3) as u16);
         let asked: Vec<_> = by_shard.iter().map(|it| it[0].also.clone()).collect();
         assert_eq!(asked, [vec![0, 3], vec![], vec![2]].map(Interest::These));
@@ -519,11 +536,11 @@ mod tests {
     fn a_greedy_party_pushes_out_only_its_own_watches() {
         let mut watches = two_watchers();
         for auction in 0..1000 {
-            watches.add(WINDOW, party(1), Interest::These(vec![auction]), SHARDS);
+            watches.ask(WINDOW, party(1), Interest::These(vec![auction]));
         }
         assert_eq!(watches.pending.len(), 1 + INTERESTS_MAX);
         for round in 0..1000 {
-            watches.add(Window { round, ..WINDOW }, party(1), Interest::All, SHARDS);
+            watches.ask(Window { round, ..WINDOW }, party(1), Interest::All);
         }
         assert_eq!(watches.pending.len(), 1 + WATCHES_MAX);
         assert_eq!(watches.unsent.len(), WATCHES_MAX);
