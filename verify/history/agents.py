@@ -20,12 +20,25 @@ import tempfile
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any
 
 from faults import ROOT
 from history import oracle
+
+Json = Any
+Events = list[dict[str, Json]]
+# A round and an auction.
+Place = tuple[int, int]
+# A round, a party and its reference.
+PostingKey = tuple[int, str, int]
+# The status of the request that carried it, if one came, and its value.
+Bid = tuple[int | None, Json]
+# It yields each breach that it finds.
+Rule = Callable[[Events], Iterator[str]]
 
 OPERATORS = range(7)
 WORKERS = 3
@@ -38,13 +51,13 @@ SAVED = 200
 REFUSED = {409, 413, 422, 503}
 
 
-def nodes(*operators):
+def nodes(*operators: int) -> list[str]:
     return [f"{operator}.{node}" for operator in operators for node in ["control", *range(WORKERS)]]
 
 
 # For each round from 1, its faults as (seconds from the close, kind, processes, seconds that it lasts).
 # Postings are listed just after a close, and vouchers are made about a second after that.
-FAULTS = [
+FAULTS: list[list[tuple[float, str, list[str], float]]] = [
     [(-0.05, "kill", [f"{operator}.{operator % WORKERS}" for operator in range(5)], 4)],
     [(0.05, "kill", nodes(*OPERATORS), 2)],
     [(-1, "wipe", nodes(2), 1), (-0.5, "pause", nodes(5), 4)],
@@ -60,24 +73,24 @@ LAST_ROUND = len(FAULTS) + 1
 class Site:
     """The operators' nodes and the parties' agents, in one folder, with the record of what the parties were told."""
 
-    def __init__(self, folder, options):
+    def __init__(self, folder: Path, options: argparse.Namespace) -> None:
         self.folder = folder
         self.options = options
-        self.processes = {}
-        self.events = []
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.events: Events = []
         self.ended = threading.Event()
 
-    def run(self, *words):
+    def run(self, *words: object) -> subprocess.CompletedProcess[str]:
         command = [self.options.bin / "bulkhead", *map(str, words)]
         return subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=2 * PATIENCE_S)
 
-    def bulkhead(self, *words):
+    def bulkhead(self, *words: object) -> str:
         done = self.run(*words)
         if done.returncode != 0:
             raise RuntimeError(f"bulkhead {words[:2]}: {done.stderr}")
         return done.stdout.strip()
 
-    def start(self, name):
+    def start(self, name: str) -> None:
         words = ["agent", name, "--port", "0"]
         if "." in name:
             operator, node = name.split(".")
@@ -87,7 +100,7 @@ class Site:
             command = [self.options.bin / "bulkhead", *words]
             self.processes[name] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
 
-    def up(self):
+    def up(self) -> None:
         hosts = ["--operator=127.0.0.1"] * len(OPERATORS)
         self.bulkhead("configure", ".", "--port", self.options.port, "--workers-per-host", WORKERS, *hosts)
         for name in nodes(*OPERATORS):
@@ -100,13 +113,13 @@ class Site:
         for party in keys:
             self.start(party)
 
-    def down(self):
+    def down(self) -> None:
         self.ended.set()
         for process in self.processes.values():
             process.kill()
             process.wait()
 
-    def strike(self, delay_s, kind, names, duration_s):
+    def strike(self, delay_s: float, kind: str, names: list[str], duration_s: float) -> None:
         time.sleep(max(delay_s, 0))
         self.note("fault", kind=kind, names=names)
         for name in names:
@@ -122,10 +135,10 @@ class Site:
                 shutil.rmtree(self.folder / f"operator-{operator}" / (node if node == "control" else f"worker-{node}"))
             self.start(name)
 
-    def note(self, event, **fields):
+    def note(self, event: str, **fields: Json) -> None:
         self.events.append({"at_us": time.time_ns() // 1_000, "event": event, **fields})
 
-    def ask(self, party, method, path, body=None):
+    def ask(self, party: str, method: str, path: str, body: Json = None) -> tuple[int | None, Json]:
         """The status and the JSON of the answer, or two Nones."""
         connection = http.client.HTTPConnection("agent")
         connection.sock = socket.socket(socket.AF_UNIX)
@@ -140,7 +153,7 @@ class Site:
         finally:
             connection.close()
 
-    def until(self, party, path, is_wanted=lambda _: True):
+    def until(self, party: str, path: str, is_wanted: Callable[[Json], object] = lambda _: True) -> Json:
         deadline = time.monotonic() + PATIENCE_S
         while True:
             code, answer = self.ask(party, "GET", path)
@@ -149,18 +162,18 @@ class Site:
             if time.monotonic() > deadline or self.ended.wait(0.05):
                 raise RuntimeError(f"{party} waited in vain for {path}: {code} {answer}")
 
-    def window(self, party, round_):
+    def window(self, party: str, round_: int) -> Json:
         """The open window, once it is this round's or a later one."""
         return self.until(party, "status", lambda status: status["window"] and status["window"]["round"] >= round_)["window"]
 
 
-def post_loads(site, party):
+def post_loads(site: Site, party: str) -> None:
     rng = random.Random(party)
     references = itertools.count()
-    changeable = defaultdict(list)
+    changeable: dict[int, list[int]] = defaultdict(list)
     while (round_ := site.until(party, "status", lambda status: status["posting_round"])["posting_round"]) <= LAST_ROUND:
         terms = {"reserve": rng.randrange(1_000, 2_000), "max_transit": rng.randrange(10, 40)}
-        body = {"parameters": {"miles": rng.randrange(1, 60_000)}, "inputs": {"terms": terms}}
+        body: Json = {"parameters": {"miles": rng.randrange(1, 60_000)}, "inputs": {"terms": terms}}
         if changeable[round_] and rng.random() < 0.4:
             reference = changeable[round_].pop(rng.randrange(len(changeable[round_])))
             body = rng.choice([body, body, None, body | {"inputs": {}}])
@@ -173,7 +186,7 @@ def post_loads(site, party):
         time.sleep(rng.uniform(0.05, 0.15))
 
 
-def place_bids(site, party):
+def place_bids(site: Site, party: str) -> None:
     """Each auction has one cheap carrier, who bids first. So the price is often the secret reserve."""
     rng = random.Random(party)
     for round_ in range(1, LAST_ROUND + 1):
@@ -194,32 +207,33 @@ def place_bids(site, party):
             time.sleep(0.15)
 
 
-def draw_bid(rng, party, auction):
+def draw_bid(rng: random.Random, party: str, auction: int) -> Json:
     is_cheap = CARRIERS[auction % len(CARRIERS)] == party
     linehaul = rng.randrange(500, 1_100) if is_cheap else rng.randrange(900, 4_000)
     return {"auction": auction, "value": {"linehaul": linehaul, "fuel": 0, "transit": rng.randrange(15)}}
 
 
-def deal_faults(site, pool):
+def deal_faults(site: Site, pool: ThreadPoolExecutor) -> None:
     for round_, faults in enumerate(FAULTS, start=1):
         site.window(SHIPPERS[-1], round_)
 
-        def is_near(status):
-            return status["window"]["round"] > round_ or (status["window"]["closes_in_ms"] or 0) < 4_500
+        def is_near(status: Json, round_: int = round_) -> bool:
+            return bool(status["window"]["round"] > round_ or (status["window"]["closes_in_ms"] or 0) < 4_500)
 
         left_s = (site.until(SHIPPERS[-1], "status", is_near)["window"]["closes_in_ms"] or 0) / 1_000
-        for strike in [pool.submit(site.strike, left_s + at_s, *fault) for at_s, *fault in faults]:
+        strikes = [pool.submit(site.strike, left_s + at_s, kind, names, lasts_s) for at_s, kind, names, lasts_s in faults]
+        for strike in strikes:
             strike.result()
 
 
-def read_back(site, party):
+def read_back(site: Site, party: str) -> None:
     """Notes a party's results, its postings' fates, its awards, and what `verify` says of one award of each round."""
     for round_ in range(1, LAST_ROUND + 1):
         for results in site.until(party, f"rounds/{round_}/results", bool):
             site.note("results", party=party, **results)
         if party in SHIPPERS:
             site.note("fates", party=party, round=round_, postings=site.until(party, f"rounds/{round_}/postings"))
-    awards = []
+    awards: list[Json] = []
     while page := site.until(party, f"awards?before={awards[-1]['id']}" if awards else "awards"):
         awards += page
     site.note("awards", party=party, awards=awards)
@@ -230,7 +244,7 @@ def read_back(site, party):
         site.note("proof", party=party, award=award, code=done.returncode, said=done.stdout + done.stderr)
 
 
-def offer_a_successor(site, pool):
+def offer_a_successor(site: Site, pool: ThreadPoolExecutor) -> None:
     """The offer is made while two operators are down, and then all are killed. One party accepts."""
     outage = pool.submit(site.strike, 0, "kill", nodes(1, 5), 4)
     site.bulkhead("admin", "deploy", ROOT / "examples/lane.bh", "--name", "lane-2", "--shards", WORKERS)
@@ -248,7 +262,7 @@ def offer_a_successor(site, pool):
     site.note("accepted", party=party, code=code, answer=answer)
 
 
-def record(site):
+def record(site: Site) -> None:
     with ThreadPoolExecutor(32) as pool:
         try:
             site.up()
@@ -268,13 +282,13 @@ def record(site):
             (site.folder / "agents.jsonl").write_text("".join(json.dumps(event) + "\n" for event in site.events))
 
 
-def of_kind(events, kind):
+def of_kind(events: Events, kind: str) -> Events:
     return [event for event in events if event["event"] == kind]
 
 
-def possible_postings(events):
+def possible_postings(events: Events) -> dict[PostingKey, list[Json]]:
     """By round, party and reference, the bodies that may stand. None is no auction."""
-    possible = defaultdict(lambda: [None])
+    possible: dict[PostingKey, list[Json]] = defaultdict(lambda: [None])
     for post in of_kind(events, "post"):
         key = post["round"], post["party"], post["reference"]
         if post["code"] == SAVED:
@@ -284,7 +298,7 @@ def possible_postings(events):
     return possible
 
 
-def listed_postings(events):
+def listed_postings(events: Events) -> dict[Place, PostingKey]:
     """By round and auction, the key of the posting that its poster was told has become it."""
     listed = {}
     for fates in of_kind(events, "fates"):
@@ -294,15 +308,15 @@ def listed_postings(events):
     return listed
 
 
-def results_by_auction(events):
-    results = defaultdict(dict)
+def results_by_auction(events: Events) -> dict[Place, dict[str, Json]]:
+    results: dict[Place, dict[str, Json]] = defaultdict(dict)
     for event in of_kind(events, "results"):
         for result in event["auctions"]:
             results[event["round"], result["auction"]][event["party"]] = result
     return results
 
 
-def postings_are_listed_once(events):
+def postings_are_listed_once(events: Events) -> Iterator[str]:
     """A saved posting is listed once and unchanged, and a withdrawn or refused one is not. All see one listing."""
     possible, listed = possible_postings(events), listed_postings(events)
     standing = set(listed.values())
@@ -311,13 +325,13 @@ def postings_are_listed_once(events):
         keys = sorted(key for key in standing if key[0] == listing["round"])
         if len(keys) != len(listing["auctions"]):
             yield f"{listing['party']} saw {len(listing['auctions'])} auctions in round {listing['round']}, not {len(keys)}"
-        for auction, (key, parameters) in enumerate(zip(keys, listing["auctions"])):
+        for auction, (key, parameters) in enumerate(zip(keys, listing["auctions"], strict=False)):
             posted = [body["parameters"] | {"shipper": key[1]} for body in possible[key] if body]
             if listed.get((key[0], auction)) != key or parameters not in posted:
                 yield f"{listing['party']} saw {key} as auction {auction} with {parameters}, and it was posted as {posted}"
 
 
-def possible_outcomes(auction, parameters, bodies, bids):
+def possible_outcomes(auction: int, parameters: Json, bodies: list[Json], bids: list[Bid]) -> Iterator[Json]:
     """The oracle's outcome for each way in which the requests without a clear answer may have gone."""
     choices = [[bid] if code == SAVED else [bid, None] for code, bid in bids]
     for body, *chosen in itertools.product(bodies, *choices):
@@ -327,10 +341,10 @@ def possible_outcomes(auction, parameters, bodies, bids):
             yield oracle.lane(SimpleNamespace(auction=auction, **parameters), terms, offers)
 
 
-def results_follow_the_terms(events):
+def results_follow_the_terms(events: Events) -> Iterator[str]:
     """Whoever takes part gets the oracle's result for the saved bids, under the terms of the version that is listed."""
     possible, listed, results = possible_postings(events), listed_postings(events), results_by_auction(events)
-    bids = defaultdict(list)
+    bids: dict[Place, list[Bid]] = defaultdict(list)
     for event in of_kind(events, "bids"):
         for bid in event["bids"] if event["code"] not in REFUSED else ():
             bids[event["round"], bid["auction"]].append((event["code"], bid["value"] | {"party": event["party"]}))
@@ -349,7 +363,7 @@ def results_follow_the_terms(events):
             yield f"auction {place} names an honest party, or cannot be read"
 
 
-def awards_are_listed_and_proved(events):
+def awards_are_listed_and_proved(events: Events) -> Iterator[str]:
     """A party's list has each of its deals once, numbered without a gap, and a proof shows the true price."""
     deals = defaultdict(list)
     for place, heard in sorted(results_by_auction(events).items()):
@@ -367,7 +381,7 @@ def awards_are_listed_and_proved(events):
             yield f"{proof['party']} cannot prove {proof['award']}: {proof['said']}"
 
 
-def a_successor_waits_for_its_owner(events):
+def a_successor_waits_for_its_owner(events: Events) -> Iterator[str]:
     """Every party is offered the successor and stays with the old rule. One that accepts can post under the new."""
     for offer in of_kind(events, "offer"):
         if (offer["status"]["deployment"], offer["status"]["successor"]) != ("lane", "lane-2"):
@@ -375,7 +389,7 @@ def a_successor_waits_for_its_owner(events):
     yield from (f"no posting under the successor: {event}" for event in of_kind(events, "accepted") if event["code"] != SAVED)
 
 
-def all_goes_on(events):
+def all_goes_on(events: Events) -> Iterator[str]:
     """No process ends by itself, each round has one head, and the live audit passes."""
     yield from (f"these ended: {event['names']}" for event in of_kind(events, "ended") if event["names"])
     yield from (f"the audit failed: {event['said']}" for event in of_kind(events, "audit") if event["code"])
@@ -384,7 +398,7 @@ def all_goes_on(events):
         yield f"the heads are {sorted(heads)}"
 
 
-RULES = [
+RULES: list[Rule] = [
     postings_are_listed_once,
     results_follow_the_terms,
     awards_are_listed_and_proved,
@@ -393,23 +407,23 @@ RULES = [
 ]
 
 
-def lose_a_posting(events):
+def lose_a_posting(events: Events) -> None:
     saved = next(post for post in of_kind(events, "post") if post["code"] == SAVED)
     events.append(saved | {"reference": -1})
 
 
-def change_a_listing(events):
+def change_a_listing(events: Events) -> None:
     of_kind(events, "listing")[0]["auctions"][0]["miles"] += 1
 
 
-def change_the_reserves(events):
+def change_the_reserves(events: Events) -> None:
     for post in of_kind(events, "post"):
         if post["body"] and post["body"]["inputs"]:
             post["body"]["inputs"]["terms"]["reserve"] += 1
 
 
 # The checks can fail: each of these changes to the record must break its rule.
-DOCTORINGS = [
+DOCTORINGS: list[tuple[Rule, Callable[[Events], object]]] = [
     (postings_are_listed_once, lose_a_posting),
     (postings_are_listed_once, change_a_listing),
     (results_follow_the_terms, change_the_reserves),
@@ -420,7 +434,7 @@ DOCTORINGS = [
 ]
 
 
-def breaches(events):
+def breaches(events: Events) -> Iterator[str]:
     for rule in RULES:
         if found := list(rule(events)):
             yield f"{rule.__name__}, {len(found)} times: {found[0][:600]}"
@@ -431,7 +445,7 @@ def breaches(events):
             yield f"{rule.__name__} does not notice a doctored record"
 
 
-def summary(events):
+def summary(events: Events) -> str:
     requests = of_kind(events, "post") + of_kind(events, "bids")
     refused = sum(request["code"] in REFUSED for request in requests)
     saved = sum(request["code"] == SAVED for request in requests)
@@ -442,7 +456,7 @@ def summary(events):
     )
 
 
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--bin", type=lambda path: Path(path).resolve(), default=ROOT / "target/release", help="where the binary is")
     parser.add_argument("--port", type=int, default=17600, help="the first of 28 ports of loopback")
