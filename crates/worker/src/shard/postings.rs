@@ -4,18 +4,22 @@
 //! process that comes back starts again from its books or from the stored record.
 
 use super::ShardServer;
-use crate::Error;
+use crate::{Error, view::FeedState, worker::Worker};
 use bulkhead_host::DiskError;
 use bulkhead_intake::KeptSheet;
 use bulkhead_primitives::{Instant, Shard, Window};
 use bulkhead_protocol::{
     feed::Report,
-    ledger::Entry,
-    posting::{self, PostedRound, PostingsPage, PostingsVote},
+    ledger::{Deployment, Entry},
+    posting::{self, PostedRound, PostingsPage, PostingsVote, Resolution},
     terms::ListedPostings,
     timing,
 };
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
+
+/// How many of a shard's pages may be on their way to the log. They share the link to the control
+/// node with seals and results, and a full link drops what comes next.
+const ENTRIES_AT_ONCE: usize = 8;
 
 /// Waits until the postings for a round are listed. Gives the moment from which bidders have had
 /// all of the round's auctions, or that of the call if it is later.
@@ -78,46 +82,78 @@ async fn submit(server: &ShardServer, shard: Shard) -> Result<Infallible, DiskEr
     sheets.retain(|sheet| sheet.summary().postings > 0);
     let mut pages = Vec::new();
     if !sheets.is_empty() {
-        pages = worker
-            .host
-            .compute(move || pages_of(shard, &sheets))
-            .await?;
+        let deployment = worker.view().deployment(server.deployment).clone();
+        let cut = move || pages_of(shard, sheets, &deployment);
+        pages = worker.host.compute(cut).await?;
     }
 
     let vote = Entry::PostingsVote(worker.sign(PostingsVote::on(shard, &pages)));
-    loop {
-        submit_if_wanted(server, &vote);
-        let confirmed = worker.view.until(|view| {
-            view.deployment(server.deployment)
-                .has_confirmed_postings_of(shard)
-        });
-        let waited = worker.host.timeout(timing::RETRY, confirmed).await;
-        if waited.is_some() {
-            break;
-        }
-    }
+    submit_until_logged(worker, &[vote], timing::RETRY).await;
+    let is_confirmed = |view: &Arc<FeedState>| {
+        view.deployment(server.deployment)
+            .has_confirmed_postings_of(shard)
+    };
+    worker.view.until(is_confirmed).await;
     let pages: Vec<_> = pages.into_iter().map(Entry::PostingsPage).collect();
-    loop {
-        for page in &pages {
-            submit_if_wanted(server, page);
+    submit_until_logged(worker, &pages, timing::RESEND_MIN).await;
+    pending().await
+}
+
+/// Submits entries in order, [`ENTRIES_AT_ONCE`] ahead of the log, until it wants none of them.
+///
+/// They are repeated only while the log takes none, and ever more seldom. Otherwise a slow log would
+/// be made slower by the copies, which its nodes pass on to each other.
+async fn submit_until_logged(worker: &Worker, entries: &[Entry], first_pause: Duration) {
+    let submit_wanted = |entries: &[Entry]| {
+        let view = worker.view();
+        for entry in entries {
+            if view.ledger.allows(entry).is_ok() {
+                worker.report(&Report::Submit(entry.clone()));
+            }
         }
-        worker.host.sleep(timing::HEDGE).await;
+    };
+    let mut submitted = 0;
+    for (next, entry) in entries.iter().enumerate() {
+        let end = entries.len().min(next + ENTRIES_AT_ONCE);
+        submit_wanted(&entries[submitted..end]);
+        submitted = end;
+        let mut pause = first_pause;
+        loop {
+            let logged = worker.view.until(|view| view.ledger.allows(entry).is_err());
+            if worker.host.timeout(pause, logged).await.is_some() {
+                break;
+            }
+            submit_wanted(&entries[next..end]);
+            pause = timing::RESEND_MAX.min(2 * pause);
+        }
     }
 }
 
-fn submit_if_wanted(server: &ShardServer, entry: &Entry) {
-    let worker = &server.worker;
-    if worker.view().ledger.allows(entry).is_ok() {
-        worker.report(&Report::Submit(entry.clone()));
-    }
-}
-
-fn pages_of(shard: Shard, sheets: &[KeptSheet]) -> Result<Vec<PostingsPage>, DiskError> {
-    let mut postings = Vec::new();
-    for sheet in sheets {
-        for posting in &sheet.read()?.header.postings {
-            postings.push((sheet.party(), posting.clone()));
+/// This is heavy work.
+fn pages_of(
+    shard: Shard,
+    mut sheets: Vec<KeptSheet>,
+    deployment: &Deployment,
+) -> Result<Vec<PostingsPage>, DiskError> {
+    sheets.sort_by_key(KeptSheet::party);
+    let mut resolved = Vec::new();
+    for own_sheets in sheets.chunk_by(|one, other| one.party() == other.party()) {
+        let mut postings = Vec::new();
+        for sheet in own_sheets {
+            for posting in &sheet.read()?.header.postings {
+                postings.push((sheet.party(), posting.clone()));
+            }
         }
+        let mut own = posting::resolve(postings);
+        let overdrawn = deployment.overdrawn_posters(shard.window.round, &own);
+        // The ledger will list none of these, and needs only their number to see that. Their
+        // parameters could be many times what the log has been budgeted for.
+        if !overdrawn.is_empty() {
+            for posting in &mut own {
+                posting.resolution = Resolution::Withdrawn;
+            }
+        }
+        resolved.append(&mut own);
     }
-    Ok(PostingsPage::all_of(shard, &posting::resolve(postings)))
+    Ok(PostingsPage::all_of(shard, &resolved))
 }

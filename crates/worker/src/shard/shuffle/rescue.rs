@@ -13,7 +13,9 @@
 
 use super::outbox::Splitter;
 use crate::{
+    Error,
     gateway::TokenBucket,
+    latest::Latest,
     shard::ShardServer,
     wire::{CARRY_LIMITS, Greeting, RescueRequest},
 };
@@ -29,7 +31,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::Semaphore;
 
 /// How many requests of one operator a shard answers at once. If that operator has lost a worker,
 /// each of its other shards asks.
@@ -201,9 +203,9 @@ impl AgreedPages {
 
 /// What a shard keeps for answering [`fetch`].
 pub struct Rescuer {
-    /// For the windows of the backlog that somebody has asked about. Each is cut up only once, so
-    /// asking again and again gains a cheater nothing.
-    windows: Mutex<BTreeMap<Window, Arc<OnceCell<AgreedPages>>>>,
+    /// The windows of the backlog that somebody has asked about, with their pages once those are
+    /// cut. Each is cut only once, so asking again and again gains a cheater nothing.
+    windows: Latest<BTreeMap<Window, Option<Arc<AgreedPages>>>>,
     /// By operator, so that a cheater's flood delays only itself.
     limits: Vec<(Semaphore, TokenBucket)>,
 }
@@ -212,53 +214,96 @@ impl Rescuer {
     pub fn new(committee: Committee) -> Self {
         let limits = |_| (Semaphore::new(TRANSFERS_MAX), TokenBucket::default());
         Self {
-            windows: Mutex::default(),
+            windows: Latest::default(),
             limits: committee.operators().map(limits).collect(),
         }
     }
 
     pub fn forget_before(&self, window: Window) {
-        self.windows.lock().retain(|kept, _| *kept >= window);
+        let is_old = |kept: &Window| *kept < window;
+        if self.windows.read(|windows| windows.keys().any(is_old)) {
+            self.windows
+                .update(|windows| windows.retain(|kept, _| !is_old(kept)));
+        }
     }
+
+    /// Has the window cut, and waits for that. The cutting goes on if this is cancelled.
+    async fn pages(&self, window: Window) -> Arc<AgreedPages> {
+        if !self.windows.read(|windows| windows.contains_key(&window)) {
+            self.windows.update(|windows| {
+                windows.entry(window).or_default();
+            });
+        }
+        let cut = self.windows.find(|windows| windows.get(&window)?.clone());
+        cut.await
+    }
+}
+
+/// Cuts each window that is asked about, in a task of its own. To read a long record can take more
+/// time than any one reader waits, so no reader's request may carry that work.
+pub async fn cut_when_asked(server: Arc<ShardServer>) {
+    let windows = &server.rescuer.windows;
+    let mut cutting = BTreeMap::new();
+    loop {
+        windows
+            .until(|asked| !asked.keys().eq(cutting.keys()))
+            .await;
+        let asked: BTreeSet<Window> = windows.read(|asked| asked.keys().copied().collect());
+        cutting.retain(|window, _| asked.contains(window));
+        for window in asked {
+            let start = || server.worker.spawn_vital(cut(server.clone(), window));
+            cutting.entry(window).or_insert_with(start);
+        }
+    }
+}
+
+async fn cut(server: Arc<ShardServer>, window: Window) -> Result<(), Error> {
+    let listed = server.listed_postings(window).await;
+    let sheets = server.agreed_sheets(window).await;
+    let program = server.program.clone();
+    let spool = server.worker.spool();
+    let cut = move || AgreedPages::of(sheets, &program, listed, spool);
+    let pages = server.worker.host.compute(cut).await?;
+    server.rescuer.windows.update(|windows| {
+        if let Some(place) = windows.get_mut(&window) {
+            *place = Some(Arc::new(pages));
+        }
+    });
+    Ok(())
 }
 
 impl ShardServer {
     /// Answers one request of [`fetch`].
     pub async fn rescue(
-        self: &Arc<Self>,
+        &self,
         reader: OperatorId,
         window: Window,
         clearing: u16,
         request: RescueRequest,
         mut link: Link,
     ) -> Option<()> {
-        let host = &self.worker.host;
-        let view = self.worker.view();
-        let deployment = view.deployment(self.deployment);
-        // Nobody clears a window again once it is past the backlog. Our ledger may be a window
-        // behind the reader's.
-        let may_be_needed = window >= deployment.first_in_backlog()
-            && window <= deployment.first_open()
-            && window.stage < self.program.form.stages;
-        if !may_be_needed || clearing == self.index || clearing >= self.program.shards {
+        if !self.may_be_cleared(window) || clearing == self.index || clearing >= self.program.shards
+        {
             return None;
         }
-
+        let host = &self.worker.host;
         let (transfers, allowance) = self.rescuer.limits.get(reader.index())?;
-        let turn = host.timeout(timing::STEP_TIMEOUT, transfers.acquire());
-        let _turn = turn.await?.ok()?;
-        host.sleep(allowance.debt(host.now())).await;
+        let ready = async {
+            let agreed = self.rescuer.pages(window).await;
+            let turn = transfers.acquire().await;
+            host.sleep(allowance.debt(host.now())).await;
+            (agreed, turn)
+        };
+        let (agreed, _turn) = tokio::select! {
+            biased;
+            // An honest reader says nothing after its greeting. An operator may have thousands of
+            // links waiting here, and each would hold all that it has sent.
+            _ = link.receiver.recv() => return None,
+            ready = host.timeout(timing::STEP_TIMEOUT, ready) => ready?,
+        };
         allowance.charge(TRANSFER_BYTES, host.now());
 
-        let cell = self
-            .rescuer
-            .windows
-            .lock()
-            .entry(window)
-            .or_default()
-            .clone();
-        let agreed = cell.get_or_try_init(|| self.agreed_pages(window)).await;
-        let pages = &agreed.ok()?.0[usize::from(clearing)];
+        let pages = &agreed.0[usize::from(clearing)];
         match request {
             RescueRequest::Digests => {
                 let digests: Vec<Digest> = pages.iter().map(|(digest, _)| *digest).collect();
@@ -283,20 +328,16 @@ impl ShardServer {
         Some(())
     }
 
-    async fn agreed_pages(self: &Arc<Self>, window: Window) -> Result<AgreedPages, Unavailable> {
-        let host = &self.worker.host;
-        let sheets = host.timeout(timing::STEP_TIMEOUT, self.agreed_sheets(window));
-        let sheets = sheets.await.ok_or(Unavailable)?;
-        let listed = host.timeout(timing::STEP_TIMEOUT, self.listed_postings(window));
-        let listed = listed.await.ok_or(Unavailable)?;
-        let server = self.clone();
-        let cut = move || AgreedPages::of(sheets, &server.program, listed, server.worker.spool());
-        host.compute(cut).await.map_err(|_| Unavailable)
+    /// Nobody clears a window again once it is past the backlog. Our ledger may be a window behind
+    /// the reader's.
+    fn may_be_cleared(&self, window: Window) -> bool {
+        let view = self.worker.view();
+        let deployment = view.deployment(self.deployment);
+        window >= deployment.first_in_backlog()
+            && window <= deployment.first_open()
+            && window.stage < self.program.form.stages
     }
 }
-
-/// We do not have the agreed set, or cannot read it. The reader has other operators to ask.
-struct Unavailable;
 
 #[cfg(test)]
 mod tests {

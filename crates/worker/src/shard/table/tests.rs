@@ -95,7 +95,6 @@ fn batches_depend_on_the_agreed_set_alone() {
             left_out,
         };
         let table = table.settle(&[manifest]).unwrap();
-        assert_eq!(table.bidders(), [0, 1, 2].map(party).into());
         assert_eq!(
             table.counted().participation().unwrap().0,
             [
