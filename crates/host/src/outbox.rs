@@ -80,6 +80,18 @@ impl Sender {
         }
     }
 
+    /// Waits until no more than so much waits to be written, or the link is closed. It is for a use
+    /// that should hold less in memory than its link's queue would take.
+    pub async fn until_drained_to(&self, bytes: usize) {
+        loop {
+            let drained = self.0.drained.notified();
+            if self.unwritten_bytes() <= bytes || self.is_closed() {
+                return;
+            }
+            drained.await;
+        }
+    }
+
     /// Says that so many frames are about to come, so that they share a write, and most likely a
     /// packet. No frame waits longer than `timeout` for the rest.
     pub fn expect(&self, frames: usize, timeout: Duration) {

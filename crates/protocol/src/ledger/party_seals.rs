@@ -6,7 +6,7 @@ use crate::{
     party_seal::{PARTY_SEAL_SHEETS_MAX, PartySeal, PartySeals},
     sheet::SheetId,
 };
-use bulkhead_primitives::{DeploymentId, Party, Shard, Signed, Window};
+use bulkhead_primitives::{DeploymentId, Digest, Party, Shard, Signed, Window};
 use std::sync::Arc;
 
 impl Ledger {
@@ -18,6 +18,21 @@ impl Ledger {
         };
         // Fewer lists than a quorum's may all lack a sheet that is saved.
         self.is_quorum(logged) && !logged.sheets.contains(sheet)
+    }
+
+    /// Covers all that decides which sheets of a window count: every shard's seals and party seals.
+    /// `None` unless the window is agreed and remembered.
+    pub fn agreement_digest(&self, window: Window) -> Option<Digest> {
+        let deployment = self.deployment(window.deployment)?;
+        if deployment.stand(window) != WindowState::Agreed {
+            return None;
+        }
+        let of_shard = |index| {
+            let shard = window.shard(index);
+            (self.seals(shard), deployment.party_seals.get(&shard))
+        };
+        let shards: Vec<_> = (0..deployment.program.shards).map(of_shard).collect();
+        Some(Digest::of("agreement on a window", &shards))
     }
 
     /// Whether the party is revoked, and no sheet that it makes from now on can count anywhere.

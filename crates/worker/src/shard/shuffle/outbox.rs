@@ -20,6 +20,9 @@ const PAGE_BYTES: usize = 32 << 10;
 /// clearing shard knows enough to forecast its triples, and the number of frames grows only with the
 /// logarithm of a small stream's length. No timer is needed for either.
 const HELD_BACK_PARTS: usize = 8;
+/// A page that waits in a link's queue is in memory, outside the spool's budget. There is a link for
+/// each sibling, and any of them may stop reading.
+const UNSENT_BYTES_MAX: usize = 8 * PAGE_BYTES;
 
 /// What one window's intake has for the clearing shards.
 pub struct Outbox {
@@ -126,6 +129,7 @@ impl Reader {
 
     async fn send_rest(&mut self, sender: &Sender) -> Result<(), DiskError> {
         loop {
+            sender.until_drained_to(UNSENT_BYTES_MAX).await;
             let number = self.pages_read;
             let message = match self.next().await {
                 Next::Page(page) => Streamed::Page {
@@ -259,7 +263,8 @@ pub async fn fill(live: WindowTask) -> Result<(), Error> {
     }
 }
 
-/// The numbers of the sheets that we hold and that do not count, rising.
+/// The numbers of the sheets that we hold and that do not count, rising: those in no sealed book, and
+/// those that are struck.
 fn left_out(agreed: &AgreedSet, held: u32) -> Arc<[u32]> {
     let mut counts = vec![false; held as usize];
     for (number, _) in &agreed.sheets {
