@@ -8,7 +8,7 @@
 use bulkhead_host::{DiskError, Extent, Spool};
 use bulkhead_primitives::{DeploymentId, Digest, Party, codec};
 use bulkhead_protocol::{
-    motion::clearing_shard,
+    shards::ClearingShard,
     sheet::{Bid, CheckedSheet, SHEET_BYTES_MAX, Sheet, SheetId},
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -51,7 +51,7 @@ impl Summary {
         let mut bids = BTreeMap::new();
         let by_auction = sheet.header.bids.chunk_by(|a, b| a.auction == b.auction);
         for run in by_auction {
-            let clearing = clearing_shard(run[0].auction, shards);
+            let clearing = ClearingShard::of(run[0].auction, shards).index();
             *bids.entry(clearing).or_default() += run.len() as u16;
         }
         // Nobody knows yet which shard will clear a posting's terms, so they take room in each.
