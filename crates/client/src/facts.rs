@@ -6,7 +6,10 @@ use crate::{
     quorum_rpc::{Answers, Inquiry, repeated},
 };
 use bulkhead_host::Host;
-use bulkhead_mpc_core::{HeldPadKeys, PadKeys, output_keys};
+use bulkhead_mpc_core::{
+    HeldPadKeys, PadKeys,
+    output_keys::{self, HeldOutputKeys, OwnOutputKeys},
+};
 use bulkhead_primitives::{Committee, SeedEpoch, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request, Welcome},
@@ -127,7 +130,11 @@ impl Client {
     }
 
     /// The keys to this party's private outputs in a window of this epoch.
-    pub(crate) async fn keys_to_outputs(&self, window: Window, epoch: SeedEpoch) -> Arc<PadKeys> {
+    pub(crate) async fn keys_to_outputs(
+        &self,
+        window: Window,
+        epoch: SeedEpoch,
+    ) -> Arc<OwnOutputKeys> {
         // The operators did not know the party's identity key then, so they used the seeds alone.
         if self.0.welcome.since > window {
             return self.early_output_keys().await;
@@ -136,7 +143,7 @@ impl Client {
     }
 
     /// The operators have them for good, so they are not saved.
-    async fn early_output_keys(&self) -> Arc<PadKeys> {
+    async fn early_output_keys(&self) -> Arc<OwnOutputKeys> {
         if let Some(keys) = self.0.early_output_keys.get() {
             return keys.clone();
         }
@@ -144,13 +151,13 @@ impl Client {
             let mut held = Vec::new();
             for (operator, reply) in answers {
                 if let Reply::EarlyOutputKeys(keys) = &**reply
-                    && let Ok(keys) = codec::decode::<HeldPadKeys>(keys)
+                    && let Ok(keys) = codec::decode::<HeldOutputKeys>(keys)
                 {
                     held.push((*operator, keys));
                 }
             }
             let shown = held.iter().map(|(operator, keys)| (*operator, keys));
-            PadKeys::agreed(self.committee(), shown)
+            OwnOutputKeys::agreed(self.committee(), shown)
         };
         let is_answer = |reply: &Reply| matches!(reply, Reply::EarlyOutputKeys(_));
         let inquiry = self.0.rpc.ask_all(&Request::EarlyOutputKeys, is_answer);
@@ -159,7 +166,7 @@ impl Client {
     }
 
     /// They take nothing but our identity key and the log's commitments, so they are not saved.
-    async fn output_keys(&self, epoch: SeedEpoch) -> Arc<PadKeys> {
+    async fn output_keys(&self, epoch: SeedEpoch) -> Arc<OwnOutputKeys> {
         if let Some(keys) = self.0.output_keys.lock().get(&epoch) {
             return keys.clone();
         }

@@ -5,7 +5,7 @@ use crate::{
 };
 use bulkhead_engine::Participant;
 use bulkhead_host::Task;
-use bulkhead_mpc_core::PadKeys;
+use bulkhead_mpc_core::output_keys::OwnOutputKeys;
 use bulkhead_primitives::{Certificate, OperatorId, Outcome, SeedEpoch, Window};
 use bulkhead_protocol::{
     result_view::ResultView,
@@ -26,7 +26,7 @@ pub(crate) struct Opener {
     pub client: Client,
     window: Window,
     /// They are fetched at once, but only a private output waits for them.
-    output_keys: Shared<Task<Arc<PadKeys>>>,
+    output_keys: Shared<Task<Arc<OwnOutputKeys>>>,
     /// A party that watches a window may be about to bid in it, and should not have to wait then.
     _fetching_pad_keys: Task<()>,
     votes: Mutex<HeadVotes>,
@@ -98,18 +98,18 @@ impl Opener {
         let needs_keys = results
             .iter()
             .any(|result| self.own_ciphertext(result).is_some());
-        let pad_keys = if needs_keys {
+        let output_keys = if needs_keys {
             Some(self.output_keys.clone().await)
         } else {
             None
         };
         let job = |results: Vec<ResultView>| {
             let opener = self.clone();
-            let pad_keys = pad_keys.clone();
+            let output_keys = output_keys.clone();
             move || -> Result<Vec<Opened>, Error> {
                 results
                     .into_iter()
-                    .map(|result| opener.open(result, pad_keys.as_deref()))
+                    .map(|result| opener.open(result, output_keys.as_deref()))
                     .collect()
             }
         };
@@ -134,7 +134,11 @@ impl Opener {
         Some(ciphertext)
     }
 
-    fn open(&self, result: ResultView, pad_keys: Option<&PadKeys>) -> Result<Opened, Error> {
+    fn open(
+        &self,
+        result: ResultView,
+        output_keys: Option<&OwnOutputKeys>,
+    ) -> Result<Opened, Error> {
         let ciphertext = self.own_ciphertext(&result).cloned();
         let ResultView {
             auction,
@@ -145,9 +149,9 @@ impl Opener {
         } = result;
         let mut private = None;
         if let Some(mut bytes) = ciphertext
-            && let Some(pad_keys) = pad_keys
+            && let Some(output_keys) = output_keys
         {
-            pad_keys.open_output(self.window, auction, &mut bytes);
+            output_keys.open_output(self.window, auction, &mut bytes);
             let participant = Participant {
                 window: self.window,
                 auction,

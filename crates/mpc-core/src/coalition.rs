@@ -39,7 +39,7 @@ impl Coalition {
     ) {
         let keys_of = |seeds: &Seeds| {
             let held = output_keys::held(seeds, window.deployment, party, identity);
-            held.map(|held| held.0).unwrap_or_default()
+            held.map(|held| held.0.0).unwrap_or_default()
         };
         self.pool(keys_of)
             .add_to(PadDomain::Output { window, auction }.start(), [bytes]);

@@ -103,7 +103,7 @@ fn pin_pads(vectors: &mut Vectors, everyones: &[Seeds]) {
     keys.encrypt(&name, &mut pad);
     vectors.bytes("pad of a sheet", &pad);
     let mut pad = [0; PAD_BYTES];
-    keys.open_output(window, 9, &mut pad);
+    output_keys::OwnOutputKeys(keys).open_output(window, 9, &mut pad);
     vectors.bytes("pad of an output", &pad);
 
     let seeds = &everyones[2];

@@ -9,10 +9,48 @@
 //! stored for that, and so there is nothing that a cheater could withhold or spoil. Any t operators
 //! still lack one of the keys. The pad keys of its bids come from the seeds alone, and go with them.
 
-use crate::{HeldPadKeys, Holders, PadKeys, Seeds, prf::Key};
+use crate::{HeldPadKeys, Holders, PadKeys, Seeds, prf::Key, prf_domain::PadDomain};
 use bulkhead_primitives::{
-    DeploymentId, Digest, Party, PublicKey, Roster, SecretKey, SeedEpoch, key_agreement,
+    AuctionId, Committee, DeploymentId, Digest, OperatorId, Party, PublicKey, Roster, SecretKey,
+    SeedEpoch, Window, key_agreement,
 };
+use serde::{Deserialize, Serialize};
+
+/// The output keys of one party that one operator holds, or its [early](Seeds::early_output_keys) ones.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct HeldOutputKeys(pub(crate) HeldPadKeys);
+
+/// All of a party's output keys, or all of its early ones.
+///
+/// Any keys turn a ciphertext into some plaintext. So these have a type of their own, and the pad
+/// keys of bids can neither open an output nor be vouched for:
+///
+/// ```compile_fail,E0599
+/// fn vouch(keys: &bulkhead_mpc_core::PadKeys) {
+///     keys.output_pads();
+/// }
+/// ```
+#[derive(Clone, PartialEq, Eq)]
+pub struct OwnOutputKeys(pub(crate) PadKeys);
+
+impl OwnOutputKeys {
+    /// As [`PadKeys::agreed`], for the early keys, which come from the operators.
+    pub fn agreed<'a>(
+        committee: Committee,
+        answers: impl IntoIterator<Item = (OperatorId, &'a HeldOutputKeys)>,
+    ) -> Option<Self> {
+        let answers = answers
+            .into_iter()
+            .map(|(operator, held)| (operator, &held.0));
+        PadKeys::agreed(committee, answers).map(Self)
+    }
+
+    /// Decrypts a private output in place.
+    pub fn open_output(&self, window: Window, auction: AuctionId, bytes: &mut [u8]) {
+        self.0.apply(&PadDomain::Output { window, auction }, bytes);
+    }
+}
 
 /// Two parties whose keys are the same point must not have the same pads, so it names the party.
 fn context(genesis: &Digest, epoch: SeedEpoch, deployment: DeploymentId, party: Party) -> Digest {
@@ -26,14 +64,14 @@ pub fn held(
     deployment: DeploymentId,
     party: Party,
     identity: &PublicKey,
-) -> Option<HeldPadKeys> {
+) -> Option<HeldOutputKeys> {
     let context = context(seeds.genesis(), seeds.epoch(), deployment, party);
     let mut keys = Vec::new();
     for (holders, seed) in seeds.iter() {
         let coins = seed.coins(seeds.epoch(), holders);
         keys.push(Key(*key_agreement::as_sender(&coins, identity, &context)?));
     }
-    Some(HeldPadKeys(keys))
+    Some(HeldOutputKeys(HeldPadKeys(keys)))
 }
 
 /// All of the keys, from the log's commitments to the epoch's seeds. `None` if these cannot be
@@ -45,7 +83,7 @@ pub fn own(
     deployment: DeploymentId,
     party: Party,
     identity: &SecretKey,
-) -> Option<PadKeys> {
+) -> Option<OwnOutputKeys> {
     if commitments.len() != Holders::all(roster.committee()).count() {
         return None;
     }
@@ -55,14 +93,13 @@ pub fn own(
         let secret = key_agreement::as_recipient(identity, &commitment.0, &context)?;
         keys.push(Key(*secret));
     }
-    PadKeys::try_from(keys).ok()
+    PadKeys::try_from(keys).ok().map(OwnOutputKeys)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::Seed;
-    use bulkhead_primitives::Committee;
     use std::collections::BTreeSet;
 
     /// A key and its negative are one key to X25519, and the ledger takes them for two.
@@ -85,7 +122,7 @@ mod tests {
             (other_genesis, 0, 0, party, &identity),
         ] {
             let seeds = &Seeds::dealt(genesis, Committee::Seven, epoch, 1)[0];
-            let of_outputs = held(seeds, deployment, party, identity).unwrap();
+            let of_outputs = held(seeds, deployment, party, identity).unwrap().0;
             let of_bids = seeds.pad_keys(deployment, party);
             for key in of_outputs.0.iter().chain(&of_bids.0) {
                 assert!(seen.insert(key.0), "a key serves twice");
@@ -102,9 +139,9 @@ mod tests {
         let seeds = of_epoch(0);
         let mut seen = BTreeSet::new();
         for keys in [
-            seeds.early_output_keys(0, party),
-            seeds.early_output_keys(1, party),
-            seeds.early_output_keys(0, Party { number: 1, ..party }),
+            seeds.early_output_keys(0, party).0,
+            seeds.early_output_keys(1, party).0,
+            seeds.early_output_keys(0, Party { number: 1, ..party }).0,
             seeds.pad_keys(0, party),
         ] {
             for key in &keys.0 {

@@ -5,8 +5,8 @@
 //! of the pad of any other output or sheet.
 
 use crate::{
-    HeldPadKeys, PadKeys,
     gf8::Gf8,
+    output_keys::{HeldOutputKeys, OwnOutputKeys},
     prf::{Draw, GROUP_BYTES, Key, Streams},
     prf_domain::PadDomain,
 };
@@ -37,17 +37,17 @@ pub struct OutputPads {
     seeds: usize,
 }
 
-impl PadKeys {
+impl OwnOutputKeys {
     /// For every seed, in rising order of holders.
     pub fn output_pads(&self) -> OutputPads {
-        OutputPads::new(&self.0)
+        OutputPads::new(&self.0.0)
     }
 }
 
-impl HeldPadKeys {
+impl HeldOutputKeys {
     /// For one operator's seeds, in rising order of holders.
     pub fn output_pads(&self) -> OutputPads {
-        OutputPads::new(&self.0)
+        OutputPads::new(&self.0.0)
     }
 }
 

@@ -10,6 +10,7 @@
 use crate::{
     Holders, Rows, Seeds,
     gf8::Gf8,
+    output_keys::HeldOutputKeys,
     prf::{GROUP_BYTES, Key, Streams},
     prf_domain::{PadDomain, PrfDomain},
 };
@@ -29,7 +30,7 @@ pub struct HeldPadKeys(pub(crate) Vec<Key>);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PadKeyHashes(Vec<Digest>);
 
-/// All of a party's pad keys or output keys, for one deployment and epoch.
+/// All of a party's pad keys, for one deployment and epoch.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<Key>")]
 pub struct PadKeys(pub(crate) Vec<Key>);
@@ -177,12 +178,7 @@ impl PadKeys {
         self.apply(&PadDomain::Sheet { header }, bytes);
     }
 
-    /// Decrypts a private output in place.
-    pub fn open_output(&self, window: Window, auction: AuctionId, bytes: &mut [u8]) {
-        self.apply(&PadDomain::Output { window, auction }, bytes);
-    }
-
-    fn apply(&self, domain: &PadDomain, bytes: &mut [u8]) {
+    pub(crate) fn apply(&self, domain: &PadDomain, bytes: &mut [u8]) {
         // Every seed's polynomial is 1 at 0, so the pad itself is the plain XOR of all streams.
         // Any t operators lack one of them.
         let weights = self.0.iter().map(|_| Gf8::ONE);
@@ -231,7 +227,7 @@ impl PadShares {
         }
     }
 
-    /// Puts on these shares the pad that [`PadKeys::open_output`] takes off.
+    /// Puts on these shares the pad that [`open_output`](crate::output_keys::OwnOutputKeys::open_output) takes off.
     pub fn mask_output(&self, window: Window, auction: AuctionId, secret: [&mut [u8]; 3]) {
         self.0
             .add_to(PadDomain::Output { window, auction }.start(), secret);
@@ -254,7 +250,7 @@ pub struct PadCache {
     known: Mutex<BTreeMap<Party, Arc<PadShares>>>,
 }
 
-type OutputKeysOf = Box<dyn Fn(Party) -> Option<HeldPadKeys> + Send + Sync>;
+type OutputKeysOf = Box<dyn Fn(Party) -> HeldOutputKeys + Send + Sync>;
 
 impl PadCache {
     /// A few kilobytes each. A window has two caches.
@@ -270,12 +266,12 @@ impl PadCache {
         }
     }
 
-    /// The pads under each party's [output keys](crate::output_keys). A party that has none gets
-    /// those under its [early ones](Seeds::early_output_keys). All operators must find the same parties to have them.
+    /// The pads under each party's [output keys](crate::output_keys). All operators must agree on
+    /// which parties get their [early ones](Seeds::early_output_keys).
     pub fn for_outputs(
         seeds: Arc<Seeds>,
         deployment: DeploymentId,
-        output_keys: impl Fn(Party) -> Option<HeldPadKeys> + Send + Sync + 'static,
+        output_keys: impl Fn(Party) -> HeldOutputKeys + Send + Sync + 'static,
     ) -> Self {
         Self {
             output_keys: Some(Box::new(output_keys)),
@@ -302,8 +298,7 @@ impl PadCache {
         let Some(keys_of) = &self.output_keys else {
             return seeds.pad_shares(self.deployment, party);
         };
-        let keys =
-            keys_of(party).unwrap_or_else(|| seeds.early_output_keys(self.deployment, party));
+        let HeldOutputKeys(keys) = keys_of(party);
         PadShares(Streams::new(&keys.0, seeds.weights(seeds.operator())))
     }
 }

@@ -8,6 +8,7 @@
 use crate::{
     HeldPadKeys, Shares,
     gf8::Gf8,
+    output_keys::HeldOutputKeys,
     prf::{Key, Streams},
     prf_domain::{PrfDomain, start_of},
 };
@@ -262,12 +263,12 @@ impl Seeds {
     /// The keys to a party's outputs in the windows that were agreed before its admission, when no
     /// identity key was known for it. They are the same in every epoch, so it can fetch them however
     /// late it comes. They mask nothing else. For that party alone.
-    pub fn early_output_keys(&self, deployment: DeploymentId, party: Party) -> HeldPadKeys {
+    pub fn early_output_keys(&self, deployment: DeploymentId, party: Party) -> HeldOutputKeys {
         let label = Digest::of("early output keys", &(self.genesis, deployment, party));
         let keys = self
             .iter()
             .map(|(holders, seed)| derive_key(&seed.lasting, &label, holders));
-        HeldPadKeys(keys.collect())
+        HeldOutputKeys(HeldPadKeys(keys.collect()))
     }
 
     /// Each of our seeds' polynomials at an operator's point.

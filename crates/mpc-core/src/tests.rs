@@ -108,12 +108,16 @@ fn a_recipient_can_take_off_its_output_pad() {
     let everyone = Everyone::new(Committee::Seven);
     let window = Window::first(0);
     let mut pad = reveal_rows(&everyone, |seeds, rows| {
-        seeds
-            .pad_shares(0, PARTY)
-            .mask_output(window, 5, rows.grow(40))
+        let held = seeds.early_output_keys(0, PARTY);
+        let pads = crate::PadCache::for_outputs(seeds.clone().into(), 0, move |_| held.clone());
+        pads.of(PARTY).mask_output(window, 5, rows.grow(40))
     });
     assert_ne!(pad, [0; 40]);
-    pad_keys(&everyone).open_output(window, 5, &mut pad);
+    let of_operator = |seeds: &Seeds| seeds.early_output_keys(0, PARTY);
+    let held: Vec<_> = everyone.seeds.iter().map(|it| of_operator(it)).collect();
+    let answers = Committee::Seven.operators().zip(&held);
+    let keys = crate::output_keys::OwnOutputKeys::agreed(Committee::Seven, answers).unwrap();
+    keys.open_output(window, 5, &mut pad);
     assert_eq!(pad, [0; 40]);
 }
 

@@ -3,7 +3,7 @@
 use super::{Claim, Proof, VouchedResult, saved_by};
 use crate::{Client, Error, Focus, journal::JournalRecord};
 use bulkhead_host::{Fetch, Fetcher, Overlap};
-use bulkhead_mpc_core::PadKeys;
+use bulkhead_mpc_core::output_keys::OwnOutputKeys;
 use bulkhead_primitives::{AuctionId, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
@@ -127,7 +127,7 @@ impl Client {
 
 #[derive(Clone)]
 enum Purpose {
-    Award(Arc<PadKeys>),
+    Award(Arc<OwnOutputKeys>),
     Parameters,
 }
 

@@ -3,7 +3,9 @@
 use crate::generator::Generator;
 use bulkhead_engine::{Batch, ClearedAuction, Engine};
 use bulkhead_host::Host;
-use bulkhead_mpc_core::{Evidence, PadCache, PadKeys, Rows, Seeds, TripleLayout};
+use bulkhead_mpc_core::{
+    Evidence, PadCache, PadKeys, Rows, Seeds, TripleLayout, output_keys::OwnOutputKeys,
+};
 use bulkhead_mpc_net::{Computation, Config, Sink};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Party, Roster, SecretKey, Window};
 use bulkhead_simulator::Simulation;
@@ -45,6 +47,12 @@ impl Operators {
             .map(Arc::new)
             .collect();
         Self { host, keys, seeds }
+    }
+
+    fn output_keys(&self, party: Party) -> OwnOutputKeys {
+        let held = |seeds: &Arc<Seeds>| seeds.early_output_keys(0, party);
+        let answers: Vec<_> = self.seeds.iter().map(held).collect();
+        OwnOutputKeys::agreed(Committee::Seven, Committee::Seven.operators().zip(&answers)).unwrap()
     }
 
     fn pad_keys(&self, party: Party) -> PadKeys {
@@ -140,7 +148,10 @@ impl Operators {
 
         let previous = plain.window.previous(engine.interface().stages.len() as u8);
         let run = |((computation, seeds), batch): ((&Computation, &Arc<Seeds>), Batch)| {
-            let (pads, engine) = (Arc::new(PadCache::new(seeds.clone(), 0)), engine.clone());
+            let held = seeds.clone();
+            let keys_of = move |party| held.early_output_keys(0, party);
+            let pads = Arc::new(PadCache::for_outputs(seeds.clone(), 0, keys_of));
+            let engine = engine.clone();
             let mut streams = computation
                 .evaluate(
                     Digest::ZERO,
@@ -192,7 +203,7 @@ impl Operators {
                     .zip(&mut of_round)
                 {
                     let unmask = |party, bytes: &mut [u8]| {
-                        self.pad_keys(party)
+                        self.output_keys(party)
                             .open_output(window, auction.number, bytes)
                     };
                     line.record(

@@ -34,7 +34,7 @@ pub(super) fn open(gateway: &Gateway, account: &Account, link: &Sender) {
 /// The address of the worker that serves the party's intake shard.
 fn home<'a>(gateway: &Gateway, view: &'a FeedState, account: &Account) -> Option<&'a str> {
     let program = &view.ledger.deployment(account.deployment)?.program;
-    let index = program.intake_shard(account.party);
+    let index = program.intake_shard(account.party).index();
     view.route(gateway.worker.me, account.deployment, index)
 }
 

@@ -6,10 +6,16 @@
 
 use crate::{view::FeedState, worker::Worker};
 use bulkhead_host::Task;
-use bulkhead_mpc_core::{HeldPadKeys, PadCache, Seeds, output_keys};
+use bulkhead_mpc_core::{
+    PadCache, Seeds,
+    output_keys::{self, HeldOutputKeys},
+};
 use bulkhead_primitives::{DeploymentId, Party, PublicKey, Window};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 /// So many parties' keys are derived before other heavy tasks get their turn.
 const PARTIES_AT_ONCE: usize = 4;
@@ -23,7 +29,7 @@ struct Derived {
     seeds: Arc<Seeds>,
     deployment: DeploymentId,
     /// Only of admitted parties, so bids cannot make it grow.
-    by_party: Mutex<BTreeMap<Party, Option<HeldPadKeys>>>,
+    by_party: Mutex<BTreeMap<Party, Option<HeldOutputKeys>>>,
 }
 
 impl OutputKeys {
@@ -40,11 +46,7 @@ impl OutputKeys {
         if let Some(keys) = shared.upgrade() {
             return keys;
         }
-        let derived = Arc::new(Derived {
-            seeds: seeds.clone(),
-            deployment,
-            by_party: Mutex::default(),
-        });
+        let derived = Derived::new(seeds, deployment);
         let derive = || {
             worker
                 .host
@@ -59,11 +61,37 @@ impl OutputKeys {
         keys
     }
 
+    /// Those that a window of the epoch has, or else ones that are derived only when asked for.
+    pub fn borrowed(worker: &Worker, deployment: DeploymentId, seeds: &Arc<Seeds>) -> Arc<Self> {
+        let all = worker.output_keys.lock();
+        let shared = all
+            .get(&(deployment, seeds.epoch()))
+            .and_then(Weak::upgrade);
+        shared.unwrap_or_else(|| {
+            Arc::new(Self {
+                derived: Derived::new(seeds, deployment),
+                _deriving: None,
+            })
+        })
+    }
+
     /// The pads on a window's private outputs. The `view` must show the window agreed.
     pub fn pads(self: &Arc<Self>, window: Window, view: &FeedState) -> PadCache {
+        let keys_of = self.in_window(window, view);
+        PadCache::for_outputs(self.derived.seeds.clone(), window.deployment, keys_of)
+    }
+
+    /// Gives the keys that a party's outputs in a window are under, both to mask them and to vouch
+    /// for them. The `view` must show the window agreed.
+    pub fn in_window(
+        self: &Arc<Self>,
+        window: Window,
+        view: &FeedState,
+    ) -> impl Fn(Party) -> HeldOutputKeys + Send + Sync + use<> {
         let keys = self.clone();
+        let seeds = self.derived.seeds.clone();
         let deployment = view.deployment(window.deployment).clone();
-        let keys_of = move |party| {
+        let by_identity = move |party| {
             let admission = deployment.admission(party)?;
             // Operators are at different points in the log, and must all put on the same pad. They
             // all know of exactly those admissions that came before the window was agreed.
@@ -72,13 +100,23 @@ impl OutputKeys {
             }
             keys.derived.of(party, &admission.key)
         };
-        PadCache::for_outputs(self.derived.seeds.clone(), window.deployment, keys_of)
+        move |party| {
+            by_identity(party).unwrap_or_else(|| seeds.early_output_keys(window.deployment, party))
+        }
     }
 }
 
 impl Derived {
+    fn new(seeds: &Arc<Seeds>, deployment: DeploymentId) -> Arc<Self> {
+        Arc::new(Self {
+            seeds: seeds.clone(),
+            deployment,
+            by_party: Mutex::default(),
+        })
+    }
+
     /// A party has one identity key for good.
-    fn of(&self, party: Party, identity: &PublicKey) -> Option<HeldPadKeys> {
+    fn of(&self, party: Party, identity: &PublicKey) -> Option<HeldOutputKeys> {
         if let Some(keys) = self.by_party.lock().get(&party) {
             return keys.clone();
         }

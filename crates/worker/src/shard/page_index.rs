@@ -213,7 +213,8 @@ impl PageIndex {
             views.push(result.view(party, &ViewCache::default()));
         }
         let excerpt = ProvedResults {
-            attestation: self.attestation.clone(),
+            cleared: self.attestation.cleared.clone(),
+            shard_proof: self.attestation.proof.clone(),
             results: views,
             proof: self.tree.prove(places.iter().copied()),
         };

@@ -8,7 +8,7 @@
 use super::{ShardServer, archive::Announcement};
 use crate::{Error, gateway::TokenBucket, latest::Latest, view::FeedState, wire::Note};
 use bulkhead_host::DiskError;
-use bulkhead_mpc_core::{Holders, Seeds};
+use bulkhead_mpc_core::{Holders, Seeds, output_keys::HeldOutputKeys};
 use bulkhead_primitives::{
     AuctionId, Certificate, Digest, Instant, OperatorId, Party, Shard, Signed, Window, codec,
     merkle,
@@ -185,7 +185,11 @@ struct Draft {
 
 impl Draft {
     /// Rule T1. This is heavy work. `None` if there are too many recipients.
-    fn new(announcement: &Announcement, seeds: &Seeds) -> Option<Self> {
+    fn new(
+        announcement: &Announcement,
+        seeds: &Seeds,
+        keys_of: impl Fn(Party) -> HeldOutputKeys,
+    ) -> Option<Self> {
         let cleared = announcement.publication.cleared.clone();
         let window = cleared.shard.window;
         let outputs = voucher::outputs_by_recipient(&announcement.result_index.results.auctions);
@@ -196,7 +200,7 @@ impl Draft {
         let mut own: BTreeMap<Holders, Column> =
             seeds.iter().map(|(it, _)| (it, Vec::new())).collect();
         for (party, outputs) in &outputs {
-            let pads = seeds.pad_keys(window.deployment, *party).output_pads();
+            let pads = keys_of(*party).output_pads();
             for (column, tree) in own.values_mut().zip(voucher::trees(&pads, window, outputs)) {
                 column.push(tree.root());
             }
@@ -299,7 +303,8 @@ impl Notary {
         let server = self.server.clone();
         let window = self.window;
         let epoch_is_erased = server.worker.view.until(|view| {
-            view.deployment(server.deployment).epoch_of(window.round) < view.kept_from
+            view.erased
+                .contains(view.deployment(server.deployment).epoch_of(window.round))
                 && view.deployment(server.deployment).first_open() > window
         });
         let mut epoch_is_erased = std::pin::pin!(epoch_is_erased);
@@ -503,7 +508,9 @@ async fn draft(server: Arc<ShardServer>, window: Window) -> Option<Draft> {
     });
     let seeds = seeds.await;
     let announcement = server.archive.announcement(window).await;
-    let drafting = move || Draft::new(&announcement, &seeds);
+    let keys = super::OutputKeys::borrowed(worker, server.deployment, &seeds);
+    let keys_of = keys.in_window(window, &worker.view());
+    let drafting = move || Draft::new(&announcement, &seeds, keys_of);
     worker.host.compute(drafting).await
 }
 
