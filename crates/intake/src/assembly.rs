@@ -51,7 +51,7 @@ impl Intake {
         ack: Signed<AvailabilityAck>,
         ledger: &Ledger,
     ) {
-        let is_news = !self.is_fixed(ledger) && ack.signer == from && self.is_new_ack(&ack, ledger);
+        let is_news = !self.is_full(ledger) && ack.signer == from && self.is_new_ack(&ack, ledger);
         if !is_news || self.assembly.forgers.contains(&from) {
             return;
         }
@@ -146,7 +146,7 @@ impl Intake {
     }
 
     pub(crate) fn submit_seals(&mut self, ledger: &Ledger) {
-        if !self.sealing.closed || self.is_fixed(ledger) {
+        if !self.sealing.closed || self.is_full(ledger) {
             return;
         }
         self.offer_seals(ledger);
@@ -164,7 +164,7 @@ impl Intake {
         }
     }
 
-    /// Once, when we have enough to fix the shard. Fewer would only use up the leader's turn.
+    /// Once, when we have enough to fill the shard. Fewer would only use up the leader's turn.
     fn offer_seals(&mut self, ledger: &Ledger) {
         if !self.assembly.has_offered
             && let Some(certified) = self.lacking_seals(|_| true, ledger)
@@ -174,7 +174,7 @@ impl Intake {
         }
     }
 
-    /// Seals that the ledger would take now and that would fix the shard, if we have enough from
+    /// Seals that the ledger would take now and that would fill the shard, if we have enough from
     /// these signers.
     pub(crate) fn lacking_seals(
         &self,

@@ -7,6 +7,9 @@
 //! the log and our copy does not match it, we *search*: every peer is asked for the list, and the
 //! one whose hash is right replaces the copy. Three of the seal's holders are honest, so the search
 //! ends.
+//!
+//! A copy is *pinned* to a seal for as long as the log has that. A move of the close deletes the
+//! seal, and its author's book may then grow.
 
 use crate::{
     BookName, Commit, Intake, Message, RETRY_TICKS, Summary,
@@ -17,7 +20,7 @@ use crate::{
 use bulkhead_host::DiskError;
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
-    ledger::Ledger,
+    ledger::{Ledger, WindowState},
     seal::BookPrefix,
     sheet::{CheckedSheet, InspectedSheet, Sheet, SheetId},
     sighting::{self, SHEET_SIGHTING_BYTES_MAX, SightedSheet},
@@ -51,8 +54,8 @@ pub(crate) struct Copy {
     pub ids: Vec<SheetId>,
     /// The sheets at the start of `ids` that we hold.
     pub indexes: Vec<u32>,
-    /// Whether `ids` is exactly the list under a seal in the log.
-    pub logged: bool,
+    /// What a seal in the log names, if `ids` is exactly that list.
+    pinned: Option<BookPrefix>,
     /// How long the author says that the book is.
     claimed: usize,
     journaled: usize,
@@ -144,8 +147,22 @@ impl Copy {
         self.indexes.len() >= sheets as usize
     }
 
-    pub fn is_whole(&self) -> bool {
-        self.logged && self.indexes.len() == self.ids.len()
+    pub fn is_logged(&self) -> bool {
+        self.pinned.is_some()
+    }
+
+    /// Whether this is the very book that a seal names, and we have all its sheets.
+    pub fn is_whole_under(&self, sealed: BookPrefix) -> bool {
+        self.pinned == Some(sealed) && self.indexes.len() == self.ids.len()
+    }
+
+    /// How far we want the list just now.
+    fn limit(&self) -> usize {
+        if self.is_logged() {
+            self.ids.len()
+        } else {
+            self.claimed.min(self.indexes.len() + LEAD_IDS_MAX)
+        }
     }
 
     pub fn journal(&mut self, book: BookName, commit: &mut Commit) {
@@ -164,10 +181,19 @@ impl Copy {
         let sheets = extent.sheets as usize;
         self.ids.truncate(sheets);
         self.indexes.truncate(sheets);
-        self.claimed = sheets;
         self.journaled = self.journaled.min(sheets);
-        self.logged = true;
+        self.pinned = Some(extent);
         self.fetch_retry = Retry::Idle;
+    }
+
+    /// The list stays. Its sheets are counted afresh, since the limits apply again, and one that
+    /// was cut off must not pass for a repeat.
+    fn unpin(&mut self) {
+        *self = Self {
+            ids: std::mem::take(&mut self.ids),
+            claimed: self.claimed,
+            ..Self::default()
+        };
     }
 
     /// Moves past the sheets that have arrived. A book is never held beyond a repeat, or beyond the
@@ -182,7 +208,7 @@ impl Copy {
             let fits =
                 !self.members.contains(index) && self.usage.has_room(summary, allowance, ledger);
             // A book under a seal in the log is part of the agreed set, so no limit applies to it.
-            if !self.logged && !fits {
+            if !self.is_logged() && !fits {
                 return;
             }
             self.members.insert(index);
@@ -235,9 +261,8 @@ impl Copies {
     /// Notes that the author says that its current book is at least this long.
     pub fn expect(&mut self, book: BookName, sheets: u32) -> &mut Copy {
         let copy = self.books.entry(book).or_default();
-        if !copy.logged {
-            copy.claimed = copy.claimed.max(sheets as usize);
-        }
+        // Even while the copy is pinned, since the author may have seen a move before us.
+        copy.claimed = copy.claimed.max(sheets as usize);
         copy
     }
 
@@ -290,17 +315,15 @@ impl Copies {
         }
     }
 
-    pub fn found(&mut self, book: BookName, ids: Vec<SheetId>) {
+    pub fn found(&mut self, book: BookName, ids: Vec<SheetId>, sealed: BookPrefix) {
         self.searches.remove(&book);
-        self.books.insert(
-            book,
-            Copy {
-                claimed: ids.len(),
-                ids,
-                logged: true,
-                ..Copy::default()
-            },
-        );
+        let copy = self.books.entry(book).or_default();
+        *copy = Copy {
+            ids,
+            pinned: Some(sealed),
+            claimed: copy.claimed,
+            ..Copy::default()
+        };
     }
 
     /// Whether the peer may be sent this much more in this tick.
@@ -339,6 +362,7 @@ impl Intake {
 
     /// Looks for the book of each new seal, and drops the books that can no longer be sealed.
     pub(crate) fn follow_ledger(&mut self, ledger: &Ledger) {
+        self.drop_deleted_seals(ledger);
         for seal in ledger.seals(self.seat.shard) {
             let book = BookName {
                 author: seal.signer,
@@ -346,7 +370,7 @@ impl Intake {
             };
             let target = seal.statement.book;
             let copy = self.copies.books.entry(book).or_default();
-            if copy.logged || self.copies.searches.contains_key(&book) {
+            if copy.is_logged() || self.copies.searches.contains_key(&book) {
                 continue;
             }
             if starts_with(&copy.ids, target) {
@@ -389,7 +413,35 @@ impl Intake {
                 peers.entry(book.author).or_default().previous_incarnation =
                     Some((*book, copy.ids.len()));
             }
-            current.contains(book) || copy.logged || searches.contains_key(book)
+            current.contains(book) || copy.is_logged() || searches.contains_key(book)
+        });
+    }
+
+    /// It goes by the seals and not by the count of moves, since the ledger that first shows us a
+    /// move may have the new seals already, or the window agreed.
+    fn drop_deleted_seals(&mut self, ledger: &Ledger) {
+        // The ledger drops those seals too, but laggards may still ask us for their books.
+        if self.window_state(ledger) == Some(WindowState::Forgotten) {
+            return;
+        }
+        let is_in_log = |book: &BookName, sealed: BookPrefix| {
+            ledger.seals(self.seat.shard).iter().any(|seal| {
+                seal.signer == book.author
+                    && seal.statement.incarnation == book.incarnation
+                    && seal.statement.book == sealed
+            })
+        };
+        let Copies {
+            books, searches, ..
+        } = &mut self.copies;
+        searches.retain(|book, search| is_in_log(book, search.target));
+        books.retain(|book, copy| {
+            if copy.pinned.is_none_or(|sealed| is_in_log(book, sealed)) {
+                return true;
+            }
+            copy.unpin();
+            // We follow no book of our own.
+            book.author != self.seat.me
         });
     }
 
@@ -417,7 +469,7 @@ impl Intake {
         let list = if is_ours {
             &self.book.ids[..self.book.synced]
         } else if let Some(copy) = self.copies.get(book)
-            && copy.logged
+            && copy.is_logged()
         {
             &copy.ids
         } else {
@@ -446,7 +498,7 @@ impl Intake {
     ) {
         if book == self.book_of(from, ledger) {
             let copy = self.copies.expect(book, sheets);
-            let limit = copy.claimed.min(copy.indexes.len() + LEAD_IDS_MAX);
+            let limit = copy.limit();
             if extend(&mut copy.ids, start, ids, limit) {
                 copy.page_retry = Retry::Idle;
                 // Most searches are for a book whose last page was merely slower than its seal.
@@ -469,7 +521,14 @@ impl Intake {
             *retry = Retry::Idle;
             if starts_with(list, *target) {
                 let list = std::mem::take(list);
-                self.copies.found(book, list);
+                let target = *target;
+                self.copies.found(book, list, target);
+            } else if list.len() == target.sheets as usize {
+                // Even an honest holder's pages may have been of a book whose seal a move has deleted.
+                list.clear();
+                *retry = Retry::InFlight {
+                    repeat_at_tick: self.ticks + RETRY_TICKS,
+                };
             }
         }
     }
@@ -597,7 +656,7 @@ impl Intake {
         let mut requests = Vec::new();
         let mut late_sheets = Vec::new();
         for (&book, copy) in books {
-            let limit = copy.claimed.min(copy.indexes.len() + LEAD_IDS_MAX);
+            let limit = copy.limit();
             if copy.ids.len() < limit && copy.page_retry.is_due(self.ticks) {
                 let start = copy.ids.len() as u32;
                 requests.push((book.author, Message::WantPage { book, start }));
@@ -618,7 +677,7 @@ impl Intake {
             }
             for source in everyone.clone() {
                 // Only its author answers for a book, until a quorum has signed that it holds it.
-                if !copy.logged && source != book.author {
+                if !copy.is_logged() && source != book.author {
                     continue;
                 }
                 let asked_for = &mut peers.entry(source).or_default().asked_for;
@@ -626,7 +685,7 @@ impl Intake {
                     asked_for.clear();
                 }
                 for id in ids.iter() {
-                    *asked_for.entry(*id).or_default() |= copy.logged;
+                    *asked_for.entry(*id).or_default() |= copy.is_logged();
                 }
                 requests.push((source, Message::WantSheets(ids.clone())));
             }

@@ -35,7 +35,7 @@ pub(crate) struct Cutoff {
 
 impl Intake {
     pub(crate) fn tick_cutoff(&mut self, ledger: &Ledger) {
-        if !self.assembly.has_offered || self.is_fixed(ledger) {
+        if !self.assembly.has_offered || self.is_full(ledger) {
             return;
         }
         self.cutoff.ticks += 1;

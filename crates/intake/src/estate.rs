@@ -19,6 +19,7 @@ pub struct Estate {
     copies: BTreeMap<BookName, Vec<u32>>,
     /// How often the close had moved when that incarnation last closed.
     closed_after_moves: Option<u64>,
+    is_closed_by_hand: bool,
     is_malformed: bool,
 }
 
@@ -65,7 +66,10 @@ impl Intake {
                 copy.truncate(start as usize);
                 copy.extend(indexes);
             }
-            Record::Closed { moves } => estate.closed_after_moves = Some(moves),
+            Record::Closed { moves, is_by_hand } => {
+                estate.closed_after_moves = Some(moves);
+                estate.is_closed_by_hand |= is_by_hand;
+            }
         }
         Some(())
     }
@@ -85,7 +89,8 @@ impl Intake {
         for estate in estates {
             // A later move of the close has opened the window again.
             let is_closed = estate.closed_after_moves >= Some(self.sealing.moves);
-            self.sealing.closed |= is_closed;
+            self.sealing.closed |= is_closed || estate.is_closed_by_hand;
+            self.sealing.is_closed_by_hand |= estate.is_closed_by_hand;
             for &index in &estate.book {
                 if !self.book.members.contains(index) {
                     self.book.push(index, self.store.at(index));
@@ -121,13 +126,13 @@ impl Intake {
             let target = seal.statement.book;
             let own = (book.author == self.seat.me).then_some(&estate.book);
             for list in estate.copies.get(&book).into_iter().chain(own) {
-                if self.copies.get(book).is_some_and(|ours| ours.logged) {
+                if self.copies.get(book).is_some_and(|ours| ours.is_logged()) {
                     break;
                 }
                 let sealed = list.iter().take(target.sheets as usize);
                 let ids: Vec<_> = sealed.map(|&index| self.store.at(index).id()).collect();
                 if starts_with(&ids, target) {
-                    self.copies.found(book, ids);
+                    self.copies.found(book, ids, target);
                 }
             }
         }

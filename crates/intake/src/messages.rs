@@ -104,6 +104,8 @@ pub(crate) enum Record {
     /// This operator has stopped taking bids, until the ledger counts more moves than this.
     Closed {
         moves: u64,
+        /// Then no move opens it again.
+        is_by_hand: bool,
     },
     /// The evidence that a sheet was made in time.
     Sightings {

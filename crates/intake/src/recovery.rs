@@ -91,7 +91,8 @@ struct ReportedBook<'a> {
 /// Why a worker has heard enough to end its recovery.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Grounds {
-    /// The log has fixed the shard, so our own book no longer matters.
+    /// The window is agreed, so our own book no longer matters. That the shard is full would not
+    /// do, since a move may have us seal again.
     Seals,
     /// Five peers have caught up.
     Quorum,
@@ -289,7 +290,7 @@ impl Intake {
             books_with[index as usize] = books_with[index as usize].saturating_add(1);
         }
         let may_wait =
-            self.ticks < LAST_PEER_TICKS && !has_heard_everyone && !self.is_fixed(ledger);
+            self.ticks < LAST_PEER_TICKS && !has_heard_everyone && !self.is_agreed(ledger);
         if may_wait && self.would_overrun_a_quota(&books_with, ledger) {
             return;
         }
@@ -323,7 +324,7 @@ impl Intake {
     /// To wait costs no bid, since none is saved unless a quorum is open. And if t + 1 peers have
     /// really closed, their seals close us too.
     fn may_have_missed_the_close(&self, recovery: &Recovery, ledger: &Ledger) -> bool {
-        if self.outages.close != Time::NEVER || self.sealing.closed || self.is_fixed(ledger) {
+        if self.outages.close != Time::NEVER || self.sealing.closed || self.is_agreed(ledger) {
             return false;
         }
         let open_peers = recovery.heard.values().filter(|it| !it.report.closed);
@@ -409,7 +410,7 @@ impl Intake {
         let rebuilding = reports.len() - whole;
         let are_enough_whole = rebuilding <= committee.faults() || recovery.are_disks_lost;
 
-        if self.is_fixed(ledger) {
+        if self.is_agreed(ledger) {
             Some(Grounds::Seals)
         } else if caught_up >= committee.quorum() {
             Some(Grounds::Quorum)

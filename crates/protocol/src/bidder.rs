@@ -376,19 +376,10 @@ impl Calendar {
         self.last_round.filter(|last| *last < round)
     }
 
-    /// When a shard of a window that is not agreed closes: by the schedule, or later after an
-    /// outage.
-    pub fn close_of_shard(&self, shard: Shard, program: &Program) -> Time {
-        self.moves
-            .close_of(&self.schedule, shard, program.form.stages)
-    }
-
-    /// Until when every party of a window can bid. Those whose intake shard had an outage may have
-    /// longer.
+    /// When a window that is not agreed closes: by the schedule, or later after an outage.
     pub fn close_of(&self, window: Window, program: &Program) -> Time {
-        let closes =
-            (0..program.shards).map(|index| self.close_of_shard(window.shard(index), program));
-        closes.min().unwrap_or(Time::NEVER)
+        self.moves
+            .close_of(&self.schedule, window, program.form.stages)
     }
 
     /// How much later than by the schedule that is.
@@ -397,19 +388,17 @@ impl Calendar {
             .since(self.schedule.close_of(window, program.form.stages))
     }
 
-    /// The open shards that close later than the schedule says, and when.
-    pub fn moved_closes(&self, program: &Program) -> Vec<(Shard, Time)> {
+    /// The open windows that close later than the schedule says, and when.
+    pub fn moved_closes(&self, program: &Program) -> Vec<(Window, Time)> {
         let stages = program.form.stages;
         let mut moved = Vec::new();
         let mut window = self.open;
         while window.round < self.open.round.saturating_add(OPEN_ROUNDS)
             && self.retired_before(window.round).is_none()
         {
-            for shard in (0..program.shards).map(|index| window.shard(index)) {
-                let close = self.close_of_shard(shard, program);
-                if close > self.schedule.close_of(window, stages) {
-                    moved.push((shard, close));
-                }
+            let close = self.close_of(window, program);
+            if close > self.schedule.close_of(window, stages) {
+                moved.push((window, close));
             }
             window = window.next(stages);
         }

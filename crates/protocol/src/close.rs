@@ -1,25 +1,29 @@
-//! When a shard closes, and how the log moves that after an outage.
+//! When a window closes, and how the log moves that after an outage.
 //!
-//! A shard that closes by the clock is owed its *least time*: an unbroken stretch before its close
-//! in which a quorum of operators takes bids. That stretch is its *rush*. An operator that saw it
-//! broken, and whose peers do not refute that, signs an [`OutageReport`]. Reports from t + 1
-//! operators are a [`MoveClose`], an entry of the log.
+//! A window has one close, so rivals in an auction have the same time to bid whichever shards take
+//! their sheets. If it closes by the clock, each shard is owed its *least time*: an unbroken stretch
+//! before the close in which a quorum of operators takes bids. That stretch is the *rush*. An
+//! operator that saw it broken in its shard, and whose peers do not refute that, signs an
+//! [`OutageReport`]. Reports from t + 1 operators in one shard are a [`MoveClose`], an entry of the
+//! log.
 //!
-//! Each shard has its own close, since it has its own workers and so its own outages. Each later
-//! shard with the same index then closes at least its least time after the one before, until the
-//! schedule has caught up. In a round that was not yet open, that is half a period.
+//! A move opens every shard of the window again. Each later window then closes at least its least
+//! time after the one before, until the schedule has caught up. In a round that was not yet open,
+//! that is half a period.
 //!
 //! The rush of a later stage also has to follow the results of the stage before. If only those were
 //! late, the next round has been taking bids all along, and its first stage is owed no more time.
 //! See [`Cause`].
 //!
-//! The log orders moves and seals, so a close that it shows is true:
+//! The log orders moves and seals, so all the seals of an agreed window follow its last move:
 //!
-//! - it takes no move once the shard has a seal, nor a seal before the previous window's shard has
-//!   one;
+//! - it takes a move only from a shard that has no seal, and no seal before the previous window's
+//!   shard has one;
+//! - a move deletes all seals of its window and of later ones, so nothing is final until the window
+//!   is agreed;
 //! - a seal names how many moves its signer had seen, and the log refuses one that a move has
 //!   overtaken;
-//! - a new schedule counts as a move of every shard that has no seal, and cannot put off the close
+//! - a new schedule counts as a move of every window that has no seal, and cannot put off the close
 //!   of one that has.
 
 use crate::{ledger::OPEN_ROUNDS, motion::Schedule, timing};
@@ -47,7 +51,7 @@ pub enum Cause {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutageReport {
     pub shard: Shard,
-    /// The close that is to move.
+    /// Its window's close, which is to move.
     pub close: Time,
     /// The [count](Moves::count) of moves in the signer's ledger. So a report serves for one move
     /// only, even if the administrators then put the close back.
@@ -61,9 +65,10 @@ impl Statement for OutageReport {
     const DOMAIN: &'static str = "outage report";
 }
 
-/// An entry of the log that moves a shard's close.
+/// An entry of the log that moves a window's close.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MoveClose {
+    /// Where the outage was.
     pub shard: Shard,
     /// From t + 1 operators, in rising order.
     pub reports: Vec<Signed<OutageReport>>,
@@ -109,12 +114,9 @@ impl MoveClose {
     }
 }
 
-/// The moves of a deployment's closes, by the index of the shard.
+/// The moves of a deployment's closes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Moves(BTreeMap<u16, ShardMoves>);
-
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct ShardMoves {
+pub struct Moves {
     /// Those that still put off the close of some window that is not agreed.
     recent: BTreeMap<Window, Moved>,
     /// How many have been dropped from `recent`.
@@ -158,59 +160,39 @@ impl Moved {
 }
 
 impl Moves {
-    /// When a shard of a window that is not agreed closes.
-    pub fn close_of(&self, schedule: &Schedule, shard: Shard, stages: u8) -> Time {
-        let mut close = schedule.close_of(shard.window, stages);
-        let Some(moves) = self.0.get(&shard.index) else {
-            return close;
-        };
-        for (earlier, moved) in moves.recent.range(..=shard.window) {
-            close = close.max(moved.earliest_close(schedule, *earlier, shard.window, stages));
+    /// When a window that is not agreed closes.
+    pub fn close_of(&self, schedule: &Schedule, window: Window, stages: u8) -> Time {
+        let mut close = schedule.close_of(window, stages);
+        for (earlier, moved) in self.recent.range(..=window) {
+            close = close.max(moved.earliest_close(schedule, *earlier, window, stages));
         }
         close
     }
 
-    /// How many moves there have been of this shard, and of those with its index in earlier
-    /// windows. Until the shard has a seal in the log this only grows. From then until its window
-    /// is agreed, it stays as it is.
-    pub fn count(&self, shard: Shard) -> u64 {
-        let Some(moves) = self.0.get(&shard.index) else {
-            return 0;
-        };
-        let recent: u64 = moves
-            .recent
-            .range(..=shard.window)
-            .map(|(_, moved)| moved.times)
-            .sum();
-        moves.spent + recent
+    /// How many moves there have been of this window and of earlier ones. It only grows, and means
+    /// nothing once the window is agreed.
+    pub fn count(&self, window: Window) -> u64 {
+        let recent = self.recent.range(..=window).map(|(_, moved)| moved.times);
+        recent.fold(self.spent, u64::saturating_add)
     }
 
     /// How many moves there have been in all. Each move and each new schedule raises this, and
     /// nothing lowers it.
     pub fn total(&self) -> u64 {
-        let counts = self.0.values().flat_map(|moves| {
-            let recent = moves.recent.values().map(|moved| moved.times);
-            recent.chain([moves.spent])
-        });
-        counts.fold(0, u64::saturating_add)
+        let recent = self.recent.values().map(|moved| moved.times);
+        recent.fold(self.spent, u64::saturating_add)
     }
 
-    pub(crate) fn add(&mut self, shard: Shard, close: Time, cause: Cause) {
-        let moved = self.count_move(shard);
+    pub(crate) fn add(&mut self, window: Window, close: Time, cause: Cause) {
+        let moved = self.count_move(window);
         moved.close = close;
         if cause == Cause::Outage {
             moved.had_outage = true;
         }
     }
 
-    fn count_move(&mut self, shard: Shard) -> &mut Moved {
-        let moved = self
-            .0
-            .entry(shard.index)
-            .or_default()
-            .recent
-            .entry(shard.window)
-            .or_default();
+    fn count_move(&mut self, window: Window) -> &mut Moved {
+        let moved = self.recent.entry(window).or_default();
         moved.times += 1;
         moved
     }
@@ -218,35 +200,29 @@ impl Moves {
     /// Puts every close back on the schedule. The counts stay, or a seal that was void would be
     /// good again.
     pub(crate) fn cancel(&mut self) {
-        for moved in self
-            .0
-            .values_mut()
-            .flat_map(|moves| moves.recent.values_mut())
-        {
+        for moved in self.recent.values_mut() {
             moved.close = Time::default();
             moved.had_outage = false;
         }
     }
 
-    /// Counts a move that puts off no close, and so voids the seals of this shard and of later ones
-    /// with its index.
-    pub(crate) fn void_seals(&mut self, shard: Shard) {
-        self.count_move(shard);
+    /// Counts a move that puts off no close, and so voids the seals of this window and of later
+    /// ones.
+    pub(crate) fn void_seals(&mut self, window: Window) {
+        self.count_move(window);
     }
 
     /// Drops the moves of agreed windows with which the schedule has caught up.
     pub(crate) fn drop_spent(&mut self, schedule: &Schedule, first_open: Window, stages: u8) {
         let scheduled = schedule.close_of(first_open, stages);
-        for ShardMoves { recent, spent } in self.0.values_mut() {
-            recent.retain(|window, moved| {
-                let is_in_force = *window >= first_open
-                    || moved.earliest_close(schedule, *window, first_open, stages) > scheduled;
-                if !is_in_force {
-                    *spent += moved.times;
-                }
-                is_in_force
-            });
-        }
+        self.recent.retain(|window, moved| {
+            let is_in_force = *window >= first_open
+                || moved.earliest_close(schedule, *window, first_open, stages) > scheduled;
+            if !is_in_force {
+                self.spent += moved.times;
+            }
+            is_in_force
+        });
     }
 }
 
@@ -264,13 +240,12 @@ mod tests {
         period: Duration::from_secs(20),
     };
 
-    fn shard(round: u64, stage: u8) -> Shard {
-        let window = Window {
+    fn window(round: u64, stage: u8) -> Window {
+        Window {
             deployment: 0,
             round,
             stage,
-        };
-        window.shard(0)
+        }
     }
 
     fn at(seconds: u64) -> Time {
@@ -279,23 +254,23 @@ mod tests {
 
     /// The closes of the four windows from the second stage of round 0 on.
     fn closes(moves: &Moves) -> [Time; 4] {
-        [shard(0, 1), shard(0, 2), shard(1, 0), shard(1, 1)]
-            .map(|shard| moves.close_of(&SCHEDULE, shard, STAGES))
+        [window(0, 1), window(0, 2), window(1, 0), window(1, 1)]
+            .map(|window| moves.close_of(&SCHEDULE, window, STAGES))
     }
 
     #[test]
     fn late_results_give_a_least_time_to_later_stages_but_not_to_the_next_first_one() {
         let mut moves = Moves::default();
-        moves.add(shard(0, 1), at(100), Cause::LateResults);
+        moves.add(window(0, 1), at(100), Cause::LateResults);
         assert_eq!(closes(&moves), [100, 110, 110, 120].map(at));
     }
 
     #[test]
     fn late_results_do_not_take_back_the_time_that_an_outage_gave() {
         let mut moves = Moves::default();
-        moves.add(shard(0, 1), at(100), Cause::Outage);
+        moves.add(window(0, 1), at(100), Cause::Outage);
         assert_eq!(closes(&moves), [100, 110, 120, 130].map(at));
-        moves.add(shard(0, 1), at(101), Cause::LateResults);
+        moves.add(window(0, 1), at(101), Cause::LateResults);
         assert_eq!(closes(&moves), [101, 111, 121, 131].map(at));
     }
 
@@ -306,15 +281,15 @@ mod tests {
             ..SCHEDULE
         };
         let mut moves = Moves::default();
-        moves.add(shard(0, 0), at(200), Cause::Outage);
-        let closes = [0, 1, 2, 3, 4].map(|round| moves.close_of(&schedule, shard(round, 0), 1));
+        moves.add(window(0, 0), at(200), Cause::Outage);
+        let closes = [0, 1, 2, 3, 4].map(|round| moves.close_of(&schedule, window(round, 0), 1));
         assert_eq!(closes, [200, 215, 265, 315, 400].map(at));
     }
 
     #[test]
     fn one_report_of_an_outage_outweighs_two_of_late_results() {
         let ledger = fixtures::ledger(1);
-        let shard = shard(0, 1);
+        let shard = window(0, 1).shard(0);
         let cause_of = |causes: [Cause; 3]| {
             let mut reports = Vec::new();
             for (signer, cause) in (0..).zip(causes) {

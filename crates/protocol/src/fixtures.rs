@@ -184,7 +184,7 @@ pub fn held_book(
     let incarnation = |operator| ledger.incarnation(Scope::of(shard), operator);
     let moves = ledger
         .deployment(shard.window.deployment)
-        .map_or(0, |it| it.moves().count(shard));
+        .map_or(0, |it| it.moves().count(shard.window));
     let seal = Seal {
         shard,
         incarnation: incarnation(signer),

@@ -2,8 +2,8 @@
 //!
 //! A worker that lags does not know of a revocation, so with two cheaters it can sight and book a
 //! sheet that is signed at any later time. Nothing in that sheet's sightings or books tells it from
-//! one that was saved before. So the log fixes the party's sheets at once, as the seals fix
-//! everybody's at the close: each operator lists those in its book, and gives the party no more
+//! one that was saved before. So the log settles the party's sheets at once, as the seals do
+//! everybody's at the close: each operator lists those in its book of the party's intake shard, and gives the party no more
 //! receipts. Five receipts and five lists share an honest operator, so every saved sheet is listed.
 //!
 //! A list needs no acks, since it brings no sheet into the agreed set. It only keeps one from being
@@ -14,7 +14,8 @@ use bulkhead_primitives::{OperatorId, Party, Shard, Statement};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// The longest list, whatever the party's quota. It takes half of what the log allows an entry.
+/// The longest list, whatever the party's quota. It takes half of what the log allows an entry. No
+/// default quota has more sheets.
 pub const PARTY_SEAL_SHEETS_MAX: u64 = 1 << 14;
 
 /// "I give this party no more receipts from my book, and all that I gave are for these sheets."

@@ -147,7 +147,7 @@ impl ReceiptTally {
     /// The announcement that voids this operator's receipt.
     pub fn voided_by(&self, operator: OperatorId) -> Option<&Signed<NewIncarnation>> {
         match self.promised.get(&operator)? {
-            // The log has fixed the set, so no restart can undo this.
+            // The log has agreed the set, so no restart can undo this.
             Promised::InAgreedSet => None,
             // A signer that has restarted since may have lost the sheet.
             Promised::InBook(incarnation) => self.latest.end_of(operator, *incarnation),

@@ -2,8 +2,9 @@
 //!
 //! Each operator keeps a *book* for each shard: the sheets that it answers for, in the order that
 //! it took them. At the close it signs the book's length and hash. That seal enters the log once
-//! five operators hold every sheet under it, and a shard's agreed set is the union of its first
-//! five seals. Five receipts and five seals share an honest operator, so every saved sheet is in
+//! five operators hold every sheet under it, and with five seals the shard is *full*. Once
+//! all shards are, the window is *agreed*, and a shard's agreed set is the union of its five books.
+//! Until then a [move](crate::close) can delete the seals. Five receipts and five seals share an honest operator, so every saved sheet is in
 //! the set. A revoked party's later sheets are [struck](crate::party_seal) out of it.
 
 use crate::{incarnation::Incarnation, sheet::SheetId};

@@ -148,11 +148,11 @@ impl Node {
         let scheduled = deployment
             .schedule
             .close_of(open, deployment.program.form.stages);
-        let last_close = deployment.closes_of(open).max().unwrap_or(scheduled);
-        let closes = if last_close == Time::NEVER {
+        let close = deployment.close_of(open);
+        let closes = if close == Time::NEVER {
             None
         } else {
-            Some(last_close.unix_micros)
+            Some(close.unix_micros)
         };
         let closes_it = |window: &Window| window.deployment == deployment.id && *window >= open;
         DeploymentStatus {
@@ -163,7 +163,7 @@ impl Node {
             open,
             closes,
             period_ms: deployment.schedule.period.as_millis() as u64,
-            close_moved_ms: last_close.since(scheduled).as_millis() as u64,
+            close_moved_ms: close.since(scheduled).as_millis() as u64,
             last_round: deployment.last_round(),
             auctions: deployment.auctions(open.round).len() as u64,
             published: self.series.get(&deployment.id).and_then(Series::published),

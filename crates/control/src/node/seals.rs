@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 pub(super) struct AssembledSeals(BTreeMap<Shard, Vec<CertifiedSeal>>);
 
 impl Node {
-    /// Offers a window's seals to the log once they would fix every shard. A block with only some
+    /// Offers a window's seals to the log once they would fill every shard. A block with only some
     /// of them would leave the rest to the next leader, two hops later.
     pub(super) fn take_seals(&mut self, seals: Vec<CertifiedSeal>) {
         let Some(shard) = seals.first().map(|first| first.seal.statement.shard) else {
@@ -29,13 +29,13 @@ impl Node {
         assembled.retain(|shard, _| lacks_seals(*shard, &self.ledger));
 
         let shards = (0..deployment.program.shards).map(|index| shard.window.shard(index));
-        let unfixed: Vec<_> = shards
+        let not_full: Vec<_> = shards
             .filter(|shard| lacks_seals(*shard, &self.ledger))
             .collect();
-        if !unfixed.iter().all(|shard| assembled.contains_key(shard)) {
+        if !not_full.iter().all(|shard| assembled.contains_key(shard)) {
             return;
         }
-        let seals = unfixed
+        let seals = not_full
             .iter()
             .filter_map(|shard| assembled.remove(shard))
             .flatten();

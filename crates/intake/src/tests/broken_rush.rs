@@ -219,6 +219,6 @@ fn an_early_heartbeat_does_not_use_up_the_overtime_of_a_close_that_is_far_off() 
             },
         );
     }
-    let moved = bench.ledger.deployment(0).unwrap().close_of(SHARD);
+    let moved = bench.ledger.deployment(0).unwrap().close_of(SHARD.window);
     assert!(moved > close, "the outage moved nothing");
 }

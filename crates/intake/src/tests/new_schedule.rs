@@ -50,6 +50,6 @@ fn an_outage_in_the_new_rush_moves_the_new_close() {
         let is_network_up = !outage.contains(&elapsed);
         tick(&mut bench, &mut elapsed, is_network_up);
     }
-    let close = bench.ledger.deployment(0).unwrap().close_of(SHARD);
+    let close = bench.ledger.deployment(0).unwrap().close_of(SHARD.window);
     assert!(close > schedule.close, "the outage moved nothing");
 }

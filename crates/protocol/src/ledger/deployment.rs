@@ -84,8 +84,8 @@ pub enum WindowState {
     /// Its epoch is not fixed, so it takes no bids.
     Future,
     Open,
-    /// The log has fixed its inputs in every shard, and those of every window before it. Only now
-    /// may anything be computed on them.
+    /// Every shard is full, and so are those of every window before it. Only now are its inputs
+    /// final, and may anything be computed on them.
     Agreed,
     /// Agreed, and dropped from this copy of the ledger.
     Forgotten,
@@ -222,26 +222,17 @@ impl Deployment {
         window.next(self.program.form.stages)
     }
 
-    /// When a shard of a window that is not agreed closes: by the schedule, or later after an
-    /// outage.
-    pub fn close_of(&self, shard: Shard) -> Time {
+    /// When a window that is not agreed closes: by the schedule, or later after an outage.
+    pub fn close_of(&self, window: Window) -> Time {
         self.moves
-            .close_of(&self.schedule, shard, self.program.form.stages)
-    }
-
-    /// The close of each of a window's shards.
-    pub fn closes_of(&self, window: Window) -> impl Iterator<Item = Time> {
-        (0..self.program.shards).map(move |index| self.close_of(window.shard(index)))
+            .close_of(&self.schedule, window, self.program.form.stages)
     }
 
     /// Whether an outage has put off the close of some window that is not agreed.
     pub fn has_moved_close(&self) -> bool {
         let stages = self.program.form.stages;
         let mut open = self.windows().filter(|window| *window >= self.first_open);
-        open.any(|window| {
-            let scheduled = self.schedule.close_of(window, stages);
-            self.closes_of(window).any(|close| close != scheduled)
-        })
+        open.any(|window| self.close_of(window) != self.schedule.close_of(window, stages))
     }
 
     pub fn serials(&self) -> Serials {
@@ -289,7 +280,7 @@ impl Deployment {
         self.parties.get(&key.to_bytes()).copied()
     }
 
-    /// Each auction's parameters. The list only grows, and stops with the round's first seal.
+    /// Each auction's parameters. The list only grows, and not while the round has a seal.
     pub fn auctions(&self, round: u64) -> &[Vec<u64>] {
         self.listings
             .get(&round)
@@ -364,6 +355,12 @@ impl Deployment {
         self.seals.get(&shard).map_or(&[], Vec::as_slice)
     }
 
+    /// Whether any of the window's shards has a seal.
+    fn has_seal(&self, window: Window) -> bool {
+        let next_seal = self.seals.range(window.shard(0)..).next();
+        next_seal.is_some_and(|(shard, _)| shard.window == window)
+    }
+
     /// Where a shard takes its first triples under this serial. It may change once while the window
     /// is open, and is final when the window is agreed. `None` if the window is forgotten.
     pub fn stock_cursor(&self, shard: Shard, serial: CircuitsSerial) -> Option<StockCursor> {
@@ -394,13 +391,7 @@ impl Deployment {
             round,
             stage: 0,
         };
-        let next_seal = self.seals.range(start.shard(0)..).next();
-        let is_sealed = next_seal.is_some_and(|(shard, _)| shard.window.round == round);
-        // From the first seal on, sheets are being judged against this listing for good.
-        require(
-            start >= self.first_open && !is_sealed,
-            "the round has closed",
-        )?;
+        require(start >= self.first_open, "the round has closed")?;
         require(
             self.last_round().is_none_or(|last| round <= last),
             "the deployment is retired before that round",
@@ -410,6 +401,8 @@ impl Deployment {
             parameters.iter().all(fit),
             "an auction has the wrong number of parameters",
         )?;
+        // Some bidders can bid no more. But a move may yet delete the seals.
+        require_now(!self.has_seal(start), "the round is closing")?;
         let auctions = u64::from(first) + parameters.len() as u64;
         require_now(
             auctions <= self.auctions_max(),
@@ -531,32 +524,30 @@ impl Deployment {
         self.retired = true;
     }
 
-    /// A shard with a seal in the log takes no more bids, so the calendar must not give it more
-    /// time.
+    /// A shard with a seal in the log takes no more bids, so the calendar must not give its window
+    /// more time.
     pub(super) fn allows_schedule(&self, schedule: &Schedule) -> Result<(), Rejection> {
         for (shard, _) in self.seals.range(self.first_open.shard(0)..) {
             let new_close = schedule.close_of(shard.window, self.program.form.stages);
             require_now(
-                new_close <= self.close_of(*shard),
+                new_close <= self.close_of(shard.window),
                 "that would put off the close of a window that is being sealed; try again when it is agreed",
             )?;
         }
         Ok(())
     }
 
-    /// The administrators' word overrides any move. Like a move, it voids the seals that are not
-    /// yet in the log.
+    /// The administrators' word overrides any move. It voids the seals of the windows that have
+    /// none in the log yet.
     pub(super) fn reschedule(&mut self, schedule: Schedule) {
         self.schedule = schedule;
         self.serials.schedule += 1;
         self.moves.cancel();
-        for index in 0..self.program.shards {
-            let mut first_unsealed = self.first_open;
-            while !self.seals(first_unsealed.shard(index)).is_empty() {
-                first_unsealed = self.after(first_unsealed);
-            }
-            self.moves.void_seals(first_unsealed.shard(index));
+        let mut first_unsealed = self.first_open;
+        while self.has_seal(first_unsealed) {
+            first_unsealed = self.after(first_unsealed);
         }
+        self.moves.void_seals(first_unsealed);
     }
 
     pub(super) fn allows_move(
@@ -573,13 +564,13 @@ impl Deployment {
             self.stand(window) == WindowState::Open,
             "the window is not open",
         )?;
-        // Five operators have closed before one seal gets in, so too few are left to take bids.
+        // Five operators have closed before one seal gets in, so that shard has had its rush.
         require(
             self.seals(wanted.shard).is_empty(),
             "the shard has been sealed",
         )?;
-        let close = self.close_of(wanted.shard);
-        if !wanted.is_sufficient(close, self.moves.count(wanted.shard), committee) {
+        let close = self.close_of(window);
+        if !wanted.is_sufficient(close, self.moves.count(window), committee) {
             return Err(Rejection::Unsigned);
         }
         require(
@@ -589,8 +580,10 @@ impl Deployment {
     }
 
     pub(super) fn move_close(&mut self, wanted: &MoveClose) {
-        self.moves
-            .add(wanted.shard, wanted.new_close(), wanted.cause());
+        let window = wanted.shard.window;
+        self.moves.add(window, wanted.new_close(), wanted.cause());
+        // Their signers will give receipts again. Party seals stay, since a revoked party gets none.
+        self.seals.retain(|shard, _| shard.window < window);
     }
 
     pub(super) fn allows_seal(&self, seal: &Signed<Seal>, quorum: usize) -> Result<(), Rejection> {
@@ -608,7 +601,7 @@ impl Deployment {
             WindowState::Open if is_wanted => {}
             _ => return Err(Rejection::Repeated),
         }
-        // While the previous window's shard can still move, so can this one.
+        // A move that this shard asks for in the previous window would put this one off too.
         if let Some(previous) = shard.window.previous(self.program.form.stages)
             && self.stand(previous) == WindowState::Open
             && self.seals(previous.shard(shard.index)).is_empty()
@@ -620,7 +613,7 @@ impl Deployment {
             return Err(Rejection::OutOfTurn);
         }
         // Since a move, the signer may have given receipts for sheets that are not under this seal.
-        if moves != self.moves.count(shard) {
+        if moves != self.moves.count(shard.window) {
             return Err(Rejection::Superseded);
         }
         Ok(())
@@ -631,7 +624,7 @@ impl Deployment {
             .entry(seal.statement.shard)
             .or_default()
             .push(seal);
-        // A window is agreed only when all its shards are fixed. Otherwise one shard's results
+        // A window is agreed only when all its shards are full. Otherwise one shard's results
         // could guide a bid in another.
         while (0..self.program.shards)
             .all(|index| self.seals(self.first_open.shard(index)).len() == quorum)

@@ -1,6 +1,6 @@
 //! The ledger's rules for a [`PartySeal`].
 
-use super::{Ledger, Rejection, WindowState, require};
+use super::{Ledger, Rejection, WindowState, require, successors};
 use crate::{
     incarnation::Scope,
     party_seal::{PARTY_SEAL_SHEETS_MAX, PartySeal, PartySeals},
@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 impl Ledger {
     /// Whether the sheet is left out of the agreed set, although a sealed book may have it. That is
-    /// final once the shard is fixed.
+    /// final once the window is agreed.
     pub fn strikes(&self, shard: Shard, party: Party, sheet: &SheetId) -> bool {
         let Some(logged) = self.party_seals(shard, party) else {
             return false;
@@ -35,19 +35,32 @@ impl Ledger {
         Some(Digest::of("agreement on a window", &shards))
     }
 
-    /// Whether the party is revoked, and no sheet that it makes from now on can count anywhere.
+    /// Whether the party is revoked, and no sheet that its key signs from now on can count in this
+    /// deployment or in a later version of it.
     pub fn is_party_sealed(&self, deployment: DeploymentId, party: Party) -> bool {
-        let Some(deployment) = self.deployment(deployment) else {
-            return false;
+        let is_sealed = |(id, party): (DeploymentId, Party)| {
+            let deployment = &self.deployments()[id as usize];
+            let intake_shard = deployment.program.intake_shard(party);
+            let mut shards = deployment.windows().map(|it| intake_shard.in_window(it));
+            shards.all(|shard| !self.wants_party_seals(shard, party))
         };
-        let admission = deployment.admission(party);
-        if admission.is_none_or(|it| it.until_round.is_none()) {
-            return false;
-        }
-        let indexes = 0..deployment.program.shards;
-        let shards_of = |window: Window| indexes.clone().map(move |index| window.shard(index));
-        let mut shards = deployment.windows().flat_map(shards_of);
-        shards.all(|shard| !self.wants_party_seals(shard, party))
+        let admission = self
+            .deployment(deployment)
+            .and_then(|it| it.admission(party));
+        admission.is_some_and(|it| it.until_round.is_some())
+            && self
+                .in_later_versions(deployment, party)
+                .into_iter()
+                .all(is_sealed)
+    }
+
+    /// The party, and whichever has its key in each successor. A revocation covers them all.
+    pub fn in_later_versions(
+        &self,
+        first: DeploymentId,
+        party: Party,
+    ) -> Vec<(DeploymentId, Party)> {
+        successors::in_later_versions(self.deployments(), first, party)
     }
 
     /// Whether the party is revoked, and a sheet that it makes now could still count in the shard.
@@ -59,9 +72,11 @@ impl Ledger {
         if until_round.is_none_or(|until| shard.window.round >= until) {
             return false;
         }
-        // Once the shard is fixed, bidders are being told which sheets count.
-        let is_fixed = self.seals(shard).len() == self.roster.committee().quorum();
-        if is_fixed || deployment.stand(shard.window) != WindowState::Open {
+        if deployment.program.intake_shard(party).index() != shard.index {
+            return false;
+        }
+        // Bidders are then being told which sheets count. A shard that is only full may open again.
+        if deployment.stand(shard.window) != WindowState::Open {
             return false;
         }
         let logged = self.party_seals(shard, party);

@@ -51,19 +51,31 @@ pub(super) fn succeed(
     deployments[old as usize].successor = Some(Successor { id, name });
 }
 
-/// Revokes a party, and its key in every later version, where it may be another party.
-pub(super) fn revoke(deployments: &mut [Deployment], first: DeploymentId, party: Party) {
-    let Some(admission) = deployments[first as usize].admission(party) else {
-        return;
+/// A party, and its key in every later version, where it may be another party.
+pub(super) fn in_later_versions(
+    deployments: &[Deployment],
+    first: DeploymentId,
+    party: Party,
+) -> Vec<(DeploymentId, Party)> {
+    let mut parties = Vec::new();
+    let mut next = deployments.get(first as usize);
+    let Some(admission) = next.and_then(|it| it.admission(party)) else {
+        return parties;
     };
-    let key = admission.key.clone();
-    let mut next = Some(first);
-    while let Some(id) = next {
-        let deployment = &mut deployments[id as usize];
-        if let Some(party) = deployment.party_with_key(&key) {
-            deployment.revoke(party);
+    while let Some(deployment) = next {
+        if let Some(party) = deployment.party_with_key(&admission.key) {
+            parties.push((deployment.id, party));
         }
-        next = deployment.successor().map(|it| it.id);
+        next = deployment
+            .successor()
+            .map(|it| &deployments[it.id as usize]);
+    }
+    parties
+}
+
+pub(super) fn revoke(deployments: &mut [Deployment], first: DeploymentId, party: Party) {
+    for (id, party) in in_later_versions(deployments, first, party) {
+        deployments[id as usize].revoke(party);
     }
 }
 

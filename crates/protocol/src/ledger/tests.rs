@@ -298,8 +298,8 @@ fn ledger_by_the_clock() -> Ledger {
 
 /// Operator `i` proposes a close `delays_s[i]` later.
 fn move_close(ledger: &Ledger, shard: Shard, delays_s: &[u32]) -> Entry {
-    let close = ledger.deployments()[0].close_of(shard);
-    let moves = ledger.deployments()[0].moves().count(shard);
+    let close = ledger.deployments()[0].close_of(shard.window);
+    let moves = ledger.deployments()[0].moves().count(shard.window);
     let mut reports = Vec::new();
     for (signer, delay_s) in (0..).zip(delays_s) {
         let report = OutageReport {
@@ -340,10 +340,7 @@ fn reports_serve_once_and_move_the_close_to_the_latest_proposal() {
         assert_eq!(ledger.apply(&entry), Ok(()));
         assert!(ledger.apply(&entry).is_err());
     }
-    assert_eq!(
-        ledger.deployments()[0].close_of(FIRST.shard(0)),
-        CLOSE + 45 * SECOND
-    );
+    assert_eq!(ledger.deployments()[0].close_of(FIRST), CLOSE + 45 * SECOND);
 }
 
 /// Anybody can copy an entry from the log, and any operator can submit it.
@@ -368,7 +365,7 @@ fn a_move_that_the_administrators_have_cancelled_cannot_be_played_again() {
         ))
         .unwrap();
     assert!(ledger.apply(&by_a_day).is_err());
-    assert_eq!(ledger.deployments()[0].close_of(FIRST.shard(0)), CLOSE);
+    assert_eq!(ledger.deployments()[0].close_of(FIRST), CLOSE);
     assert_eq!(
         ledger.apply(&move_close(&ledger, FIRST.shard(0), &[9; 3])),
         Ok(())
@@ -470,7 +467,7 @@ fn later_windows_close_their_least_time_apart_until_the_schedule_has_caught_up()
     for (round, expected_s) in (0..).zip([35, 45, 55, 65, 80, 100]) {
         let window = Window { round, ..FIRST };
         assert_eq!(
-            ledger.deployments()[0].close_of(window.shard(0)),
+            ledger.deployments()[0].close_of(window),
             CLOSE + expected_s * SECOND
         );
         seal(&mut ledger, window.shard(0), 0..5);

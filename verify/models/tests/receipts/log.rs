@@ -159,7 +159,7 @@ impl Log {
 }
 
 fn count_moves(ledger: &Ledger) -> u64 {
-    ledger.deployment(0).unwrap().moves().count(SHARD)
+    ledger.deployment(0).unwrap().moves().count(SHARD.window)
 }
 
 /// With all the reports that it needs.
