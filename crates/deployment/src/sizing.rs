@@ -6,6 +6,7 @@
 use bulkhead_engine::{Engine, RECIPIENT_BYTES};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
+    party_seal::PARTY_SEAL_SHEETS_MAX,
     input_schema::{InputSchema, InputSpec, SenderRole},
     limits::{Capacity, QUOTAS_MAX, Quota},
     motion::Program,
@@ -46,8 +47,8 @@ const MEMORY_A_PARAMETER_BYTES: u64 = 512;
 const BIDS_MAX: u64 = 400_000;
 /// The same for a role that has one slot in an auction.
 const SINGLE_SLOT_BIDS_MAX: u64 = 10_000;
-/// Like the two above, it is for each of the deployment's shards.
-const SHEETS_MAX: u64 = 20_000;
+/// For all shards together. With more, a party could put off its revocation until the close.
+const SHEETS_MAX: u64 = PARTY_SEAL_SHEETS_MAX;
 const POSTINGS_MAX: u64 = 2_000;
 
 /// A role's share is cut for at least so many members, so that the first to come leave room for the
@@ -241,7 +242,7 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: &[u64
     let roles = giving_roles(&program.form);
     let bids = capacity.bids / (planned * roles);
     let sheets = capacity.sheets / (planned_in_a_shard * roles);
-    let sheets_max = SHEETS_MAX.min(bids_max) * shards;
+    let sheets_max = SHEETS_MAX.min(bids_max * shards);
     Quota {
         bids: bids.max(1).min(bids_max),
         sheets: sheets.max(1).min(sheets_max),

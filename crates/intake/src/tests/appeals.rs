@@ -279,6 +279,7 @@ fn however_many_parties_appeal_they_take_turns_at_a_bounded_pace() {
             bids: 0,
             sheets: 0,
             slots: 0,
+            postings: 0,
         },
     };
     let numbers = 100..200;

@@ -40,7 +40,7 @@ impl Book {
         let moves = ledger
             .deployment(shard.window.deployment)?
             .moves()
-            .count(shard);
+            .count(shard.window);
         let seal = insider.sign(Seal {
             shard,
             incarnation,

@@ -75,7 +75,7 @@ impl Meddler for FalseOutage {
             .ledger
             .as_ref()
             .and_then(|ledger| ledger.deployment(window.deployment));
-        let moves = deployment.map_or(0, |deployment| deployment.moves().count(shard));
+        let moves = deployment.map_or(0, |deployment| deployment.moves().count(shard.window));
         let lie = OutageReport {
             shard,
             close,

@@ -118,7 +118,7 @@ impl CloseChecker {
         for window in [calendar.open, calendar.open.next(stages)] {
             for index in 0..deployment.program.shards {
                 let shard = window.shard(index);
-                let close = calendar.close_of_shard(shard, &deployment.program);
+                let close = calendar.close_of(shard.window, &deployment.program);
                 if close != Time::NEVER {
                     self.seen
                         .lock()
@@ -217,7 +217,7 @@ impl Listener {
                     let incarnation = ledger.incarnation(Scope::of(shard), insider.me);
                     let moves = ledger
                         .deployment(shard.window.deployment)
-                        .map_or(0, |it| it.moves().count(shard));
+                        .map_or(0, |it| it.moves().count(shard.window));
                     // A heartbeat from before the seal can leave after it, if it waited for a link.
                     let has_sealed = self.seals.get(&shard).is_some_and(|(seal, at)| {
                         seal.incarnation == incarnation

@@ -245,10 +245,10 @@ impl WindowTask {
             let close = worker
                 .view()
                 .deployment(server.deployment)
-                .close_of(server.shard(self.window));
+                .close_of(self.window);
             let changed = worker.view.until(|view| {
                 view.deployment(server.deployment)
-                    .close_of(server.shard(self.window))
+                    .close_of(self.window)
                     != close
             });
             let wake_intake_driver = async {

@@ -124,7 +124,7 @@ fn forged_epoch(insider: &Insider, ledger: &Ledger) -> Entry {
 fn forged_seal(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
     let shard = ledger.deployment(window.deployment)?.first_open().shard(0);
     let incarnation = |operator| ledger.incarnation(Scope::of(shard), operator);
-    let moves = ledger.deployment(window.deployment)?.moves().count(shard);
+    let moves = ledger.deployment(window.deployment)?.moves().count(shard.window);
     let seal = Seal {
         shard,
         incarnation: incarnation(insider.me),
@@ -156,8 +156,8 @@ fn forged_seal(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Ent
 fn forged_move(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
     let deployment = ledger.deployment(window.deployment)?;
     let shard = deployment.after(window).shard(0);
-    let close = deployment.close_of(shard);
-    let moves = deployment.moves().count(shard);
+    let close = deployment.close_of(shard.window);
+    let moves = deployment.moves().count(shard.window);
     let report = OutageReport {
         shard,
         close,

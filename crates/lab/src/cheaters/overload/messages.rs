@@ -215,7 +215,7 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
             let moves = ledger
                 .deployment(shard.window.deployment)?
                 .moves()
-                .count(shard);
+                .count(shard.window);
             let seal = Seal {
                 shard,
                 incarnation: book_of(peer).incarnation,

@@ -168,7 +168,7 @@ impl Overload {
             _ => return,
         }
         let window = *window;
-        let close = deployment.close_of(window.shard(0));
+        let close = deployment.close_of(window);
         if close != Time::NEVER && insider.host.wall_clock() + LEAD < close {
             self.entries.clear();
             for target in &self.targets {
