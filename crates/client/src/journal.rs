@@ -5,10 +5,14 @@
 //! that it can sign more while the operators are out of reach. Everything else can be had from the operators
 //! once more, and is synced with the next sheet or a little later.
 
-use crate::{rivals::Rivalry, submitter::Fate};
+use crate::{
+    names::{self, NamedRequest},
+    rivals::Rivalry,
+    submitter::Fate,
+};
 use bulkhead_host::{DiskError, Host, Journal};
 use bulkhead_mpc_core::PadKeys;
-use bulkhead_primitives::{DeploymentId, Digest, Party, SeedEpoch, codec};
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, SeedEpoch, codec};
 use bulkhead_protocol::{
     receipt::Receipt,
     results::Head,
@@ -44,6 +48,8 @@ pub(crate) enum JournalRecord {
     Awaited,
     /// What the workers showed a later process than the sheet's signer, before that one reserved.
     Rivalry(SheetId, Rivalry),
+    /// Comes before the request's fresh sheets, and is synced with them.
+    Named(Arc<NamedRequest>),
 }
 
 /// A sheet, and what it says.
@@ -53,11 +59,38 @@ pub struct SheetWithValues {
     pub id: SheetId,
     /// The signed sheet, as the operators get it.
     pub sheet: Sheet,
-    /// For each of the sheet's bids, its value as JSON. `None` for a withdrawal, and throughout a
-    /// sheet that was recovered from the operators after a lost disk.
+    /// For each of the sheet's bids and then its terms, the value as JSON. `None` for a withdrawal,
+    /// and throughout a sheet that was recovered from the operators after a lost disk.
     pub values: Vec<Option<String>>,
     /// Who chose its versions.
     pub origin: Origin,
+}
+
+impl SheetWithValues {
+    /// The version of each of its rows, and what that is a version of.
+    pub(crate) fn versions(&self) -> impl Iterator<Item = (Subject, u64)> {
+        let header = &self.sheet.header;
+        let bids = header.bids.iter().map(|bid| {
+            let slot = Subject::Slot(bid.auction, bid.input, bid.slot);
+            (slot, bid.version)
+        });
+        let postings = header.postings.iter();
+        let postings = postings.map(|it| (Subject::Posting(it.reference), it.version));
+        let terms = header.terms.iter().map(|terms| terms.posting);
+        let terms = terms.map(|it| (Subject::Terms(it.reference), it.version));
+        bids.chain(postings).chain(terms)
+    }
+}
+
+/// Something of which a party may sign several versions in one window.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub(crate) enum Subject {
+    /// An auction, an input, and one of the party's slots for that input.
+    Slot(AuctionId, u8, u8),
+    /// By its reference.
+    Posting(u64),
+    /// Those of the posting with this reference, which is sent in the round before.
+    Terms(u64),
 }
 
 /// Who chose the versions in a sheet.
@@ -140,6 +173,7 @@ impl JournalNames {
             })?;
             records.push(record);
         }
+        names::drop_torn_requests(&mut records);
         Ok((journal, records))
     }
 

@@ -3,10 +3,13 @@
 //! A posting is a row of a sheet. So it is synced, sent, saved and recovered as a bid is.
 
 use crate::{
-    Client, Error, Ticket,
-    bidding::{Register, Signing},
-    journal::SheetWithValues,
+    Client, Error, RequestName, Ticket,
+    bidding::{Chooser, ChosenOrigin, Signing, check_given_versions},
+    journal::{Origin, SheetWithValues, Subject},
+    names::Naming,
     quorum_rpc::{Answers, repeated},
+    recovery::Patience,
+    register::Register,
     terms::{self, PreparedTerms, TermsKeys},
 };
 use bulkhead_primitives::{SeedEpoch, Shard, Window};
@@ -29,7 +32,8 @@ pub struct Post {
     /// `None` takes a version above any that this party can have used, which is always safe. A
     /// caller that gives versions answers for them: the same post again is a resend, and another
     /// under the same version is equivocation, after which the auction is not listed. After a lost
-    /// disk it must give new ones, since inputs that are signed twice do not count.
+    /// disk it must give new ones, since inputs that are signed twice do not count. It may be
+    /// [`versions::RANGE`](bulkhead_protocol::versions::RANGE) at most.
     pub version: Option<u64>,
     /// All the words of the auction's parameters, with the party's own. `None` withdraws.
     pub parameters: Option<Vec<u64>>,
@@ -64,7 +68,7 @@ pub(crate) struct SignedPostings {
     /// By window and reference, each with its sheet.
     signed: BTreeMap<(Window, u64), Vec<(Posting, SheetId)>>,
     /// The highest version that has been given to a post which waits for terms to be saved.
-    reserved: BTreeMap<(Window, u64), u64>,
+    promised: BTreeMap<(Window, u64), u64>,
 }
 
 impl SignedPostings {
@@ -76,19 +80,14 @@ impl SignedPostings {
         }
     }
 
-    fn reserve(&mut self, window: Window, post: &Post) {
-        let highest = self.reserved.entry((window, post.reference)).or_default();
+    fn promise(&mut self, window: Window, post: &Post) {
+        let highest = self.promised.entry((window, post.reference)).or_default();
         *highest = post.version.unwrap_or(0).max(*highest);
     }
 
     pub fn forget_before(&mut self, window: Window) {
         self.signed = self.signed.split_off(&(window, 0));
-        self.reserved = self.reserved.split_off(&(window, 0));
-    }
-
-    pub fn sheet_ids(&self, window: Window) -> impl Iterator<Item = SheetId> {
-        let references = self.signed.range((window, 0)..=(window, u64::MAX));
-        references.flat_map(|(_, versions)| versions.iter().map(|(_, sheet)| *sheet))
+        self.promised = self.promised.split_off(&(window, 0));
     }
 
     fn versions(&self, window: Window, reference: u64) -> &[(Posting, SheetId)] {
@@ -111,7 +110,144 @@ impl Client {
     ///
     /// If posts have inputs, this first waits until their round is open and they are saved. So a
     /// posting that is saved has its inputs saved too. To cancel the call posts nothing.
-    pub async fn post(&self, window: Window, mut posts: Vec<Post>) -> Result<Vec<Ticket>, Error> {
+    pub async fn post(&self, window: Window, posts: Vec<Post>) -> Result<Vec<Ticket>, Error> {
+        self.post_named(window, None, posts).await
+    }
+
+    /// As [`Self::post`], but if this folder has signed the postings of a request of this name in the
+    /// window's round, nothing is signed and the tickets are that one's.
+    pub async fn post_named(
+        &self,
+        window: Window,
+        name: Option<RequestName>,
+        mut posts: Vec<Post>,
+    ) -> Result<Vec<Ticket>, Error> {
+        check_given_versions(posts.iter().map(|post| post.version))?;
+        let subject = |post: &Post| (Subject::Posting(post.reference), post.parameters.is_none());
+        let naming = name.map(|name| Naming::new(name, window, posts.iter().map(subject)));
+        if let Some(tickets) = self.repeat(window.round, naming).await? {
+            return Ok(tickets);
+        }
+        let terms = self.check_posts(window, &posts)?;
+        let chooser = if posts.iter().any(|post| post.version.is_none()) {
+            Chooser::ThisProcess
+        } else {
+            Chooser::Caller
+        };
+        let shard = self.intake_shard(window);
+        let (epoch, _) = self.listing(window.round, &[]).await;
+        // Operators take it that a party with a sheet in a round has that round's pad keys.
+        self.keys_and_range(shard, epoch, chooser).await?;
+        let strict_quota = self.strict_quota(window.round);
+        let chosen = self.recover_to_sign(shard, chooser).await;
+
+        let origin;
+        let mut register;
+        if terms.iter().all(Vec::is_empty) {
+            register = self.lock_with_range(shard, chooser).await?;
+            origin = self.give_versions(window, &mut posts, chosen, &register)?;
+        } else {
+            let saving = self.save_terms(shard, &mut posts, terms, chooser, chosen);
+            origin = saving.await?;
+            register = self.0.register.clone().lock_owned().await;
+        }
+        // The first of its name may have been on its way here all this while.
+        if let Some(tickets) = self.repeat_in(&register, window.round, naming)? {
+            return Ok(tickets);
+        }
+        let mut signing = Signing::default();
+        let rows = new_rows(shard, posts, &register, &mut signing);
+        for rows in cut_into_sheets(rows) {
+            let sheet = Arc::new(self.sign_postings(shard, epoch, origin, &rows));
+            let posts = rows.into_iter().flat_map(|row| row.posts);
+            signing.orders_by_sheet.insert(sheet.id, posts.collect());
+            signing.fresh.push(sheet);
+        }
+        register
+            .spending
+            .check_room(window, &signing, strict_quota)?;
+        Ok(self.dispatch(window.round, naming, signing, &mut register))
+    }
+
+    /// Gives the posts their versions, and waits until the terms of each are saved. Returns the origin
+    /// of those versions.
+    async fn save_terms(
+        &self,
+        shard: Shard,
+        posts: &mut [Post],
+        terms: Vec<Vec<PreparedTerms>>,
+        chooser: Chooser,
+        chosen: ChosenOrigin,
+    ) -> Result<Origin, Error> {
+        let running = self.intake_shard(running_window(shard.window));
+        // Seeds may be renewed between the two rounds.
+        let (epoch, _) = self.listing(running.window.round, &[]).await;
+        let pad_keys = self.keys_and_range(running, epoch, Chooser::Caller).await?;
+        let keys = TermsKeys {
+            window: running.window,
+            epoch,
+            pad_keys,
+        };
+        // If the caller gives the version, an earlier process may have saved these very terms and lost its
+        // disk. A second sheet would void them, and the auction would run without any.
+        let is_given = |post: &Post| post.version.is_some() && !post.inputs.is_empty();
+        if posts.iter().any(is_given) {
+            self.recover(running, Patience::Endless).await;
+        }
+        let chosen_terms = self.recover_to_sign(running, chooser).await;
+
+        let mut register = self.lock_with_range(shard, chooser).await?;
+        let origin = self.give_versions(shard.window, posts, chosen, &register)?;
+        let mut with_terms = Vec::new();
+        for (index, (post, terms)) in posts.iter().zip(terms).enumerate() {
+            if let (Some(version), Some(parameters)) = (post.version, &post.parameters) {
+                let posting = PostingId::new(post.reference, version, parameters);
+                with_terms.push((index, posting, terms));
+            }
+        }
+        let terms_origin = origin.range().map_or(Origin::Given, chosen_terms);
+        let tickets = self.send_terms(&keys, with_terms, terms_origin, &mut register)?;
+        // Other calls go on meanwhile, and must take higher versions than these.
+        for post in posts {
+            register.postings.promise(shard.window, post);
+        }
+        drop(register);
+        terms::await_saved(tickets).await?;
+        Ok(origin)
+    }
+
+    /// Gives each post that has no version one above all that its reference has had. The highest
+    /// version counts, and a second posting under a used one would be equivocation.
+    fn give_versions(
+        &self,
+        window: Window,
+        posts: &mut [Post],
+        chosen: ChosenOrigin,
+        register: &Register,
+    ) -> Result<Origin, Error> {
+        // Read while we hold the register, so that nothing in it comes from a later range of ours.
+        let floor = self.0.ranges.floor(window.round);
+        let mut origin = Origin::Given;
+        let mut highest_by_reference = BTreeMap::new();
+        for (index, post) in posts.iter_mut().enumerate() {
+            let highest = highest_by_reference
+                .entry(post.reference)
+                .or_insert_with(|| floor.max(highest_version(window, post.reference, register)));
+            if post.version.is_none() {
+                post.version = self.version_after(*highest, floor);
+                origin = chosen(self.0.ranges.ours(floor));
+            }
+            let Some(version) = post.version else {
+                let complaint = (index, "this reference has run out of versions".into());
+                return Err(Error::Orders(vec![complaint]));
+            };
+            *highest = version.max(*highest);
+        }
+        Ok(origin)
+    }
+
+    /// The terms of each post, unless some post is bad.
+    fn check_posts(&self, window: Window, posts: &[Post]) -> Result<Vec<Vec<PreparedTerms>>, Error> {
         let mut terms = Vec::new();
         let mut complaints = Vec::new();
         for (index, post) in posts.iter().enumerate() {
@@ -124,71 +260,7 @@ impl Client {
         if !complaints.is_empty() {
             return Err(Error::Orders(complaints));
         }
-        let (epoch, _) = self.listing(window.round, &[]).await;
-        // Operators take it that a party with a sheet in a round has that round's pad keys.
-        self.pad_keys(epoch).await.ok_or(Error::Expired(window))?;
-        let shard = self.intake_shard(window);
-        // What an earlier process signed counts against a strict quota too.
-        let strict_quota = self.strict_quota(window.round);
-        if strict_quota.is_some() || posts.iter().any(|post| post.version.is_none()) {
-            self.recover(shard).await;
-        }
-        if terms.iter().any(|terms| !terms.is_empty()) {
-            self.save_terms(shard, &mut posts, terms).await?;
-        }
-
-        let mut register = self.0.register.lock().await;
-        let mut signing = Signing::default();
-        give_versions(shard, &mut posts, &register)?;
-        let rows = new_rows(shard, posts, &register, &mut signing);
-        for rows in cut_into_sheets(rows) {
-            let sheet = Arc::new(self.sign_postings(shard, epoch, &rows));
-            let posts = rows.into_iter().flat_map(|row| row.posts);
-            signing.orders_by_sheet.insert(sheet.id, posts.collect());
-            signing.fresh.push(sheet);
-        }
-        register
-            .spending
-            .check_room(window, &signing, strict_quota)?;
-        Ok(self.dispatch(window.round, signing, &mut register))
-    }
-
-    /// Gives the posts their versions, and waits until the terms of each are saved.
-    async fn save_terms(
-        &self,
-        shard: Shard,
-        posts: &mut [Post],
-        terms: Vec<Vec<PreparedTerms>>,
-    ) -> Result<(), Error> {
-        let window = running_window(shard.window);
-        // Seeds may be renewed between the two rounds.
-        let (epoch, _) = self.listing(window.round, &[]).await;
-        let pad_keys = self.pad_keys(epoch).await.ok_or(Error::Expired(window))?;
-        let keys = TermsKeys {
-            window,
-            epoch,
-            pad_keys,
-        };
-        // Also if the caller gives the versions. An earlier process may have saved these very terms
-        // and lost its disk. A second sheet would void them, and the auction would run without any.
-        self.recover(self.intake_shard(window)).await;
-
-        let mut register = self.0.register.lock().await;
-        let mut with_terms = Vec::new();
-        give_versions(shard, posts, &register)?;
-        for (index, (post, terms)) in posts.iter().zip(terms).enumerate() {
-            if let (Some(version), Some(parameters)) = (post.version, &post.parameters) {
-                let posting = PostingId::new(post.reference, version, parameters);
-                with_terms.push((index, posting, terms));
-            }
-        }
-        let tickets = self.send_terms(&keys, with_terms, &mut register)?;
-        // Other calls go on meanwhile, and must take higher versions than these.
-        for post in posts {
-            register.postings.reserve(shard.window, post);
-        }
-        drop(register);
-        terms::await_saved(tickets).await
+        Ok(terms)
     }
 
     fn check_post(&self, window: Window, post: &Post) -> Result<(), String> {
@@ -212,7 +284,7 @@ impl Client {
         Ok(())
     }
 
-    fn sign_postings(&self, shard: Shard, epoch: SeedEpoch, rows: &[Row]) -> SheetWithValues {
+    fn sign_postings(&self, shard: Shard, epoch: SeedEpoch, origin: Origin, rows: &[Row]) -> SheetWithValues {
         let header = Header {
             program: self.program().hash,
             epoch,
@@ -230,6 +302,7 @@ impl Client {
             id: sheet.id(genesis),
             sheet,
             values: Vec::new(),
+origin,
         }
     }
 
@@ -316,32 +389,14 @@ fn running_window(posted_in: Window) -> Window {
     }
 }
 
-/// Gives each post that has no version one above all that its reference has had. The highest
-/// version counts, and a second posting under a used one would be equivocation.
-fn give_versions(shard: Shard, posts: &mut [Post], register: &Register) -> Result<(), Error> {
-    let mut highest_by_reference = BTreeMap::new();
-    for (index, post) in posts.iter_mut().enumerate() {
-        let highest = highest_by_reference
-            .entry(post.reference)
-            .or_insert_with(|| highest_version(shard, post.reference, register));
-        let Some(version) = post.version.or(highest.checked_add(1)) else {
-            let complaint = (index, "this reference has run out of versions".into());
-            return Err(Error::Orders(vec![complaint]));
-        };
-        post.version = Some(version);
-        *highest = version.max(*highest);
-    }
-    Ok(())
-}
-
-fn highest_version(shard: Shard, reference: u64, register: &Register) -> u64 {
-    let reserved = register.postings.reserved.get(&(shard.window, reference));
-    let mut highest = register.floor(shard).max(reserved.copied().unwrap_or(0));
-    for (posting, _) in register.postings.versions(shard.window, reference) {
+fn highest_version(window: Window, reference: u64, register: &Register) -> u64 {
+    let promised = register.postings.promised.get(&(window, reference));
+    let mut highest = promised.copied().unwrap_or(0);
+    for (posting, _) in register.postings.versions(window, reference) {
         highest = highest.max(posting.version);
     }
     // An earlier process may have died between terms and their posting.
-    for (terms, ..) in register.terms.of(running_window(shard.window), reference) {
+    for (terms, ..) in register.terms.of(running_window(window), reference) {
         highest = highest.max(terms.posting.version);
     }
     highest

@@ -13,14 +13,14 @@
 //! which has been reported as saved. The user is told, and decides.
 
 use crate::{
-    journal::SheetWithValues, own_sheets::OwnSheets, submitter::show_to_its_signer,
+    journal::{SheetWithValues, Subject}, own_sheets::OwnSheets, submitter::show_to_its_signer,
     subscription::Subscription, versions::Ranges,
 };
-use bulkhead_primitives::{AuctionId, Instant, Shard};
+use bulkhead_primitives::{Instant, Shard};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     incarnation::Scope,
-    sheet::{Bid, SheetId},
+    sheet::SheetId,
     timing,
     versions::{Confirming, VersionRange},
 };
@@ -113,7 +113,7 @@ impl Rivals {
                 continue;
             }
             if confirming.is_hopeless() {
-                self.ranges.give_up(shard.index, range.floor);
+                self.ranges.give_up(range.floor);
                 break;
             }
             // This wait only keeps two cheaters from raising a doubt about every bid.
@@ -162,10 +162,10 @@ impl Rivals {
     }
 }
 
-/// The slots in which a sheet that was not signed on this folder may have a higher version.
+/// The slots and postings for which a sheet that was not signed on this folder may have a higher version.
 pub(crate) struct Contest {
     is_everywhere: bool,
-    highest: BTreeMap<(AuctionId, u8, u8), u64>,
+    highest: BTreeMap<Subject, u64>,
 }
 
 impl Contest {
@@ -173,9 +173,9 @@ impl Contest {
         let mut highest = BTreeMap::new();
         if let Finding::Sheets(sheets) = finding {
             let foreign = sheets.iter().filter(|sheet| !is_ours(&sheet.id));
-            for bid in foreign.flat_map(|it| &it.sheet.header.bids) {
-                let version = highest.entry(slot_of(bid)).or_default();
-                *version = bid.version.max(*version);
+            for (subject, version) in foreign.flat_map(|it| it.versions()) {
+                let highest = highest.entry(subject).or_default();
+                *highest = version.max(*highest);
             }
         }
         Self {
@@ -185,11 +185,7 @@ impl Contest {
     }
 
     pub fn touches(&self, ours: &SheetWithValues) -> bool {
-        let is_outranked = |bid: &Bid| self.highest.get(&slot_of(bid)) >= Some(&bid.version);
-        self.is_everywhere || ours.sheet.header.bids.iter().any(is_outranked)
+        let is_outranked = |(subject, version)| self.highest.get(&subject) >= Some(&version);
+        self.is_everywhere || ours.versions().any(is_outranked)
     }
-}
-
-fn slot_of(bid: &Bid) -> (AuctionId, u8, u8) {
-    (bid.auction, bid.input, bid.slot)
 }

@@ -6,8 +6,9 @@
 
 use crate::{
     Client, Error, Fate, Post, Ticket,
-    bidding::{Register, Signing},
-    journal::SheetWithValues,
+    bidding::Signing,
+    journal::{Origin, SheetWithValues},
+    register::Register,
 };
 use bulkhead_engine::{Participant, PreparedBid};
 use bulkhead_mpc_core::PadKeys;
@@ -18,6 +19,8 @@ use bulkhead_protocol::{
 };
 use rand::RngExt;
 use std::{collections::BTreeMap, sync::Arc};
+
+const CONTESTED: &str = "another process of this party has taken higher versions, so nothing was posted: post it again";
 
 /// The terms that this party is known to have signed, by window and reference.
 #[derive(Default)]
@@ -37,16 +40,6 @@ impl SignedTerms {
 
     pub fn forget_before(&mut self, window: Window) {
         self.0 = self.0.split_off(&(window, 0));
-    }
-
-    pub fn last_round(&self) -> Option<u64> {
-        let ((window, _), _) = self.0.last_key_value()?;
-        Some(window.round)
-    }
-
-    pub fn sheets(&self, window: Window) -> impl Iterator<Item = &Arc<SheetWithValues>> {
-        let references = self.0.range((window, 0)..=(window, u64::MAX));
-        references.flat_map(|(_, signed)| signed.iter().map(|(sheet, _)| sheet))
     }
 
     /// Those for any version of one posting.
@@ -151,6 +144,7 @@ impl Client {
         &self,
         keys: &TermsKeys,
         posts: Vec<(usize, PostingId, Vec<PreparedTerms>)>,
+        origin: Origin,
         register: &mut Register,
     ) -> Result<Vec<Ticket>, Error> {
         let mut signing = Signing::default();
@@ -193,7 +187,7 @@ impl Client {
         let rows_max = SHEET_BYTES_MAX as usize / 2 / (heaviest + size_of::<Terms>());
         let rows = Vec::from_iter(rows);
         for rows in rows.chunks(rows_max.max(1)) {
-            let sheet = Arc::new(self.sign_terms(keys, rows));
+            let sheet = Arc::new(self.sign_terms(keys, origin, rows));
             let posts = rows.iter().flat_map(|(_, row)| &row.posts);
             signing
                 .orders_by_sheet
@@ -204,10 +198,10 @@ impl Client {
         register
             .spending
             .check_room(keys.window, &signing, strict_quota)?;
-        Ok(self.dispatch(keys.window.round, signing, register))
+        Ok(self.dispatch(keys.window.round, None, signing, register))
     }
 
-    fn sign_terms(&self, keys: &TermsKeys, rows: &[(Terms, Row)]) -> SheetWithValues {
+    fn sign_terms(&self, keys: &TermsKeys, origin: Origin, rows: &[(Terms, Row)]) -> SheetWithValues {
         let mut plaintext = Vec::new();
         let mut secret = Vec::new();
         let mut values = Vec::new();
@@ -234,6 +228,7 @@ impl Client {
             id: sheet.id(genesis),
             sheet,
             values,
+origin,
         }
     }
 }
@@ -245,6 +240,8 @@ pub(crate) async fn await_saved(tickets: Vec<Ticket>) -> Result<(), Error> {
         let reason = match ticket.verdict().await?.fate {
             Fate::Saved => continue,
             Fate::Refused(refusal) => format!("its inputs were refused: {refusal}"),
+            // The other may have terms under this very version, which would void ours.
+            Fate::Contested => CONTESTED.into(),
             Fate::Forgotten => "its round is over".into(),
         };
         let complaints = posts.into_iter().map(|post| (post, reason.clone()));

@@ -13,26 +13,30 @@ use bulkhead_protocol::{
     bidder::{Reply, Request},
     incarnation::Scope,
     timing,
-    versions::{Mark, Reservation, Reserved, Reserving, VersionRange},
+    versions::{self, Mark, Reservation, Reserved, Reserving, VersionRange},
 };
 use parking_lot::Mutex;
 use rand::RngExt;
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::{Arc, Weak},
 };
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
-/// This process's ranges of versions, by the index of the shard.
+/// How far a version may jump above one that a caller gave.
+const JUMP_MAX: u64 = 1 << 32;
+
+/// This process's ranges of versions. All are in the party's intake shard.
 pub(crate) struct Ranges {
     /// All our nonces begin with this, which tells our reservations from those of other processes.
     mark: Mark,
-    ranges: Mutex<BTreeMap<u16, InShard>>,
+    state: Mutex<State>,
 }
 
 #[derive(Default)]
-struct InShard {
+struct State {
     /// The floor of the last range that we have reserved for each round.
     floors: BTreeMap<u64, u64>,
     /// The windows for which we have reserved.
@@ -49,7 +53,7 @@ struct InShard {
     needs_sync: bool,
 }
 
-impl InShard {
+impl State {
     /// This only rises. A range also serves the rounds before its own, but no later one: a worker
     /// recovers no grants for a round that opened after its start.
     fn floor(&self, round: u64) -> u64 {
@@ -63,17 +67,16 @@ impl Ranges {
     pub fn new(mark: Mark) -> Self {
         Self {
             mark,
-            ranges: Mutex::default(),
+            state: Mutex::default(),
         }
     }
 
     pub fn overhear(&self, operator: OperatorId, answer: &Reserved) {
-        if let Scope::Shard { index, .. } = answer.scope
-            && let Some(granted) = &answer.granted
+        if let Some(granted) = &answer.granted
             && granted.mark() != self.mark
-            && let Some(range) = self.ranges.lock().get_mut(&index)
         {
-            range.overheard.insert(operator, granted.clone());
+            let mut state = self.state.lock();
+            state.overheard.insert(operator, granted.clone());
         }
     }
 
@@ -83,22 +86,12 @@ impl Ranges {
         VersionRange { floor, mark }
     }
 
-    /// Keeps this process from reserving in a shard until the guard is dropped, and all that was
-    /// journaled by then is durable. `None` if it is reserving already.
-    pub fn hold_back(&self, index: u16) -> Option<OwnedRwLockReadGuard<()>> {
-        self.with(index, |range| {
-            range.needs_sync = true;
-            range.turn.clone().try_read_owned().ok()
-        })
-    }
-
-    /// The version after which our latest range for a round begins, by the index of the shard.
-    pub fn floors(&self, round: u64) -> BTreeMap<u16, u64> {
-        let ranges = self.ranges.lock();
-        let floors = ranges
-            .iter()
-            .map(|(index, range)| (*index, range.floor(round)));
-        floors.collect()
+    /// Keeps this process from reserving until the guard is dropped, and all that was journaled by then
+    /// is durable. `None` if it is reserving already.
+    pub fn hold_back(&self) -> Option<OwnedRwLockReadGuard<()>> {
+        let mut state = self.state.lock();
+        state.needs_sync = true;
+        state.turn.clone().try_read_owned().ok()
     }
 
     /// Whether another process of the party is known to have asked for a range above this one.
@@ -109,59 +102,59 @@ impl Ranges {
         roster: &Roster,
         key: &PublicKey,
     ) -> bool {
-        self.with(shard.index, |in_shard| {
-            let overheard = in_shard.overheard.values();
-            let mut higher = overheard.filter(|granted| granted.outranks(range));
-            // If a forgery were believed, cheaters could send us back for a new range just before
-            // the close.
-            higher.any(|granted| granted.verify(roster, Scope::of(shard), key))
-        })
+        let state = self.state.lock();
+        let overheard = state.overheard.values();
+        let mut higher = overheard.filter(|granted| granted.outranks(range));
+        // If a forgery were believed, cheaters could send us back for a new range just before the close.
+        higher.any(|granted| granted.verify(roster, Scope::of(shard), key))
     }
 
-    /// Has the next bid in this shard reserve anew, unless a range above this floor has been
-    /// reserved already.
-    pub fn give_up(&self, index: u16, floor: u64) {
-        self.with(index, |range| {
-            let mut windows = std::mem::take(&mut range.windows);
-            windows.retain(|window| range.floor(window.round) > floor);
-            range.windows = windows;
-        });
+    /// Has the next bid reserve anew, unless a range above this floor has been reserved already.
+    pub fn give_up(&self, floor: u64) {
+        let mut state = self.state.lock();
+        let mut windows = std::mem::take(&mut state.windows);
+        windows.retain(|window| state.floor(window.round) > floor);
+        state.windows = windows;
     }
 
-    /// The version after which our latest range for a shard begins, or 0 before we have had one.
-    pub fn floor(&self, shard: Shard) -> u64 {
-        self.with(shard.index, |range| range.floor(shard.window.round))
+    /// The version after which our latest range for a round begins, or 0 before we have had one.
+    pub fn floor(&self, round: u64) -> u64 {
+        self.state.lock().floor(round)
     }
 
-    /// Whether we have reserved for the shard's window, and have not given that up.
-    pub fn is_reserved(&self, shard: Shard) -> bool {
-        self.with(shard.index, |range| range.windows.contains(&shard.window))
+    /// The floor of our latest range, for whichever round.
+    pub fn latest_floor(&self) -> u64 {
+        // The first round is served by every range.
+        self.floor(0)
+    }
+
+    /// Whether we have reserved for the window, and have not given that up.
+    pub fn is_reserved(&self, window: Window) -> bool {
+        self.state.lock().windows.contains(&window)
     }
 
     /// Any reservation that ends after this call has begun after it.
-    pub async fn finish_reserving(&self, index: u16) {
-        let turn = self.with(index, |range| range.turn.clone());
+    pub async fn finish_reserving(&self) {
+        let turn = self.with(|state| state.turn.clone());
         drop(turn.write().await);
     }
 
     pub fn forget_before(&self, window: Window) {
-        for range in self.ranges.lock().values_mut() {
-            range.windows = range.windows.split_off(&window);
-            range.attempts = range.attempts.split_off(&window);
-            range.floors = range.floors.split_off(&window.round);
-        }
+        let mut state = self.state.lock();
+        state.windows = state.windows.split_off(&window);
+        state.attempts = state.attempts.split_off(&window);
+        state.floors = state.floors.split_off(&window.round);
     }
 
-    fn note_reserved(&self, shard: Shard, floor: u64) {
-        self.with(shard.index, |range| {
-            let last = range.floors.entry(shard.window.round).or_default();
-            *last = floor.max(*last);
-            range.windows.insert(shard.window);
-        });
+    fn note_reserved(&self, window: Window, floor: u64) {
+        let mut state = self.state.lock();
+        let last = state.floors.entry(window.round).or_default();
+        *last = floor.max(*last);
+        state.windows.insert(window);
     }
 
-    fn with<T>(&self, index: u16, action: impl FnOnce(&mut InShard) -> T) -> T {
-        action(self.ranges.lock().entry(index).or_default())
+    fn with<T>(&self, action: impl FnOnce(&mut State) -> T) -> T {
+        action(&mut self.state.lock())
     }
 }
 
@@ -173,9 +166,9 @@ impl Client {
             return Ok(());
         }
         let ranges = &self.0.ranges;
-        let (attempt, turn) = ranges.with(shard.index, |range| {
-            let attempt = range.attempts.entry(shard.window).or_default();
-            (attempt.clone(), range.turn.clone())
+        let (attempt, turn) = ranges.with(|state| {
+            let attempt = state.attempts.entry(shard.window).or_default();
+            (attempt.clone(), state.turn.clone())
         });
         let _attempt = attempt.lock().await;
         if self.has_range(shard) {
@@ -186,7 +179,7 @@ impl Client {
             biased;
             turn = turn.write() => turn,
             floor = self.appeal_out_of_turn(shard) => {
-                ranges.note_reserved(shard, floor);
+                ranges.note_reserved(shard.window, floor);
                 return Ok(());
             }
         };
@@ -194,34 +187,49 @@ impl Client {
             return Ok(());
         }
         // Or the next process on this folder would take us for a rival to an earlier one's sheets.
-        if ranges.with(shard.index, |range| range.needs_sync) {
+        if ranges.with(|state| state.needs_sync) {
             self.flush().await?;
-            ranges.with(shard.index, |range| range.needs_sync = false);
+            ranges.with(|state| state.needs_sync = false);
         }
         let asking = Arc::new(());
-        ranges.with(shard.index, |range| range.asking = Arc::downgrade(&asking));
+        ranges.with(|state| state.asking = Arc::downgrade(&asking));
         let floor = self.reserve(shard, Means::Any).await;
-        ranges.note_reserved(shard, floor);
+        ranges.note_reserved(shard.window, floor);
         Ok(())
     }
 
     /// The attempt that has the turn may never end, and its appeal moves no close but its own window's.
     async fn appeal_out_of_turn(&self, shard: Shard) -> u64 {
         // Until somebody asks, we may be waiting for `hold_back`, which must not be passed.
-        let is_asking = |range: &mut InShard| range.asking.strong_count() > 0;
+        let is_asking = |state: &mut State| state.asking.strong_count() > 0;
         loop {
             self.0.host.sleep(self.0.rpc.timeout(timing::HEDGE)).await;
-            if self.0.ranges.with(shard.index, is_asking) {
+            if self.0.ranges.with(is_asking) {
                 return self.reserve(shard, Means::AppealOnly).await;
+            }
+        }
+    }
+
+    /// The next version of a slot or a posting whose highest is at least the floor of our range.
+    pub(crate) fn version_after(&self, highest: u64, floor: u64) -> Option<u64> {
+        match (highest - floor).cmp(&versions::RANGE) {
+            Ordering::Less => highest.checked_add(1),
+            // What follows is the range of the next process.
+            Ordering::Equal => None,
+            // A caller gave this version, and no range covers it: see `take_in`. An earlier
+            // process may have gone on from it too, in a sheet that a cheater hides, and the jump
+            // keeps us off that one.
+            Ordering::Greater => {
+                highest.checked_add(self.0.host.rng().random_range(1..=JUMP_MAX))
             }
         }
     }
 
     fn has_range(&self, shard: Shard) -> bool {
         let ranges = &self.0.ranges;
-        let floor = ranges.with(shard.index, |range| {
-            let is_reserved = range.windows.contains(&shard.window);
-            is_reserved.then(|| range.floor(shard.window.round))
+        let floor = ranges.with(|state| {
+            let is_reserved = state.windows.contains(&shard.window);
+            is_reserved.then(|| state.floor(shard.window.round))
         });
         floor.is_some_and(|floor| !self.is_outbid(shard, floor))
     }
@@ -238,18 +246,14 @@ impl Client {
     }
 
     async fn reserve(&self, shard: Shard, means: Means) -> u64 {
-        let index = shard.index;
         let round = shard.window.round;
-        let scope = Scope::Shard {
-            deployment: self.0.welcome.deployment,
-            index,
-        };
+        let scope = Scope::of(shard);
         let ranges = &self.0.ranges;
         let mut nonce: [u8; 16] = self.0.host.rng().random();
         nonce[..ranges.mark.len()].copy_from_slice(&ranges.mark);
         let mut reserving = Reserving::new(self.roster(), &self.0.key, scope, nonce);
         // The quorum that answers first may not know of these.
-        let overheard = ranges.with(index, |range| range.overheard.clone());
+        let overheard = ranges.with(|state| state.overheard.clone());
         for granted in overheard.values() {
             reserving.outbid(granted);
         }
