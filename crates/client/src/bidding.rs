@@ -507,12 +507,7 @@ impl Setting {
         let rows_max = self.rows_max();
         for mut pile in piles.into_values() {
             for rows in pile.chunks_mut(rows_max) {
-                let sheet = Arc::new(self.fill(
-self.shard(),
-                    rows,
-                    origin,
-                    &mut register.random,
-                ));
+                let sheet = Arc::new(self.fill(self.shard(), rows, origin, &mut register.random));
                 let orders = rows.iter().flat_map(|row| &row.orders);
                 signing
                     .orders_by_sheet
@@ -690,4 +685,3 @@ self.shard(),
         }
     }
 }
-

@@ -1,7 +1,7 @@
 //! A running account of what a client sends and gets.
 
 use crate::{Fate, SheetWithValues};
-use bulkhead_primitives::{OperatorId, Party, Shard, Time};
+use bulkhead_primitives::{OperatorId, Party, Shard, Time, Window};
 use bulkhead_protocol::{
     receipt::Receipt,
     sheet::{Refusal, SheetId},
@@ -53,11 +53,11 @@ pub enum Event {
         /// What became of it.
         fate: Fate,
     },
-    /// After an outage the shard takes bids until this later time. Its unsettled sheets are sent
+    /// After an outage the window takes bids until this later time. Its unsettled sheets are sent
     /// again.
     CloseMoved {
-        /// The shard whose close has moved.
-        shard: Shard,
+        /// The window whose close has moved.
+        window: Window,
         /// Its new close.
         close: Time,
     },

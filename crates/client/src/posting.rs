@@ -247,7 +247,11 @@ impl Client {
     }
 
     /// The terms of each post, unless some post is bad.
-    fn check_posts(&self, window: Window, posts: &[Post]) -> Result<Vec<Vec<PreparedTerms>>, Error> {
+    fn check_posts(
+        &self,
+        window: Window,
+        posts: &[Post],
+    ) -> Result<Vec<Vec<PreparedTerms>>, Error> {
         let mut terms = Vec::new();
         let mut complaints = Vec::new();
         for (index, post) in posts.iter().enumerate() {
@@ -284,7 +288,13 @@ impl Client {
         Ok(())
     }
 
-    fn sign_postings(&self, shard: Shard, epoch: SeedEpoch, origin: Origin, rows: &[Row]) -> SheetWithValues {
+    fn sign_postings(
+        &self,
+        shard: Shard,
+        epoch: SeedEpoch,
+        origin: Origin,
+        rows: &[Row],
+    ) -> SheetWithValues {
         let header = Header {
             program: self.program().hash,
             epoch,
@@ -302,7 +312,7 @@ impl Client {
             id: sheet.id(genesis),
             sheet,
             values: Vec::new(),
-origin,
+            origin,
         }
     }
 

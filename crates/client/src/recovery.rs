@@ -84,15 +84,22 @@ impl Client {
             return true;
         }
         // On a slow line, a reading for each call would leave no room for the bids.
-        let under_way = register.recovery.readings.get(&shard.window).filter(|reading| {
-            reading.floor == self.0.ranges.latest_floor()
-                && reading.task.clone().now_or_never().is_none()
-        });
+        let under_way = register
+            .recovery
+            .readings
+            .get(&shard.window)
+            .filter(|reading| {
+                reading.floor == self.0.ranges.latest_floor()
+                    && reading.task.clone().now_or_never().is_none()
+            });
         let is_joined = under_way.is_some();
         let reading = under_way
             .cloned()
             .unwrap_or_else(|| self.begin_reading(shard, register.sheet_ids(shard.window)));
-        register.recovery.readings.insert(shard.window, reading.clone());
+        register
+            .recovery
+            .readings
+            .insert(shard.window, reading.clone());
         // The register is not held meanwhile, or a slow operator would hold up bids that need none
         // of this.
         drop(register);

@@ -44,7 +44,10 @@ impl Register {
 
     pub fn remember(&mut self, signed: &Arc<SheetWithValues>) {
         let Header { shard, bids, .. } = &signed.sheet.header;
-        self.sheets.entry(shard.window).or_default().insert(signed.id);
+        self.sheets
+            .entry(shard.window)
+            .or_default()
+            .insert(signed.id);
         self.postings.remember(signed);
         self.terms.remember(signed);
         self.spending.remember(&signed.sheet.header);

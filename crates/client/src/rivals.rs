@@ -13,8 +13,11 @@
 //! which has been reported as saved. The user is told, and decides.
 
 use crate::{
-    journal::{SheetWithValues, Subject}, own_sheets::OwnSheets, submitter::show_to_its_signer,
-    subscription::Subscription, versions::Ranges,
+    journal::{SheetWithValues, Subject},
+    own_sheets::OwnSheets,
+    submitter::show_to_its_signer,
+    subscription::Subscription,
+    versions::Ranges,
 };
 use bulkhead_primitives::{Instant, Shard};
 use bulkhead_protocol::{

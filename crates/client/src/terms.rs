@@ -20,7 +20,8 @@ use bulkhead_protocol::{
 use rand::RngExt;
 use std::{collections::BTreeMap, sync::Arc};
 
-const CONTESTED: &str = "another process of this party has taken higher versions, so nothing was posted: post it again";
+const CONTESTED: &str =
+    "another process of this party has taken higher versions, so nothing was posted: post it again";
 
 /// The terms that this party is known to have signed, by window and reference.
 #[derive(Default)]
@@ -201,7 +202,12 @@ impl Client {
         Ok(self.dispatch(keys.window.round, None, signing, register))
     }
 
-    fn sign_terms(&self, keys: &TermsKeys, origin: Origin, rows: &[(Terms, Row)]) -> SheetWithValues {
+    fn sign_terms(
+        &self,
+        keys: &TermsKeys,
+        origin: Origin,
+        rows: &[(Terms, Row)],
+    ) -> SheetWithValues {
         let mut plaintext = Vec::new();
         let mut secret = Vec::new();
         let mut values = Vec::new();
@@ -228,7 +234,7 @@ impl Client {
             id: sheet.id(genesis),
             sheet,
             values,
-origin,
+            origin,
         }
     }
 }

@@ -219,9 +219,7 @@ impl Client {
             // A caller gave this version, and no range covers it: see `take_in`. An earlier
             // process may have gone on from it too, in a sheet that a cheater hides, and the jump
             // keeps us off that one.
-            Ordering::Greater => {
-                highest.checked_add(self.0.host.rng().random_range(1..=JUMP_MAX))
-            }
+            Ordering::Greater => highest.checked_add(self.0.host.rng().random_range(1..=JUMP_MAX)),
         }
     }
 

@@ -44,7 +44,7 @@ impl Client {
     /// If the round's first stage is over, it waits a little for the result, which shows what was
     /// auctioned.
     pub async fn prove_bids(&self, round: u64, auction: AuctionId) -> Result<Proof, Error> {
-        let records = self.0.journal.read(round).await.ok_or(Error::Stopped)?;
+        let records = self.0.journal.reread(round).await.ok_or(Error::Stopped)?;
         let mut sheets = Vec::new();
         for record in &records {
             if let JournalRecord::Sheet(filled) = record
