@@ -288,7 +288,7 @@ fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment) -> Res
     let listed = deployment.auctions(shard.window.round);
     let own = (0..)
         .zip(listed)
-        .filter(|(auction, _)| program.shard_of(*auction) == shard.index);
+        .filter(|(auction, _)| program.clearing_shard(*auction).index() == shard.index);
     let cleared = record
         .results
         .iter()
