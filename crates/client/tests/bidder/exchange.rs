@@ -211,6 +211,15 @@ impl Exchange {
         boot_worker(worker, control, operator, self.policy);
     }
 
+    /// Starts an operator again, with empty disks at its workers.
+    pub fn replace_worker_disks(&self, operator: OperatorId) {
+        self.node(operator.0, 0).crash();
+        for number in 1..=WORKERS {
+            self.node(operator.0, number).wipe();
+        }
+        self.restart_operator(operator);
+    }
+
     /// Number 0 is the control node, and the rest are workers.
     pub fn node(&self, operator: u8, number: usize) -> Machine {
         self.world
