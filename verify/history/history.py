@@ -234,12 +234,12 @@ class Run:
 
     @cached_property
     def told_close_us(self):
-        """By round and shard, the latest close that any client was told of before the round's results."""
+        """By round, the latest close that any client was told of before the round's results."""
         told = {}
         for event in self.events["moved"]:
-            key = event["round"], event["shard"]
-            if event["round"] in self.close_us and event["at_us"] <= self.first_news_us.get(key[0], event["at_us"]):
-                told[key] = max(event["moved_to_us"], told.get(key, 0))
+            round_ = event["round"]
+            if round_ in self.close_us and event["at_us"] <= self.first_news_us.get(round_, event["at_us"]):
+                told[round_] = max(event["moved_to_us"], told.get(round_, 0))
         return told
 
     @property
@@ -593,35 +593,35 @@ def an_outage_moves_the_close(run):
 
 @rule
 def each_shard_has_its_close(run):
-    """An outage of all workers moves the close of every shard, and none too far."""
+    """An outage of all workers moves the one close that all shards have, and not too far."""
     conditions = run.conditions
     if not conditions.window_s:
         return
-    for round_, shard in sorted({(sent["round"], sent["shard"]) for sent in run.events["sent"]}):
+    for round_ in sorted({sent["round"] for sent in run.events["sent"]}):
         if round_ not in conditions.must_move:
             continue
-        if (round_, shard) not in run.told_close_us:
-            yield f"no bidder was told of a new close for shard {shard} of round {round_}"
-        elif conditions.outage_us and run.told_close_us[round_, shard] < conditions.outage_us[1] + run.least_time_us:
-            yield f"shard {shard} of round {round_} closed less than its least time after the outage"
+        if round_ not in run.told_close_us:
+            yield f"no bidder was told of a new close for round {round_}"
+        elif conditions.outage_us and run.told_close_us[round_] < conditions.outage_us[1] + run.least_time_us:
+            yield f"round {round_} closed less than its least time after the outage"
     for event in run.events["moved"]:
-        round_, shard = event["round"], event["shard"]
+        round_ = event["round"]
         # A close also moves to keep its distance from the one before.
-        start_us = max(event["at_us"] + MOVE_SLACK_US, run.told_close_us.get((round_ - 1, shard), 0))
+        start_us = max(event["at_us"] + MOVE_SLACK_US, run.told_close_us.get(round_ - 1, 0))
         if round_ in run.close_us and event["moved_to_us"] > start_us + run.least_time_us:
-            yield f"the close of shard {shard} of round {round_} moved too far, to {event['moved_to_us']}"
+            yield f"the close of round {round_} moved too far, to {event['moved_to_us']}"
 
 
 @rule
 def a_told_close_is_true(run):
-    """Three operators call a sheet late only once the close that bidders were told for its shard has passed."""
+    """Three operators call a sheet late only once the latest close that any bidder was told has passed."""
     for name, sheet in run.sheets.items():
         if not sheet.sent or not sheet.refused or not run.conditions.window_s:
             continue
-        round_, shard = sheet.sent["round"], sheet.sent["shard"]
-        early_us = run.told_close_us.get((round_, shard), run.close_us[round_]) - sheet.refused["at_us"]
+        round_ = sheet.sent["round"]
+        early_us = run.told_close_us.get(round_, run.close_us[round_]) - sheet.refused["at_us"]
         if early_us > run.early_us:
-            yield f"sheet {name} was refused {early_us} us before the close of shard {shard} of round {round_}"
+            yield f"sheet {name} was refused {early_us} us before the close of round {round_}"
 
 
 @rule
@@ -775,13 +775,13 @@ def timely(run):
 
 @rule
 def sent_in_time_counts(run):
-    """A sheet that left its client 1 s before the close that bidders were told for its shard is agreed. Unlike
+    """A sheet that left its client 1 s before the latest close that any bidder was told is agreed. Unlike
     `timely`, this does not blame the cluster for a client that fell behind."""
     if not run.conditions.window_s or run.conditions.crowded:
         return
     for sent in run.events["sent"]:
         round_ = sent["round"]
-        early_us = run.told_close_us.get((round_, sent["shard"]), run.close_us[round_]) - sent["at_us"]
+        early_us = run.told_close_us.get(round_, run.close_us[round_]) - sent["at_us"]
         if sent["sheet"] not in run.agreed and early_us >= SECOND_US + run.early_us:
             yield f"sheet {sent['sheet']} left {early_us / SECOND_US:.2f} s before the close of round {round_}, and is not agreed"
 

@@ -228,10 +228,9 @@ impl<W: Write> Page<'_, W> {
                 Fate::Contested => ("contested", json!({"sheet": short(&sheet.id)})),
                 Fate::Forgotten => ("forgotten", json!({"sheet": short(&sheet.id)})),
             },
-            Event::CloseMoved { shard, close } => (
+            Event::CloseMoved { window, close } => (
                 "moved",
-                json!({"round": shard.window.round, "stage": shard.window.stage, "shard": shard.index,
-                    "moved_to_us": close}),
+                json!({"round": window.round, "stage": window.stage, "moved_to_us": close}),
             ),
             Event::Excerpt {
                 operator,

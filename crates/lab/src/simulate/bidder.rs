@@ -94,7 +94,7 @@ impl Bidder {
             agenda.entry(moment).or_default().push(order);
         }
         for bidder in bidders.values_mut() {
-            bidder.draw_posts(schedule, punctual, random);
+            bidder.draw_posts(schedule, scenario.punctual, random);
         }
         bidders.into_values().collect()
     }

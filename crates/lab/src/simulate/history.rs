@@ -55,7 +55,7 @@ impl History {
                 self.sent(sheet);
             }
             Event::Settled { sheet, fate } => self.settled(sheet.id, fate, committee),
-            Event::CloseMoved { shard, .. } => tracing::info!(path = "told-of-moved-close", %shard),
+            Event::CloseMoved { window, .. } => tracing::info!(path = "told-of-moved-close", %window),
             Event::Receipt {
                 receipt,
                 valid: Some(true),
