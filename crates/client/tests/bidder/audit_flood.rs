@@ -3,7 +3,10 @@
 use crate::{exchange::*, test};
 use bulkhead_host::{Host, Limits, Link, LinkKind};
 use bulkhead_primitives::{OperatorId, Party, codec};
-use bulkhead_protocol::bidder::{Reply, Request};
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    log::Question,
+};
 use std::time::Duration;
 
 const LIMITS: Limits = Limits {
@@ -19,7 +22,8 @@ async fn ask(host: &Host, party: Party, gateway: &str) -> Link {
     let connecting = host.connect(gateway, &key, operator.public(), LIMITS);
     let link = connecting.await.unwrap();
     let deployment = "lane".into();
-    for request in [Request::Hello { deployment }, Request::Log { after: 0 }] {
+    let question = Question::Lots { after: 0, nonce: 0 };
+    for request in [Request::Hello { deployment }, Request::Log(question)] {
         link.sender.send(codec::encode(&request));
     }
     link
@@ -41,7 +45,7 @@ fn abandoned_questions_do_not_pile_up_at_the_control_node() {
         let mut link = ask(&host, SHIPPER, &gateways[0]).await;
         let answer = async {
             while let Some(frame) = link.receiver.recv().await {
-                if let Ok(Reply::Log { .. }) = LIMITS.decode(&frame) {
+                if let Ok(Reply::Log(..)) = LIMITS.decode(&frame) {
                     return true;
                 }
             }

@@ -3,9 +3,7 @@
 use crate::{A_WHILE, exchange::*, test_with};
 use bulkhead_client::Focus;
 use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::bidder::Reply;
-use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use bulkhead_protocol::bidder::{Answer, Part, Reply};
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
@@ -28,14 +26,11 @@ fn peak_mib(claimed_auctions: u32, pace: Flood) -> u64 {
             let hears_only_the_cheater = Arc::new(AtomicBool::new(true));
             let is_deaf = hears_only_the_cheater.clone();
             let lie: Lie = Arc::new(move |operator, reply| match reply {
-                Reply::Results(excerpt) if operator == CHEATER && is_deaf.load(Relaxed) => {
-                    let mut attestation = Box::new(excerpt.attestation);
-                    attestation.head.statement.auctions = u32::MAX;
-                    attestation.head.signatures.clear();
-                    Some(Reply::Contents {
-                        attestation,
-                        auctions: (0..claimed_auctions).map(|it| (it, 0)).collect(),
-                    })
+                Reply::Results(mut answer) if operator == CHEATER && is_deaf.load(Relaxed) => {
+                    answer.head.statement.auctions = u32::MAX;
+                    answer.head.signatures.clear();
+                    answer.parts[0].1.contents = (0..claimed_auctions).map(|it| (it, 0)).collect();
+                    Some(Reply::Results(answer))
                 }
                 Reply::Results(_) | Reply::Certified(_) if is_deaf.load(Relaxed) => None,
                 reply => Some(reply),
@@ -51,17 +46,36 @@ fn peak_mib(claimed_auctions: u32, pace: Flood) -> u64 {
                 hears_only_the_cheater.store(false, Relaxed);
             };
             let (published, ()) = futures::join!(carrier.results(WINDOW, &Focus::OWN), closing);
-            assert_eq!(published.unwrap().shards.len(), usize::from(SHARDS));
+            assert_eq!(published.unwrap().head.statement.window, WINDOW);
         });
     };
     allocation_counter::measure(run).bytes_max >> 20
 }
 
+/// The answer as if it spoke for this shard alone.
+fn for_one_shard(answer: &Answer, shard: u16) -> Reply {
+    Reply::Results(Box::new(Answer {
+        absent: (0..SHARDS).filter(|other| *other != shard).collect(),
+        parts: vec![(shard, Part::default())],
+        ..answer.clone()
+    }))
+}
+
+/// Each of the cheater's answers becomes one for every shard, with other replies between them.
+fn one_by_one() -> Flood {
+    Arc::new(|operator, reply| match &reply {
+        Reply::Results(answer) if operator == CHEATER => {
+            let spaced = |shard| [for_one_shard(answer, shard), Reply::Links(1)];
+            (0..SHARDS).flat_map(spaced).collect()
+        }
+        _ => vec![reply],
+    })
+}
+
 #[test]
 fn one_cheater_cannot_leave_a_long_answer_for_every_shard() {
-    let as_they_come: Flood = Arc::new(|_, reply| vec![reply]);
-    let without = peak_mib(0, as_they_come.clone());
-    let with = peak_mib(CLAIMED_AUCTIONS, as_they_come);
+    let without = peak_mib(0, one_by_one());
+    let with = peak_mib(CLAIMED_AUCTIONS, one_by_one());
     assert!(
         with < without + 256,
         "the simulation held {without} MiB, and {with} MiB with the long answers"
@@ -70,15 +84,15 @@ fn one_cheater_cannot_leave_a_long_answer_for_every_shard() {
 
 /// The cheater's first answers for all shards arrive together, and it gives no others.
 fn in_one_burst() -> Flood {
-    let held = Mutex::new(Some(BTreeMap::new()));
+    let is_first = AtomicBool::new(true);
     Arc::new(move |operator, reply| match &reply {
-        Reply::Results(excerpt) if operator == CHEATER => {
-            let mut held = held.lock();
-            if let Some(answers) = &mut *held {
-                answers.insert(excerpt.attestation.cleared.shard, reply);
-            }
-            let all = held.take_if(|answers| answers.len() == usize::from(SHARDS));
-            all.into_iter().flat_map(BTreeMap::into_values).collect()
+        Reply::Results(answer) if operator == CHEATER => {
+            let shards = if is_first.swap(false, Relaxed) {
+                SHARDS
+            } else {
+                0
+            };
+            (0..shards).map(|it| for_one_shard(answer, it)).collect()
         }
         _ => vec![reply],
     })

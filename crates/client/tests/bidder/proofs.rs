@@ -6,7 +6,7 @@ use crate::{
     set_reserves, test, test_with,
 };
 use bulkhead_client::{
-    Admin, Client, Config, Error, Fate, Focus,
+    Admin, Client, Config, Error, Fate, Focus, LogSource,
     proof::{Claim, Proof, Unproven, VouchedResult, verify_file},
 };
 use bulkhead_mpc_core::Holders;
@@ -16,6 +16,7 @@ use bulkhead_primitives::{
 };
 use bulkhead_protocol::{
     bidder::Reply,
+    log::{Answer, Question},
     receipt::{Basis, Receipt},
     sheet::Sheet,
     voucher::{self, Disclosure},
@@ -308,14 +309,14 @@ fn an_operators_key_reads_the_log_and_has_no_other_power() {
             ..exchange.config(CARRIER)
         };
         let auditor = Client::start(host.clone(), config).await.unwrap();
-        assert_eq!(auditor.genesis().await, exchange.admin.genesis().await);
-        let mut lots = 0;
-        let count = |_: &[u8]| {
-            lots += 1;
-            None
-        };
-        auditor.read_log(0, count).await;
-        assert!(lots > 0);
+        let genesis = auditor.ask_about_log(OperatorId(0), Question::Genesis);
+        assert_eq!(
+            genesis.await,
+            Answer::Genesis(exchange.admin.genesis().await)
+        );
+        let question = Question::Lots { after: 0, nonce: 0 };
+        let answer = auditor.ask_about_log(OperatorId(0), question).await;
+        assert!(matches!(answer, Answer::Lots { lots, .. } if !lots.is_empty()));
 
         let minute = Duration::from_secs(60);
         let watching = auditor.results(WINDOW, &Focus::EVERYTHING);
