@@ -8,8 +8,6 @@
 //!   code and its links.
 
 pub mod cheaters;
-pub mod hostile;
 pub mod intercept;
 pub mod relay;
-pub mod run;
 pub mod simulate;
