@@ -14,4 +14,5 @@ mod memory;
 mod panics;
 mod readiness;
 mod recovery;
+mod rescue;
 mod trial;
