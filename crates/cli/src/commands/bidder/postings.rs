@@ -43,16 +43,50 @@ impl Bidder {
             .map_err(anyhow::Error::msg)
     }
 
-    /// The first round that took postings when the command was given.
+    /// The first round that takes postings now.
     fn posting_round(&self, calendar: &Calendar) -> u64 {
-        self.window_at(calendar, 0, self.started).round + 1
+        let first_stage = Window {
+            stage: 0,
+            ..calendar.open
+        };
+        first_stage.round + 1 + u64::from(self.is_over(calendar, first_stage))
     }
 
-    /// Takes back from the operators what a lost disk held.
-    async fn recover(&self, window: Window) -> Result<()> {
-        self.patiently(self.client.take_stock(window)).await?;
-        // A sheet counts among the client's own only once it is on disk.
-        Ok(self.client.flush().await?)
+    /// The round that the user has named, or else the one after that whose auctions they last saw. Nothing
+    /// else shows which round took postings when the command was given.
+    fn posting_round_in_mind(&self) -> Result<u64> {
+        if let Some(round) = self.round {
+            return Ok(round);
+        }
+        let listed = self.round_in_mind()?.context(
+            "nothing was sent: name the round in which the auction is to run with `--round`, \
+             or list the present round's auctions with `auctions` first",
+        )?;
+        Ok(listed + 1)
+    }
+
+    /// Fails unless the round takes these posts.
+    async fn check_open(&self, window: Window, posts: &[Post]) -> Result<()> {
+        let round = window.round + 1;
+        let calendar = self.patiently(self.client.calendar()).await?;
+        check_not_retired(&calendar, round)?;
+        if window < calendar.open {
+            bail!("nothing was sent: round {round} takes no more postings");
+        }
+        if window.round >= calendar.open.round + OPEN_ROUNDS {
+            bail!("nothing was sent: round {round} takes no postings yet");
+        }
+        let has_inputs = posts.iter().any(|post| !post.inputs.is_empty());
+        if has_inputs && round >= calendar.open.round + OPEN_ROUNDS {
+            bail!("nothing was sent: round {round} takes no inputs yet");
+        }
+        Ok(())
+    }
+
+    /// Takes back from the operators what a lost disk held. It reserves no versions, which would contest
+    /// the bids of the party's other processes.
+    async fn catch_up(&self, round: u64) -> Result<()> {
+        Ok(self.patiently(self.client.catch_up(round)).await??)
     }
 
     /// `complain` words what is wrong with the row on some line.
@@ -77,29 +111,24 @@ impl Bidder {
         };
         let posts = postings::check(rows, self.interface(), self.client.party()).map_err(refuse)?;
 
-        let calendar = self.patiently(self.client.calendar()).await?;
-        let round = self.round.unwrap_or(self.posting_round(&calendar));
-        check_not_retired(&calendar, round)?;
+        let round = self.posting_round_in_mind()?;
         let window = self.client.posting_window(round);
         let window = window
-            .filter(|window| *window >= calendar.open)
             .with_context(|| format!("nothing was sent: round {round} takes no more postings"))?;
-        if window.round >= calendar.open.round + OPEN_ROUNDS {
-            bail!("nothing was sent: round {round} takes no postings yet");
-        }
-        let has_inputs = posts.iter().any(|post| !post.inputs.is_empty());
-        if has_inputs && round >= calendar.open.round + OPEN_ROUNDS {
-            bail!("nothing was sent: round {round} takes no inputs yet");
-        }
-        self.recover(window).await?;
-        if self.round.is_none() {
-            let late = self.late_changes(round, &posts).await?;
-            if !late.is_empty() {
-                return Err(refuse(on_lines(late)));
+        if !self.is_repeat(window).await? {
+            self.check_open(window, &posts).await?;
+            if self.round.is_none() && !self.late_changes(round, &posts).await?.is_empty() {
+                // They may be changes to postings that the folder has lost.
+                self.catch_up(window.round).await?;
+                let late = self.late_changes(round, &posts).await?;
+                if !late.is_empty() {
+                    return Err(refuse(on_lines(late)));
+                }
             }
         }
 
-        let submitted = self.patiently(self.client.post(window, posts)).await;
+        let posting = self.client.post_named(window, self.request_name, posts);
+        let submitted = self.patiently(posting).await;
         if submitted.is_err()
             && let Some(objection) = self.client.objection_to_terms(round).await
         {
@@ -167,12 +196,12 @@ impl Bidder {
                     format!("round {round} is so old that only the public record can tell")
                 })?;
             } else if window.round < calendar.open.round + OPEN_ROUNDS {
-                self.recover(window).await?;
+                self.catch_up(window.round).await?;
             }
             // The inputs that came with the postings are in sheets of their own round.
             let open_rounds = calendar.open.round..calendar.open.round + OPEN_ROUNDS;
             if open_rounds.contains(&round) && calendar.retired_before(round).is_none() {
-                self.recover(Window { round, ..window }).await?;
+                self.catch_up(round).await?;
             }
             let own = self.client.own_postings(round).await?;
             for posting in postings::describe(&self.client, round, &own, &listed) {
