@@ -56,7 +56,8 @@ fn a_worker_keeps_a_damaged_journal_aside_and_rebuilds() {
         let findings = Trial::default().run(2, async |site| {
             site.at(0, -500).await;
             let worker = site.worker(3, 0);
-            assert!(worker.flip_a_bit(journal, &mut site.world.rng()));
+            let has_records = worker.flip_a_bit(journal, &mut site.world.rng());
+            assert!(has_records, "{journal} is empty");
             let mut damaged = worker.image().folders[&format!("journal-{journal}")].clone();
             site.start_worker(3, 0);
             site.serving(3).await;
