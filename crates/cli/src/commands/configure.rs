@@ -7,6 +7,9 @@ use std::{collections::BTreeMap, path::PathBuf};
 
 /// Write the files of a cluster on named hosts, and print what to run on each
 ///
+/// Each line has a host and a command. The `folder` commands come first, and are run once. The rest
+/// start the nodes.
+///
 /// Each host needs cluster.toml and its own operator's folder. Operators that do not trust each
 /// other make their own keys with `bulkhead keygen`, and give only the public halves to --key and
 /// --admin. Without those, every key is made here, which is fit for trials only.
@@ -105,29 +108,29 @@ pub fn run(arguments: Arguments) -> Result<()> {
     );
 
     let mut last_offsets = BTreeMap::<&str, u16>::new();
-    let mut commands = Vec::new();
+    let mut folders = Vec::new();
+    let mut nodes = Vec::new();
     let mut sites = Vec::new();
     for (operator, hosts) in (0..).map(OperatorId).zip(&operators) {
         let hosts = hosts.split(',').collect::<Vec<_>>();
         let config = layout.operator_file(operator);
         // Gives a process the next free port of its host.
-        let mut place = |host, command: String| {
+        let mut place = |host, role: &str, index: &str| {
             let offset = last_offsets.get(host).map_or(0, |last| last + 1);
             last_offsets.insert(host, offset);
-            commands.push(format!(
-                "{host}\tbulkhead {command} --config {}",
-                config.display()
-            ));
+            let options = format!("{index} --config {}", config.display());
+            folders.push(format!("{host}\tbulkhead folder{options}"));
+            nodes.push(format!("{host}\tbulkhead {role}{options}"));
             let port = port
                 .checked_add(offset)
                 .context("a host has run out of ports")?;
             anyhow::Ok(format!("{host}:{port}"))
         };
-        let control = place(hosts[0], "control".into())?;
+        let control = place(hosts[0], "control", "")?;
         let mut workers = Vec::new();
         for index in 0..hosts.len() * usize::from(workers_per_host) {
             let host = hosts[index % hosts.len()];
-            workers.push(place(host, format!("worker --index {index}"))?);
+            workers.push(place(host, "worker", &format!(" --index {index}"))?);
         }
         let key = match keys.get(operator.index()) {
             Some(key) => key.clone(),
@@ -175,7 +178,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         );
     }
     eprintln!("note: {}", grace.risk());
-    crate::print_line(commands.join("\n"))
+    crate::print_line([folders, nodes].concat().join("\n"))
 }
 
 fn is_loopback(host: &str) -> bool {
