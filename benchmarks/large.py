@@ -6,6 +6,7 @@ every host the same command with its own name. A host does nothing in a step whe
 """
 import argparse
 import gzip
+import itertools
 import json
 import math
 import os
@@ -18,7 +19,12 @@ import subprocess
 import sys
 import tempfile
 import time
+from argparse import Namespace
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
 
 ROOT = Path(__file__).resolve().parent.parent
 OPERATORS = 7
@@ -37,7 +43,7 @@ TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")
 class Machine:
     """One host of a site."""
 
-    def __init__(self, args, host):
+    def __init__(self, args: Namespace, host: str) -> None:
         self.site = args.site.resolve()
         self.plan = json.loads((self.site / "plan.json").read_text())
         self.host = host
@@ -45,7 +51,7 @@ class Machine:
         self.nodes = self.plan["nodes"].get(host, [])
         self.is_player = host in self.plan["players"]
 
-    def launch(self, name, command, environment=None):
+    def launch(self, name: str, command: Sequence[object], environment: dict[str, str] | None = None) -> None:
         """Starts a process that outlives this script, and notes its number."""
         # Root may give a socket any buffer and any congestion control, which an operator's process may not.
         unprivileged = ["setpriv", "--bounding-set=-all", "--inh-caps=-all", "--no-new-privs"] if os.geteuid() == 0 and name != "sampler" else []
@@ -54,7 +60,7 @@ class Machine:
             process = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment, start_new_session=True)
         (self.home / f"{name}.pid").write_text(str(process.pid))
 
-    def processes(self, pattern="*"):
+    def processes(self, pattern: str = "*") -> dict[str, int | None]:
         """For each name, the process's number, or None if it has ended."""
         found = {}
         for file in sorted(self.home.glob(f"{pattern}.pid")):
@@ -63,28 +69,28 @@ class Machine:
             found[file.stem] = number if str(self.site) in read_proc(number, "cmdline") else None
         return found
 
-    def end(self, pattern="*"):
+    def end(self, pattern: str = "*") -> None:
         for number in self.processes(pattern).values():
             if number:
                 os.kill(number, signal.SIGKILL)
         while any(self.processes(pattern).values()):
             time.sleep(0.1)
 
-    def log(self, name):
+    def log(self, name: str) -> list[str]:
         return (self.home / f"{name}.log").read_text(errors="replace").splitlines()
 
-    def run_self(self, name, step, *more):
+    def run_self(self, name: str, step: str, *more: object) -> None:
         self.launch(name, [sys.executable, "-B", __file__, step, self.site, self.host, "--disks", self.home.parent.parent, *more])
 
 
-def read_proc(number, file):
+def read_proc(number: int | None, file: str) -> str:
     try:
         return Path(f"/proc/{number}/{file}").read_text()
     except OSError:
         return ""
 
 
-def prepare(args):
+def prepare(args: Namespace) -> None:
     workers = [args.hosts[operator * args.workers :][: args.workers] for operator in range(OPERATORS)]
     players = args.hosts[OPERATORS * args.workers :]
     controls = [hosts[0] for hosts in workers if hosts]
@@ -103,8 +109,8 @@ def prepare(args):
     configure = [site / "bulkhead", "configure", site / "files", "--port", str(args.port), "--memory", args.memory, *operators]
     subprocess.run(configure, check=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
-    nodes = {}
-    for operator, (control, hosts) in enumerate(zip(controls, workers)):
+    nodes: dict[str, list[Json]] = {}
+    for operator, (control, hosts) in enumerate(zip(controls, workers, strict=True)):
         # `configure` has put the control node on the first port of the first worker's host.
         for file in (site / "files/cluster.toml", site / f"files/operator-{operator}/operator.toml"):
             file.write_text(file.read_text().replace(f'"{hosts[0]}:{args.port}"', f'"{control}:{args.port}"'))
@@ -112,12 +118,12 @@ def prepare(args):
         for worker, host in enumerate(hosts):
             nodes.setdefault(host, []).append({"operator": operator, "worker": worker})
     (site / "plan.json").write_text(json.dumps({"workers": args.workers, "nodes": nodes, "players": players}))
-    for operator, (control, hosts) in enumerate(zip(controls, workers)):
+    for operator, (control, hosts) in enumerate(zip(controls, workers, strict=True)):
         print(f"operator {operator}: workers {hosts[0]} to {hosts[-1]}, control {control}")
     print(f"load: {players[0]} to {players[-1]}")
 
 
-def start(machine, args):
+def start(machine: Machine, args: Namespace) -> None:
     machine.end()
     shutil.rmtree(machine.home, ignore_errors=True)
     shutil.copytree(machine.site / "files", machine.home / "files")
@@ -125,15 +131,17 @@ def start(machine, args):
         key.chmod(0o600)
     environment = {"BULKHEAD_LOG": "info", **os.environ}
     for node in machine.nodes:
-        config = ["--config", machine.home / f"files/operator-{node['operator']}/operator.toml"]
+        config = ["--config", str(machine.home / f"files/operator-{node['operator']}/operator.toml")]
+        index = [] if node["worker"] is None else ["--index", str(node["worker"])]
+        subprocess.run([machine.site / "bulkhead", "folder", *config, *index], check=True, stdout=subprocess.DEVNULL)
         if node["worker"] is None:
             machine.launch("node-control", [machine.site / "bulkhead", "control", *config], environment)
         else:
-            machine.launch("node-worker", [machine.site / "bulkhead", "worker", *config, "--index", node["worker"]], environment)
+            machine.launch("node-worker", [machine.site / "bulkhead", "worker", *config, *index], environment)
     machine.run_self("sampler", "sample")
 
 
-def sample(machine, args):
+def sample(machine: Machine, args: Namespace) -> None:
     """Prints the time, our processes' CPU-seconds and the whole machine's, and our memory in MiB."""
     cpu_s = {}
     while True:
@@ -150,7 +158,7 @@ def sample(machine, args):
         time.sleep(SAMPLE_S)
 
 
-def play(machine, args):
+def play(machine: Machine, args: Namespace) -> None:
     if not machine.is_player:
         return
     sizes = {key: round(size * args.times) if key in SCALED else size for key, size in TRAFFIC[args.traffic].items()}
@@ -168,7 +176,7 @@ def play(machine, args):
     machine.run_self("watcher", "watch")
 
 
-def watch(machine, args):
+def watch(machine: Machine, args: Namespace) -> None:
     """Prints when each of the first process's lines appeared, which not every release of `bulkhead load` says itself."""
     name = next(iter(machine.processes("load-*")))
     seen = 0
@@ -183,7 +191,7 @@ def watch(machine, args):
         time.sleep(0.2)
 
 
-def status(machine, args):
+def status(machine: Machine, args: Namespace) -> None:
     deadline = time.time() + args.wait
     while time.time() < deadline and not has_reached(machine, args.until):
         time.sleep(1)
@@ -199,35 +207,35 @@ def status(machine, args):
             print(f"{name}{'' if number else ' HAS FAILED'}: {'; '.join(closes[-1:] + lines[-1:])[-300:]}")
 
 
-def has_reached(machine, step):
+def has_reached(machine: Machine, step: str) -> bool:
     for name, number in machine.processes("load-*").items():
         if number and not (step == "bidding" and "bidding" in machine.log(name)):
             return False
     return True
 
 
-def is_doomed(node, count):
+def is_doomed(node: Json, count: int) -> bool:
     """Worker i serves shard i. The doomed are all of different shards, and none is operator 0's, which is left to be cut off."""
     worker = node["worker"]
     return worker is not None and worker < count and node["operator"] == 1 + worker % (OPERATORS - 1)
 
 
-def kill(machine, args):
+def kill(machine: Machine, args: Namespace) -> None:
     if any(is_doomed(node, args.workers) for node in machine.nodes):
         machine.run_self("killer", "kill-later", "--at", args.at)
         print(f"its worker dies in {args.at - time.time():.0f} s")
 
 
-def kill_later(machine, args):
+def kill_later(machine: Machine, args: Namespace) -> None:
     time.sleep(max(0, args.at - time.time()))
     machine.end("node-worker")
 
 
-def report(machine, args):
+def report(machine: Machine, args: Namespace) -> None:
     samples = [json.loads(line) for line in machine.log("sampler")]
     nodes = machine.processes("node-*")
     loads = machine.processes("load-*")
-    found = {
+    found: Json = {
         "host": machine.host,
         "nodes": machine.nodes,
         "ended": [name for name, number in nodes.items() if not number],
@@ -241,7 +249,7 @@ def report(machine, args):
     args.out.mkdir(parents=True, exist_ok=True)
     (args.out / f"{machine.site.name}-{machine.host}.json.gz").write_bytes(gzip.compress(json.dumps(found).encode()))
 
-    line = {"cpu_s": round(samples[-1][1]), "mib": max(sample[3] for sample in samples)}
+    line: Json = {"cpu_s": round(samples[-1][1]), "mib": max(sample[3] for sample in samples)}
     figures = [played["figures"] for part in found["slices"] for played in part["rounds"]]
     if loads:
         line |= {key: sum(part[key] for part in figures) for key in ("bids_sent", "bids_saved")}
@@ -251,18 +259,18 @@ def report(machine, args):
     print(json.dumps(line, separators=(",", ":")))
 
 
-def digest_of(lines, most):
+def digest_of(lines: list[str], most: int) -> list[str]:
     """The first warnings and the last lines, which is all that there is room to fetch from hundreds of machines."""
     warnings = [line for line in lines[:-most] if re.search(r"WARN|ERROR|panick", line)]
     return [line[:300] for line in warnings[:most] + lines[-most:]]
 
 
-def stop(machine, args):
+def stop(machine: Machine, args: Namespace) -> None:
     machine.end()
     shutil.rmtree(machine.home, ignore_errors=True)
 
 
-def merge(args):
+def merge(args: Namespace) -> None:
     site = args.site.resolve()
     plan = json.loads((site / "plan.json").read_text())
     found = {}
@@ -275,7 +283,7 @@ def merge(args):
     with tempfile.TemporaryDirectory() as folder:
         for index, part in enumerate(part for player in players for part in player["slices"]):
             Path(folder, f"{index}.json").write_text(json.dumps(part))
-        merged = subprocess.run([site / "bulkhead", "merge", *Path(folder).iterdir()], stdout=subprocess.PIPE)
+        merged = subprocess.run([site / "bulkhead", "merge", *Path(folder).iterdir()], stdout=subprocess.PIPE, check=False)
     if merged.returncode != 0:
         sys.exit("not every result is known to be right")
     whole = json.loads(merged.stdout)
@@ -297,14 +305,14 @@ def merge(args):
     print(json.dumps(line))
 
 
-def usage(machines, first, last):
+def usage(machines: list[Json], first: float, last: float) -> Json:
     """What some machines spent between two times. `busiest_cores` is the most that one machine's processes used between two samples."""
     own, whole, busiest, memory = [], [], [], []
     for machine in machines:
         samples = [sample for sample in machine["samples"] if first - SAMPLE_S <= sample[0] <= last + SAMPLE_S]
         own.append(samples[-1][1] - samples[0][1])
         whole.append(samples[-1][2] - samples[0][2])
-        busiest.append(max((later[1] - earlier[1]) / (later[0] - earlier[0]) for earlier, later in zip(samples, samples[1:])))
+        busiest.append(max((later[1] - earlier[1]) / (later[0] - earlier[0]) for earlier, later in itertools.pairwise(samples)))
         memory.append(max(sample[3] for sample in machine["samples"]))
     return {
         "cpu_s": round(sum(own), 1),
@@ -314,24 +322,24 @@ def usage(machines, first, last):
     }
 
 
-def compare(args):
+def compare(args: Namespace) -> None:
     small, large = (json.loads(file.read_text()) for file in (args.small, args.large))
     growth = large["workers"] / small["workers"]
-    of_linear = [round(many / few / growth, 2) for few, many in zip(small["cleared_a_second"], large["cleared_a_second"])]
+    of_linear = [round(many / few / growth, 2) for few, many in zip(small["cleared_a_second"], large["cleared_a_second"], strict=True)]
     ratios = {f"{key}_ratio": round(large[key] / small[key], 2) for key in ("cpu_us_a_bid", "machine_cpu_us_a_bid")}
     print(json.dumps({"machines": [small["machines"], large["machines"]], "cleared_of_linear": of_linear, **ratios}))
 
 
-def parser():
+def parser() -> argparse.ArgumentParser:
     top = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     steps = top.add_subparsers(required=True, metavar="STEP")
 
-    def step(action, **help):
+    def step(action: Callable[..., None], **help: Any) -> argparse.ArgumentParser:
         added = steps.add_parser(action.__name__.replace("_", "-"), **help)
         added.set_defaults(action=action)
         return added
 
-    def on_hosts(action, **help):
+    def on_hosts(action: Callable[..., None], **help: Any) -> argparse.ArgumentParser:
         added = step(action, **help)
         added.add_argument("site", type=Path)
         added.add_argument("own", nargs="+", metavar="HOST", help="this machine's name; several, to try a site on one machine")
@@ -377,13 +385,14 @@ def parser():
     return top
 
 
-def main():
+def main() -> None:
     words = sys.argv[1:]
     end = words.index("--") if "--" in words else len(words)
     args = parser().parse_args(words[:end])
     args.more = words[end + 1 :]
     if "own" not in args:
-        return args.action(args)
+        args.action(args)
+        return
     for host in args.own:
         machine = Machine(args, host)
         if machine.nodes or machine.is_player:
