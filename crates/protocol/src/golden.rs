@@ -23,7 +23,7 @@ use crate::{
     sighting::Sighting,
     stock::Continuation,
     versions::reservation_digest,
-    voucher::{self, StoredVoucher, Voucher},
+    voucher::{self, Voucher, VoucherPage},
 };
 use bulkhead_mpc_core::PadPart;
 use bulkhead_primitives::{
@@ -48,7 +48,7 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<Snapshot>("snapshot of the ledger");
     vectors.encodings::<Record>("record of a shard");
     vectors.encodings::<Vec<Resolved>>("resolved postings");
-    vectors.encodings::<StoredVoucher>("stored voucher");
+    vectors.encodings::<VoucherPage>("page of a voucher");
     vectors.encodings::<Folder>("data folder");
     vectors.encodings::<Identity>("identity of a folder");
 

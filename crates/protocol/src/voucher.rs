@@ -5,9 +5,10 @@
 //! [part](PadPart) of every pad. Five operators then sign one root over the commitments of *all*
 //! seeds, which goes into the log. To disclose an output is to open one commitment for each seed.
 //!
-//! The tree has three levels. For each recipient and seed there is a tree over the recipient's
-//! outputs in the shard, which the recipient can rebuild from its pad keys. The roots for all seeds
-//! make the recipient's *leaf*. The voucher has the root over those leaves.
+//! For each recipient and seed there is a tree over the recipient's outputs in the shard, which the
+//! recipient can rebuild from its output keys. The roots for all seeds make the recipient's *leaf*.
+//! The leaves are cut into *pages*, so that no message or reading grows with their number. Each page
+//! is a tree, and the voucher has the root over the pages.
 
 use crate::{
     motion::Program,
@@ -19,10 +20,12 @@ use bulkhead_primitives::{
     Window, merkle,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
-/// A shard with more recipients gets no voucher, since a digest for each would not fit in a frame.
-pub const RECIPIENTS_MAX: usize = 120_000;
+/// How many recipients each page has but the last. A voucher without any has one empty page.
+pub const PAGE_RECIPIENTS: usize = 1 << 13;
+/// An encoded [`VoucherPage`] is never longer: its leaves, and room for its certificate and path.
+pub const PAGE_BYTES_MAX: usize = PAGE_RECIPIENTS * size_of::<Digest>() + (4 << 10);
 
 /// "These results are of this program, and these are the pads of their private outputs."
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +33,7 @@ pub struct Voucher {
     pub cleared: ShardResult,
     /// See [`program_digest`].
     pub program: Digest,
-    /// The Merkle root of each recipient's [`leaf`], in bidder order.
+    /// The Merkle root of the pages' roots. The pages have each recipient's [`leaf`], in bidder order.
     pub pads: Digest,
 }
 
@@ -43,18 +46,88 @@ pub fn program_digest(program: &Program) -> Digest {
     Digest::of("vouched program", program)
 }
 
-/// A voucher as the operators keep it. It needs no seeds any more.
+/// Some of a voucher's leaves, as the operators keep and send them. It needs no seeds any more.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StoredVoucher {
+pub struct VoucherPage {
     pub certificate: Certificate<Voucher>,
+    pub number: u32,
     pub leaves: Vec<Digest>,
+    /// From the page up to the voucher.
+    pub path: merkle::Proof,
 }
 
-impl StoredVoucher {
+impl VoucherPage {
+    /// How many the voucher has.
+    pub fn pages(&self) -> u32 {
+        self.path.leaves
+    }
+
     #[must_use]
     pub fn verify(&self, roster: &Roster) -> bool {
-        self.certificate.verify(roster)
-            && merkle::Tree::new(self.leaves.clone()).root() == self.certificate.statement.pads
+        if self.leaves.len() > PAGE_RECIPIENTS || !self.certificate.verify(roster) {
+            return false;
+        }
+        let root = merkle::Tree::new(self.leaves.clone()).root();
+        self.path.root([(self.number, root)]) == Some(self.certificate.statement.pads)
+    }
+
+    /// Of the leaf at this index in the page.
+    pub fn place(&self, index: u32) -> Place {
+        Place {
+            leaf: (index, merkle::Tree::new(self.leaves.clone()).prove([index])),
+            page: (self.number, self.path.clone()),
+        }
+    }
+}
+
+/// Where a recipient's leaf is in a voucher.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// Its index in its page, and its path there.
+    pub leaf: (u32, merkle::Proof),
+    /// The page's number, and its path.
+    pub page: (u32, merkle::Proof),
+}
+
+impl Place {
+    /// What [`Voucher::pads`] is if this leaf is here.
+    pub fn root(&self, leaf: Digest) -> Option<Digest> {
+        let (index, in_page) = &self.leaf;
+        let (number, among_pages) = &self.page;
+        among_pages.root([(*number, in_page.root([(*index, leaf)])?)])
+    }
+}
+
+/// A voucher's leaves, as its maker finishes them page by page.
+#[derive(Default)]
+pub struct Leaves {
+    pages: Vec<Vec<Digest>>,
+    roots: Vec<Digest>,
+}
+
+impl Leaves {
+    pub fn pages(&self) -> u32 {
+        self.pages.len() as u32
+    }
+
+    pub fn add_page(&mut self, leaves: Vec<Digest>) {
+        self.roots.push(merkle::Tree::new(leaves.clone()).root());
+        self.pages.push(leaves);
+    }
+
+    pub fn root(&self) -> Digest {
+        merkle::Tree::new(self.roots.clone()).root()
+    }
+
+    pub fn into_pages(self, certificate: &Certificate<Voucher>) -> Vec<VoucherPage> {
+        let tree = merkle::Tree::new(self.roots);
+        let page = |(number, leaves)| VoucherPage {
+            certificate: certificate.clone(),
+            number,
+            leaves,
+            path: tree.prove([number]),
+        };
+        (0..).zip(self.pages).map(page).collect()
     }
 }
 
@@ -68,8 +141,8 @@ pub struct VoucherExcerpt {
     pub view_bytes: u64,
     /// All the party's outputs in the shard.
     pub outputs: Outputs,
-    /// The index of the party's leaf, and its path. `None` if it has no outputs.
-    pub place: Option<(u32, merkle::Proof)>,
+    /// Of the party's leaf. `None` if it has no outputs.
+    pub place: Option<Place>,
 }
 
 /// The auction and the length of each private output that one party has in one shard, rising.
@@ -109,7 +182,57 @@ pub fn leaf(party: Party, roots: &[Digest]) -> Digest {
 /// For one seed, the root of each recipient's tree, in bidder order.
 pub type Column = Vec<Digest>;
 
-/// The columns that one operator has, on its way to a voucher: rule T2.
+/// The whole columns of one operator's own seeds: rule T1.
+pub struct OwnColumns {
+    committee: Committee,
+    recipients: Vec<Party>,
+    columns: BTreeMap<Holders, Column>,
+}
+
+impl OwnColumns {
+    pub fn new(committee: Committee, operator: OperatorId) -> Self {
+        let held = Holders::including(committee, operator);
+        Self {
+            committee,
+            recipients: Vec::new(),
+            columns: held.map(|holders| (holders, Column::new())).collect(),
+        }
+    }
+
+    /// Takes the next recipient in bidder order, with its [`trees`].
+    pub fn add(&mut self, recipient: Party, trees: &[merkle::Tree]) {
+        self.recipients.push(recipient);
+        for (column, tree) in self.columns.values_mut().zip(trees) {
+            column.push(tree.root());
+        }
+    }
+
+    /// One page of one column. `None` if there is no such page.
+    pub fn column(&self, holders: Holders, page: u32) -> Option<Column> {
+        Some(self.columns.get(&holders)?[self.rows(page)?].to_vec())
+    }
+
+    /// A page, with our own columns alone. `None` if there is no such page.
+    pub fn page(&self, page: u32) -> Option<Columns> {
+        let rows = self.rows(page)?;
+        let mut own = BTreeMap::new();
+        for (holders, column) in &self.columns {
+            own.insert(*holders, column[rows.clone()].to_vec());
+        }
+        let recipients = self.recipients[rows].to_vec();
+        Some(Columns::new(self.committee, recipients, own))
+    }
+
+    fn rows(&self, page: u32) -> Option<Range<usize>> {
+        let start = (page as usize).checked_mul(PAGE_RECIPIENTS)?;
+        if page > 0 && start >= self.recipients.len() {
+            return None;
+        }
+        Some(start..self.recipients.len().min(start + PAGE_RECIPIENTS))
+    }
+}
+
+/// One page of the columns that one operator has, on its way to a voucher: rule T2.
 pub struct Columns {
     committee: Committee,
     recipients: Vec<Party>,
@@ -119,21 +242,13 @@ pub struct Columns {
 
 impl Columns {
     /// `own` are those of the operator's own seeds.
-    pub fn new(
-        committee: Committee,
-        recipients: Vec<Party>,
-        own: BTreeMap<Holders, Column>,
-    ) -> Self {
+    fn new(committee: Committee, recipients: Vec<Party>, own: BTreeMap<Holders, Column>) -> Self {
         Self {
             committee,
             recipients,
             known: own,
             offered: BTreeMap::new(),
         }
-    }
-
-    pub fn get(&self, holders: Holders) -> Option<&Column> {
-        self.known.get(&holders)
     }
 
     /// Whether this operator could still give a column that is lacking.
@@ -179,8 +294,8 @@ pub struct Disclosure {
     pub output: u32,
     /// For each seed, the part and its path in that seed's tree.
     pub parts: Vec<(PadPart, merkle::Proof)>,
-    /// The index of the recipient's leaf, and its path.
-    pub place: (u32, merkle::Proof),
+    /// Of the recipient's leaf.
+    pub place: Place,
 }
 
 impl Disclosure {
@@ -218,8 +333,7 @@ impl Disclosure {
             }
         }
         // The leaf covers the number of parts and the length of each, so those need no check.
-        let (index, path) = &self.place;
-        if path.root([(*index, leaf(party, &roots))]) != Some(voucher.pads) {
+        if self.place.root(leaf(party, &roots)) != Some(voucher.pads) {
             return None;
         }
         Some(plaintext)
@@ -233,7 +347,7 @@ mod tests {
         fixtures,
         ledger::{Entry, Ledger, Rejection},
     };
-    use bulkhead_primitives::golden::sample;
+    use bulkhead_primitives::{codec, golden::sample};
 
     #[test]
     fn the_log_takes_one_voucher_for_a_shard_and_none_for_its_past() {
@@ -271,6 +385,54 @@ mod tests {
     }
 
     #[test]
+    fn every_recipient_is_in_one_page_however_many_there_are() {
+        let trees = vec![merkle::Tree::new(Vec::new()); 15];
+        for (recipients, pages) in [(0, 1), (1, 1), (8192, 1), (8193, 2), (130_000, 16)] {
+            let mut own = OwnColumns::new(Committee::Seven, OperatorId(0));
+            let all: Vec<_> = (0..recipients).map(Party::from_word).collect();
+            for party in &all {
+                own.add(*party, &trees);
+            }
+            let found: Vec<_> = (0..).map_while(|page| own.page(page)).collect();
+            assert_eq!(found.len(), pages);
+            let paged: Vec<_> = found.into_iter().flat_map(|it| it.recipients).collect();
+            assert!(paged == all);
+        }
+    }
+
+    #[test]
+    fn a_page_verifies_only_whole_and_in_its_own_place() {
+        let ledger = fixtures::ledger(1);
+        let leaf = |index: usize| Digest::of("leaf", &index);
+        let mut leaves = Leaves::default();
+        leaves.add_page((0..PAGE_RECIPIENTS).map(leaf).collect());
+        leaves.add_page(vec![leaf(1), leaf(2), leaf(3)]);
+        let statement = Voucher {
+            pads: leaves.root(),
+            ..sample()
+        };
+        let sign = |signer| fixtures::sign(&ledger, signer, statement.clone());
+        let votes: Vec<_> = Committee::Seven.operators().map(sign).collect();
+        let certificate = Certificate::gather(&statement, &votes, Committee::Seven).unwrap();
+        let pages = leaves.into_pages(&certificate);
+        assert!(pages.iter().all(|page| page.verify(ledger.roster())));
+        assert!(codec::encoded_bytes(&pages[0]) + 32 * size_of::<Digest>() < PAGE_BYTES_MAX);
+        assert_eq!(pages[1].place(2).root(leaf(3)), Some(statement.pads));
+
+        let forgeries: [fn(&mut VoucherPage); 4] = [
+            |page| page.number = 0,
+            |page| page.leaves.truncate(2),
+            |page| page.path.leaves = 3,
+            |page| page.certificate.signatures.truncate(4),
+        ];
+        for forge in forgeries {
+            let mut page = pages[1].clone();
+            forge(&mut page);
+            assert!(!page.verify(ledger.roster()));
+        }
+    }
+
+    #[test]
     fn a_column_takes_three_of_its_own_holders() {
         let committee = Committee::Seven;
         let holders = Holders::all(committee).next().unwrap();
@@ -280,12 +442,12 @@ mod tests {
         for liar in [0, 0, 1, 1, 5, 6] {
             columns.offer(OperatorId(liar), holders, lie.clone());
         }
-        assert_eq!(columns.get(holders), None);
+        assert_eq!(columns.known.get(&holders), None);
 
         let truth = vec![Digest([2; 32])];
         for honest in [2, 3, 4] {
             columns.offer(OperatorId(honest), holders, truth.clone());
         }
-        assert_eq!(columns.get(holders), Some(&truth));
+        assert_eq!(columns.known.get(&holders), Some(&truth));
     }
 }

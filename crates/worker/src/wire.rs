@@ -9,6 +9,7 @@ use bulkhead_protocol::{
     record::Piece,
     results::{ShardResult, SignedHead},
     versions::GrantPage,
+    voucher::VoucherPage,
 };
 use bytes::Bytes;
 use rand::RngExt;
@@ -115,6 +116,9 @@ pub enum Note {
         page: GrantPage,
     },
     Vouching(Window, crate::shard::vouching::Message),
+    WantVoucherPage(Window, u32),
+    /// `None` if the sender lacks the voucher, or that page.
+    VoucherPage(Window, Option<VoucherPage>),
 }
 
 /// Names one process's fragments of one shard of one window. The numbers of sheets and pages mean

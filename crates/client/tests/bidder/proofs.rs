@@ -12,7 +12,6 @@ use bulkhead_client::{
 use bulkhead_mpc_core::Holders;
 use bulkhead_primitives::{
     Certificate, Committee, Digest, OperatorId, Outcome, PublicKey, Signed, Statement, Window,
-    merkle,
 };
 use bulkhead_protocol::{
     bidder::Reply,
@@ -118,9 +117,8 @@ fn a_party_two_cheaters_and_a_retired_key_cannot_prove_a_false_award() {
                 let shown = (disclosure.output, part.commitment(WINDOW, 1));
                 roots.push(path.root([shown]).unwrap());
             }
-            let tree = merkle::Tree::new(vec![voucher::leaf(CARRIER, &roots)]);
-            disclosure.place = (0, tree.prove([0]));
-            result.voucher.statement.pads = tree.root();
+            let leaf = voucher::leaf(CARRIER, &roots);
+            result.voucher.statement.pads = disclosure.place.root(leaf).unwrap();
             sign_again(&mut result.voucher, &carrier);
         };
         assert_eq!(refusal(&false_voucher), Unproven::Voucher);

@@ -8,10 +8,10 @@ use bulkhead_mpc_core::{
     proof::{TripleProof, VerifierShares},
 };
 use bulkhead_mpc_net::wire::{Message as Mpc, Part};
-use bulkhead_primitives::{Certificate, Digest, OperatorId, Signed, merkle};
+use bulkhead_primitives::Digest;
 use bulkhead_protocol::{
     bidder::Reply,
-    voucher::{StoredVoucher, Voucher},
+    voucher::{Leaves, VoucherPage},
 };
 use bulkhead_worker::{VouchingMessage, wire::Note};
 use bytes::Bytes;
@@ -40,34 +40,28 @@ impl Meddler for Lie {
                     commitment.0[0] ^= 1;
                 }
             }
-            Message::Note(Note::Vouching(_, VouchingMessage::Column(_, column))) => {
+            Message::Note(Note::Vouching(_, VouchingMessage::Column { column, .. })) => {
                 column.fill(Digest::ZERO);
             }
-            Message::Note(Note::Vouching(_, vouching)) => {
-                if let VouchingMessage::Vote(vote) = vouching {
-                    *vouching = VouchingMessage::Voucher(false_voucher(vote));
+            Message::Note(Note::Vouching(_, VouchingMessage::Vote(vote))) => {
+                vote.statement.pads = Digest::ZERO;
+                if let Some(signed) = insider.sign(vote.statement.clone()) {
+                    *vote = signed;
                 }
             }
+            Message::Note(Note::VoucherPage(_, Some(page))) => falsify_voucher(page),
             _ => {}
         }
         vec![message]
     }
 }
 
-/// A voucher for no pads at all, under copies of one signature.
-fn false_voucher(vote: &Signed<Voucher>) -> StoredVoucher {
-    let statement = Voucher {
-        pads: merkle::Tree::new(Vec::new()).root(),
-        ..vote.statement.clone()
-    };
-    let signatures = (0..5).map(|signer| (OperatorId(signer), vote.signature));
-    StoredVoucher {
-        certificate: Certificate {
-            statement,
-            signatures: signatures.collect(),
-        },
-        leaves: Vec::new(),
-    }
+/// Makes it a voucher for no pads at all, which its signatures are not for.
+fn falsify_voucher(page: &mut VoucherPage) {
+    let mut leaves = Leaves::default();
+    leaves.add_page(Vec::new());
+    page.certificate.statement.pads = leaves.root();
+    *page = leaves.into_pages(&page.certificate).remove(0);
 }
 
 fn falsify(insider: &Insider, message: &mut Mpc) -> Option<()> {

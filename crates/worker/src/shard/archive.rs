@@ -390,7 +390,7 @@ pub enum Rota {
 }
 
 impl Rota {
-    fn next(&mut self, windows: &BTreeSet<Window>) -> Option<Window> {
+    pub fn next(&mut self, windows: &BTreeSet<Window>) -> Option<Window> {
         let next = match *self {
             Self::From(index) => {
                 let index = (index as usize).checked_rem(windows.len())?;

@@ -124,14 +124,15 @@ struct LongPage {
 
 impl PageIndex {
     /// A fetched record is stored as it came, and a cheater may have padded its numbers. But its
-    /// results and carry come last, and are certified to take no more than our own encoding does.
+    /// results, carry and participation come last, and are certified to take no more than our own encoding does.
     pub fn new(
         attestation: Attestation,
         results: &Results,
         record_bytes: u64,
         rewrites: u64,
     ) -> Self {
-        let mut start = record_bytes - codec::encoded_bytes(&results.carry) as u64;
+        let after_results = (&results.carry, &results.participation);
+        let mut start = record_bytes - codec::encoded_bytes(&after_results) as u64;
         let mut boundaries = Vec::with_capacity(results.auctions.len() + 1);
         boundaries.push(start);
         for result in results.auctions.iter().rev() {
@@ -355,6 +356,7 @@ impl Cursor<'_> {
 mod tests {
     use super::*;
     use bulkhead_primitives::Digest;
+    use bulkhead_protocol::shuffle::Participation;
     use bulkhead_protocol::{
         record::{Carry, RecordSize},
         results::{Head, ShardResult, SignedHead},
@@ -410,6 +412,7 @@ mod tests {
                 agreed_set: Digest::ZERO,
                 results: Digest::ZERO,
                 carry: Digest::ZERO,
+                participation: Digest::ZERO,
                 record: RecordSize {
                     sheets: 0,
                     sheets_bytes: 0,
@@ -436,8 +439,10 @@ mod tests {
             result(8, 600 << 10, &[]),
             result(10, 600 << 10, &[1]),
         ];
-        let results = Results::new(auctions, Carry(vec![vec![1; 99].into()]));
-        let record = codec::encode(&("the sheets", &results.auctions, &results.carry));
+        let participation = Participation(vec![(party(4), vec![0, 4])]);
+        let results = Results::new(auctions, Carry(vec![vec![1; 99].into()]), participation);
+        let rest = (&results.carry, &results.participation);
+        let record = codec::encode(&("the sheets", &results.auctions, rest));
         let record_bytes = record.len() as u64;
         let attestation = attestation(record_bytes);
         let mut index = PageIndex::new(attestation.clone(), &results, record_bytes, 0);

@@ -1,4 +1,4 @@
-//! Handing a shard's records to the sibling that it has moved to.
+//! Handing a shard's records and vouchers to the sibling that it has moved to.
 //!
 //! As a rule the new owner can fetch them from its counterparts. But only a timer keeps all
 //! operators from moving one shard at once, and then the old disks alone have its records. So a
@@ -13,6 +13,7 @@ use super::{
     archive::{record_journal, shard_named},
     record::EncodedRecord,
     state_sync,
+    voucher_store::voucher_journal,
 };
 use crate::{
     Error,
@@ -39,7 +40,9 @@ pub(super) enum Want {
     /// It serves the shard.
     Nothing,
     Record(Window),
-    /// Of the record that it asked for last.
+    /// Its pages count as pieces.
+    Voucher(Window),
+    /// Of what it asked for last.
     Piece(u32),
     /// Repeated for as long as a piece is awaited.
     Waiting,
@@ -84,11 +87,11 @@ impl Default for Patience {
 /// Offers this disk's records of a shard, until its new home needs none.
 pub async fn offer(worker: &Worker, deployment: DeploymentId, index: u16) -> Result<(), Error> {
     let host = &worker.host;
-    let windows = windows_on_disk(worker, deployment, index).await?;
+    let journals = journals_on_disk(worker, deployment, index).await?;
     loop {
         let calling = host.timeout(timing::STEP_TIMEOUT, call(worker, deployment, index));
         if let Some(link) = calling.await.flatten()
-            && answer(worker, index, &windows, link).await?.is_break()
+            && answer(worker, index, &journals, link).await?.is_break()
         {
             return Ok(());
         }
@@ -96,22 +99,22 @@ pub async fn offer(worker: &Worker, deployment: DeploymentId, index: u16) -> Res
     }
 }
 
-async fn windows_on_disk(
+async fn journals_on_disk(
     worker: &Worker,
     deployment: DeploymentId,
     index: u16,
-) -> Result<BTreeSet<Window>, DiskError> {
+) -> Result<BTreeSet<String>, DiskError> {
     let _turn = worker.rummaging.lock().await;
-    let mut windows = BTreeSet::new();
+    let mut journals = BTreeSet::new();
     for journal in worker.host.journals().await? {
-        if let Some(shard) = shard_named(&journal, "record")
+        if let Some(shard) = shard_named(&journal, "record").or(shard_named(&journal, "voucher"))
             && shard.window.deployment == deployment
             && shard.index == index
         {
-            windows.insert(shard.window);
+            journals.insert(journal);
         }
     }
-    Ok(windows)
+    Ok(journals)
 }
 
 async fn call(worker: &Worker, deployment: DeploymentId, index: u16) -> Option<Link> {
@@ -133,7 +136,7 @@ async fn call(worker: &Worker, deployment: DeploymentId, index: u16) -> Option<L
 async fn answer(
     worker: &Worker,
     index: u16,
-    windows: &BTreeSet<Window>,
+    journals: &BTreeSet<String>,
     mut link: Link,
 ) -> Result<ControlFlow<()>, DiskError> {
     let mut record = None;
@@ -142,11 +145,16 @@ async fn answer(
             None => return Ok(ControlFlow::Continue(())),
             Some(Want::Nothing) => return Ok(ControlFlow::Break(())),
             Some(Want::Waiting) => continue,
-            Some(Want::Record(window)) => {
+            Some(want @ (Want::Record(window) | Want::Voucher(window))) => {
                 drop(record.take());
+                let shard = window.shard(index);
+                let name = match want {
+                    Want::Voucher(_) => voucher_journal(shard),
+                    _ => record_journal(shard),
+                };
                 let read = tokio::select! {
                     biased;
-                    read = read(worker, window.shard(index), windows) => read?,
+                    read = read(worker, shard, &name, journals) => read?,
                     never = keep_alive(worker, &link.sender, Answer::Reading) => match never {},
                 };
                 Answer::Pieces(record.insert(read).pieces.len() as u32)
@@ -163,17 +171,17 @@ async fn answer(
     }
 }
 
-/// A record that is not there, or is damaged, has no pieces.
+/// A journal that is not there, or is damaged, has no pieces.
 async fn read(
     worker: &Worker,
     shard: Shard,
-    windows: &BTreeSet<Window>,
+    name: &str,
+    journals: &BTreeSet<String>,
 ) -> Result<EncodedRecord, DiskError> {
     let mut record = EncodedRecord::new(shard, worker.spool());
-    if windows.contains(&shard.window) {
-        let name = record_journal(shard);
+    if journals.contains(name) {
         let push = |piece| record.push(piece);
-        match worker.host.replay_finished_journal(&name, push).await {
+        match worker.host.replay_finished_journal(name, push).await {
             Err(error) if error.is_damage => record.pieces.clear(),
             outcome => outcome?,
         }
@@ -215,6 +223,30 @@ impl ShardServer {
 
 /// Fetches and announces a window's record, if a sibling offers it now.
 pub async fn fetch(server: &Arc<ShardServer>, window: Window) -> Option<EncodedRecord> {
+    let check = |record| state_sync::check(server, record);
+    let record = take(server, window, Want::Record(window), check).await?;
+    tracing::info!(path = "record-inherited", %window, "took a record from a sibling");
+    Some(record)
+}
+
+/// The same for its voucher, which `check` makes out of the journal's records.
+pub async fn fetch_voucher<T, Checking: Future<Output = Option<T>>>(
+    server: &ShardServer,
+    window: Window,
+    check: impl Fn(EncodedRecord) -> Checking,
+) -> Option<T> {
+    let voucher = take(server, window, Want::Voucher(window), check).await?;
+    tracing::info!(path = "voucher-inherited", %window, "took a voucher from a sibling");
+    Some(voucher)
+}
+
+/// Asks one sibling after another, until `check` accepts what one gives.
+async fn take<T, Checking: Future<Output = Option<T>>>(
+    server: &ShardServer,
+    window: Window,
+    want: Want,
+    check: impl Fn(EncodedRecord) -> Checking,
+) -> Option<T> {
     let offers = &server.record_offers;
     let mut patience = offers.turn.lock().await;
     let siblings = offers.idle.lock().len();
@@ -222,21 +254,21 @@ pub async fn fetch(server: &Arc<ShardServer>, window: Window) -> Option<EncodedR
         let mut link = offers.idle.lock().pop_front()?;
         // A link that fails is dropped, and its sibling calls again.
         let shard = server.shard(window);
-        let Some(record) = download(&server.worker, shard, &mut link, &mut patience).await else {
+        let Some(record) = download(&server.worker, shard, &want, &mut link, &mut patience).await
+        else {
             continue;
         };
         offers.idle.lock().push_back(link);
         if !record.pieces.is_empty()
-            && let Some(record) = state_sync::check(server, record).await
+            && let Some(checked) = check(record).await
         {
-            tracing::info!(path = "record-inherited", %window, "took a record from a sibling");
-            return Some(record);
+            return Some(checked);
         }
     }
     None
 }
 
-/// The same, however long it takes until one does.
+/// As [`fetch`], however long it takes until a sibling offers it.
 pub async fn fetch_when_offered(server: &Arc<ShardServer>, window: Window) -> EncodedRecord {
     loop {
         if let Some(record) = fetch(server, window).await {
@@ -249,10 +281,11 @@ pub async fn fetch_when_offered(server: &Arc<ShardServer>, window: Window) -> En
 async fn download(
     worker: &Worker,
     shard: Shard,
+    want: &Want,
     link: &mut Link,
     patience: &mut Patience,
 ) -> Option<EncodedRecord> {
-    link.sender.send(codec::encode(&Want::Record(shard.window)));
+    link.sender.send(codec::encode(want));
     let pieces = loop {
         match receive(worker, link).await? {
             Answer::Reading => {}
