@@ -6,7 +6,7 @@
 use anyhow::{Result, ensure};
 use bulkhead_protocol::{
     ledger::Deployment,
-    posting::{PostingFate, Resolution, resolve},
+    posting::{PostingFate, Resolution},
     record::Record,
 };
 
@@ -24,7 +24,7 @@ pub fn check_postings(window: &[Record], deployment: &Deployment) -> Result<()> 
             postings.push((sheet.header.party, posting.clone()));
         }
     }
-    let resolved = resolve(postings);
+    let resolved = deployment.resolve_postings(sent_in.round, postings);
     ensure!(
         resolved.len() == posted.postings.len(),
         "the log has {} of them, and the sheets have {}",

@@ -14,6 +14,15 @@ pub enum Effect {
     Joint,
 }
 
+/// Entries that come long and in numbers. They are repeated slowly, however often they are submitted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Bulk {
+    /// A round waits for them, so a block takes as many as fit.
+    Awaited,
+    /// A block takes few of them.
+    Background,
+}
+
 /// The state machine that the log drives, at some point of the log.
 ///
 /// A judge decides what this operator keeps, proposes and votes for. What is agreed stays safe
@@ -25,10 +34,9 @@ pub trait Judge: Send {
     /// What this entry would do if it came next.
     fn effect(&self, entry: &[u8]) -> Effect;
 
-    /// Whether the entry is of a kind that comes long and in numbers, and that no round waits for.
-    /// Those are repeated slowly, and a block takes few of them.
-    fn is_bulk(&self, _entry: &[u8]) -> bool {
-        false
+    /// `None` unless the entry is of a kind that comes long and in numbers.
+    fn bulk(&self, _entry: &[u8]) -> Option<Bulk> {
+        None
     }
 
     /// Whether an entry that had an effect at an earlier point would still have it.

@@ -69,7 +69,7 @@ pub use block::{
 pub use epoch::ConsensusEpoch;
 #[cfg(feature = "credulous")]
 pub use judge::Credulous;
-pub use judge::{Effect, Judge, Trial};
+pub use judge::{Bulk, Effect, Judge, Trial};
 pub use message::{Channel, Heartbeat, LIMITS, Message};
 pub use wary::{LastVote, Vote, Wariness};
 

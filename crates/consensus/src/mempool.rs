@@ -6,7 +6,7 @@
 //! An entry is *ready* if we would propose it: it has an effect, and our allowance pays for it. Only
 //! those count as work, or cheaters could keep views turning with entries that no block takes.
 
-use crate::{BLOCK_BYTES_MAX, ENTRY_BYTES_MAX, Effect, Final, Judge, View, block::weight};
+use crate::{BLOCK_BYTES_MAX, Bulk, ENTRY_BYTES_MAX, Effect, Final, Judge, View, block::weight};
 use bulkhead_primitives::{Committee, Digest, Instant, OperatorId};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -20,9 +20,9 @@ const REMEMBERED_MAX: usize = 8192;
 /// An entry is sent again after 2, 4 and 8 heartbeats, and then after every 8.
 const RESEND_HEARTBEATS_MAX: u32 = 8;
 /// Repeats share the line with votes. If they filled it, nothing would become final, and so they
-/// would never end. So [bulk](Judge::is_bulk) is sent again at a bounded rate, all together.
+/// would never end. So [bulk](Bulk) is sent again at a bounded rate, all together.
 const BULK_RESEND_BYTES_PER_HEARTBEAT: usize = 16 << 10;
-/// A block that has this much bulk takes no more. A full block needs seconds to
+/// A block that has this much [background](Bulk::Background) takes no more. A full block needs seconds to
 /// leave over a slow line, by when its view is over and the next leader sends the same entries.
 const BULK_BYTES_ENOUGH_FOR_A_BLOCK: usize = 64 << 10;
 
@@ -52,7 +52,7 @@ struct Waiting {
     entry: Bytes,
     /// Void only while its sender's log is ahead of ours.
     effect: Effect,
-    is_bulk: bool,
+    bulk: Option<Bulk>,
     heartbeats: u32,
     heartbeats_since_sent: usize,
 }
@@ -86,6 +86,10 @@ impl Account {
 }
 
 impl Waiting {
+    fn is_background(&self) -> bool {
+        self.bulk == Some(Bulk::Background)
+    }
+
     fn is_joint(&self) -> bool {
         self.effect == Effect::Joint
     }
@@ -109,12 +113,12 @@ impl<Admit: FnMut(&[u8], Effect) -> bool> Draft<Admit> {
     }
 
     fn add_waiting(&mut self, waiting: &Waiting) {
-        if waiting.is_bulk && self.bulk_bytes >= BULK_BYTES_ENOUGH_FOR_A_BLOCK {
+        if waiting.is_background() && self.bulk_bytes >= BULK_BYTES_ENOUGH_FOR_A_BLOCK {
             return;
         }
         let room = self.room;
         self.add(waiting.digest, &waiting.entry, waiting.effect);
-        if waiting.is_bulk {
+        if waiting.is_background() {
             self.bulk_bytes += room - self.room;
         }
     }
@@ -214,7 +218,7 @@ impl Mempool {
         let waiting = Waiting {
             digest,
             effect: screen.judge.effect(&entry),
-            is_bulk: screen.judge.is_bulk(&entry),
+            bulk: screen.judge.bulk(&entry),
             entry,
             heartbeats: 0,
             heartbeats_since_sent: 0,
@@ -335,7 +339,7 @@ impl Mempool {
         }
         // Peers' bulk must not keep out ours.
         let ours = &self.accounts[self.me.index()];
-        let our_bulk = || ours.ready().filter(|waiting| waiting.is_bulk);
+        let our_bulk = || ours.ready().filter(|waiting| waiting.is_background());
         if our_bulk().count() > 0 && !our_bulk().any(|it| draft.entries.contains(&it.entry)) {
             draft.bulk_bytes = 0;
         }
@@ -363,7 +367,7 @@ impl Mempool {
     pub fn overdue(&mut self) -> Vec<Bytes> {
         let mut entries = Vec::new();
         let queue = &mut self.accounts[self.me.index()].queue;
-        let bulk = queue.iter().filter(|waiting| waiting.is_bulk);
+        let bulk = queue.iter().filter(|waiting| waiting.bulk.is_some());
         let bulk_bytes: usize = bulk.map(|waiting| waiting.entry.len()).sum();
         let bulk_pause = bulk_bytes.div_ceil(BULK_RESEND_BYTES_PER_HEARTBEAT);
         for waiting in queue {
@@ -371,7 +375,7 @@ impl Mempool {
             waiting.heartbeats = waiting.heartbeats.wrapping_add(1);
             let is_due = matches!(waiting.heartbeats, 2 | 4)
                 || waiting.heartbeats.is_multiple_of(RESEND_HEARTBEATS_MAX);
-            if is_due && (!waiting.is_bulk || waiting.heartbeats_since_sent >= bulk_pause) {
+            if is_due && (waiting.bulk.is_none() || waiting.heartbeats_since_sent >= bulk_pause) {
                 waiting.heartbeats_since_sent = 0;
                 entries.push(waiting.entry.clone());
             }
@@ -395,11 +399,11 @@ mod tests {
     };
 
     const BULK: Screen = Screen {
-        judge: &LongIsBulk,
+        judge: &LongIsBulk(Bulk::Background),
         ..ANY
     };
 
-    struct LongIsBulk;
+    struct LongIsBulk(Bulk);
 
     impl Judge for LongIsBulk {
         fn follow(&mut self, _: &Final) {}
@@ -408,8 +412,8 @@ mod tests {
             Effect::Joint
         }
 
-        fn is_bulk(&self, entry: &[u8]) -> bool {
-            entry.len() > 1000
+        fn bulk(&self, entry: &[u8]) -> Option<Bulk> {
+            (entry.len() > 1000).then_some(self.0)
         }
 
         fn still_counts(&self, _: &[u8]) -> bool {
@@ -488,6 +492,28 @@ mod tests {
         assert_eq!(add(&mut pool, 6, b"seal".to_vec()), [171_000, 4]);
         let largest = vec![0; ENTRY_BYTES_MAX];
         assert_eq!(add(&mut pool, 0, largest), [171_000, 4, ENTRY_BYTES_MAX]);
+    }
+
+    #[test]
+    fn bulk_that_a_round_waits_for_is_repeated_as_slowly_but_shares_a_block() {
+        const PAGE_BYTES: usize = 65_600;
+        let awaited = Screen {
+            judge: &LongIsBulk(Bulk::Awaited),
+            ..ANY
+        };
+        let mut pool = Mempool::new(Committee::Seven, ME);
+        for index in 0..8 {
+            let page = vec![index; PAGE_BYTES].into();
+            assert!(pool.add(ME, 0, page, Instant::default(), &awaited));
+        }
+        let block = pool.fill_block(Vec::new(), BTreeSet::new(), |_, _| true);
+        assert_eq!(block.len(), 8);
+        let mut repeats = 0;
+        for heartbeat in 1..=200 {
+            repeats += pool.overdue().len();
+            assert!(repeats * PAGE_BYTES <= heartbeat * BULK_RESEND_BYTES_PER_HEARTBEAT);
+        }
+        assert!(repeats >= 8);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 //! The log runs ahead of the node, and has to judge blocks that may never become final. So it has a
 //! ledger of its own.
 
-use bulkhead_consensus::{Block, Effect, Final, Judge, Trial};
+use bulkhead_consensus::{Block, Bulk, Effect, Final, Judge, Trial};
 use bulkhead_mpc_core::Template;
 use bulkhead_primitives::{Digest, codec};
 use bulkhead_protocol::ledger::{Entry, Ledger, Rejection};
@@ -127,10 +127,9 @@ impl LedgerJudge {
             }
             // The same holds for these.
             Entry::PostingsVote(vote) => {
-                let window = vote.statement.shard.window;
-                let deployment = self.ledger.deployment(window.deployment);
-                let committee = self.ledger.roster().committee();
-                let most = deployment.map_or(0, |it| it.postings_pages_max(window, committee));
+                let shard = vote.statement.shard;
+                let deployment = self.ledger.deployment(shard.window.deployment);
+                let most = deployment.map_or(0, |it| it.postings_pages_max(shard));
                 if vote.statement.pages.len() as u64 > most {
                     Effect::Void
                 } else {
@@ -186,8 +185,12 @@ impl Judge for LedgerJudge {
         self.effect_of(&entry, bytes.len())
     }
 
-    fn is_bulk(&self, bytes: &[u8]) -> bool {
-        matches!(codec::decode(bytes), Ok(Entry::PartySeal(_)))
+    fn bulk(&self, bytes: &[u8]) -> Option<Bulk> {
+        match codec::decode(bytes) {
+            Ok(Entry::PostingsPage(_)) => Some(Bulk::Awaited),
+            Ok(Entry::PartySeal(_)) => Some(Bulk::Background),
+            _ => None,
+        }
     }
 
     fn still_counts(&self, bytes: &[u8]) -> bool {
@@ -218,10 +221,12 @@ mod tests {
     use bulkhead_primitives::{OperatorId, Window};
     use bulkhead_protocol::{
         circuits::CircuitsSerial,
-        fixtures::{held_seal, ledger, motion, restart, sign},
+        fixtures::{QUOTA, bidder_key, held_seal, ledger, motion, party, restart, sign},
         folder::Folder,
         incarnation::{NewIncarnation, Scope},
-        motion::Change,
+        input_schema::{Poster, SenderRole},
+        motion::{Bidder, Change, Schedule},
+        posting::PostingsVote,
         stock::Continuation,
     };
 
@@ -269,17 +274,19 @@ mod tests {
     }
 
     #[test]
-    fn a_party_seal_is_bulk_and_a_seal_is_not() {
+    fn party_seals_and_pages_of_postings_are_bulk_and_a_seal_is_not() {
         let judge = judge();
         let list = bulkhead_protocol::party_seal::PartySeal {
             shard: Window::first(0).shard(0),
-            party: bulkhead_protocol::fixtures::party(0),
+            party: party(0),
             incarnation: 0,
             sheets: Vec::new(),
         };
         let list = Entry::PartySeal(sign(&judge.ledger, CHEATER, list));
-        assert!(judge.is_bulk(&codec::encode(&list)));
-        assert!(!judge.is_bulk(&codec::encode(&seal(&judge))));
+        assert_eq!(judge.bulk(&codec::encode(&list)), Some(Bulk::Background));
+        assert_eq!(judge.bulk(&codec::encode(&seal(&judge))), None);
+        let page = Entry::PostingsPage(bulkhead_primitives::golden::sample());
+        assert_eq!(judge.bulk(&codec::encode(&page)), Some(Bulk::Awaited));
     }
 
     #[test]
@@ -332,5 +339,48 @@ mod tests {
         let streams = judge.ledger.deployments()[0].program.shape.streams();
         assert_eq!(effect(streams), Effect::Joint);
         assert_eq!(effect(streams + 1), Effect::Void);
+    }
+
+    #[test]
+    fn a_vote_on_postings_is_free_only_as_long_as_an_honest_one_can_be() {
+        let mut ledger = ledger(1);
+        let mut program = Box::new(ledger.deployments()[0].program.clone());
+        program.name = "postable".into();
+        program.form.poster = Some(Poster {
+            word: 0,
+            role: SenderRole::Role(0),
+            words_max: vec![u64::MAX],
+        });
+        let schedule = Schedule::BY_HAND;
+        let bidders = vec![Bidder {
+            party: party(0),
+            key: bidder_key(party(0)).public().clone(),
+            quota: QUOTA,
+        }];
+        for change in [
+            Change::Deploy { program, schedule },
+            Change::Admit {
+                deployment: 1,
+                bidders,
+            },
+        ] {
+            ledger.apply(&motion(&ledger, change)).unwrap();
+        }
+        let shard = Window::first(1).shard(0);
+        for signer in (0..5).map(OperatorId) {
+            ledger
+                .apply(&Entry::Seal(held_seal(&ledger, shard, signer)))
+                .unwrap();
+        }
+        let judge = LedgerJudge::new(ledger, CheckedEntries::default());
+        let effect = |pages| {
+            let pages = vec![Digest::ZERO; pages];
+            let vote = sign(&judge.ledger, CHEATER, PostingsVote { shard, pages });
+            judge.effect(&codec::encode(&Entry::PostingsVote(vote)))
+        };
+        assert_eq!(
+            [0, 1, 2].map(effect),
+            [Effect::Joint, Effect::Joint, Effect::Void]
+        );
     }
 }

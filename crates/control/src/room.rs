@@ -45,8 +45,15 @@ impl Room<'_> {
             }
             Change::Limit { deployment, .. }
             | Change::Admit { deployment, .. }
-            | Change::List { deployment, .. } => self.known(*deployment)?.capacity(),
-            _ => return Ok(()),
+            | Change::List { deployment, .. }
+            | Change::Succeed {
+                successor: deployment,
+                ..
+            } => self.known(*deployment)?.capacity(),
+            Change::Revoke { .. }
+            | Change::Reschedule { .. }
+            | Change::Retire { .. }
+            | Change::MoveCircuits { .. } => return Ok(()),
         };
         if capacity == Capacity::UNLIMITED {
             return Ok(());
@@ -114,11 +121,17 @@ impl Room<'_> {
         let mut limits = Vec::new();
         for &change in changes {
             match change {
-                Change::Deploy { .. } | Change::Admit { .. } | Change::List { .. } => {
+                Change::Deploy { .. }
+                | Change::Admit { .. }
+                | Change::List { .. }
+                | Change::Succeed { .. } => {
                     additions.push(change);
                 }
                 Change::Limit { .. } => limits.push(change),
-                _ => {}
+                Change::Revoke { .. }
+                | Change::Reschedule { .. }
+                | Change::Retire { .. }
+                | Change::MoveCircuits { .. } => {}
             }
         }
         let mut limited = BTreeMap::<DeploymentId, Demand>::new();
@@ -214,15 +227,19 @@ mod tests {
     }
 
     /// Six parties fill a capacity.
-    fn admit(deployment: DeploymentId, parties: u32) -> Change {
+    fn bidders(parties: u32) -> Vec<Bidder> {
         let bidder = |party| Bidder {
             party,
             key: bidder_key(party).public().clone(),
             quota: QUOTA,
         };
+        (0..parties).map(party).map(bidder).collect()
+    }
+
+    fn admit(deployment: DeploymentId, parties: u32) -> Change {
         Change::Admit {
             deployment,
-            bidders: (0..parties).map(party).map(bidder).collect(),
+            bidders: bidders(parties),
         }
     }
 
@@ -243,6 +260,24 @@ mod tests {
             assert_eq!(check(&ledger, &admit(2, 4), &[]), Err(said));
             enact(&mut ledger, admit(2, 1));
         }
+    }
+
+    #[test]
+    fn the_parties_that_a_successor_takes_over_need_room_as_any_others_do() {
+        let mut ledger = fixtures::ledger(1);
+        for _ in 0..2 {
+            let change = deploy(&ledger, 1, WORKER.memory_bytes, GIB);
+            enact(&mut ledger, change);
+        }
+        let succeed = |parties| Change::Succeed {
+            deployment: 0,
+            successor: 2,
+            bidders: bidders(parties),
+        };
+        let said = check(&ledger, &admit(1, 4), &[&succeed(4)]).unwrap_err();
+        enact(&mut ledger, admit(1, 4));
+        assert_eq!(check(&ledger, &succeed(4), &[]), Err(said));
+        enact(&mut ledger, succeed(1));
     }
 
     /// The pending limit may never be enacted, or be enacted first.

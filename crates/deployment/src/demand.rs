@@ -43,7 +43,7 @@ impl Demand {
     fn in_round(deployment: &Deployment, round: u64, capacity: Capacity) -> Self {
         let program = &deployment.program;
         let load = deployment.load(round, &[]);
-        let auctions = load.auctions.max(deployment.state_keys_listed());
+        let auctions = load.auctions.max(load.state_keys);
 
         // A capacity pays for all its limits at once. Bids and sheets take about the same.
         let memory = |used, room| part(capacity.memory_bytes, used, room);
@@ -64,8 +64,12 @@ impl Demand {
             .disk_bytes
             .saturating_sub(capacity.fixed_disk_bytes);
         let disk = |parts, used, room| part(divided_bytes / PARTS * parts, used, room);
+        // The disk also has the sheets that the shard takes for others to clear.
+        let skew = program.intake_skew_max();
+        let bids = load.bids.max(load.intake_bids.div_ceil(skew));
+        let auctions = auctions.max(load.intake_postings.div_ceil(skew));
         let disk_bytes = capacity.fixed_disk_bytes
-            + disk(PARTS_FOR_BIDS, load.bids, capacity.bids)
+            + disk(PARTS_FOR_BIDS, bids, capacity.bids)
             + disk(PARTS_FOR_SHEETS, load.sheets, capacity.sheets)
             + disk(PARTS_FOR_AUCTIONS, auctions, capacity.auctions);
         Self {

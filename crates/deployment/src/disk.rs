@@ -3,11 +3,13 @@
 //! Nothing on the disk can be dropped to make room: a sheet has its receipts, and a laggard may be
 //! needed to finish the window. So the capacity admits only what the disk has room for.
 
+use crate::sizing::CountedQuotas;
 use bulkhead_engine::{Engine, LinearPrice, TrafficPrice};
 use bulkhead_protocol::{
     ledger::{BACKLOG_ROUNDS, OPEN_ROUNDS},
     limits::Capacity,
     motion::Program,
+    posting::encoded_bytes_max,
 };
 use std::collections::BTreeSet;
 
@@ -21,6 +23,12 @@ const COPIES: u64 = 4;
 const SHEET_BYTES: u64 = 1 << 10;
 /// A bid's auction, slot and version.
 const BID_HEADER_BYTES: u64 = 16;
+/// Terms name their posting by its reference, its version and a hash.
+const TERMS_HEADER_BYTES: u64 = 64;
+/// In the shuffle a bid may be a fragment of its own, which names its party and its sheet.
+const FRAGMENT_BYTES: u64 = 64;
+/// A bid may add an entry to the record's participation, and a recipient's leaf to the voucher.
+const PARTICIPATION_AND_LEAF_BYTES: u64 = 16 + 32;
 /// What an auction weighs in a batch beyond its bids, in bids, and the least that a bid weighs.
 const AUCTION_WEIGHT_BIDS: u64 = 2;
 const WEIGHT_BYTES_MIN: u64 = 1 << 10;
@@ -82,21 +90,51 @@ fn price(program: &Program, engine: &Engine, traffic: TrafficPrice) -> LinearPri
         bytes.saturating_mul(BACKLOG_ROUNDS)
     };
 
-    let inputs = program.form.inputs.iter();
-    // In the table its secret fields are three shares.
-    let held_bytes = inputs.map(|input| {
-        let bytes = BID_HEADER_BYTES + (input.ciphertext_bytes + input.plaintext_bytes) as u64;
-        (COPIES + 1) * bytes + 2 * input.ciphertext_bytes as u64
+    let form = &program.form;
+    let skew = program.intake_skew_max();
+    let header_bytes = match form.poster {
+        Some(_) => TERMS_HEADER_BYTES,
+        None => BID_HEADER_BYTES,
+    };
+    let held_bytes = form.inputs.iter().map(|input| {
+        let field_bytes = (input.ciphertext_bytes + input.plaintext_bytes) as u64;
+        let in_stream_bytes = FRAGMENT_BYTES + BID_HEADER_BYTES + field_bytes;
+        // Its intake shard has it in its sheet, and in the stream that goes out.
+        let taken_bytes = COPIES * (header_bytes + field_bytes) + in_stream_bytes;
+        // Its clearing shard has it in the stream that comes in, in one that is fetched in that one's
+        // place, and in the table, where its secret fields are three shares.
+        let cleared_bytes = 3 * in_stream_bytes + 2 * input.ciphertext_bytes as u64;
+        skew * taken_bytes + cleared_bytes
     });
     let held_bytes = LIVE_ROUNDS * QUOTAS_HELD * held_bytes.max().unwrap_or(BID_HEADER_BYTES);
+    let posting_bytes = match form.poster {
+        Some(_) => LIVE_ROUNDS * QUOTAS_HELD * COPIES * skew * encoded_bytes_max(form.parameters),
+        None => 0,
+    };
+
     let sent = traffic.auctions;
-    let listing_bytes = SHEET_BYTES + 8 * program.form.parameters as u64;
+    let listing_bytes = SHEET_BYTES + 8 * form.parameters as u64;
+    let bid_result_bytes = results
+        .bytes_a_bid
+        .saturating_add(PARTICIPATION_AND_LEAF_BYTES);
+    let bid_bytes = computed(sent.bytes_a_bid, 1, bid_result_bytes);
+    let mut auction_bytes = computed(
+        sent.bytes_an_auction,
+        AUCTION_WEIGHT_BIDS,
+        results.bytes_an_auction.saturating_add(listing_bytes),
+    );
+    // With groups the engine prices a round by its bids or its auctions, whichever are more. What it
+    // gives for an auction is then what the whole round takes at least.
+    if form.group_key.is_some() {
+        auction_bytes = auction_bytes.saturating_add(bid_bytes);
+    }
+    let counted = CountedQuotas::of(form);
     LinearPrice {
-        bytes_a_bid: computed(sent.bytes_a_bid, 1, results.bytes_a_bid).saturating_add(held_bytes),
-        bytes_an_auction: computed(
-            sent.bytes_an_auction,
-            AUCTION_WEIGHT_BIDS,
-            results.bytes_an_auction.saturating_add(listing_bytes),
-        ),
+        bytes_a_bid: bid_bytes
+            .saturating_mul(counted.bids)
+            .saturating_add(held_bytes),
+        bytes_an_auction: auction_bytes
+            .saturating_mul(counted.auctions)
+            .saturating_add(posting_bytes),
     }
 }

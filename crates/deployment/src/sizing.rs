@@ -6,10 +6,11 @@
 use bulkhead_engine::{Engine, RECIPIENT_BYTES};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
-    party_seal::PARTY_SEAL_SHEETS_MAX,
     input_schema::{InputSchema, InputSpec, SenderRole},
     limits::{Capacity, QUOTAS_MAX, Quota},
     motion::Program,
+    party_seal::PARTY_SEAL_SHEETS_MAX,
+    posting::STATE_KEYS_A_POSTING,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -60,6 +61,23 @@ const NAMED_MEMBERS_MIN: u64 = 1024;
 
 /// What an auction may take by default, however short the windows are.
 const AUCTION_TIME_MIN: Duration = Duration::from_secs(60);
+
+/// How many times its capacity a round can have, without any party having overdrawn.
+#[derive(Clone, Copy)]
+pub struct CountedQuotas {
+    pub bids: u64,
+    pub auctions: u64,
+}
+
+impl CountedQuotas {
+    pub fn of(form: &InputSchema) -> Self {
+        let quotas = |is_strict| if is_strict { QUOTAS_MAX } else { 1 };
+        Self {
+            bids: quotas(form.group_key.is_some()),
+            auctions: quotas(form.group_key.is_some() || form.poster.is_some()),
+        }
+    }
+}
 
 /// What each shard has at an operator with so many workers, of so much memory or disk each.
 pub fn part_for_a_shard(worker_bytes: u64, workers: usize, shards: u16) -> u64 {
@@ -114,9 +132,10 @@ pub fn capacity(
         .saturating_sub(FIXED_BYTES)
         .max(memory_bytes / 4);
     let window_bytes = divisible_bytes / stages_with_bids.len().max(1) as u64;
+    let counted = CountedQuotas::of(schema);
     let sender_entries = if engine.footprint(bids_max).has_sender_entries {
         // These too can be at their limit beside the bids.
-        window_bytes / (2 * MEMORY_A_RESULT_BYTE * RECIPIENT_BYTES)
+        window_bytes / (2 * MEMORY_A_RESULT_BYTE * RECIPIENT_BYTES) / counted.auctions
     } else {
         u64::MAX
     };
@@ -124,19 +143,17 @@ pub fn capacity(
     let sheet_bytes = MEMORY_A_SHEET_BYTES + further_shards * MEMORY_A_SHEET_AND_SHARD_BYTES;
     // A round with groups is cleared as one, so the budget for an auction must pay for all of it.
     let round_max = match program.max_auction_bids {
-        Some(most) if engine.has_groups() => most,
+        Some(most) if schema.group_key.is_some() => most,
         _ => u64::MAX,
     };
     let mut auctions = (divisible_bytes / auction_bytes).min(round_max);
-    if engine.has_groups() {
+    if schema.group_key.is_some() {
         auctions = auctions_with_room_for_results(engine, auctions, divisible_bytes);
     }
-    // With groups, so many quotas of each party can count.
-    let quotas = if engine.has_groups() { QUOTAS_MAX } else { 1 };
     Capacity {
-        bids: (window_bytes / bid_bytes).min(round_max) / quotas,
+        bids: (window_bytes / bid_bytes).min(round_max) / counted.bids,
         sheets: window_bytes / sheet_bytes,
-        auctions: auctions / quotas,
+        auctions: auctions / counted.auctions,
         sender_entries,
         memory_bytes: memory_bytes.max(auction_budget_bytes.saturating_mul(4)),
         ..Capacity::UNLIMITED
@@ -232,15 +249,21 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: &[u64
             slots = slots.min(slots_each);
         }
     }
+    let clearing_shards = u64::from(program.clearing_shards());
+    // Each member's part of what a clearing shard has room for. The members of one intake shard send
+    // that for every clearing shard.
+    let in_intake = (planned_in_a_shard * clearing_shards).div_ceil(program.intake_skew_max());
+    let parts = planned.max(in_intake);
     let mut postings = 0;
     if posts {
-        let auctions = capacity
-            .auctions
-            .saturating_mul(program.clearing_shards().into());
-        postings = (auctions / 2 / planned).min(POSTINGS_MAX);
+        let mut auctions = capacity.auctions.saturating_mul(clearing_shards) / parts;
+        if program.form.state_key.is_some() {
+            auctions = auctions.min(capacity.auctions / STATE_KEYS_A_POSTING / planned);
+        }
+        postings = (auctions / 2).clamp(1, POSTINGS_MAX);
     }
     let roles = giving_roles(&program.form);
-    let bids = capacity.bids / (planned * roles);
+    let bids = capacity.bids / (parts * roles);
     let sheets = capacity.sheets / (planned_in_a_shard * roles);
     let sheets_max = SHEETS_MAX.min(bids_max * shards);
     Quota {

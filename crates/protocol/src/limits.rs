@@ -9,8 +9,8 @@
 
 use serde::{Deserialize, Serialize};
 
-/// In a program with groups, a party with more than so many quotas in the agreed set has
-/// *overdrawn*, and the budget pays for this many of every party (rules Q1 to Q3).
+/// A party with more than so many quotas of postings in the agreed set has *overdrawn*. In a program
+/// with groups the same holds for bids. The budget pays for this many of every party (rules Q1 to Q3).
 ///
 /// An honest client signs one quota at most. The second is slack for sheets that were never saved,
 /// and that cheating operators hide from it after it has lost its disk.
@@ -47,10 +47,10 @@ pub struct Capacity {
     pub bids: u64,
     pub sheets: u64,
     /// An auction has a listing and a result even if nobody bids in it. The quotas of postings and
-    /// the administrators' listing may add up to this many for each shard.
+    /// the administrators' listing may add up to this many for each clearing shard.
     ///
-    /// It also bounds the keys of persistent state that all rounds and shards have ever listed,
-    /// since all of them can come to wait in one shard.
+    /// It also bounds the keys of persistent state that all rounds and shards have ever listed or
+    /// may yet post, since all of them can come to wait in one shard.
     pub auctions: u64,
     /// For a rule with an output to every sender: how many pairs of a party and an auction that it
     /// bids in there may be.

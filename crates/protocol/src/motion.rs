@@ -171,8 +171,9 @@ impl Change {
             | Self::List { deployment, .. }
             | Self::Reschedule { deployment, .. }
             | Self::Retire { deployment }
-            | Self::Succeed { deployment, .. }
             | Self::MoveCircuits { deployment, .. } => Some(*deployment),
+            // The old version may be retired, and an approval lapses only as rounds go by.
+            Self::Succeed { successor, .. } => Some(*successor),
         }
     }
 }

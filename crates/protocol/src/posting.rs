@@ -2,7 +2,7 @@
 //!
 //! A [`Posting`] is a row of a sheet, so it is saved as a bid is. The postings in the agreed sets
 //! of round r's first stage become auctions of round r + 1. Control nodes never see a sheet, so the
-//! workers tell the ledger: each [resolves](resolve) its shard's postings into one canonical list,
+//! workers tell the ledger: each [resolves](crate::ledger::Deployment::resolve_postings) its shard's postings into one canonical list,
 //! and submits a [`PostingsVote`] on it. One of t + 1 equal votes is honest, so the ledger then
 //! takes the list's [pages](PostingsPage) from anybody.
 
@@ -23,6 +23,11 @@ pub const REPLY_POSTINGS_MAX: usize = 8192;
 /// A party may bring so many keys of persistent state into being, over all rounds, for each posting
 /// of its quota for one round.
 pub const STATE_KEYS_A_POSTING: u64 = 16;
+
+/// What a posting with so many words of parameters can take, in a sheet or in a page.
+pub fn encoded_bytes_max(words: usize) -> u64 {
+    RESOLVED_BYTES_MAX + WORD_BYTES_MAX * words as u64
+}
 
 /// An auction that a party asks for, a change to it, or its withdrawal.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +67,7 @@ pub enum Resolution {
 
 /// Takes the postings of an agreed set in any order, and each sheet's only once. The answer is in
 /// order of party and reference.
-pub fn resolve(mut postings: Vec<(Party, Posting)>) -> Vec<Resolved> {
+pub(crate) fn resolve(mut postings: Vec<(Party, Posting)>) -> Vec<Resolved> {
     postings.sort_by_key(|(party, posting)| (*party, posting.reference, posting.version));
     let same_reference = |one: &(Party, Posting), other: &(Party, Posting)| {
         one.0 == other.0 && one.1.reference == other.1.reference
@@ -143,9 +148,8 @@ impl PostingsPage {
 
     /// How many pages so many postings can fill, each with so many words of parameters.
     pub fn count_max(postings: u64, words: usize) -> u64 {
-        let posting_bytes = RESOLVED_BYTES_MAX + WORD_BYTES_MAX * words as u64;
         postings
-            .saturating_mul(posting_bytes)
+            .saturating_mul(encoded_bytes_max(words))
             .div_ceil(PAGE_BYTES as u64)
     }
 

@@ -5,6 +5,8 @@
 use crate::{incarnation::Scope, motion::Program};
 use bulkhead_primitives::{AuctionId, DeploymentId, Party, Shard, Window};
 
+const INTAKE_SKEW_MAX: u64 = 4;
+
 /// Where a party's sheets go, and so its reservations, appeals, closes and party seals.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct IntakeShard(u16);
@@ -71,6 +73,12 @@ impl Program {
         } else {
             self.shards
         }
+    }
+
+    /// How many times a clearing shard's capacity of bids, or of postings, one intake shard has room
+    /// to take. If parties are spread evenly over the shards, each takes one capacity.
+    pub fn intake_skew_max(&self) -> u64 {
+        INTAKE_SKEW_MAX.min(self.clearing_shards().into())
     }
 
     /// Those of so many listed auctions that a shard clears, rising.

@@ -1,4 +1,5 @@
 mod limits;
+mod listing;
 mod successor;
 mod time;
 
@@ -291,21 +292,7 @@ impl AdminSession {
                 self.warn_of_overrun(&deployment).await?;
                 Ok(done)
             }
-            Action::Revoke {
-                deployment,
-                party: name,
-            } => {
-                let (deployment, interface) = self.find(&deployment).await?;
-                let party = party(&interface, &name)?;
-                let revocation = Change::Revoke {
-                    deployment: deployment.id,
-                    party,
-                };
-                self.enact(&deployment, revocation).await?;
-                self.until_in_force(deployment.id).await?;
-                self.until_party_is_sealed(deployment.id, party).await?;
-                Ok(format!("revoked {name}"))
-            }
+            Action::Revoke { deployment, party } => self.revoke(&deployment, &party).await,
             Action::List {
                 deployment,
                 file,
@@ -403,6 +390,31 @@ impl AdminSession {
         Ok(done)
     }
 
+    async fn revoke(&self, deployment: &str, name: &str) -> Result<String> {
+        let (deployment, interface) = self.find(deployment).await?;
+        let party = party(&interface, name)?;
+        let revocation = Change::Revoke {
+            deployment: deployment.id,
+            party,
+        };
+        self.enact(&deployment, revocation).await?;
+        let ledger = self.ledger().await?;
+        for (id, party) in ledger.in_later_versions(deployment.id, party) {
+            let version = &ledger.deployments()[id as usize];
+            // A motion is enacted only once, so it has not reached a key that was admitted since.
+            ensure!(
+                version
+                    .admission(party)
+                    .is_some_and(|it| it.until_round.is_some()),
+                "{name} is revoked, but its key is admitted to `{}`, which that did not cover; revoke it there too",
+                version.program.name
+            );
+            self.until_in_force(id).await?;
+        }
+        self.until_party_is_sealed(deployment.id, party).await?;
+        Ok(format!("revoked {name}"))
+    }
+
     async fn reschedule(&self, name: &str, clock: &Clock, round: Option<u64>) -> Result<String> {
         let (before, _) = self.find(name).await?;
         let open = before.first_open().round;
@@ -443,33 +455,6 @@ impl AdminSession {
             eprintln!("A window has closed meanwhile. The earliest open round is now {round}.");
         }
         Ok("rescheduled".into())
-    }
-
-    async fn list(&self, name: &str, file: &Path, round: Option<u64>) -> Result<String> {
-        let (deployment, interface) = self.find(name).await?;
-        let round = round.unwrap_or(deployment.first_open().round);
-        let auctions = tables::read_auctions(file, &interface, round)?;
-        check_numbering(&auctions, &deployment)?;
-        check_horizon(&auctions, &deployment)?;
-        check_keys(&auctions, &deployment, &interface)?;
-        check_results(&auctions, &deployment)?;
-
-        let is_next = |one: &Listing, next: &Listing| {
-            one.round == next.round && one.auction + 1 == next.auction
-        };
-        for run in auctions.chunk_by(is_next) {
-            let parameters = run.iter().map(|listing| listing.parameters.clone());
-            self.admin
-                .list(deployment.id, run[0].round, run[0].auction, parameters)
-                .await
-                .with_context(|| {
-                    format!(
-                        "not all of round {} was listed; what came before in the file stays listed",
-                        run[0].round
-                    )
-                })?;
-        }
-        Ok(format!("listed {}", auctions.len()))
     }
 
     /// Without a round, it closes the earliest window that is open.
@@ -684,96 +669,6 @@ impl AdminSession {
             period,
         })
     }
-}
-
-/// Operators would hold on to a listing that skips a number, and enact it whenever the gap came to
-/// be filled.
-fn check_numbering(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
-    for listings in auctions.chunk_by(|one, next| one.round == next.round) {
-        let mut next = deployment.auctions(listings[0].round).len() as u32;
-        for Listing { round, auction, .. } in listings {
-            ensure!(
-                *auction <= next,
-                "round {round} needs an auction {next} before it can have {auction}"
-            );
-            next = next.max(auction + 1);
-        }
-        // Operators would refuse too, but only once the first part of the file is listed for good.
-        let round = listings[0].round;
-        let mut room = deployment.auctions_max();
-        if !deployment.has_postings_for(round) {
-            room = room.saturating_sub(deployment.load(round - 1, &[]).postings);
-        }
-        ensure!(
-            u64::from(next) <= room,
-            "nothing was listed: round {round} would have {next} auctions, and the memory and the disk pay \
-             for {room} besides any postings; raise them with `admin limit --memory` or `--disk`"
-        );
-    }
-    Ok(())
-}
-
-/// Operators would refuse too, but only once the first part of the file is listed for good.
-fn check_horizon(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
-    let is_new_and_ahead = |listing: &&Listing| {
-        listing.round >= deployment.first_future_round()
-            && listing.auction as usize >= deployment.auctions(listing.round).len()
-    };
-    let ahead = deployment.listed_ahead() + auctions.iter().filter(is_new_and_ahead).count() as u64;
-    let most = deployment.listed_ahead_max(deployment.capacity());
-    ensure!(
-        ahead <= most,
-        "nothing was listed: the rounds that are not open yet would have {ahead} auctions, and the memory \
-         pays for {most}; list them later, or raise it with `admin limit --memory`"
-    );
-    Ok(())
-}
-
-/// Operators would refuse too, but only once the first part of the file is listed for good.
-fn check_results(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
-    let capacity = deployment.capacity();
-    for listings in auctions.chunk_by(|one, next| one.round == next.round) {
-        let round = listings[0].round;
-        let listed = listings.iter().map(|it| u64::from(it.auction) + 1).max();
-        let load = deployment.load_of(listed.unwrap_or(0), round, &[]);
-        ensure!(
-            load.sender_entries <= capacity.sender_entries,
-            "nothing was listed: a shard of round {round} could have {} outputs to senders, and the memory \
-             pays for {}; list fewer auctions, lower --bids, or raise it with `admin limit --memory`",
-            load.sender_entries,
-            capacity.sender_entries
-        );
-    }
-    let new_keys = deployment.new_state_keys(auctions.iter().map(|it| &it.parameters));
-    let keys = deployment.state_keys_listed() + new_keys.len() as u64;
-    ensure!(
-        keys <= capacity.auctions,
-        "nothing was listed: {keys} keys would have persistent state, and the memory and the disk pay \
-         for {}; raise them with `admin limit --memory` or `--disk`",
-        capacity.auctions
-    );
-    Ok(())
-}
-
-/// Operators refuse a repeated key too, but only once the part of the file before it is listed for
-/// good.
-fn check_keys(auctions: &[Listing], deployment: &Deployment, interface: &Interface) -> Result<()> {
-    for added in auctions.chunk_by(|one, next| one.round == next.round) {
-        let round = added[0].round;
-        let mut whole_round = Vec::new();
-        for (auction, parameters) in (0..).zip(deployment.auctions(round)) {
-            whole_round.push(Listing {
-                round,
-                auction,
-                parameters: parameters.clone(),
-            });
-        }
-        whole_round.extend_from_slice(added);
-        if let Err(problem) = check_state_keys(interface, &whole_round) {
-            anyhow::bail!("nothing was listed: {problem}");
-        }
-    }
-    Ok(())
 }
 
 fn party(interface: &Interface, name: &str) -> Result<Party> {

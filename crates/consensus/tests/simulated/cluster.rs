@@ -3,8 +3,8 @@
 
 use crate::filter::{self, Filter};
 use bulkhead_consensus::{
-    Block, Config, ConsensusEpoch, Effect, Final, Judge, LIMITS, Log, Message, Status, Timing,
-    Trial, Verifier,
+    Block, Bulk, Config, ConsensusEpoch, Effect, Final, Judge, LIMITS, Log, Message, Status,
+    Timing, Trial, Verifier,
 };
 use bulkhead_host::{Host, Mesh, Tasks};
 use bulkhead_primitives::{OperatorId, Roster, SecretKey, Signed, codec};
@@ -120,8 +120,8 @@ impl Judge for ByMark {
         }
     }
 
-    fn is_bulk(&self, entry: &[u8]) -> bool {
-        entry.starts_with(b"bulk")
+    fn bulk(&self, entry: &[u8]) -> Option<Bulk> {
+        entry.starts_with(b"bulk").then_some(Bulk::Background)
     }
 
     fn still_counts(&self, _: &[u8]) -> bool {

@@ -1,8 +1,8 @@
 //! One deployed program: its bidders, its auctions, and how far its windows have come.
 
 use super::{
-    Admission, LISTED_TOO_FAR_AHEAD, Rejection, UNUSABLE_NETWORK, postings::Postings,
-    quotas::TOO_MANY_SENDER_ENTRIES, require, require_now,
+    Admission, LISTED_TOO_FAR_AHEAD, Rejection, UNUSABLE_NETWORK, postings::Postings, require,
+    require_now, state_keys::StateKeys,
 };
 use crate::{
     circuits::{Circuits, CircuitsSerial},
@@ -17,13 +17,9 @@ use bulkhead_mpc_core::StockCursor;
 use bulkhead_primitives::{
     AuctionId, Committee, DeploymentId, OperatorId, Party, PublicKey, SeedEpoch, Shard, Signed,
     Time, Window,
-    work::{self, Work},
 };
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The next round takes bids while this one closes, so nobody waits for the log in between.
 pub const OPEN_ROUNDS: u64 = 2;
@@ -60,8 +56,7 @@ pub struct Deployment {
     /// For each round, the first auction of each group, by the group's key.
     groups: BTreeMap<u64, Arc<BTreeMap<Vec<u64>, AuctionId>>>,
     pub(super) postings: Postings,
-    /// Every key of persistent state that any round has listed. Its state is kept for good.
-    state_keys: Arc<BTreeSet<Vec<u64>>>,
+    pub(super) state_keys: Arc<StateKeys>,
     seals: BTreeMap<Shard, Vec<Signed<Seal>>>,
     pub(super) party_seals: BTreeMap<Shard, Arc<BTreeMap<Party, Arc<PartySeals>>>>,
     continuations: BTreeMap<Shard, Continuations>,
@@ -147,6 +142,8 @@ impl Deployment {
             && self.first_remembered <= self.first_open
             && horizon.contains(&self.first_future_round)
             && self.admissions.values().all(Admission::has_a_quota)
+            && self.state_keys.is_possible()
+            && self.are_postings_possible()
     }
 
     pub fn stand(&self, window: Window) -> WindowState {
@@ -315,29 +312,6 @@ impl Deployment {
         lengths.max().unwrap_or(0)
     }
 
-    pub fn state_keys_listed(&self) -> u64 {
-        self.state_keys.len() as u64
-    }
-
-    /// The keys of persistent state that these auctions would be the first to list.
-    pub fn new_state_keys<'a>(
-        &self,
-        auctions: impl IntoIterator<Item = &'a Vec<u64>>,
-    ) -> BTreeSet<Vec<u64>> {
-        let mut keys = BTreeSet::new();
-        let Some(key_words) = &self.program.form.state_key else {
-            return keys;
-        };
-        for parameters in auctions {
-            let words = key_words.iter().filter_map(|it| parameters.get(it.index));
-            let key: Vec<_> = words.copied().collect();
-            if !self.state_keys.contains(&key) {
-                keys.insert(key);
-            }
-        }
-        keys
-    }
-
     /// How many auctions the rounds that are not open yet have together.
     pub fn listed_ahead(&self) -> u64 {
         let ahead = self.listings.range(self.first_future_round..);
@@ -409,7 +383,7 @@ impl Deployment {
             "the round would have more auctions than the capacity",
         )?;
         if !self.has_postings_for(round) {
-            let promised = self.load(round - 1, &[]).postings;
+            let promised = self.postings_quota(round - 1);
             require_now(
                 auctions.saturating_add(promised) <= self.auctions_max(),
                 "the rest of the round's capacity is kept for the quotas of postings",
@@ -425,11 +399,7 @@ impl Deployment {
                             <= self.listed_ahead_max(self.capacity),
                     LISTED_TOO_FAR_AHEAD,
                 )?;
-                require_now(
-                    self.load_of(auctions, round, &[]).sender_entries
-                        <= self.capacity.sender_entries,
-                    TOO_MANY_SENDER_ENTRIES,
-                )?;
+                self.has_room_to_clear(self.capacity, &self.load_of(auctions, round, &[]))?;
                 self.allows_state_keys(round, parameters)
             }
             std::cmp::Ordering::Greater => {
@@ -438,40 +408,8 @@ impl Deployment {
         }
     }
 
-    /// Two auctions of a round with one key would both start from its state, and each leave
-    /// another.
-    fn allows_state_keys(&self, round: u64, added: &[Vec<u64>]) -> Result<(), Rejection> {
-        let Some(key_words) = &self.program.form.state_key else {
-            return Ok(());
-        };
-        work::charge(Work::Lookup, self.auctions(round).len() + added.len());
-        let mut keys = BTreeSet::new();
-        for parameters in self.auctions(round).iter().chain(added) {
-            let mut key = Vec::new();
-            for key_word in key_words {
-                // Bits that the program never sees must not make one key pass for two.
-                match parameters.get(key_word.index) {
-                    Some(&word) if word <= key_word.max => key.push(word),
-                    _ => return Err(Rejection::Invalid("an auction's key does not fit its type")),
-                }
-            }
-            require(
-                keys.insert(key),
-                "two auctions of one round have the same key of persistent state",
-            )?;
-        }
-        let new_keys = self.new_state_keys(added).len() as u64;
-        require_now(
-            self.state_keys_listed() + new_keys <= self.capacity.auctions,
-            "there would be more keys of persistent state than the capacity",
-        )
-    }
-
     pub(super) fn list(&mut self, round: u64, parameters: &[Vec<u64>]) {
-        let new_keys = self.new_state_keys(parameters);
-        if !new_keys.is_empty() {
-            Arc::make_mut(&mut self.state_keys).extend(new_keys);
-        }
+        self.register_state_keys(parameters);
         let first_added = self.auctions(round).len() as AuctionId;
         for (auction, words) in (first_added..).zip(parameters) {
             if let Some(key) = self.program.form.group_of(words) {

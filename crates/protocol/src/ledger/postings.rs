@@ -10,13 +10,13 @@ use super::{Deployment, Rejection, WindowState, require};
 use crate::{
     limits::QUOTAS_MAX,
     posting::{
-        Posted, PostedRound, PostingFate, PostingsPage, PostingsVote, Resolution, Resolved,
-        STATE_KEYS_A_POSTING,
+        Posted, PostedRound, Posting, PostingFate, PostingsPage, PostingsVote, Resolution,
+        Resolved, resolve,
     },
     terms::ListedPostings,
 };
 use bulkhead_primitives::{
-    AuctionId, Committee, Digest, OperatorId, Party, Shard, Signed, Window, codec,
+    AuctionId, Digest, OperatorId, Party, Shard, Signed, Window, codec,
     work::{self, Work},
 };
 use bytes::Bytes;
@@ -34,15 +34,6 @@ pub(super) struct Postings {
     shards: Arc<BTreeMap<u16, Collection>>,
     /// By the round in whose listing they are.
     posted: BTreeMap<u64, Arc<PostedRound>>,
-    state_keys: Arc<StateKeys>,
-}
-
-/// The keys of persistent state that postings have ever listed.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct StateKeys {
-    digests: BTreeSet<Digest>,
-    /// How many of them each party was the first to post.
-    counts: BTreeMap<Party, u64>,
 }
 
 impl Postings {
@@ -62,12 +53,26 @@ enum Collection {
 }
 
 impl Collection {
+    fn is_possible(&self) -> bool {
+        match self {
+            Self::Voting(_) => true,
+            Self::Confirmed { digests, pages } => pages
+                .keys()
+                .all(|number| (*number as usize) < digests.len()),
+        }
+    }
+
     fn is_complete(&self) -> bool {
         match self {
             Self::Voting(_) => false,
             Self::Confirmed { digests, pages } => digests.len() == pages.len(),
         }
     }
+}
+
+/// Under how many references a party with this quota of postings can post without overdrawing.
+fn references_max(quota: u64) -> u64 {
+    quota.saturating_mul(QUOTAS_MAX)
 }
 
 impl Deployment {
@@ -132,15 +137,59 @@ impl Deployment {
         )
     }
 
-    /// How many pages an honest vote on one of the window's shards can name.
-    pub fn postings_pages_max(&self, window: Window, committee: Committee) -> u64 {
-        let capacity = self.former_capacity(window.round).unwrap_or(self.capacity);
-        let quotas = capacity
-            .auctions
-            .saturating_mul(self.program.clearing_shards().into());
-        // Each operator may have taken another quota of each party.
-        let postings = quotas.saturating_mul(committee.size() as u64);
+    /// How many pages an honest vote on this shard can name.
+    pub fn postings_pages_max(&self, shard: Shard) -> u64 {
+        let mut postings: u64 = 0;
+        for (party, quota) in self.posters(shard.window.round) {
+            if self.program.intake_shard(party).index() == shard.index {
+                postings = postings.saturating_add(references_max(quota).saturating_add(1));
+            }
+        }
         PostingsPage::count_max(postings, self.program.form.parameters)
+    }
+
+    /// What the log is told of the postings in an agreed set of this round. They may come in any
+    /// order, but each sheet's only once. The answer is in order of party and reference.
+    pub fn resolve_postings(&self, round: u64, postings: Vec<(Party, Posting)>) -> Vec<Resolved> {
+        let mut resolved = Vec::new();
+        for own in resolve(postings).chunk_by(|one, other| one.party == other.party) {
+            let most = self.references_max(own[0].party, round);
+            if own.len() as u64 <= most {
+                resolved.extend_from_slice(own);
+                continue;
+            }
+            // The party has overdrawn. The log gets just enough to see that, since it has not been
+            // budgeted for more.
+            for posting in &own[..=most as usize] {
+                resolved.push(Resolved {
+                    resolution: Resolution::Withdrawn,
+                    ..*posting
+                });
+            }
+        }
+        resolved
+    }
+
+    fn references_max(&self, party: Party, round: u64) -> u64 {
+        let quota = self.admission(party).and_then(|it| it.quota(round));
+        references_max(quota.map_or(0, |quota| quota.postings))
+    }
+
+    /// Whether some log could have left the postings as they are.
+    pub(super) fn are_postings_possible(&self) -> bool {
+        let Postings {
+            last_listed_round,
+            shards,
+            ..
+        } = &self.postings;
+        let first_open = self.first_open().round;
+        if self.program.form.poster.is_none() {
+            return self.postings == Postings::default();
+        }
+        // A round is sealed only after its postings are listed, and those wait for the round before.
+        (first_open.saturating_sub(1)..=first_open + 1).contains(last_listed_round)
+            && shards.keys().all(|index| *index < self.program.shards)
+            && shards.values().all(Collection::is_possible)
     }
 
     fn collection(&self, shard: Shard) -> Result<Option<&Collection>, Rejection> {
@@ -239,6 +288,7 @@ impl Deployment {
 
         let overdrawn = self.overdrawn_posters(round - 1, &resolved);
         let mut next_auction = listed_before.len() as AuctionId;
+        let mut spare_keys = self.state_keys_spare();
         let mut added = Vec::new();
         let mut postings = Vec::with_capacity(resolved.len());
         for posting in resolved {
@@ -247,12 +297,23 @@ impl Deployment {
                 Resolution::Withdrawn => PostingFate::Withdrawn,
                 Resolution::Equivocated => PostingFate::Equivocated,
                 Resolution::Stands(parameters) => {
-                    let fate = match self.program.form.key_of(&parameters) {
-                        Some(key) => {
-                            self.claim_key(key, posting.party, round, next_auction, &mut owners)
+                    let mut fate = PostingFate::Listed(next_auction);
+                    if let Some(key) = self.program.form.key_of(&parameters) {
+                        // Two auctions with one key would both start from its state, and each leave
+                        // another. So the first to have a key keeps it.
+                        if let Some(&owner) = owners.get(&key) {
+                            fate = PostingFate::KeyTaken(owner);
+                        } else if self.register_posted_key(
+                            &key,
+                            posting.party,
+                            round - 1,
+                            &mut spare_keys,
+                        ) {
+                            owners.insert(key, next_auction);
+                        } else {
+                            fate = PostingFate::TooManyKeys;
                         }
-                        None => PostingFate::Listed(next_auction),
-                    };
+                    }
                     if fate == PostingFate::Listed(next_auction) {
                         added.push(parameters);
                         next_auction += 1;
@@ -280,45 +341,10 @@ impl Deployment {
     pub fn overdrawn_posters(&self, round: u64, resolved: &[Resolved]) -> BTreeSet<Party> {
         let mut overdrawn = BTreeSet::new();
         for own in resolved.chunk_by(|one, other| one.party == other.party) {
-            if let Some(quota) = self.strict_quota(own[0].party, round)
-                && own.len() as u64 > quota.postings.saturating_mul(QUOTAS_MAX)
-            {
+            if own.len() as u64 > self.references_max(own[0].party, round) {
                 overdrawn.insert(own[0].party);
             }
         }
         overdrawn
-    }
-
-    /// Gives a key of persistent state to the party's posting, as this auction of the round, if it
-    /// may have it. `owners` has the keys of the round's auctions so far.
-    fn claim_key(
-        &mut self,
-        key: Vec<u64>,
-        party: Party,
-        round: u64,
-        auction: AuctionId,
-        owners: &mut BTreeMap<Vec<u64>, AuctionId>,
-    ) -> PostingFate {
-        // Two auctions with one key would both start from its state, and each leave another. So the
-        // first to have a key keeps it.
-        if let Some(&owner) = owners.get(&key) {
-            return PostingFate::KeyTaken(owner);
-        }
-        let digest = Digest::of("key of persistent state", &key);
-        if !self.postings.state_keys.digests.contains(&digest) {
-            // State is never deleted, and every window carries all of it on. Without a limit, one
-            // poster of ever new keys would make each round slower, until no worker had room.
-            let quota = self.admission(party).and_then(|it| it.quota(round - 1));
-            let postings = quota.map_or(0, |quota| quota.postings);
-            let state_keys = Arc::make_mut(&mut self.postings.state_keys);
-            let count = state_keys.counts.entry(party).or_default();
-            if *count >= postings.saturating_mul(STATE_KEYS_A_POSTING) {
-                return PostingFate::TooManyKeys;
-            }
-            *count += 1;
-            state_keys.digests.insert(digest);
-        }
-        owners.insert(key, auction);
-        PostingFate::Listed(auction)
     }
 }

@@ -60,18 +60,30 @@ pub struct Load {
     pub bids: u64,
     /// That the fullest intake shard may have to take.
     pub sheets: u64,
+    /// The bids that it may have to take, for all clearing shards.
+    pub intake_bids: u64,
+    /// The same for postings.
+    pub intake_postings: u64,
     /// Of the parties that may post.
     pub postings: u64,
-    /// The most bids that one input could have in one auction, or with groups in the round.
+    /// The most bids that one input could have in one auction. With groups, the most bids or auctions
+    /// that the round could have.
     pub largest_auction: u64,
-    /// Those that are listed in one shard.
+    /// Those of one clearing shard: listed, or yet to be posted within the quotas.
     pub auctions: u64,
+    /// The keys of persistent state that are listed, or that posters may yet bring.
+    pub state_keys: u64,
     /// See [`Capacity::sender_entries`].
     pub sender_entries: u64,
 }
 
-pub(super) const TOO_MANY_SENDER_ENTRIES: &str =
-    "the outputs to every sender in every auction would be more than the capacity";
+/// What the parties of one intake shard may send.
+#[derive(Clone, Copy, Default)]
+struct Intake {
+    sheets: u64,
+    bids: u64,
+    postings: u64,
+}
 
 impl Deployment {
     pub fn capacity(&self) -> Capacity {
@@ -95,13 +107,21 @@ impl Deployment {
         quotas
     }
 
-    /// The party's quota, if it must not even sign beyond it.
+    /// Those parts of the party's quota that it must not even sign beyond. The others are unlimited.
     ///
-    /// Each operator takes a quota, so the agreed set can have several. That only costs time, unless
-    /// the program has groups: then the whole round is one computation, which must fit its budget.
+    /// Each operator takes a quota, so the agreed set can have several. Further postings would be
+    /// auctions beyond the capacity. Further bids only cost time, unless the program has groups: then
+    /// the whole round is one computation, which must fit its budget.
     pub fn strict_quota(&self, party: Party, round: u64) -> Option<Quota> {
-        self.program.form.group_key.as_ref()?;
-        self.admission(party)?.quota(round)
+        let form = &self.program.form;
+        let quota = self.admission(party)?.quota(round)?;
+        if form.group_key.is_some() {
+            return Some(quota);
+        }
+        form.may_post(party).then_some(Quota {
+            postings: quota.postings,
+            ..Quota::UNLIMITED
+        })
     }
 
     /// Those who have more bids in a round than an honest party can have signed. `bids` counts each
@@ -126,24 +146,38 @@ impl Deployment {
 
     /// The same, if the round listed so many auctions.
     pub fn load_of(&self, listed: u64, round: u64, changes: &[(Party, Quota)]) -> Load {
-        let form = &self.program.form;
-        let auctions = listed.div_ceil(self.program.clearing_shards().into());
+        let program = &self.program;
+        let form = &program.form;
+        let clearing_shards = u64::from(program.clearing_shards());
         let mut quotas = self.quotas(round);
         quotas.extend(changes.iter().copied());
-        let mut bids: u64 = 0;
-        let mut sheets_by_shard = vec![0_u64; self.program.shards.into()];
-        let mut postings: u64 = 0;
+
+        // A sum that wrapped round could pass for one that fits the capacity.
+        let mut intakes = vec![Intake::default(); program.shards.into()];
+        for (&party, quota) in &quotas {
+            let intake = &mut intakes[usize::from(program.intake_shard(party).index())];
+            intake.sheets = intake.sheets.saturating_add(quota.sheets);
+            intake.bids = intake.bids.saturating_add(quota.bids);
+            if form.may_post(party) {
+                intake.postings = intake.postings.saturating_add(quota.postings);
+            }
+        }
+        let fullest = |part: fn(&Intake) -> u64| intakes.iter().map(part).fold(0, u64::max);
+        let total =
+            |part: fn(&Intake) -> u64| intakes.iter().map(part).fold(0, u64::saturating_add);
+        let bids = total(|it| it.bids);
+        let postings = total(|it| it.postings);
+
+        let mut auctions = listed;
+        if !self.has_postings_for(round) {
+            // The round gets those of the round before, and stands for later ones, which get its own.
+            auctions = listed.saturating_add(postings.max(self.postings_quota(round - 1)));
+        }
+        let auctions = auctions.div_ceil(clearing_shards);
+
         let mut sender_entries: u64 = 0;
         let mut slots = Vec::new();
-        for (party, quota) in quotas {
-            // A sum that wrapped round could pass for one that fits the capacity.
-            bids = bids.saturating_add(quota.bids);
-            let sheets =
-                &mut sheets_by_shard[usize::from(self.program.intake_shard(party).index())];
-            *sheets = sheets.saturating_add(quota.sheets);
-            if self.program.form.may_post(party) {
-                postings = postings.saturating_add(quota.postings);
-            }
+        for (&party, quota) in &quotas {
             // An auction pays for the few parties that it names. An output can go to those who bid
             // in any earlier stage.
             if form.is_open_to(party.role) {
@@ -152,18 +186,35 @@ impl Deployment {
             }
             slots.push((party, quota.slots));
         }
-        let largest_auction = match self.program.form.group_key {
-            Some(_) => bids.saturating_mul(QUOTAS_MAX),
-            None => self.program.form.largest_auction(&slots),
+        let largest_auction = match form.group_key {
+            Some(_) => bids.max(auctions).saturating_mul(QUOTAS_MAX),
+            None => form.largest_auction(&slots),
         };
         Load {
             bids,
-            sheets: sheets_by_shard.into_iter().max().unwrap_or(0),
+            sheets: fullest(|it| it.sheets),
+            intake_bids: fullest(|it| it.bids).saturating_mul(clearing_shards),
+            intake_postings: fullest(|it| it.postings),
             postings,
             largest_auction,
             auctions,
+            state_keys: self.state_keys_promised(&quotas),
             sender_entries,
         }
+    }
+
+    /// What the quotas of postings of a round add up to.
+    pub fn postings_quota(&self, round: u64) -> u64 {
+        let posters = self.posters(round);
+        posters.fold(0, |sum, (_, postings)| sum.saturating_add(postings))
+    }
+
+    /// Each party that may post in a round, with its quota of postings.
+    pub(super) fn posters(&self, round: u64) -> impl Iterator<Item = (Party, u64)> {
+        let admissions = self.admissions.iter();
+        admissions
+            .filter(|(party, _)| self.program.form.may_post(**party))
+            .filter_map(move |(party, it)| Some((*party, it.quota(round)?.postings)))
     }
 
     /// Whether a round's quotas would fit a capacity, with `changes` added to them or in their
@@ -183,10 +234,6 @@ impl Deployment {
             load.sheets <= capacity.sheets,
             "the quotas of sheets in one shard would add up to more than the capacity",
         )?;
-        require_now(
-            load.sender_entries <= capacity.sender_entries,
-            TOO_MANY_SENDER_ENTRIES,
-        )?;
         // These quotas may stay in force for any round that the administrators have listed ahead.
         let later_listings = self.listings.range(round.saturating_add(1)..);
         let listed = later_listings.map(|(_, listing)| listing.len()).max();
@@ -198,17 +245,37 @@ impl Deployment {
             load.postings == 0 || auctions <= auctions_max,
             "the quotas of postings and the listed auctions would add up to more than the capacity",
         )?;
-        if self.program.form.group_key.is_some() {
-            // Postings that have not overdrawn can pass the capacity by their quotas once more.
-            let auctions = capacity.auctions.saturating_mul(QUOTAS_MAX);
-            return require_now(
-                load.largest_auction.max(auctions) <= self.auction_bids_max(),
-                "a round is cleared as one, and with so many bids or auctions it could exceed the deployment's budget",
-            );
-        }
+        let skew = self.program.intake_skew_max();
+        require_now(
+            load.intake_bids <= capacity.bids.saturating_mul(skew)
+                && load.intake_postings <= capacity.auctions.saturating_mul(skew),
+            "the parties of one intake shard would have too large a part of the quotas",
+        )?;
+        require_now(
+            load.state_keys <= capacity.auctions,
+            "the keys of persistent state, with those that parties may post, would be more than the capacity",
+        )?;
+        self.has_room_to_clear(capacity, &load)?;
         require_now(
             load.largest_auction <= self.auction_bids_max(),
             "with these parties' slots, one auction could exceed the deployment's budget",
+        )
+    }
+
+    /// The limits that both quotas and listings bear on.
+    pub(super) fn has_room_to_clear(
+        &self,
+        capacity: Capacity,
+        load: &Load,
+    ) -> Result<(), Rejection> {
+        require_now(
+            load.sender_entries <= capacity.sender_entries,
+            "the outputs to every sender in every auction would be more than the capacity",
+        )?;
+        require_now(
+            self.program.form.group_key.is_none()
+                || load.largest_auction <= self.auction_bids_max(),
+            "a round is cleared as one, and with so many bids or auctions it could exceed the deployment's budget",
         )
     }
 
@@ -285,8 +352,8 @@ impl Deployment {
         )?;
         let auctions = self.load(self.first_future_round(), &[]).auctions;
         require_now(
-            auctions.max(self.state_keys_listed()) <= capacity.auctions,
-            "more auctions or keys of persistent state are listed than that capacity has room for",
+            auctions <= capacity.auctions || capacity.auctions >= self.capacity.auctions,
+            "more auctions are listed or may be posted than that capacity has room for",
         )?;
         self.fits(capacity, self.first_future_round(), quotas)
     }

@@ -4,7 +4,7 @@
 //! state. The ledger only links the two, so that parties hear of it, and so that a key that is
 //! revoked does not live on in the next version.
 
-use super::{Deployment, Rejection, require};
+use super::{Deployment, Rejection, require, require_now};
 use crate::motion::{Bidder, Successor};
 use bulkhead_primitives::{DeploymentId, Party};
 
@@ -27,16 +27,27 @@ impl Deployment {
             self.successor().is_none_or(|it| it.id == successor.id),
             "the deployment has another successor",
         )?;
+        let admission_of = |bidder: &Bidder| self.admission(self.party_with_key(&bidder.key)?);
         // The administrators may have approved this motion before they revoked one of these keys.
-        for Bidder { key, .. } in bidders {
-            let admission = self.party_with_key(key).and_then(|it| self.admission(it));
-            require(
-                admission.is_some_and(|it| it.until_round.is_none()),
-                "a key is not admitted to the old version, or is revoked",
-            )?;
-        }
-        successor.allows_admitting(bidders)
+        let mut admissions = bidders.iter().filter_map(admission_of);
+        require(
+            admissions.all(|it| it.until_round.is_none()),
+            "a key is revoked in the old version",
+        )?;
+        successor.allows_admitting(bidders)?;
+        require_now(
+            bidders.iter().all(|bidder| admission_of(bidder).is_some()),
+            "a key is not admitted to the old version",
+        )
     }
+}
+
+/// Whether every chain of versions ends.
+pub(super) fn are_possible(deployments: &[Deployment]) -> bool {
+    deployments.iter().all(|old| {
+        old.successor()
+            .is_none_or(|it| old.id < it.id && (it.id as usize) < deployments.len())
+    })
 }
 
 pub(super) fn succeed(
@@ -129,10 +140,7 @@ mod tests {
                 succeed(2, 1, 0),
                 "a successor must have been deployed later",
             ),
-            (
-                succeed(0, 1, 2),
-                "a key is not admitted to the old version, or is revoked",
-            ),
+            (succeed(0, 1, 2), "a key is revoked in the old version"),
         ] {
             assert_eq!(enact(&mut ledger, change), Err(Rejection::Invalid(reason)));
         }
@@ -141,5 +149,48 @@ mod tests {
         let members = |id: usize| Vec::from_iter(ledger.deployments()[id].quotas(9).into_keys());
         assert_eq!(members(1), [party(11)]);
         assert_eq!(members(2), []);
+    }
+
+    fn with_two_versions() -> Ledger {
+        let mut ledger = ledger(1);
+        let mut program = Box::new(ledger.deployments()[0].program.clone());
+        program.name = "second".into();
+        let schedule = Schedule::BY_HAND;
+        enact(&mut ledger, Change::Deploy { program, schedule }).unwrap();
+        ledger
+    }
+
+    /// An operator that is behind in the log must not declare it dead.
+    #[test]
+    fn a_succession_that_comes_before_an_admission_is_refused_only_for_now() {
+        let mut ledger = with_two_versions();
+        let early = succeed(0, 1, BIDDERS);
+        let refusal = enact(&mut ledger, early.clone());
+        assert!(matches!(refusal, Err(Rejection::NotNow(_))), "{refusal:?}");
+        let bidders = vec![Bidder {
+            party: party(BIDDERS),
+            key: bidder_key(party(BIDDERS)).public().clone(),
+            quota: QUOTA,
+        }];
+        enact(
+            &mut ledger,
+            Change::Admit {
+                deployment: 0,
+                bidders,
+            },
+        )
+        .unwrap();
+        assert_eq!(enact(&mut ledger, early), Ok(()));
+    }
+
+    #[test]
+    fn a_snapshot_whose_chain_of_versions_does_not_end_is_refused() {
+        let ledger = with_two_versions();
+        for (id, is_possible) in [(0, false), (1, true), (2, false)] {
+            let mut snapshot = ledger.snapshot().clone();
+            let name = "second".into();
+            snapshot.deployments[0].successor = Some(Successor { id, name });
+            assert_eq!(Ledger::restore(snapshot).is_some(), is_possible, "{id}");
+        }
     }
 }

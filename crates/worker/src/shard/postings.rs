@@ -11,7 +11,7 @@ use bulkhead_primitives::{Instant, Shard, Window};
 use bulkhead_protocol::{
     feed::Report,
     ledger::{Deployment, Entry},
-    posting::{self, PostedRound, PostingsPage, PostingsVote, Resolution},
+    posting::{PostedRound, PostingsPage, PostingsVote},
     terms::ListedPostings,
     timing,
 };
@@ -144,16 +144,7 @@ fn pages_of(
                 postings.push((sheet.party(), posting.clone()));
             }
         }
-        let mut own = posting::resolve(postings);
-        let overdrawn = deployment.overdrawn_posters(shard.window.round, &own);
-        // The ledger will list none of these, and needs only their number to see that. Their
-        // parameters could be many times what the log has been budgeted for.
-        if !overdrawn.is_empty() {
-            for posting in &mut own {
-                posting.resolution = Resolution::Withdrawn;
-            }
-        }
-        resolved.append(&mut own);
+        resolved.extend(deployment.resolve_postings(shard.window.round, postings));
     }
     Ok(PostingsPage::all_of(shard, &resolved))
 }

@@ -330,6 +330,12 @@ pub(super) fn check_fit(
     if load.postings > 0 {
         postings = format!(" {} postings of {auctions_max} auctions,", load.postings);
     }
+    if load.state_keys > capacity.auctions {
+        postings += &format!(
+            " {} keys of state of {},",
+            load.state_keys, capacity.auctions
+        );
+    }
     bail!(
         "{reason}: {entries}{} bids of {}, {} sheets of {},{postings} and {} bids in one auction of {}.\n\
          Give less with --bids, --sheets, --slots or --postings, or make room with `admin limit --memory` or `--disk`.",

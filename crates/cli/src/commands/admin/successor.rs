@@ -3,10 +3,13 @@
 use super::{
     AdminSession,
     limits::{QuotaOptions, check_fit, describe},
+    time::Windows,
 };
 use anyhow::Result;
-use bulkhead_deployment::sizing;
-use bulkhead_protocol::motion::{Bidder, Change};
+use bulkhead_protocol::{
+    ledger::Deployment,
+    motion::{Bidder, Change},
+};
 
 impl AdminSession {
     pub(super) async fn succeed(
@@ -40,21 +43,8 @@ impl AdminSession {
             old_roles.push(member.role);
         }
 
-        // A quota that the administrators chose stays. A default follows the new rule's capacity.
-        let old_defaults =
-            sizing::default_quotas(&old.program, old.capacity(), members.keys().copied());
-        let present = new.quotas(new.first_future_round()).into_keys();
-        let everyone = present.chain(bidders.iter().map(|it| it.party));
-        let defaults = sizing::default_quotas(&new.program, new.capacity(), everyone);
-        let mut quotas = Vec::new();
-        for (bidder, old_role) in bidders.iter_mut().zip(old_roles) {
-            if bidder.quota == old_defaults[&old_role] {
-                bidder.quota = defaults[&bidder.party.role];
-            }
-            bidder.quota = options.or(bidder.quota);
-            quotas.push((bidder.party, bidder.quota));
-        }
-        check_fit(&new, new.capacity(), &quotas)?;
+        choose_quotas(&old, &new, &mut bidders, &old_roles, options)?;
+        let quotas = Vec::from_iter(bidders.iter().map(|it| (it.party, it.quota)));
 
         // An administrator who comes after the others have done it must not start another motion.
         let is_linked = old.successor().is_some_and(|it| it.id == new.id);
@@ -76,4 +66,30 @@ impl AdminSession {
         lines.extend(describe(&new_interface, &quotas));
         Ok(lines.join("\n"))
     }
+}
+
+/// Turns the bidders' old quotas into their new ones, if those fit the capacity and the window. A
+/// quota that the administrators chose stays. A default becomes the new rule's default.
+pub(super) fn choose_quotas(
+    old: &Deployment,
+    new: &Deployment,
+    bidders: &mut [Bidder],
+    old_roles: &[u8],
+    options: QuotaOptions,
+) -> Result<()> {
+    let members_of =
+        |it: &Deployment| Vec::from_iter(it.quotas(it.first_future_round()).into_keys());
+    let old_defaults = Windows::of(old)?.default_quotas(&members_of(old));
+    let mut everyone = members_of(new);
+    everyone.extend(bidders.iter().map(|it| it.party));
+    let defaults = Windows::of(new)?.default_quotas(&everyone);
+    let mut quotas = Vec::new();
+    for (bidder, old_role) in bidders.iter_mut().zip(old_roles) {
+        if bidder.quota == old_defaults[old_role] {
+            bidder.quota = defaults[&bidder.party.role];
+        }
+        bidder.quota = options.or(bidder.quota);
+        quotas.push((bidder.party, bidder.quota));
+    }
+    check_fit(new, new.capacity(), &quotas)
 }

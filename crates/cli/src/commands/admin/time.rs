@@ -4,7 +4,7 @@
 
 use crate::cost;
 use anyhow::{Result, bail, ensure};
-use bulkhead_deployment::sizing;
+use bulkhead_deployment::sizing::{self, CountedQuotas};
 use bulkhead_engine::{Budget, Engine};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
@@ -122,13 +122,36 @@ impl<'a> Windows<'a> {
             bids_per_input.push(bids as usize);
             bids_per_stage[usize::from(input.stage)] += bids;
         }
-        let bids = bids_per_stage.into_iter().fold(1, u64::max);
-        let auctions = (load.bids.div_ceil(bids))
-            .saturating_mul(self.deployment.program.shards.into())
-            .min(u32::MAX.into());
-        let forecast_s = cost::of_round(engine, auctions as usize, &bids_per_input)
-            .wait
-            .total_s;
+        let mut bids = bids_per_stage.into_iter().fold(1, u64::max);
+        let program = &self.deployment.program;
+        let counted = CountedQuotas::of(&program.form);
+        let in_all_shards = |auctions: u64| {
+            let clearing_shards = program.clearing_shards().into();
+            auctions
+                .saturating_mul(clearing_shards)
+                .min(u32::MAX.into())
+        };
+        let forecast = |auctions: u64, bids_per_input: &[usize]| {
+            cost::of_round(engine, auctions as usize, bids_per_input)
+                .wait
+                .total_s
+        };
+        let all_bids = load.bids.saturating_mul(counted.bids);
+        let mut auctions = in_all_shards(all_bids.div_ceil(bids));
+        let mut forecast_s = forecast(auctions, &bids_per_input);
+
+        // Parties may instead post as many auctions as they can, and spread their bids over those.
+        let posted = in_all_shards(load.auctions.saturating_mul(counted.auctions));
+        if load.postings > 0 && posted > auctions {
+            let thinned = |bids: u64| bids.saturating_mul(auctions).div_ceil(posted);
+            let each = bids_per_input.iter().map(|it| thinned(*it as u64) as usize);
+            let posted_s = forecast(posted, &Vec::from_iter(each));
+            if posted_s > forecast_s {
+                bids = thinned(bids);
+                auctions = posted;
+                forecast_s = posted_s;
+            }
+        }
         // Bids can steer a rule's loops into more work than made-up ones do.
         let auction_s = engine.auction_time(load.largest_auction).as_secs_f64();
         LargestRound {
@@ -146,7 +169,7 @@ impl<'a> Windows<'a> {
     fn describe(&self, round: &LargestRound) -> String {
         format!(
             "the largest round that these quotas allow may not fit its window of {} s: {} auctions of {} bids may \
-             take {:.0} s on the declared network. Lower --bids or --slots with `admin limit`, or lengthen the --period",
+             take {:.0} s on the declared network. Lower --bids, --slots or --postings with `admin limit`, or lengthen the --period",
             self.period.as_secs_f64(),
             round.auctions,
             round.bids,
@@ -206,6 +229,7 @@ impl<'a> Windows<'a> {
                 quota.bids = quota
                     .bids
                     .min(role_bids.div_ceil(sizing::round_up(members as u64)).max(1));
+                quota.postings = (quota.postings as f64 * CUT.powi(cuts)).ceil() as u64;
             }
             defaults
         };

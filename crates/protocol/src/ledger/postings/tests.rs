@@ -1,9 +1,11 @@
+mod budgets;
+
 use crate::{
     fixtures::*,
     input_schema::{KeyWord, Poster, SenderRole},
     ledger::{Entry, Ledger, Rejection},
     limits::Quota,
-    motion::{Bidder, Change},
+    motion::{Bidder, Change, Program},
     posting::{Posting, PostingFate, PostingsPage, PostingsVote, STATE_KEYS_A_POSTING, resolve},
     sheet::{Bid, CheckedSheet, Header, Refusal, Sheet},
     shuffle::{Fragment, Row},
@@ -17,6 +19,15 @@ const LANE_MAX: u64 = 0xffff;
 /// Has a second deployment, whose auctions have a poster and a lane. `key_words` are those of its
 /// persistent state.
 fn postable(shards: u16, key_words: Option<&[usize]>) -> Ledger {
+    postable_with(shards, key_words, QUOTA, |_| {})
+}
+
+fn postable_with(
+    shards: u16,
+    key_words: Option<&[usize]>,
+    quota: Quota,
+    adjust: impl FnOnce(&mut Program),
+) -> Ledger {
     let mut ledger = ledger_of(Committee::Seven, shards);
     let first = ledger.deployments()[0].clone();
     let words_max = vec![u64::MAX, LANE_MAX];
@@ -33,10 +44,11 @@ fn postable(shards: u16, key_words: Option<&[usize]>) -> Ledger {
         role: SenderRole::Role(0),
         words_max,
     });
+    adjust(&mut program);
     let schedule = first.schedule;
     enact(&mut ledger, Change::Deploy { program, schedule }).unwrap();
     for party in (0..BIDDERS).map(party).chain([OUTSIDER]) {
-        enact(&mut ledger, admit(party, QUOTA)).unwrap();
+        enact(&mut ledger, admit(party, quota)).unwrap();
     }
     ledger
 }
@@ -280,7 +292,11 @@ fn a_long_list_comes_in_pages_in_any_order_and_survives_a_snapshot() {
     let postings: Vec<_> = (0..20_000)
         .map(|reference| posting(0, reference, u64::MAX, Some(reference)))
         .collect();
-    let mut ledger = postable(1, None);
+    let quota = Quota {
+        postings: 20_000,
+        ..QUOTA
+    };
+    let mut ledger = postable_with(1, None, quota, |it| it.capacity.auctions = 80_000);
     agree(&mut ledger, 0);
     let pages = pages(shard(0, 0), &postings);
     assert!(pages.len() > 2);

@@ -308,8 +308,8 @@ fn with_groups_the_budget_must_pay_for_all_bids_and_auctions_of_a_round() {
     assert!(admit_to_groups(&mut ledger, 1, 3).is_err());
     admit_to_groups(&mut ledger, 1, 2).unwrap();
 
-    assert!(admit_to_groups(&mut with_groups(7), 0, 1).is_err());
-    admit_to_groups(&mut with_groups(8), 0, 1).unwrap();
+    assert!(is_not_now(enact(&mut with_groups(7), list(1, 0, 0, 0..4))));
+    enact(&mut with_groups(8), list(1, 0, 0, 0..4)).unwrap();
 }
 
 #[test]

@@ -1,0 +1,146 @@
+//! The register of the keys of persistent state.
+//!
+//! State is never deleted, and every window carries all of it on. So the capacity bounds the keys of
+//! a deployment's whole life, whether administrators list them or parties post them. Room is kept for
+//! [`STATE_KEYS_A_POSTING`] keys for each posting of a party's quota.
+
+use super::{Deployment, Rejection, require, require_now};
+use crate::{limits::Quota, posting::STATE_KEYS_A_POSTING};
+use bulkhead_primitives::{
+    Party,
+    work::{self, Work},
+};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct StateKeys {
+    listed: BTreeSet<Vec<u64>>,
+    /// How many of them each party was the first to post.
+    posted: BTreeMap<Party, u64>,
+}
+
+impl StateKeys {
+    pub fn is_possible(&self) -> bool {
+        let posted: u128 = self.posted.values().copied().map(u128::from).sum();
+        posted <= self.listed.len() as u128
+    }
+}
+
+impl Deployment {
+    /// The keys of persistent state that these auctions would be the first to list.
+    pub fn new_state_keys<'a>(
+        &self,
+        auctions: impl IntoIterator<Item = &'a Vec<u64>>,
+    ) -> BTreeSet<Vec<u64>> {
+        let keys = auctions.into_iter();
+        keys.filter_map(|parameters| self.program.form.key_of(parameters))
+            .filter(|key| !self.state_keys.listed.contains(key))
+            .collect()
+    }
+
+    /// The keys that are listed, and those that parties with these quotas may yet post.
+    pub(super) fn state_keys_promised(&self, quotas: &BTreeMap<Party, Quota>) -> u64 {
+        let mut keys = self.state_keys.listed.len() as u64;
+        if self.program.form.state_key.is_none() {
+            return keys;
+        }
+        for (&party, &quota) in quotas {
+            keys = keys.saturating_add(self.state_keys_left(party, Some(quota)));
+        }
+        keys
+    }
+
+    fn state_keys_left(&self, party: Party, quota: Option<Quota>) -> u64 {
+        let quota = quota.filter(|_| self.program.form.may_post(party));
+        let postings = quota.map_or(0, |quota| quota.postings);
+        let posted = self.state_keys.posted.get(&party).copied().unwrap_or(0);
+        postings
+            .saturating_mul(STATE_KEYS_A_POSTING)
+            .saturating_sub(posted)
+    }
+
+    /// The room that is neither taken nor kept for a poster.
+    pub fn state_keys_spare(&self) -> u64 {
+        if self.program.form.state_key.is_none() || self.capacity.auctions == u64::MAX {
+            return u64::MAX;
+        }
+        let quotas = self.quotas(self.first_future_round());
+        let promised = self.state_keys_promised(&quotas);
+        self.capacity.auctions.saturating_sub(promised)
+    }
+
+    /// Two auctions of a round with one key would both start from its state, and each leave
+    /// another.
+    pub(super) fn allows_state_keys(
+        &self,
+        round: u64,
+        added: &[Vec<u64>],
+    ) -> Result<(), Rejection> {
+        let Some(key_words) = &self.program.form.state_key else {
+            return Ok(());
+        };
+        work::charge(Work::Lookup, self.auctions(round).len() + added.len());
+        let mut keys = BTreeSet::new();
+        for parameters in self.auctions(round).iter().chain(added) {
+            let mut key = Vec::new();
+            for key_word in key_words {
+                // Bits that the program never sees must not make one key pass for two.
+                match parameters.get(key_word.index) {
+                    Some(&word) if word <= key_word.max => key.push(word),
+                    _ => return Err(Rejection::Invalid("an auction's key does not fit its type")),
+                }
+            }
+            require(
+                keys.insert(key),
+                "two auctions of one round have the same key of persistent state",
+            )?;
+        }
+        require_now(
+            self.new_state_keys(added).len() as u64 <= self.state_keys_spare(),
+            "there would be more keys of persistent state than the capacity",
+        )
+    }
+
+    pub(super) fn register_state_keys(&mut self, auctions: &[Vec<u64>]) {
+        let new_keys = self.new_state_keys(auctions);
+        if !new_keys.is_empty() {
+            Arc::make_mut(&mut self.state_keys).listed.extend(new_keys);
+        }
+    }
+
+    /// Registers the key of a posting that was sent in this round. Returns false if it is new, and
+    /// the party may add no more. `spare` is what is left of [`Self::state_keys_spare`].
+    pub(super) fn register_posted_key(
+        &mut self,
+        key: &[u64],
+        party: Party,
+        round: u64,
+        spare: &mut u64,
+    ) -> bool {
+        if self.state_keys.listed.contains(key) {
+            return true;
+        }
+        let left_in = |round| {
+            let quota = self.admission(party).and_then(|it| it.quota(round));
+            self.state_keys_left(party, quota)
+        };
+        if left_in(round) == 0 {
+            return false;
+        }
+        // It has since been revoked or given less, so its room may have gone to others.
+        if left_in(self.first_future_round()) == 0 {
+            if *spare == 0 {
+                return false;
+            }
+            *spare -= 1;
+        }
+        let register = Arc::make_mut(&mut self.state_keys);
+        *register.posted.entry(party).or_default() += 1;
+        register.listed.insert(key.to_vec());
+        true
+    }
+}
