@@ -9,7 +9,6 @@ use crate::{
     deployment::Compilation,
     network::{Check, IfUndeclared},
     rule::Selection,
-    tables,
     values::{seconds, size},
 };
 use anyhow::{Context, Result, ensure};
@@ -23,7 +22,6 @@ use bulkhead_protocol::{
     motion::{APPROVAL_ROUNDS, Change, Motion, Schedule},
     timing,
 };
-use bulkhead_workload::{Listing, check_state_keys};
 use std::{
     path::{Path, PathBuf},
     time::Duration,
