@@ -1,4 +1,4 @@
-//! Parties that send each operator other sheets cannot take a round with groups past its budget.
+//! Parties that send each operator other sheets cannot take a round past its budget.
 //!
 //! Every staged run also checks that no saved sheet is lost, that the results are the central
 //! program's, that only cheaters are named, and that the public record passes the audit.
@@ -12,12 +12,13 @@ use bulkhead_lab::{
     simulate::{Cluster, Scenario, stage},
 };
 use bulkhead_primitives::{Party, Window};
-use bulkhead_protocol::{feed::Report, limits::Quota};
+use bulkhead_protocol::{feed::Report, limits::Quota, posting::PostingFate};
 use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 const POSTED_GROUPS: &str = include_str!("../src/simulate/posted_groups.bh");
+const LANE: &str = include_str!("../../../examples/lane.bh");
 const MEMBERS: u32 = 4;
 const QUOTA: Quota = Quota {
     bids: 60,
@@ -35,6 +36,10 @@ fn shipper(number: u32) -> Party {
 }
 
 fn market(rounds: u64) -> Scenario {
+    market_of(POSTED_GROUPS, rounds)
+}
+
+fn market_of(source: &str, rounds: u64) -> Scenario {
     let plan = Arbitrary {
         rounds,
         auctions: 3,
@@ -42,7 +47,7 @@ fn market(rounds: u64) -> Scenario {
         ..Arbitrary::default()
     };
     let mut scenario = Scenario::calm()
-        .deploying(POSTED_GROUPS, |interface| plan.generate(interface))
+        .deploying(source, |interface| plan.generate(interface))
         .unwrap();
     let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
     exchange.program.shards = 2;
@@ -113,6 +118,34 @@ fn a_round_stays_within_two_quotas_of_each_party() {
     };
     assert!(blamed_in(0).contains(&carrier(1)) && blamed_in(0).is_subset(&cheaters));
     assert_eq!(blamed_in(1), BTreeSet::new());
+}
+
+#[test]
+fn a_listing_stays_within_two_quotas_of_each_poster_without_groups_too() {
+    let mut scenario = market_of(LANE, 3);
+    Arc::get_mut(&mut scenario.exchanges[0])
+        .unwrap()
+        .is_posted_to = true;
+    let cheaters = (1..MEMBERS).map(shipper);
+    for party in cheaters.clone() {
+        scenario.rogues.insert((0, party), Trick::Overdraw);
+    }
+    let staged = stage(0, scenario, async |_| {}).unwrap();
+
+    let ledger = staged.audits[0].0.ledger().unwrap();
+    let deployment = &ledger.deployments()[0];
+    for party in cheaters {
+        let fates = |round| {
+            let own = deployment.posted(round).unwrap().of_party(party).iter();
+            own.map(|(_, posted)| posted.fate).collect::<Vec<_>>()
+        };
+        // For round 1 it has sent each operator a whole quota, and for round 2 two quotas in all.
+        assert!(!fates(1).is_empty());
+        assert!(fates(1).iter().all(|it| *it == PostingFate::Overdrawn));
+        assert!(fates(2).len() as u64 > QUOTA.postings);
+        let is_listed = |fate: &PostingFate| matches!(fate, PostingFate::Listed(_));
+        assert!(fates(2).iter().all(is_listed));
+    }
 }
 
 /// A client of this party on an empty disk. The promises are checked for its sheets too.

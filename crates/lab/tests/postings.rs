@@ -134,7 +134,7 @@ fn rounds_go_on_with_no_administrator() {
     let entries = log.flat_map(|next| next.entries());
     let mut serials: Vec<u64> = entries
         .filter_map(|bytes| match codec::decode(bytes) {
-            Ok(Entry::Motion(certificate)) => Some(certificate.statement.serial),
+            Ok(Entry::Motion(approved)) => Some(approved.motion.serial),
             _ => None,
         })
         .collect();
@@ -206,6 +206,55 @@ fn a_rounds_time_to_bid_counts_from_when_its_postings_are_listed() {
     assert_traded(&staged.unwrap());
     let seen = seen.lock();
     assert!(seen.sealed_at[&1].since(seen.listed_at.unwrap()) >= period / 2);
+}
+
+/// Notes when operator 0 submits each entry about postings, and passes on none for a while.
+struct StalledLog {
+    times: Arc<Mutex<Vec<Time>>>,
+    loses: fn(&Entry) -> bool,
+    first_seen: Option<Time>,
+}
+
+const STALL: Duration = Duration::from_secs(40);
+
+impl Meddler for StalledLog {
+    fn outgoing(&mut self, insider: &mut Insider, _: &TappedLink, it: Message) -> Vec<Message> {
+        let now = insider.host.wall_clock();
+        if let Message::Report(Report::Submit(entry)) = &it
+            && (self.loses)(entry)
+            && now.since(*self.first_seen.get_or_insert(now)) < STALL
+        {
+            if insider.me == OperatorId(0) {
+                self.times.lock().push(now);
+            }
+            return Vec::new();
+        }
+        vec![it]
+    }
+}
+
+/// Each copy that a worker submits takes the line of a log that is slow already.
+#[test]
+fn votes_and_pages_are_repeated_ever_more_seldom_while_the_log_takes_none() {
+    let kinds: [fn(&Entry) -> bool; 2] = [
+        |entry| matches!(entry, Entry::PostingsVote(_)),
+        |entry| matches!(entry, Entry::PostingsPage(_)),
+    ];
+    for loses in kinds {
+        let mut scenario = market(LANE, 1);
+        let times = Arc::<Mutex<Vec<Time>>>::default();
+        let shared = times.clone();
+        scenario.meddlers.push(Box::new(move || {
+            Box::new(StalledLog {
+                times: shared.clone(),
+                loses,
+                first_seen: None,
+            })
+        }));
+        assert_traded(&stage(0, scenario, async |_| {}).unwrap());
+        let copies = times.lock().len();
+        assert!((2..=10).contains(&copies), "{copies} copies in {STALL:?}");
+    }
 }
 
 fn with_false_listers(count: u8) -> Scenario {

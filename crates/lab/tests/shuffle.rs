@@ -68,6 +68,17 @@ async fn close_of_second_round(cluster: &Cluster) -> Time {
     Time { unix_micros } + PERIOD
 }
 
+async fn until_second_round_is_agreed(cluster: &Cluster) {
+    let close = close_of_second_round(cluster).await;
+    cluster.world.host().sleep_until_wall_clock(close).await;
+    while cluster
+        .admin
+        .agreed(|it| Some(it.deployments.first()?.open.round))
+        .await
+        < 2
+    {}
+}
+
 async fn until_read_by(cluster: &Cluster, round: u64, bidders: usize) {
     let readers = || {
         let facts = cluster.history.facts();
@@ -137,14 +148,7 @@ fn moves_during_a_slow_clearing(stall: Duration) -> u64 {
     let mut scenario = scenario(2);
     scenario.policy.worker_lost_ms = 10_000;
     let staged = stage(0, scenario, async |cluster| {
-        let close = close_of_second_round(cluster).await;
-        cluster.world.host().sleep_until_wall_clock(close).await;
-        while cluster
-            .admin
-            .agreed(|it| Some(it.deployments.first()?.open.round))
-            .await
-            < 2
-        {}
+        until_second_round_is_agreed(cluster).await;
         for member in &stopped {
             cluster.machine(member).kill();
         }
@@ -162,6 +166,36 @@ fn moves_during_a_slow_clearing(stall: Duration) -> u64 {
 fn a_lost_workers_shard_waits_for_the_clearing_before_it_moves_but_not_for_ever() {
     assert_eq!(moves_during_a_slow_clearing(Duration::from_secs(30)), 0);
     assert!(moves_during_a_slow_clearing(Duration::from_secs(80)) > 0);
+}
+
+/// The longer wait is for workers that are silent. A drain is the administrator's own decision.
+#[test]
+fn a_drain_does_not_wait_for_the_clearing() {
+    let stopped = [worker(1, 1), worker(2, 1), worker(3, 1)];
+    let mut scenario = scenario(2);
+    scenario.policy.worker_lost_ms = 10_000;
+    let mut moves = 0;
+    let script = async |cluster: &Cluster| {
+        until_second_round_is_agreed(cluster).await;
+        for member in &stopped {
+            cluster.machine(member).kill();
+        }
+        let drained = Node {
+            operator: OperatorId(0),
+            worker: Some(0),
+        };
+        cluster.drain(drained, true).await;
+        cluster.world.sleep(Duration::from_secs(20)).await;
+        moves = cluster.world.paths().get("shard-moved").map_or(0, |it| *it);
+        let is_read = |(window, _): &(Window, _)| window.round == 1;
+        let is_published = cluster.history.facts().results.keys().any(is_read);
+        assert!(!is_published, "the window was not being cleared");
+        for member in &stopped {
+            cluster.boot(member);
+        }
+    };
+    stage(0, scenario, script).unwrap();
+    assert_eq!(moves, 1);
 }
 
 /// Loses every stream's first page once, and sends every other page twice.

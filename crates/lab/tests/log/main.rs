@@ -11,6 +11,7 @@ mod revoked;
 mod split_founding;
 mod stale_admin;
 mod stale_workers;
+mod struck;
 mod stuffed;
 
 use bulkhead_lab::simulate::Scenario;

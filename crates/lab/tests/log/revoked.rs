@@ -16,10 +16,10 @@ use bulkhead_protocol::{
 use bulkhead_worker::wire::Note;
 use std::{sync::Arc, time::Duration};
 
-const LAGGARD: OperatorId = OperatorId(6);
+pub const LAGGARD: OperatorId = OperatorId(6);
 
 /// Tells the laggard that every sheet came in time.
-struct SightEverything;
+pub struct SightEverything;
 
 impl Meddler for SightEverything {
     fn incoming(
