@@ -47,7 +47,7 @@ class Machine:
         self.site = args.site.resolve()
         self.plan = json.loads((self.site / "plan.json").read_text())
         self.host = host
-        self.home = args.disks.resolve() / self.site.name / host
+        self.home: Path = args.disks.resolve() / self.site.name / host
         self.nodes = self.plan["nodes"].get(host, [])
         self.is_player = host in self.plan["players"]
 
