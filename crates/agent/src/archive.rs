@@ -4,16 +4,15 @@
 //! None is ever removed. Each has its checksum in a file beside it, as `b3sum` writes one. A file
 //! that does not match counts as missing, so the agent makes it again.
 
-use anyhow::{Context, Result};
+use crate::files::{list_private_folder, write_privately};
+use anyhow::Result;
 use bulkhead_client::Focus;
 use bulkhead_primitives::{DeploymentId, Window};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::BTreeSet,
-    fs,
-    io::{ErrorKind, Write},
-    os::unix::fs::DirBuilderExt,
+    io::ErrorKind,
     path::{Path, PathBuf},
 };
 
@@ -33,15 +32,7 @@ impl Archive {
         } else {
             "results-"
         };
-        let list = || {
-            fs::DirBuilder::new()
-                .recursive(true)
-                .mode(0o700)
-                .create(&folder)?;
-            fs::File::open(folder.join(".."))?.sync_all()?;
-            fs::read_dir(&folder)?.collect::<Result<Vec<_>, _>>()
-        };
-        let files = list().with_context(|| format!("cannot use {}", folder.display()))?;
+        let files = list_private_folder(&folder)?;
         let windows = files
             .iter()
             .filter_map(|file| {
@@ -76,6 +67,29 @@ impl Archive {
 
     pub async fn bids<T: DeserializeOwned>(&self, round: u64) -> Option<T> {
         read(&self.bids_file(round)).await
+    }
+
+    pub async fn keep_postings(&self, round: u64, postings: &impl Serialize) -> Result<()> {
+        write(self.postings_file(round), serde_json::to_vec(postings)?).await
+    }
+
+    pub async fn postings<T: DeserializeOwned>(&self, round: u64) -> Option<T> {
+        read(&self.postings_file(round)).await
+    }
+
+    /// Standing bids are kept here because they belong to one party in one deployment, as its
+    /// results do.
+    pub fn standing_bids_file(&self) -> PathBuf {
+        self.folder.join("standing-bids.json")
+    }
+
+    /// It is there once the owner has accepted the rule's next version, and has its name.
+    pub fn successor_file(&self) -> PathBuf {
+        self.folder.join("successor.json")
+    }
+
+    fn postings_file(&self, round: u64) -> PathBuf {
+        self.folder.join(format!("postings-{round}.json"))
     }
 
     fn results_file(&self, Window { round, stage, .. }: Window) -> PathBuf {
@@ -129,24 +143,10 @@ async fn write(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
     write_privately(path, bytes).await
 }
 
-/// Replaces a file whole and durably, with one that only its owner has ever been able to read.
-async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
-    let failure = format!("cannot write {}", path.display());
-    let write = move || {
-        let mut folder = std::path::absolute(&path)?;
-        folder.pop();
-        let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
-        draft.write_all(&bytes)?;
-        draft.as_file().sync_all()?;
-        draft.persist(&path)?;
-        fs::File::open(folder)?.sync_all()
-    };
-    tokio::task::spawn_blocking(write).await?.context(failure)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::fs;
 
     /// Finding 234.
     #[tokio::test]
@@ -156,23 +156,28 @@ mod tests {
         let window = Window::first(0);
         archive.keep_results(window, &600).await.unwrap();
         archive.keep_bids(0, &500).await.unwrap();
-        let both = async || {
+        archive.keep_postings(0, &400).await.unwrap();
+        let all = async || {
             let results = archive.results::<u32>(window).await;
-            [results, archive.bids(0).await]
+            [results, archive.bids(0).await, archive.postings(0).await]
         };
 
-        let files = [archive.results_file(window), archive.bids_file(0)];
+        let files = [
+            archive.results_file(window),
+            archive.bids_file(0),
+            archive.postings_file(0),
+        ];
         for (index, file) in files.iter().enumerate() {
             let whole = fs::read(file).unwrap();
             for bit in 0..whole.len() * 8 {
                 let mut flipped = whole.clone();
                 flipped[bit / 8] ^= 1 << (bit % 8);
                 fs::write(file, flipped).unwrap();
-                assert_eq!(both().await[index], None);
+                assert_eq!(all().await[index], None);
             }
             fs::write(file, whole).unwrap();
         }
-        assert_eq!(both().await, [Some(600), Some(500)]);
+        assert_eq!(all().await, [Some(600), Some(500), Some(400)]);
     }
 
     #[tokio::test]

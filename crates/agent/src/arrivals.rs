@@ -3,7 +3,7 @@
 //! The bid that is signed last has the highest version, and counts. But a long request is read more
 //! slowly than a short one, and before signing either may wait for the operators. The only order
 //! that outlasts this, or a pause of the agent, is that in which the connections were made. So a
-//! connection to the socket carries one request, and gets its [`Position`] as it is accepted.
+//! connection of a program carries one request, and gets its [`Position`] as it is accepted.
 //!
 //! A request waits for the earlier ones that have been read. It does not wait for the others, which
 //! may never come. If one of those turns out to have been overtaken in a slot, it is refused.
@@ -13,7 +13,7 @@
 //! request for one of its slots has come since.
 
 use crate::problem::Problem;
-use bulkhead_primitives::AuctionId;
+use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::ledger::OPEN_ROUNDS;
 use serde::Deserialize;
 use std::{
@@ -22,17 +22,32 @@ use std::{
 };
 use tokio::sync::watch;
 
-/// A round, an input, an auction, and one of the party's slots there.
-pub type SlotId = (u64, u8, AuctionId, u8);
+/// Something of which only the last word counts.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SlotId {
+    Bid {
+        round: u64,
+        input: u8,
+        auction: AuctionId,
+        slot: u8,
+    },
+    /// It spans rounds, so that two requests cannot each find that no other round has the reference.
+    Posting {
+        reference: u64,
+    },
+    StandingBid {
+        name: String,
+    },
+}
 
 /// Where a request stands in the order of sending.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
     serial: u64,
     click: Option<Click>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub struct Click {
     /// Drawn at each loading. One page keeps its own requests in order.
     page: u64,
@@ -72,8 +87,10 @@ impl Position {
 struct Requests {
     /// Those that may still be signed. `None` until a request's rows are read.
     unsigned: BTreeMap<Position, Option<BTreeSet<SlotId>>>,
-    /// The latest that has had its turn in each slot.
-    latest: BTreeMap<SlotId, Position>,
+    /// The latest that has had its turn in each slot, and its window if it has one.
+    latest: BTreeMap<SlotId, (Position, Option<Window>)>,
+    /// The latest of those windows.
+    newest: Option<Window>,
 }
 
 #[derive(Default)]
@@ -108,16 +125,16 @@ impl Arrival {
         });
     }
 
-    /// Waits until no earlier request can still be signed in one of our slots. Their round must have
-    /// opened.
-    pub async fn turn(&self) -> Result<(), Problem> {
+    /// Waits until no earlier request can still be signed in one of our slots. The window in which
+    /// they are signed, if there is one, must have opened.
+    pub async fn turn(&self, window: Option<Window>) -> Result<(), Problem> {
         let mut changes = self.requests.subscribe();
         loop {
             let mut outcome = None;
             // An earlier request may come at any moment, so looking and taking are one step.
             self.requests.send_if_modified(|requests| {
                 if requests.is_next(self.position) {
-                    outcome = Some(requests.take_turn(self.position));
+                    outcome = Some(requests.take_turn(self.position, window));
                 }
                 false
             });
@@ -140,19 +157,26 @@ impl Requests {
         })
     }
 
-    fn take_turn(&mut self, position: Position) -> Result<(), Problem> {
+    fn take_turn(&mut self, position: Position, window: Option<Window>) -> Result<(), Problem> {
         let Some(slots) = &self.unsigned[&position] else {
             return Ok(());
         };
         // It would outrank a request that was sent after it.
         let mut signed = slots.iter().filter_map(|slot| self.latest.get(slot));
-        if signed.any(|other| position.may_precede(*other)) {
+        if signed.any(|(other, _)| position.may_precede(*other)) {
             return Err(Problem::overtaken());
         }
-        self.latest.extend(slots.iter().map(|it| (*it, position)));
-        if let Some((round, ..)) = slots.first() {
-            let first_open = (round + 1).saturating_sub(OPEN_ROUNDS);
-            self.latest = self.latest.split_off(&(first_open, 0, 0, 0));
+        let taken = slots.iter().map(|slot| (slot.clone(), (position, window)));
+        self.latest.extend(taken);
+        if let Some(open) = window
+            && window > self.newest
+        {
+            self.newest = window;
+            let is_over = |it: Window| {
+                it.deployment < open.deployment || it.round + OPEN_ROUNDS <= open.round
+            };
+            self.latest
+                .retain(|_, (_, window)| !window.is_some_and(is_over));
         }
         Ok(())
     }

@@ -2,7 +2,18 @@
 //! listed.
 
 use crate::{
-    archive::Archive, arrivals::Arrivals, page, problem::Problem, program::Description, results,
+    archive::Archive,
+    arrivals::Arrivals,
+    awards::{AWARDS_FOLDER, Awards},
+    files, page,
+    postings::PostingCache,
+    problem::Problem,
+    program::Description,
+    results,
+    standing::StandingBids,
+    successor::{MEANT, Upgrade},
+    tls::Site,
+    tokens::{TOKENS_FILE, Tokens},
 };
 use anyhow::Result;
 use axum::http::StatusCode;
@@ -15,17 +26,18 @@ use bulkhead_protocol::{
     ledger::OPEN_ROUNDS,
     timing,
 };
+use futures::{FutureExt, future::BoxFuture};
 use std::{
     convert::Infallible,
     io::{self, Write},
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
-use tokio::sync::watch;
+use tokio::sync::{RwLock, watch};
 
 /// How long a request waits for the operators before it says that too few answer.
 pub const TIMEOUT: Duration = Duration::from_secs(20);
@@ -42,6 +54,9 @@ pub enum ListSource {
 /// What the agent has from its first moment.
 pub struct AgentContext {
     pub host: Host,
+    pub home: PathBuf,
+    /// In `home`. It has what belongs to this key under every version of the rule.
+    pub party_folder: PathBuf,
     pub operators: usize,
     pub started: Instant,
     /// Whether a quorum has said that it does not know the key.
@@ -49,19 +64,40 @@ pub struct AgentContext {
     /// Counts whatever changes a bid's status, and new links, since we may have missed such a thing.
     pub bids_revision: Arc<AtomicU64>,
     pub arrivals: Arrivals,
+    /// Under the latest version of the rule that the owner has accepted.
     pub bidder: watch::Sender<Option<Arc<Bidder>>>,
+    pub awards: Arc<Awards>,
+    pub tokens: Tokens,
+    /// Set if other machines can reach the agent.
+    pub site: OnceLock<Site>,
 }
 
 /// What it has once the operators have welcomed it.
 pub struct Bidder {
     pub host: Host,
     pub client: Client,
+    pub awards: Arc<Awards>,
+    pub upgrade: Upgrade,
     pub description: Description,
     pub archive: Archive,
     pub focus: Focus,
     /// The first window whose results the agent is still waiting for. Those of earlier ones are in
     /// the archive, or are fetched when they are asked for.
     pub awaited: watch::Sender<Window>,
+    pub version: Version,
+    pub standing: StandingBids,
+    /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
+    pub signing: RwLock<()>,
+    pub posting_cache: PostingCache,
+}
+
+/// How the agent has come to a version of the rule.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Version {
+    /// The bidder's configuration names it.
+    Configured,
+    /// The owner has accepted it as a successor.
+    Accepted,
 }
 
 /// Writes as much as a start does, to a file that has no name.
@@ -72,22 +108,34 @@ fn try_a_start(home: &Path) -> io::Result<()> {
 }
 
 impl AgentContext {
-    pub fn new(host: Host, config: &Config) -> Self {
+    pub fn open(host: Host, config: &Config, home: &Path) -> Result<Self> {
         let operators = config.cluster.operators.len();
         let started = host.now();
-        Self {
+        // One folder may serve with several keys in turn.
+        let key = config.key.public().to_string();
+        let party_folder = home.join(format!("party-{}", &key[..16]));
+        files::list_private_folder(&party_folder)?;
+        Ok(Self {
             host,
+            home: home.into(),
             operators,
             started,
             is_unknown: AtomicBool::new(false),
             bids_revision: Arc::default(),
             arrivals: Arrivals::default(),
             bidder: watch::Sender::new(None),
-        }
+            awards: Arc::new(Awards::open(party_folder.join(AWARDS_FOLDER))?),
+            tokens: Tokens::open(party_folder.join(TOKENS_FILE))?,
+            party_folder,
+            site: OnceLock::new(),
+        })
     }
 
     /// Waits a little for the welcome, so that a script may be started together with the agent.
     pub async fn bidder(&self) -> Result<Arc<Bidder>, Problem> {
+        if let Ok(meant) = MEANT.try_get() {
+            return Ok(meant);
+        }
         let mut bidder = self.bidder.subscribe();
         let welcomed = async { bidder.wait_for(Option::is_some).await.ok()?.clone() };
         if let Some(Some(bidder)) = self.host.timeout(TIMEOUT, welcomed).await {
@@ -103,7 +151,18 @@ impl AgentContext {
     }
 
     pub async fn attend(&self, config: Config, home: &Path, focus: Focus) -> Result<Infallible> {
-        let client = self.connect(config).await?;
+        self.attend_version(config, home, focus, Version::Configured)
+            .await
+    }
+
+    async fn attend_version(
+        &self,
+        config: Config,
+        home: &Path,
+        focus: Focus,
+        version: Version,
+    ) -> Result<Infallible> {
+        let client = self.connect(config.clone()).await?;
         // One folder may serve in several deployments and clusters in turn, and with several keys.
         let cluster = client.roster().genesis().to_string();
         let deployment = client.welcome().deployment;
@@ -116,21 +175,59 @@ impl AgentContext {
         let host = self.host.clone();
         let subject = client.clone();
         let description = host.compute(move || Description::of(&subject)).await?;
+        let standing = StandingBids::open(archive.standing_bids_file())?;
         let start = results::Start::find(&client, &archive).await?;
         let bidder = Arc::new(Bidder {
             host,
             client,
+            awards: self.awards.clone(),
+            upgrade: Upgrade::default(),
             description,
             archive,
-            focus,
+            focus: focus.clone(),
             awaited: watch::Sender::new(start.awaited),
+            version,
+            standing,
+            signing: RwLock::default(),
+            posting_cache: PostingCache::default(),
         });
-        self.bidder.send_replace(Some(bidder.clone()));
+        self.awards.add_version(&bidder);
+        // What was saved under this version has its results, also once the owner has left it.
         tokio::select! {
             biased;
             error = self.restart_would_help(&bidder.client, home) => Err(error.into()),
-            never = bidder.client.stay_ready() => Ok(never),
+            outcome = self.serve_and_move_on(&bidder, config, home, focus) => outcome,
             outcome = bidder.follow_results(start.unread) => outcome,
+        }
+    }
+
+    /// Bids under one version of the rule until the owner accepts the next, and then attends that.
+    fn serve_and_move_on<'a>(
+        &'a self,
+        bidder: &'a Arc<Bidder>,
+        mut config: Config,
+        home: &'a Path,
+        focus: Focus,
+    ) -> BoxFuture<'a, Result<Infallible>> {
+        async move {
+            config.deployment = match bidder.accepted_successor()? {
+                Some(name) => name,
+                None => self.serve(bidder, &config).await?,
+            };
+            self.attend_version(config, home, focus, Version::Accepted)
+                .await
+        }
+        .boxed()
+    }
+
+    /// Gives the successor's name, once the owner has accepted it.
+    async fn serve(&self, bidder: &Arc<Bidder>, config: &Config) -> Result<String> {
+        self.bidder.send_replace(Some(bidder.clone()));
+        tokio::select! {
+            biased;
+            never = bidder.client.stay_ready() => match never {},
+            name = bidder.offer_successor(config) => Ok(name),
+            Err(error) = bidder.place_standing_bids() => Err(error),
         }
     }
 
@@ -190,7 +287,7 @@ impl Bidder {
     }
 
     /// As the operators last told it.
-    fn calendar(&self) -> Calendar {
+    pub fn calendar(&self) -> Calendar {
         self.client
             .known_calendar()
             .expect("a bidder is made only once there is a calendar")

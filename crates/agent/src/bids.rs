@@ -1,16 +1,22 @@
 //! Sending bids, and saying what has become of them.
 
 use crate::{
-    arrivals::Arrival,
+    arrivals::{Arrival, SlotId},
     bidder::{Bidder, ListSource, TIMEOUT},
     orders::{self, Rows},
+    postings::OwnAuctions,
     problem::{Complaint, Problem},
 };
 use anyhow::{Result, anyhow};
 use axum::http::StatusCode;
-use bulkhead_client::{Error, Fate, Origin, Progress, Ticket};
+use bulkhead_client::{Error, Fate, Order, Origin, Progress, RequestName, Ticket};
+use bulkhead_language::interface::Interface;
 use bulkhead_primitives::Window;
-use bulkhead_protocol::timing;
+use bulkhead_protocol::{
+    sheet,
+    terms::{TERMS_VERSION, Terms},
+    timing,
+};
 use futures::{FutureExt, future::join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -23,9 +29,12 @@ const CONTESTED: &str = "another process of this party has taken higher versions
 /// The last thing that this party has said in one slot.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Bid {
-    auction: u32,
-    input: String,
+    pub auction: u32,
+    pub input: String,
     slot: u8,
+    /// If this party has posted the auction: under what reference.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    reference: Option<u64>,
     #[serde(flatten)]
     content: Content,
     status: BidStatus,
@@ -57,6 +66,28 @@ struct Content {
     value: Value,
 }
 
+/// One row of a request, as the agent has understood it.
+#[derive(Serialize, ToSchema)]
+pub struct ReadBid {
+    row: usize,
+    auction: u32,
+    slot: u8,
+    /// Null for a withdrawal.
+    value: Option<Value>,
+}
+
+/// A bid in the form that its input's schema gives. The folder keeps it as it was typed, which may
+/// be `$2,400`.
+pub fn canonical(interface: &Interface, input: u8, text: &str) -> Option<Value> {
+    canonical_value(interface, input, &text.parse().ok()?)
+}
+
+pub fn canonical_value(interface: &Interface, input: u8, value: &Value) -> Option<Value> {
+    let shape = &interface.inputs.get(usize::from(input))?.shape;
+    let words = interface.from_json(shape, value).ok()?;
+    Some(interface.words_to_json(shape, &words))
+}
+
 /// From the best to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -73,13 +104,24 @@ pub enum BidStatus {
     Refused,
 }
 
-/// What became of the bids of one request. They may travel apart, and then the round's list tells of each.
+/// What became of the bids or postings of one request. They may travel apart, and then the round's list tells of each.
 #[derive(Serialize, ToSchema)]
 pub struct Sent {
     /// The worst among them.
     pub status: BidStatus,
-    bids: usize,
+    /// How many bids the request had, if it had bids.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bids: Option<usize>,
+    /// How many postings it had, if it had postings.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub postings: Option<usize>,
     saved: usize,
+    /// Set if an earlier request had the same `Idempotency-Key`. This answer is about that one's values, and nothing was sent.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    repeat: bool,
+    /// What was passed over in a CSV file.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
     #[serde(skip)]
     reason: Option<String>,
 }
@@ -90,11 +132,25 @@ impl Sent {
             .reason
             .as_deref()
             .unwrap_or("only the public record can tell whether the rest counted");
-        format!("{} of {} bids were saved: {reason}", self.saved, self.bids)
+        let sent = match self.postings {
+            Some(postings) => format!("{postings} postings"),
+            None => format!("{} bids", self.bids.unwrap_or(0)),
+        };
+        let advice = if self.repeat {
+            " (to send it anew, give it another Idempotency-Key)"
+        } else {
+            ""
+        };
+        format!("{} of {sent} were saved: {reason}{advice}", self.saved)
     }
 }
 
 impl Bid {
+    /// False only if it is sure that nothing in this slot takes part in the auction.
+    pub fn may_count(&self) -> bool {
+        self.status != BidStatus::Saved || !self.content.withdrawn
+    }
+
     /// For a bid whose window is over.
     fn give_up(&mut self) {
         let undecided = self.undecided.iter_mut().map(|bid| &mut bid.status);
@@ -106,7 +162,7 @@ impl Bid {
     }
 }
 
-fn judge(fate: Option<Fate>) -> (BidStatus, Option<String>) {
+pub fn judge(fate: Option<Fate>) -> (BidStatus, Option<String>) {
     match fate {
         Some(Fate::Saved) => (BidStatus::Saved, None),
         None => (BidStatus::Pending, None),
@@ -123,37 +179,109 @@ impl Bidder {
             .map_err(|advice| Problem::new(StatusCode::NOT_FOUND, advice))
     }
 
+    fn window_of(&self, round: u64, input: u8) -> Window {
+        self.window(round, self.interface().inputs[usize::from(input)].stage)
+    }
+
+    /// The rows as orders, or all that is wrong with them.
+    async fn check_bids(&self, round: u64, input: u8, rows: Rows) -> Result<Vec<Order>, Problem> {
+        self.check_open(self.window_of(round, input)).await?;
+        let auctions = orders::auctions_of(&rows);
+        // A group's first auction may be one that this agent has not seen yet.
+        let listing = if self.interface().inputs[usize::from(input)].of_group {
+            self.listing_with_postings(round).await?
+        } else {
+            self.listed_among(round, &auctions).await?
+        };
+        orders::check(rows, self.interface(), input, self.client.party(), &listing)
+    }
+
+    /// What [`Self::send`] would send.
+    pub async fn read_back(
+        &self,
+        round: u64,
+        input: u8,
+        rows: Rows,
+    ) -> Result<Vec<ReadBid>, Problem> {
+        let numbers: Vec<_> = rows.iter().map(|row| row.0).collect();
+        let orders = self.check_bids(round, input, rows).await?;
+        let read = |(row, order): (usize, Order)| ReadBid {
+            row,
+            auction: order.auction,
+            slot: order.slot,
+            value: order
+                .value
+                .and_then(|value| canonical_value(self.interface(), input, &value)),
+        };
+        Ok(numbers.into_iter().zip(orders).map(read).collect())
+    }
+
     /// Sends all the rows or none, and then waits so long for them to be saved.
     pub async fn send(
         &self,
         arrival: Arrival,
+        name: Option<RequestName>,
         round: u64,
         input: u8,
         rows: Rows,
         wait: Duration,
     ) -> Result<Sent, Problem> {
         let bids = rows.iter().filter_map(|(_, bid)| bid.as_ref().ok());
-        let slots = bids.map(|bid| (round, input, bid.auction, bid.slot));
+        let slots = bids.map(|bid| SlotId::Bid {
+            round,
+            input,
+            auction: bid.auction,
+            slot: bid.slot,
+        });
         arrival.set_slots(slots.collect());
-        let stage = self.interface().inputs[usize::from(input)].stage;
-        let window = self.window(round, stage);
-        self.check_open(window).await?;
+        let window = self.window_of(round, input);
         let numbers: Vec<_> = rows.iter().map(|row| row.0).collect();
-        let listing = self
-            .listed_among(round, &orders::auctions_of(&rows))
-            .await?;
-        let orders = orders::check(rows, self.interface(), input, self.client.party(), &listing)?;
+        let orders = if self.is_repeat(window, name).await? {
+            orders::unchecked(rows, input)?
+        } else {
+            let orders = self.check_bids(round, input, rows).await?;
+            self.prepare_to_sign(window).await?;
+            arrival.turn(Some(window)).await?;
+            orders
+        };
+        let signing = self.signing.read().await;
+        let submitted = self.client.submit_named(window, name, orders).await;
+        drop((signing, arrival));
+        Ok(Sent {
+            bids: Some(numbers.len()),
+            ..self
+                .await_saved(window, submitted, "bid", &numbers, wait)
+                .await?
+        })
+    }
 
-        // All waiting for operators comes before any signing, so that giving up means that nothing
-        // was sent.
-        self.host
+    /// A repeat signs nothing, so it is answered after the close and in an outage too.
+    pub async fn is_repeat(&self, window: Window, name: Option<RequestName>) -> Result<bool> {
+        let Some(name) = name else {
+            return Ok(false);
+        };
+        Ok(self.client.tickets_named(window, name).await?.is_some())
+    }
+
+    /// All waiting for operators comes before any signing, so that giving up means that nothing was sent.
+    pub async fn prepare_to_sign(&self, window: Window) -> Result<(), Problem> {
+        let prepared = self
+            .host
             .timeout(TIMEOUT, self.client.take_stock(window))
-            .await
-            .ok_or_else(Problem::unreachable)?;
-        arrival.turn().await?;
-        let outcome = self.client.submit(window, orders).await;
-        drop(arrival);
-        let tickets = match outcome {
+            .await;
+        prepared.ok_or_else(Problem::unreachable)
+    }
+
+    /// Waits so long for what was submitted to be saved. `numbers` has each order's row.
+    pub async fn await_saved(
+        &self,
+        window: Window,
+        submitted: Result<Vec<Ticket>, Error>,
+        what: &str,
+        numbers: &[usize],
+        wait: Duration,
+    ) -> Result<Sent, Problem> {
+        let tickets = match submitted {
             Ok(tickets) => tickets,
             Err(Error::Orders(wrong)) => {
                 let mut complaints = Vec::new();
@@ -163,12 +291,17 @@ impl Bidder {
                         error,
                     });
                 }
-                return Err(Problem::in_rows(complaints));
+                return Err(Problem::in_rows(what, complaints));
+            }
+            Err(Error::NameTaken) => {
+                let reason = "nothing was sent, because another request of this round had that Idempotency-Key";
+                return Err(Problem::invalid(reason));
             }
             Err(error) => return Err(anyhow!(error).into()),
         };
         self.client.flush().await.map_err(anyhow::Error::from)?;
 
+        let repeat = tickets.iter().any(|ticket| ticket.is_repeat);
         let began = self.host.now();
         let follow = |ticket: Ticket| {
             let bids = ticket.orders.len();
@@ -198,8 +331,11 @@ impl Bidder {
         }
         Ok(Sent {
             status,
-            bids: numbers.len(),
+            bids: None,
+            postings: None,
             saved,
+            repeat,
+            notes: Vec::new(),
             reason,
         })
     }
@@ -248,19 +384,25 @@ impl Bidder {
     pub async fn open_bids(&self, round: u64) -> Result<Vec<Bid>, Problem> {
         let caught_up = self.host.timeout(TIMEOUT, self.catch_up(round)).await;
         caught_up.ok_or_else(Problem::unreachable)??;
-        Ok(self.bids_in_folder(round).await?)
+        let own = self.own_auctions(round, ListSource::Operators).await?;
+        Ok(self.bids_with(round, &own).await?)
     }
 
     pub async fn bids_in_folder(&self, round: u64) -> Result<Vec<Bid>> {
+        self.bids_with(round, &self.known_own_auctions(round).await)
+            .await
+    }
+
+    async fn bids_with(&self, round: u64, own: &OwnAuctions) -> Result<Vec<Bid>> {
         let sheets = self.client.sheets(round).await?;
         // The next process on this folder must not judge anew what this one has told.
         self.client.flush().await?;
-        Ok(self.latest_bids(&sheets))
+        Ok(self.latest_bids(&sheets, own))
     }
 
     /// Takes back the sheets of other folders. Most were saved long ago, so it waits a little for
     /// their receipts.
-    async fn catch_up(&self, round: u64) -> Result<()> {
+    pub async fn catch_up(&self, round: u64) -> Result<()> {
         self.client.catch_up(round).await?;
         let give_up = self.host.now() + timing::HEARTBEAT;
         let is_due = |it: &Progress| {
@@ -281,6 +423,9 @@ impl Bidder {
             return Ok(None);
         };
         outcome?;
+        let Ok(own) = self.own_auctions(round, ListSource::Operators).await else {
+            return Ok(None);
+        };
 
         // A sheet that was on its way at the close learns its fate a moment after the results.
         let is_unsettled = |sheets: &[Progress]| sheets.iter().any(|sheet| sheet.fate.is_none());
@@ -289,7 +434,7 @@ impl Bidder {
             self.host.sleep(timing::BACKOFF_MIN).await;
             sheets = self.client.sheets(round).await?;
         }
-        let mut bids = self.latest_bids(&sheets);
+        let mut bids = self.latest_bids(&sheets, &own);
         if is_unsettled(&sheets) {
             for bid in &mut bids {
                 bid.give_up();
@@ -300,14 +445,37 @@ impl Bidder {
         Ok(Some(bids))
     }
 
-    pub fn latest_bids(&self, sheets: &[Progress]) -> Vec<Bid> {
+    /// Inputs that were saved with a posting are among them, once that very version is listed.
+    pub fn latest_bids(&self, sheets: &[Progress], own: &OwnAuctions) -> Vec<Bid> {
+        let by_posting = own
+            .iter()
+            .map(|(auction, it)| ((it.reference, it.version), *auction));
+        let by_posting: BTreeMap<_, _> = by_posting.collect();
+        let bid_of = |terms: &Terms| {
+            let auction = by_posting.get(&(terms.posting.reference, terms.posting.version))?;
+            Some(sheet::Bid {
+                auction: *auction,
+                input: terms.input,
+                slot: 0,
+                version: TERMS_VERSION,
+                withdrawn: false,
+            })
+        };
         let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for progress in sheets {
             let filled = &progress.sheet;
-            for (bid, value) in filled.sheet.header.bids.iter().zip(&filled.values) {
+            let header = &filled.sheet.header;
+            let rows = header
+                .bids
+                .iter()
+                .copied()
+                .map(Some)
+                .chain(header.terms.iter().map(bid_of));
+            for (bid, value) in rows.zip(&filled.values) {
+                let Some(bid) = bid else { continue };
                 let value = value
                     .as_deref()
-                    .and_then(|text| serde_json::from_str(text).ok());
+                    .and_then(|text| canonical(self.interface(), bid.input, text));
                 let content = Content {
                     version: bid.version,
                     withdrawn: bid.withdrawn,
@@ -352,6 +520,7 @@ impl Bidder {
                 auction,
                 input: input.name.clone(),
                 slot,
+                reference: own.get(&auction).map(|posted| posted.reference),
                 content,
                 status,
                 receipts: progress.receipts,

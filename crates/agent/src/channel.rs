@@ -2,25 +2,28 @@
 //!
 //! Once the agent has gone, another user may listen there, at any moment. So each request and each
 //! answer is encrypted with AES-256-GCM, under a key that only the page's address holds. The page's
-//! half is `page/api.js`.
+//! half is `page/api.js`. A [colleague's](crate::colleagues) page talks in the same way, inside TLS.
 //!
 //! A message is a random nonce and a ciphertext. Its plaintext is a line of JSON, the *head*, and
 //! then the body. An answer's associated data is its request's nonce, so it passes for no other.
 
 use crate::{
     arrivals::{Click, Position, next_serial},
+    guard::Caller,
     problem::Problem,
-    routes::BODY_BYTES_MAX,
+    routes::{BODY_BYTES_MAX, IDEMPOTENCY_KEY, IF_DEPLOYMENT},
     socket::Backlog,
 };
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use axum::{
+    Extension,
     body::{Body, to_bytes},
-    extract::{ConnectInfo, Request, State},
+    extract::{ConnectInfo, Request},
     http::{StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use std::{collections::VecDeque, sync::Arc};
@@ -33,12 +36,26 @@ const MESSAGE_BYTES_MAX: usize = BODY_BYTES_MAX + 2 * PADDING_BYTES;
 /// How many reads are remembered one by one.
 const READS_MAX: usize = 4096;
 
+/// It lasts only as long as this process, as the serials do.
+pub struct ChannelKey([u8; 32]);
+
+impl ChannelKey {
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+
+    pub fn for_the_page(&self) -> String {
+        hex::encode(self.0)
+    }
+}
+
 pub struct Channel {
-    secret: [u8; 32],
+    pub secret: ChannelKey,
     key: LessSafeKey,
     /// The highest [`Head::after`] of any request that was let change something.
     last_change: tokio::sync::Mutex<u64>,
-    backlog: Option<Backlog>,
+    /// Of every listener for programs.
+    backlogs: Vec<Backlog>,
     reads: Mutex<Reads>,
 }
 
@@ -74,23 +91,22 @@ struct Head {
     after: u64,
     /// What led to a change.
     click: Option<Click>,
+    /// The header `If-Deployment`.
+    deployment: Option<String>,
+    /// The header `Idempotency-Key`.
+    idempotency_key: Option<String>,
 }
 
 impl Channel {
-    pub fn new(backlog: Option<Backlog>) -> Self {
-        let secret: [u8; 32] = rand::random();
-        let key = UnboundKey::new(&AES_256_GCM, &secret).expect("the key has the right length");
+    pub fn new(secret: ChannelKey, backlogs: Vec<Backlog>) -> Self {
+        let key = UnboundKey::new(&AES_256_GCM, &secret.0).expect("the key has the right length");
         Self {
             secret,
             key: LessSafeKey::new(key),
             last_change: tokio::sync::Mutex::new(0),
-            backlog,
+            backlogs,
             reads: Mutex::default(),
         }
-    }
-
-    pub fn key_for_the_page(&self) -> String {
-        hex::encode(self.secret)
     }
 
     /// `None` unless a holder of the key has made it.
@@ -127,7 +143,7 @@ impl Channel {
     /// The page's changes are in the order of their serials, whatever connections bring them.
     async fn admit_change(&self, after: u64, click: Option<Click>) -> Result<Position, Problem> {
         // Asked for at once, so that several changes wait side by side.
-        let cleared = self.backlog.as_ref().map(Backlog::cleared);
+        let cleared = Vec::from_iter(self.backlogs.iter().map(Backlog::cleared));
         // This lock is fair, so the changes that wait below keep their order.
         let mut last_change = self.last_change.lock().await;
         // Whoever has held the near end of a tunnel could repeat a bid, or bring it after its own
@@ -137,9 +153,7 @@ impl Channel {
         }
         // Also if it is refused below, or a repeat could send what was called unsent.
         *last_change = after;
-        if let Some(cleared) = cleared
-            && !cleared.await
-        {
+        if join_all(cleared).await.contains(&false) {
             return Err(Problem::new(
                 StatusCode::SERVICE_UNAVAILABLE,
                 "nothing was sent, because the agent cannot accept its programs' connections, which may be earlier; try again",
@@ -150,6 +164,7 @@ impl Channel {
 
     async fn carry_out(
         &self,
+        caller: Caller,
         nonce: [u8; NONCE_LEN],
         head: Head,
         body: Body,
@@ -159,6 +174,14 @@ impl Channel {
             .method(head.method.as_str())
             .uri(head.path)
             .header(header::CONTENT_TYPE, head.content_type)
+            .extension(caller);
+        if let Some(deployment) = head.deployment {
+            request = request.header(IF_DEPLOYMENT, deployment);
+        }
+        if let Some(key) = head.idempotency_key {
+            request = request.header(IDEMPOTENCY_KEY, key);
+        }
+        let mut request = request
             .body(body)
             .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
         if !request.method().is_safe() {
@@ -172,7 +195,7 @@ impl Channel {
         // An answer is encrypted as a whole, and a stream never ends.
         let kind = response.headers().get(header::CONTENT_TYPE);
         if kind.is_some_and(|kind| kind == "text/event-stream") {
-            let reason = "only agent.sock has streams";
+            let reason = "streams are for programs";
             return Err(Problem::new(StatusCode::NOT_FOUND, reason));
         }
         Ok(response)
@@ -181,7 +204,8 @@ impl Channel {
 
 /// Passes the request that is inside a message on to the API. Nothing else gets there.
 pub async fn translate(
-    State(channel): State<Arc<Channel>>,
+    Extension(channel): Extension<Arc<Channel>>,
+    Extension(caller): Extension<Caller>,
     outer: Request,
     api: Next,
 ) -> Result<Vec<u8>, Problem> {
@@ -197,7 +221,7 @@ pub async fn translate(
     drop(message);
 
     let response = channel
-        .carry_out(nonce, head, body, api)
+        .carry_out(caller, nonce, head, body, api)
         .await
         .into_response();
     let status = response.status();
@@ -209,9 +233,12 @@ pub async fn translate(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::socket::Socket;
+    use crate::{connections::Connections, socket::Socket};
     use axum::serve::Listener;
-    use std::os::unix::net::UnixStream;
+    use std::{
+        net::{Ipv4Addr, TcpStream},
+        os::unix::net::UnixStream,
+    };
 
     /// Finding 269.
     #[tokio::test]
@@ -220,10 +247,26 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("s");
         let listener = tokio::net::UnixListener::bind(&path).unwrap();
-        let (mut socket, backlog) = Socket::new(listener).unwrap();
-        let channel = Channel::new(Some(backlog));
+        let (socket, backlog) = Socket::unix(listener, Connections::default()).unwrap();
+        let channel = Channel::new(ChannelKey::random(), vec![backlog]);
         let _programs = [(); WAITING].map(|()| UnixStream::connect(&path).unwrap());
 
+        assert_eq!(accepted_before_a_click(socket, channel).await, WAITING);
+    }
+
+    #[tokio::test]
+    async fn and_after_all_that_waits_at_the_colleagues_port() {
+        const WAITING: usize = 50;
+        let loopback = (Ipv4Addr::LOCALHOST, 0).into();
+        let (socket, backlog) = Socket::tcp(loopback, Connections::default()).unwrap();
+        let channel = Channel::new(ChannelKey::random(), vec![backlog]);
+        let address = (Ipv4Addr::LOCALHOST, socket.port().unwrap());
+        let _programs = [(); WAITING].map(|()| TcpStream::connect(address).unwrap());
+
+        assert_eq!(accepted_before_a_click(socket, channel).await, WAITING);
+    }
+
+    async fn accepted_before_a_click(mut socket: impl Listener, channel: Channel) -> usize {
         let mut accepted = 0;
         let accepting = async {
             loop {
@@ -236,6 +279,6 @@ mod tests {
             position = channel.admit_change(1, None) => assert!(position.is_ok()),
             () = accepting => {}
         }
-        assert_eq!(accepted, WAITING, "a click has overtaken a program");
+        accepted
     }
 }

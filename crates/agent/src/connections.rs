@@ -1,8 +1,12 @@
-//! Keeping only so many of programs' connections, so that descriptors are left for the disk.
+//! Keeping only so many connections of programs and colleagues, so that descriptors are left for the
+//! disk.
 //!
 //! As on the page's port, a new connection displaces the oldest. If it were turned away instead, a
-//! program that leaks streams would keep every later bid out.
+//! program that leaks streams would keep every later bid out. A connection to the TLS port is a
+//! stranger's until it has shown a token, and a stranger displaces only strangers.
 
+use crate::arrivals::next_serial;
+use bulkhead_host::open_file_limit;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -11,67 +15,137 @@ use std::{
     sync::Arc,
     task::{Context, Poll, Waker},
 };
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::UnixStream,
-};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-/// Those that are open, by serial number, and so from the oldest.
-#[derive(Clone, Default)]
-pub struct Connections(Arc<Mutex<BTreeMap<u64, Open>>>);
+const STRANGERS_MAX: usize = 512;
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + 'static> Stream for T {}
+
+#[derive(Clone, Copy)]
+pub enum Peer {
+    Known,
+    Stranger,
+}
+
+#[derive(Clone)]
+pub struct Connections(Arc<Mutex<Groups>>);
+
+struct Groups {
+    known: Group,
+    strangers: Group,
+}
+
+struct Group {
+    /// By serial number, and so from the oldest.
+    open: BTreeMap<u64, Open>,
+    count_max: usize,
+}
 
 struct Open {
-    stream: UnixStream,
+    stream: Pin<Box<dyn Stream>>,
     /// Of the one task that serves it.
     waker: Waker,
 }
 
 /// It fails at everything once it has been displaced.
-pub struct Connection {
+pub struct Connection(Handle);
+
+/// Names a connection, and does not keep it open.
+#[derive(Clone)]
+pub struct Handle {
     connections: Connections,
     serial: u64,
 }
 
-impl Connections {
-    /// The serial must be higher than any before.
-    pub fn add(&self, serial: u64, stream: UnixStream) -> Connection {
-        let waker = Waker::noop().clone();
-        self.0.lock().insert(serial, Open { stream, waker });
-        Connection {
-            connections: self.clone(),
-            serial,
+impl Group {
+    /// The descriptors of those that it displaces are free when this returns.
+    fn insert(&mut self, serial: u64, open: Open) {
+        while self.open.len() >= self.count_max
+            && let Some((_, oldest)) = self.open.pop_first()
+        {
+            oldest.waker.wake();
         }
+        self.open.insert(serial, open);
+    }
+}
+
+impl Default for Connections {
+    /// The page's port has an eighth of the descriptors, and each known connection may also have a
+    /// file of the archive open.
+    fn default() -> Self {
+        let limit = open_file_limit();
+        Self::new(limit / 4, STRANGERS_MAX.min(limit / 16))
+    }
+}
+
+impl Connections {
+    pub fn new(known_max: usize, strangers_max: usize) -> Self {
+        let group = |count_max| Group {
+            open: BTreeMap::new(),
+            count_max,
+        };
+        Self(Arc::new(Mutex::new(Groups {
+            known: group(known_max),
+            strangers: group(strangers_max),
+        })))
     }
 
-    /// The descriptors of the others are free when this returns.
-    pub fn keep_newest(&self, count: usize) {
-        let mut open = self.0.lock();
-        while open.len() > count {
-            if let Some((_, oldest)) = open.pop_first() {
-                oldest.waker.wake();
-            }
+    pub fn add(&self, stream: impl Stream, peer: Peer) -> Connection {
+        let serial = next_serial();
+        let open = Open {
+            stream: Box::pin(stream),
+            waker: Waker::noop().clone(),
+        };
+        let mut groups = self.0.lock();
+        match peer {
+            Peer::Known => groups.known.insert(serial, open),
+            Peer::Stranger => groups.strangers.insert(serial, open),
+        }
+        Connection(Handle {
+            connections: self.clone(),
+            serial,
+        })
+    }
+}
+
+impl Handle {
+    /// From now on no stranger displaces it.
+    pub fn mark_known(&self) {
+        let mut groups = self.connections.0.lock();
+        if let Some(open) = groups.strangers.open.remove(&self.serial) {
+            groups.known.insert(self.serial, open);
         }
     }
 }
 
 impl Connection {
+    pub fn handle(&self) -> Handle {
+        self.0.clone()
+    }
+
     fn poll<T>(
         &self,
         context: &mut Context,
-        action: impl FnOnce(Pin<&mut UnixStream>, &mut Context) -> Poll<io::Result<T>>,
+        action: impl FnOnce(Pin<&mut dyn Stream>, &mut Context) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
-        let mut connections = self.connections.0.lock();
-        let Some(open) = connections.get_mut(&self.serial) else {
+        let serial = &self.0.serial;
+        let Groups { known, strangers } = &mut *self.0.connections.0.lock();
+        let open = known.open.get_mut(serial);
+        let Some(open) = open.or_else(|| strangers.open.get_mut(serial)) else {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         };
         open.waker.clone_from(context.waker());
-        action(Pin::new(&mut open.stream), context)
+        action(open.stream.as_mut(), context)
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.connections.0.lock().remove(&self.serial);
+        let mut groups = self.0.connections.0.lock();
+        groups.known.open.remove(&self.0.serial);
+        groups.strangers.open.remove(&self.0.serial);
     }
 }
 
@@ -106,26 +180,53 @@ impl AsyncWrite for Connection {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tokio::io::AsyncReadExt;
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::UnixStream,
+    };
+
+    fn connect(connections: &Connections, peer: Peer) -> (Connection, UnixStream) {
+        let (ours, theirs) = UnixStream::pair().unwrap();
+        (connections.add(ours, peer), theirs)
+    }
+
+    async fn is_open(connection: &mut Connection) -> bool {
+        connection.write_u8(0).await.is_ok()
+    }
 
     /// Finding 279.
     #[tokio::test]
     async fn only_the_oldest_is_closed_and_its_task_ends() {
-        let connections = Connections::default();
-        let connect = |serial| {
-            let (ours, theirs) = UnixStream::pair().unwrap();
-            (connections.add(serial, ours), theirs)
-        };
-        let (mut oldest, mut its_program) = connect(0);
-        let _newest = connect(1);
+        let connections = Connections::new(2, 1);
+        let (mut oldest, mut its_program) = connect(&connections, Peer::Known);
         // One that has ended takes no room.
-        drop(connect(2));
+        drop(connect(&connections, Peer::Known));
+        let mut second = connect(&connections, Peer::Known);
+        assert!(is_open(&mut oldest).await);
+        its_program.read_u8().await.unwrap();
         let serving = tokio::spawn(async move { oldest.read_u8().await });
         tokio::task::yield_now().await;
 
-        connections.keep_newest(1);
-        assert_eq!(Vec::from_iter(connections.0.lock().keys()), [&1]);
+        let mut newest = connect(&connections, Peer::Known);
         assert!(its_program.read_u8().await.is_err());
         assert!(serving.await.unwrap().is_err());
+        assert!(is_open(&mut second.0).await && is_open(&mut newest.0).await);
+    }
+
+    #[tokio::test]
+    async fn strangers_displace_only_strangers_and_colleagues_count_with_programs() {
+        let connections = Connections::new(2, 2);
+        let mut program = connect(&connections, Peer::Known);
+        let mut colleague = connect(&connections, Peer::Stranger);
+        colleague.0.handle().mark_known();
+        let mut strangers = [(); 5].map(|()| connect(&connections, Peer::Stranger));
+        for (index, (stranger, _)) in strangers.iter_mut().enumerate() {
+            assert_eq!(is_open(stranger).await, index >= 3);
+        }
+        assert!(is_open(&mut program.0).await && is_open(&mut colleague.0).await);
+
+        strangers[4].0.handle().mark_known();
+        assert!(!is_open(&mut program.0).await);
+        assert!(is_open(&mut colleague.0).await);
     }
 }

@@ -1,4 +1,5 @@
-//! Who may use the agent's port, which is for its page. Programs have the socket.
+//! Who may use the agent's port, which is for its page. Programs have the socket, and
+//! [colleagues](crate::colleagues) a port of their own.
 //!
 //! - Other machines cannot connect: it listens on the loopback interface only.
 //! - Other users of this machine can connect, but lack the token, which is new at each start.
@@ -9,7 +10,7 @@
 //! The token only keeps strangers from making the agent read and hold what they send. Whoever takes
 //! the port sees it. What lets a caller bid or read is the key of the [channel](crate::channel).
 
-use crate::problem::Problem;
+use crate::{problem::Problem, tokens::Colleague};
 use axum::{
     extract::{Request, State},
     http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header},
@@ -18,7 +19,7 @@ use axum::{
 };
 use std::{net::SocketAddr, sync::Arc};
 
-/// No answer on the port is ever a page, or part of one.
+/// No answer is a page, or part of one, unless it has a policy of its own.
 const ON_EVERY_RESPONSE: [(HeaderName, &str); 4] = [
     (
         header::CONTENT_SECURITY_POLICY,
@@ -42,6 +43,25 @@ const FOR_THE_PAGE: [(HeaderName, &str); 3] = [
 const ADVICE: &str =
     "open the address that the agent last printed; a program uses agent.sock in its folder";
 
+/// Every request that reaches the API has one among its extensions.
+#[derive(Clone)]
+pub enum Caller {
+    Owner,
+    Colleague(Colleague),
+}
+
+impl Caller {
+    pub fn check_owner(&self) -> Result<(), Problem> {
+        match self {
+            Self::Owner => Ok(()),
+            Self::Colleague(_) => Err(Problem::new(
+                StatusCode::FORBIDDEN,
+                "only the owner can do that, on the agent's own machine",
+            )),
+        }
+    }
+}
+
 pub struct Guard {
     pub address: SocketAddr,
     pub token: String,
@@ -64,12 +84,30 @@ impl Guard {
     }
 
     fn has_token(&self, headers: &HeaderMap) -> bool {
-        let shown = headers
-            .get(header::AUTHORIZATION)
-            .and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
         // These hashes are compared in constant time.
-        shown.is_some_and(|shown| blake3::hash(shown) == blake3::hash(self.token.as_bytes()))
+        blake3::hash(token_in(headers)) == blake3::hash(self.token.as_bytes())
     }
+}
+
+/// Empty if there is none.
+pub fn token_in(headers: &HeaderMap) -> &[u8] {
+    let shown = headers.get(header::AUTHORIZATION);
+    let token = shown.and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
+    token.unwrap_or_default()
+}
+
+pub fn unauthorized(advice: &str) -> Response {
+    let problem = Problem::new(StatusCode::UNAUTHORIZED, advice);
+    ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
+}
+
+/// Adds what keeps other pages and caches from using an answer.
+pub fn protect(mut response: Response) -> Response {
+    for (name, text) in ON_EVERY_RESPONSE {
+        let entry = response.headers_mut().entry(name);
+        entry.or_insert(HeaderValue::from_static(text));
+    }
+    response
 }
 
 fn is_from_a_file(headers: &HeaderMap) -> bool {
@@ -91,21 +129,14 @@ pub async fn refuse_strangers(
     next: Next,
 ) -> Response {
     let headers = request.headers();
-    let mut response = if !guard.is_for_us(headers) || !is_from_a_file(headers) {
+    let response = if !guard.is_for_us(headers) || !is_from_a_file(headers) {
         Problem::new(StatusCode::FORBIDDEN, ADVICE).into_response()
     } else if is_preflight(&request) {
         (FOR_THE_PAGE, StatusCode::NO_CONTENT).into_response()
     } else if guard.has_token(headers) {
         (FOR_THE_PAGE, next.run(request).await).into_response()
     } else {
-        let scheme = [(header::WWW_AUTHENTICATE, "Bearer")];
-        let problem = Problem::new(StatusCode::UNAUTHORIZED, ADVICE);
-        (FOR_THE_PAGE, scheme, problem).into_response()
+        (FOR_THE_PAGE, unauthorized(ADVICE)).into_response()
     };
-    for (name, text) in ON_EVERY_RESPONSE {
-        response
-            .headers_mut()
-            .insert(name, HeaderValue::from_static(text));
-    }
-    response
+    protect(response)
 }

@@ -1,5 +1,5 @@
 //! A bidder's own program. It holds the key, and offers a JSON API and a web page to its owner
-//! alone.
+//! alone, unless the owner lets colleagues in.
 //!
 //! Bids are sealed here, and results are verified and decrypted here. The page is part of this
 //! executable, so no operator ever serves code that sees a bid. No bid is written to a log.
@@ -10,33 +10,48 @@
 
 mod archive;
 mod arrivals;
+mod awards;
 mod bidder;
 mod bids;
 mod channel;
+mod colleagues;
 mod connections;
+mod digits;
+mod files;
 mod guard;
 mod orders;
 mod page;
 mod port;
+pub mod postings;
+mod preferences;
 mod problem;
 mod program;
+mod proofs;
 mod results;
 mod routes;
+mod schemas;
 mod socket;
+mod standing;
 mod status;
+mod successor;
 #[cfg(test)]
 mod tests;
+mod tls;
+mod tokens;
 
 pub use port::HttpPort;
+pub use preferences::NAMES_FILE;
+pub use tls::{Remote, Site};
 
 use anyhow::{Context, Result};
 use arrivals::Position;
 use bidder::AgentContext;
-use bulkhead_client::{Config, Focus};
+use bulkhead_client::{Client, Config, Focus};
 use bulkhead_host::{Host, PlainListener};
-use channel::Channel;
+use channel::{Channel, ChannelKey};
+use connections::Connections;
 use guard::Guard;
-use socket::Socket;
+use socket::{Backlog, Socket, Unix};
 use std::{
     convert::Infallible,
     fs,
@@ -49,6 +64,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+use tls::{TlsPort, Visit};
 use tokio::net::{TcpListener, UnixListener};
 
 /// In the bidder's folder while the agent runs. It is all that programs are told of: unlike a port, no other
@@ -63,9 +79,12 @@ pub struct Agent {
     context: Arc<AgentContext>,
     config: Config,
     listener: TcpListener,
-    socket: Option<Socket>,
+    socket: Option<Socket<Unix>>,
+    tls: Option<(TlsPort, Backlog)>,
+    backlog: Option<Backlog>,
+    connections: Connections,
     guard: Arc<Guard>,
-    channel: Arc<Channel>,
+    key: ChannelKey,
     notice: Notice,
 }
 
@@ -79,21 +98,33 @@ impl Agent {
         let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
         let guard = Guard::new(listener.local_addr()?);
         let notice = Notice(home.into());
+        let connections = Connections::default();
         // Some file systems have no sockets. The page works without one.
         let (socket, backlog) = listen_privately(home)
-            .and_then(Socket::new)
+            .and_then(|listener| Socket::unix(listener, connections.clone()))
             .inspect_err(|error| tracing::warn!(%error, "cannot make {SOCKET_FILE}"))
             .ok()
             .unzip();
         Ok(Self {
-            context: Arc::new(AgentContext::new(host, &config)),
+            context: Arc::new(AgentContext::open(host, &config, home)?),
             config,
             listener,
             socket,
+            tls: None,
+            backlog,
+            connections,
             guard: Arc::new(guard),
-            channel: Arc::new(Channel::new(backlog)),
+            key: ChannelKey::random(),
             notice,
         })
+    }
+
+    /// Listens for other machines too, over TLS. Only colleagues' tokens count there.
+    pub async fn share(&mut self, remote: Remote) -> Result<Site> {
+        let connections = self.connections.clone();
+        let (port, backlog, site) = TlsPort::open(remote, &self.notice.0, connections).await?;
+        self.tls = Some((port, backlog));
+        Ok(self.context.site.get_or_init(|| site).clone())
     }
 
     /// Puts the page into the bidder's folder, and gives its address there. The agent's own address and
@@ -110,20 +141,26 @@ impl Agent {
         let file = write().context("cannot put the page into the bidder's folder")?;
         let path = page::escaped(file.as_os_str().as_bytes());
         let Guard { address, token } = &*self.guard;
-        let key = self.channel.key_for_the_page();
+        let key = self.key.for_the_page();
         Ok(format!("file://{path}#{address}/{token}/{key}"))
     }
 
-    /// Ends once the running agent has been welcomed by the operators.
-    pub fn welcomed(&self) -> impl Future<Output = ()> + use<> {
+    /// Gives the running agent's client, once the operators have welcomed it.
+    pub fn welcomed(&self) -> impl Future<Output = Option<Client>> + use<> {
         let mut bidder = self.context.bidder.subscribe();
-        async move { drop(bidder.wait_for(Option::is_some).await) }
+        async move {
+            let welcomed = bidder.wait_for(Option::is_some).await.ok()?;
+            Some(welcomed.as_ref()?.client.clone())
+        }
     }
 
     /// Ends only if it cannot go on: the disk has failed, or the operators have certified two histories.
     pub async fn run(self, focus: Focus) -> Result<Infallible> {
         let port = HttpPort(PlainListener::new(self.listener, CONNECTIONS_MAX));
-        let for_port = routes::for_port(self.context.clone(), self.guard, self.channel);
+        let (tls, tls_backlog) = self.tls.unzip();
+        let backlogs: Vec<_> = self.backlog.into_iter().chain(tls_backlog).collect();
+        let channel = Channel::new(self.key, backlogs.clone());
+        let for_port = routes::for_port(self.context.clone(), self.guard, channel);
         let on_port = axum::serve(port, for_port);
         let on_socket = async {
             let Some(socket) = self.socket else {
@@ -133,7 +170,14 @@ impl Agent {
             let api = api.into_make_service_with_connect_info::<Position>();
             axum::serve(socket, api).await
         };
-        let serving = futures::future::try_join(on_port.into_future(), on_socket);
+        let on_tls = async {
+            let Some(port) = tls else {
+                return std::future::pending().await;
+            };
+            let api = routes::for_tls(self.context.clone(), backlogs);
+            axum::serve(port, api.into_make_service_with_connect_info::<Visit>()).await
+        };
+        let serving = futures::future::try_join3(on_port.into_future(), on_socket, on_tls);
         tokio::select! {
             biased;
             outcome = self.context.attend(self.config, &self.notice.0, focus) => outcome,

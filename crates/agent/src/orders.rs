@@ -4,7 +4,7 @@ use crate::problem::{Complaint, Problem};
 use axum::http::StatusCode;
 use bulkhead_client::{Listing, Order};
 use bulkhead_language::interface::{Interface, Shape};
-use bulkhead_language::table;
+use bulkhead_language::table::{self, Parsed};
 use bulkhead_primitives::Party;
 use serde::{Deserialize, Deserializer, de::DeserializeOwned};
 use serde_json::Value;
@@ -71,9 +71,9 @@ pub fn check_lines(text: &[u8], what: &str) -> Result<(), Problem> {
     at_most(ROWS_MAX, lines.skip(1).count(), what)
 }
 
-pub fn from_csv(text: &[u8], shape: &Shape) -> Result<Rows, Problem> {
+pub fn from_csv(text: &[u8], shape: &Shape) -> Result<Parsed<NewBid>, Problem> {
     check_lines(text, "bids")?;
-    let rows = table::bids(text, shape).map_err(Problem::invalid)?;
+    let Parsed { rows, notes } = table::bids(text, shape).map_err(Problem::invalid)?;
     let new = |table::Bid {
                    auction,
                    slot,
@@ -84,10 +84,11 @@ pub fn from_csv(text: &[u8], shape: &Shape) -> Result<Rows, Problem> {
         withdraw: value.is_none(),
         value,
     };
-    Ok(rows
+    let rows = rows
         .into_iter()
         .map(|(line, bid)| (line, bid.map(new)))
-        .collect())
+        .collect();
+    Ok(Parsed { rows, notes })
 }
 
 /// The auctions of those rows that could be read.
@@ -95,6 +96,21 @@ pub fn auctions_of(rows: &Rows) -> Vec<u32> {
     rows.iter()
         .filter_map(|(_, bid)| Some(bid.as_ref().ok()?.auction))
         .collect()
+}
+
+/// The rows of a repeat as orders. They are only compared with the first request's slots.
+pub fn unchecked(rows: Rows, input: u8) -> Result<Vec<Order>, Problem> {
+    let order = |(row, bid): (usize, Result<NewBid, String>)| {
+        let bid = bid.map_err(|error| Problem::in_rows("bid", vec![Complaint { row, error }]))?;
+        Ok(Order {
+            auction: bid.auction,
+            input,
+            slot: bid.slot,
+            version: None,
+            value: bid.value,
+        })
+    };
+    rows.into_iter().map(order).collect()
 }
 
 /// The rows as orders of `party` for one input, or all that is wrong with them.
@@ -199,7 +215,7 @@ mod tests {
     }
 
     fn csv(text: &str) -> Value {
-        offers(|shape| from_csv(text.as_bytes(), shape))
+        offers(|shape| Ok(from_csv(text.as_bytes(), shape)?.rows))
     }
 
     #[test]

@@ -2,14 +2,15 @@
 //!
 //! A browser's own storage will not do, since it is tied to a port and to one device.
 
-use crate::{archive, bidder::AgentContext, problem::Problem};
+use crate::{bidder::AgentContext, files, problem::Problem};
+use anyhow::{Context, Result};
 use axum::{
     Json,
     body::Bytes,
     extract::{DefaultBodyLimit, State},
 };
 use serde_json::{Map, Value};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io::ErrorKind, sync::Arc};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// In the party's folder, if it likes: a JSON object such as `{"shipper-3": "Alder Paper"}`.
@@ -18,6 +19,23 @@ const PREFERENCES_FILE: &str = "preferences.json";
 const PREFERENCES_BYTES_MAX: usize = 256 << 10;
 
 type Shared = State<Arc<AgentContext>>;
+
+impl AgentContext {
+    /// A person writes this file, so it has no checksum.
+    pub async fn names(&self) -> Result<BTreeMap<String, String>> {
+        let file = self.home.join(NAMES_FILE);
+        let parse = |bytes: std::io::Result<Vec<u8>>| match bytes {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeMap::new()),
+            bytes => {
+                let bytes = bytes?;
+                let text = str::from_utf8(&bytes).context("save it as UTF-8")?;
+                anyhow::Ok(serde_json::from_str(text.trim_start_matches('\u{feff}'))?)
+            }
+        };
+        parse(tokio::fs::read(&file).await)
+            .with_context(|| format!("cannot read {}", file.display()))
+    }
+}
 
 pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     OpenApiRouter::new()
@@ -33,8 +51,7 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     (status = OK, description = "By party", body = BTreeMap<String, String>),
 ))]
 async fn names(State(context): Shared) -> Result<Json<BTreeMap<String, String>>, Problem> {
-    let file = context.bidder().await?.home.join(NAMES_FILE);
-    Ok(Json(archive::read(&file).await?.unwrap_or_default()))
+    Ok(Json(context.names().await?))
 }
 
 /// The page's settings, such as its kept searches
@@ -42,8 +59,12 @@ async fn names(State(context): Shared) -> Result<Json<BTreeMap<String, String>>,
     (status = OK, description = "As they were last put", body = Object),
 ))]
 async fn preferences(State(context): Shared) -> Result<Json<Map<String, Value>>, Problem> {
-    let file = context.bidder().await?.home.join(PREFERENCES_FILE);
-    Ok(Json(archive::read(&file).await?.unwrap_or_default()))
+    let file = context.party_folder.join(PREFERENCES_FILE);
+    // Nothing is bid on them, so the page can start without.
+    let preferences = files::read_checked(&file)
+        .await
+        .inspect_err(|error| tracing::warn!(%error, "the page's settings are lost"));
+    Ok(Json(preferences.ok().flatten().unwrap_or_default()))
 }
 
 /// Replace the page's settings
@@ -54,9 +75,9 @@ async fn put_preferences(
     State(context): Shared,
     body: Bytes,
 ) -> Result<Json<Map<String, Value>>, Problem> {
-    let preferences = serde_json::from_slice(&body)
+    let preferences: Map<_, _> = serde_json::from_slice(&body)
         .map_err(|error| Problem::invalid(format!("expected a JSON object: {error}")))?;
-    let file = context.bidder().await?.home.join(PREFERENCES_FILE);
-    archive::write_privately(file, body.into()).await?;
+    let file = context.party_folder.join(PREFERENCES_FILE);
+    files::write_checked(file, &preferences).await?;
     Ok(Json(preferences))
 }

@@ -7,6 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
+use std::collections::BTreeSet;
 use utoipa::ToSchema;
 
 /// Why a request was not carried out. It may quote a bid, so it goes to the caller and never to a log.
@@ -15,9 +16,37 @@ pub struct Problem {
     #[serde(skip)]
     status: StatusCode,
     error: String,
-    /// Every bid or posting that is wrong.
+    /// Every bid or posting that is wrong or in doubt.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     rows: Vec<Complaint>,
+    /// If the request is meant as it stands, send it again with each of these in its query, as in `?replace=true`.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    confirm: BTreeSet<Doubt>,
+}
+
+/// Why a request may not be what its caller means.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// It would change a posting that stands.
+    Replace,
+    /// Another round has a posting with the same reference.
+    Repost,
+    /// A posting has a date in the past, or an amount of zero.
+    Unusual,
+    /// A standing bid matches no auction that is open, so its price has not been seen in use.
+    Unmatched,
+}
+
+impl Doubt {
+    fn flag(self) -> &'static str {
+        match self {
+            Self::Replace => "replace=true",
+            Self::Repost => "repost=true",
+            Self::Unusual => "unusual=true",
+            Self::Unmatched => "unmatched=true",
+        }
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -33,6 +62,7 @@ impl Problem {
             status,
             error: error.into(),
             rows: Vec::new(),
+            confirm: BTreeSet::new(),
         }
     }
 
@@ -50,6 +80,19 @@ impl Problem {
         Self {
             rows,
             ..Self::invalid(format!("nothing was sent, because {wrong} wrong"))
+        }
+    }
+
+    pub fn in_doubt(reason: &str, confirm: BTreeSet<Doubt>, rows: Vec<Complaint>) -> Self {
+        let flags: Vec<_> = confirm.iter().map(|doubt| doubt.flag()).collect();
+        let error = format!(
+            "{reason}; if that is meant, send it again with ?{}",
+            flags.join("&")
+        );
+        Self {
+            rows,
+            confirm,
+            ..Self::new(StatusCode::CONFLICT, error)
         }
     }
 

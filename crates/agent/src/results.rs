@@ -20,9 +20,10 @@ pub struct Results {
     stage: u8,
     proof: Proof,
     /// Those in which this party bid, is a parameter, gets an output or is named by a public output or an abort, in this stage or an earlier one; or all, with `--all`.
-    auctions: Vec<AuctionResult>,
+    pub auctions: Vec<AuctionResult>,
 }
 
+/// What the agent has checked. A proof for others is at `/v1/rounds/{round}/proofs/{auction}/award`.
 #[derive(Serialize, Deserialize, ToSchema)]
 struct Proof {
     /// The hash that covers every result of this window and of all before it. It is the same for every bidder.
@@ -32,13 +33,13 @@ struct Proof {
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
-struct AuctionResult {
-    auction: u32,
-    parameters: Value,
+pub struct AuctionResult {
+    pub auction: u32,
+    pub parameters: Value,
     /// The outputs to everyone, by name. Null after an abort.
-    public: Option<Value>,
+    pub public: Option<Value>,
     /// The outputs that only this party could decrypt, if there are any.
-    private: Option<Value>,
+    pub private: Option<Value>,
     /// If the auction ended in an abort: whose fault that was.
     guilty: Option<String>,
     /// The bidders who signed two versions of one bid.
@@ -82,7 +83,13 @@ impl Bidder {
             return Ok(results);
         }
         let published = self.client.results(window, &self.focus).await?;
-        let results = self.describe(window, &published)?;
+        self.keep(window, &published).await
+    }
+
+    /// The awards come first, since a window whose results are archived is not looked at again.
+    async fn keep(&self, window: Window, published: &Published) -> Result<Results> {
+        let results = self.describe(window, published)?;
+        self.keep_awards(window, &results).await?;
         self.archive.keep_results(window, &results).await?;
         Ok(results)
     }
@@ -91,8 +98,7 @@ impl Bidder {
         loop {
             let published = self.client.results(window, &self.focus).await?;
             if !self.archive.has(window) {
-                let results = self.describe(window, &published)?;
-                self.archive.keep_results(window, &results).await?;
+                self.keep(window, &published).await?;
             }
             let next = window.next(self.stages());
             self.awaited
@@ -100,6 +106,9 @@ impl Bidder {
             // Bids that are not archived now are when somebody asks for them.
             if next.round > window.round && !self.client.sheets(window.round).await?.is_empty() {
                 self.archive_bids(window.round).await?;
+            }
+            if next.round > window.round {
+                self.archive_postings(next.round).await?;
             }
             self.client.mark_read(&published.head.statement).await?;
             window = next;

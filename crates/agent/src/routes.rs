@@ -5,38 +5,51 @@
 
 use crate::{
     arrivals::Position,
-    bidder::{AgentContext, ListSource, TIMEOUT},
+    awards,
+    bidder::{AgentContext, Bidder, ListSource, TIMEOUT, Version},
     bids::{Bid, BidStatus, Sent},
     channel::{self, Channel},
-    guard::{self, Guard},
-    orders::{self, NewBid, Rows},
+    colleagues::{self, Colleagues},
+    digits,
+    guard::{self, Caller, Guard},
+    orders::{self, NewBid},
+    page, postings, preferences,
     problem::{self, Problem},
     program::{Auction, Description},
+    proofs,
     results::Results,
+    schemas,
+    socket::Backlog,
+    standing,
     status::Status,
+    successor, tokens,
 };
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::Bytes,
-    extract::{ConnectInfo, DefaultBodyLimit, Path, Query, State},
-    http::{HeaderMap, StatusCode, header},
-    middleware::{from_fn_with_state, map_response},
+    extract::{ConnectInfo, DefaultBodyLimit, FromRequestParts, Path, Query, State},
+    http::{HeaderMap, StatusCode, header, request::Parts},
+    middleware::{from_fn, from_fn_with_state, map_response},
     response::{
         IntoResponse, Response,
         sse::{Event, KeepAlive, Sse},
     },
-    routing::get,
+    routing::{get, post_service},
 };
-use bulkhead_language::interface::Shape;
-use futures::stream;
-use serde::Deserialize;
-use serde_json::Value;
+use bulkhead_client::RequestName;
+use bulkhead_language::{interface::Shape, table::Parsed};
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
 use utoipa::{IntoParams, IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// Enough for 200,000 bids as JSON.
 pub const BODY_BYTES_MAX: usize = 16 << 20;
+
+pub const IF_DEPLOYMENT: &str = "if-deployment";
+pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
 type Shared = State<Arc<AgentContext>>;
 type Answer<T> = Result<Json<T>, Problem>;
@@ -45,25 +58,56 @@ type Answer<T> = Result<Json<T>, Problem>;
 #[openapi(
     info(
         title = "Bulkhead agent",
-        description = "Bid as one party, and read verified results. A program connects to agent.sock in the \
-            bidder's folder. The port is for the page alone. Any error is a Problem: 503 while too few \
-            operators answer."
+        description = "Bid and post auctions as one party, and read verified results. A program connects to agent.sock in the \
+            bidder's folder, or with a colleague's token to the https address. The plain port is for the page alone. Any error is a \
+            Problem: 503 while too few operators answer. An integer beyond 2^53 - 1 is written \
+            as a string. A request with the header `If-Deployment: NAME` gets 412 once the owner has accepted a later version of the rule."
     ),
     components(schemas(Problem, Sent))
 )]
 struct Outline;
 
 /// The API, for whoever passes the guard and has the channel's key.
-pub fn for_port(context: Arc<AgentContext>, guard: Arc<Guard>, channel: Arc<Channel>) -> Router {
-    // The API routes by the request that was inside the message.
-    Router::new()
-        .fallback_service(for_socket(context))
-        .layer(from_fn_with_state(channel, channel::translate))
+pub fn for_port(context: Arc<AgentContext>, guard: Arc<Guard>, channel: Channel) -> Router {
+    through_channel(api(context))
+        .layer(Extension(Arc::new(channel)))
+        .layer(Extension(Caller::Owner))
         .layer(from_fn_with_state(guard, guard::refuse_strangers))
 }
 
 /// The socket's permissions are its guard, and no web page can reach one.
 pub fn for_socket(context: Arc<AgentContext>) -> Router {
+    for_programs(api(context)).layer(Extension(Caller::Owner))
+}
+
+/// Without a token, a caller gets only the page.
+pub fn for_tls(context: Arc<AgentContext>, backlogs: Vec<Backlog>) -> Router {
+    let api = api(context.clone());
+    let colleagues = Arc::new(Colleagues::new(context, backlogs));
+    Router::new()
+        .route("/", post_service(through_channel(api.clone())))
+        .route("/channel-key", get(colleagues::channel_key))
+        .fallback_service(for_programs(api))
+        .layer(from_fn_with_state(colleagues, colleagues::demand_token))
+        .route("/", get(page::for_colleagues))
+        .layer(from_fn(colleagues::refuse_other_pages))
+}
+
+/// The API routes by the request that was inside the message.
+fn through_channel(api: Router) -> Router {
+    Router::new()
+        .fallback_service(api)
+        .layer(from_fn(channel::translate))
+}
+
+/// Nothing would show when a second request on a connection was sent: see [`crate::arrivals`].
+fn for_programs(api: Router) -> Router {
+    let end_connection = async |response: Response| ([(header::CONNECTION, "close")], response);
+    api.layer(map_response(end_connection))
+}
+
+/// Each request needs a [`Caller`], and each change a [`Position`].
+fn api(context: Arc<AgentContext>) -> Router {
     let (api, description) = OpenApiRouter::with_openapi(Outline::openapi())
         .routes(routes!(status))
         .routes(routes!(program))
@@ -71,27 +115,44 @@ pub fn for_socket(context: Arc<AgentContext>) -> Router {
         .routes(routes!(bids))
         .routes(routes!(send_bids))
         .routes(routes!(put_bid, withdraw_bid))
+        .merge(postings::routes())
         .routes(routes!(results))
         .routes(routes!(stream_results))
-        .with_state(context)
+        .routes(routes!(proofs::prove_award))
+        .routes(routes!(proofs::prove_bids))
+        .merge(standing::routes())
+        .merge(preferences::routes())
+        .merge(awards::routes())
+        .merge(successor::routes())
+        .merge(tokens::routes())
+        .route_layer(from_fn_with_state(
+            context.clone(),
+            successor::check_version,
+        ))
+        .with_state(context.clone())
         .split_for_parts();
-    api.route("/openapi.json", get(async move || Json(description)))
+    // The program's own types are known once the operators have welcomed the agent.
+    let describe = async move || {
+        let mut description = json!(description);
+        schemas::widen(&mut description);
+        if let Some(bidder) = context.bidder.borrow().as_ref() {
+            schemas::specialise(&mut description, &bidder.description);
+        }
+        Json(description)
+    };
+    api.route("/openapi.json", get(describe))
+        .layer(from_fn(colleagues::refuse_changes_by_readers))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(map_response(problem::restate))
-        .layer(map_response(end_connection))
-}
-
-/// Nothing would show when a second request on a connection was sent: see [`crate::arrivals`].
-async fn end_connection(response: Response) -> impl IntoResponse {
-    ([(header::CONNECTION, "close")], response)
+        .layer(map_response(digits::keep))
 }
 
 /// Whether the cluster answers, and which round takes bids
 ///
 /// This never waits.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, description = "How things stand", body = Status)))]
-async fn status(State(context): Shared) -> Json<Status> {
-    Json(context.status())
+async fn status(State(context): Shared, Extension(caller): Extension<Caller>) -> Json<Status> {
+    Json(context.status(caller))
 }
 
 /// The deployed program: its inputs, its outputs, and what it releases
@@ -130,15 +191,15 @@ async fn bids(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-struct Checking {
-    /// Give what the agent has, without asking the operators. It may lack auctions, and show bids
+pub struct Checking {
+    /// Give what the agent has, without asking the operators. It may lack auctions, and show bids or postings
     /// that another folder has replaced. Without this, the answer in an outage is 503.
     #[serde(default)]
     unchecked: bool,
 }
 
 impl Checking {
-    fn source(&self) -> ListSource {
+    pub fn source(&self) -> ListSource {
         if self.unchecked {
             ListSource::Unchecked
         } else {
@@ -149,8 +210,8 @@ impl Checking {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
-struct Round {
-    round: u64,
+pub struct Round {
+    pub round: u64,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -172,28 +233,76 @@ struct Slot {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-struct Wait {
-    /// How long to wait for the bids to be saved. The default is 20,000.
+struct Options {
+    /// How long to wait for what is sent to be saved. The default is 20,000.
     wait_ms: Option<u32>,
+    /// Send nothing, and answer with the rows as the agent has understood them.
+    #[serde(default)]
+    dry_run: bool,
+}
+
+/// Only [`IntoParams`] reads it.
+#[expect(dead_code)]
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+pub struct Naming {
+    /// Your own name for this request, new for each in a round. A repeat with the same name signs nothing,
+    /// costs no quota, and is answered as the first would be now, also after the close.
+    #[param(rename = "Idempotency-Key")]
+    key: Option<String>,
+}
+
+/// What the head of a request to bid or post says of it.
+pub struct Change {
+    pub position: Position,
+    pub name: Option<RequestName>,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Change {
+    type Rejection = Response;
+
+    async fn from_request_parts(head: &mut Parts, state: &S) -> Result<Self, Response> {
+        let position = ConnectInfo::from_request_parts(head, state).await;
+        let ConnectInfo(position) = position.map_err(IntoResponse::into_response)?;
+        let key = head.headers.get(IDEMPOTENCY_KEY);
+        // It comes of a variable that is not set, and would make each amendment a repeat.
+        if key.is_some_and(|key| key.is_empty()) {
+            return Err(Problem::invalid("the Idempotency-Key is empty").into_response());
+        }
+        let name = key.map(RequestName::new);
+        Ok(Self { position, name })
+    }
+}
+
+pub fn patience(wait_ms: Option<u32>) -> Duration {
+    wait_ms.map_or(TIMEOUT, |millis| Duration::from_millis(millis.into()))
+}
+
+/// The answer with `dry_run`.
+#[derive(Serialize)]
+pub struct ReadBack<T> {
+    pub rows: Vec<T>,
+    /// What was passed over in a CSV file.
+    pub notes: Vec<String>,
 }
 
 /// Only [`IntoResponses`] reads it.
 #[expect(dead_code)]
 #[derive(IntoResponses)]
-enum Sending {
-    /// Every bid is saved, and will count.
+pub enum Sending {
+    /// All are saved, and will count.
     #[response(status = OK)]
     Saved(Sent),
     /// Some are not saved yet. The agent goes on sending them.
     #[response(status = ACCEPTED)]
     Pending(Sent),
-    /// The window is not open, the operators refused some of the bids, or a later request came first.
+    /// The window is not open, the operators refused some, a later request came first, or the request needs confirming.
     #[response(status = CONFLICT)]
     Refused(Problem),
-    /// Another process of this party may outrank some of the bids. Send them again.
+    /// Another process of this party may outrank some. Send them again.
     #[response(status = PRECONDITION_FAILED)]
     Contested(Problem),
-    /// Some bids are wrong. None was sent.
+    /// Some are wrong. None was sent.
     #[response(status = UNPROCESSABLE_ENTITY)]
     Wrong(Problem),
     /// Too few operators answer. Nothing was sent.
@@ -203,17 +312,41 @@ enum Sending {
 
 async fn send(
     context: &AgentContext,
-    position: Position,
+    change: Change,
     Target { round, input }: Target,
-    Wait { wait_ms }: Wait,
-    read: impl FnOnce(&Shape) -> Result<Rows, Problem>,
+    options: Options,
+    read: impl FnOnce(&Shape) -> Result<Parsed<NewBid>, Problem>,
 ) -> Result<Response, Problem> {
-    let arrival = context.arrivals.add(position);
+    let arrival = context.arrivals.add(change.position);
     let bidder = context.bidder().await?;
     let input = bidder.input(&input)?;
-    let rows = read(&bidder.interface().inputs[usize::from(input)].shape)?;
-    let wait = wait_ms.map_or(TIMEOUT, |millis| Duration::from_millis(millis.into()));
-    let sent = bidder.send(arrival, round, input, rows, wait).await?;
+    let Parsed { rows, notes } = read(&bidder.interface().inputs[usize::from(input)].shape)?;
+    if options.dry_run {
+        drop(arrival);
+        let rows = bidder.read_back(round, input, rows).await?;
+        return Ok(Json(ReadBack { rows, notes }).into_response());
+    }
+    let sent = bidder
+        .send(
+            arrival,
+            change.name,
+            round,
+            input,
+            rows,
+            patience(options.wait_ms),
+        )
+        .await?;
+    respond(sent, notes)
+}
+
+pub fn is_csv(headers: &HeaderMap) -> bool {
+    headers
+        .get(header::CONTENT_TYPE)
+        .is_some_and(|kind| kind.as_bytes().starts_with(b"text/csv"))
+}
+
+pub fn respond(mut sent: Sent, notes: Vec<String>) -> Result<Response, Problem> {
+    sent.notes = notes;
     let status = match sent.status {
         BidStatus::Saved => StatusCode::OK,
         BidStatus::Pending => StatusCode::ACCEPTED,
@@ -232,42 +365,39 @@ async fn send(
 
 /// Send, amend or withdraw many bids
 ///
-/// A CSV file has the columns `auction`, `slot` if need be, and the input's fields. A row whose fields are all
-/// empty withdraws. If any row is wrong, none is sent. A repeat replaces the same bids, and
-/// counts against the quota again.
-#[utoipa::path(post, path = "/v1/rounds/{round}/bids/{input}", params(Target, Wait), responses(Sending),
+/// A CSV file has the columns `auction`, `slot` if need be, and the input's fields, as the input's
+/// `csv_template` shows. A row whose fields are all empty withdraws. If any row is wrong, none is sent.
+/// A repeat without an `Idempotency-Key` replaces the same bids, and counts against the quota again.
+#[utoipa::path(post, path = "/v1/rounds/{round}/bids/{input}", params(Target, Options, Naming), responses(Sending),
     request_body(content((Vec<NewBid> = "application/json"), (String = "text/csv"))))]
 async fn send_bids(
     State(context): Shared,
-    ConnectInfo(position): ConnectInfo<Position>,
+    change: Change,
     Path(target): Path<Target>,
-    Query(wait): Query<Wait>,
+    Query(options): Query<Options>,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Problem> {
     orders::check_size(&body)?;
-    let is_csv = headers
-        .get(header::CONTENT_TYPE)
-        .is_some_and(|kind| kind.as_bytes().starts_with(b"text/csv"));
     let read = |shape: &Shape| {
-        if is_csv {
+        if is_csv(&headers) {
             orders::from_csv(&body, shape)
         } else {
-            orders::from_json(&body)
+            Ok(orders::from_json(&body)?.into())
         }
     };
-    send(&context, position, target, wait, read).await
+    send(&context, change, target, options, read).await
 }
 
 /// Send or amend one bid
-#[utoipa::path(put, path = "/v1/rounds/{round}/bids/{input}/{auction}/{slot}", params(Target, Slot, Wait),
+#[utoipa::path(put, path = "/v1/rounds/{round}/bids/{input}/{auction}/{slot}", params(Target, Slot, Options, Naming),
     request_body(content = Value, description = "As the input's schema says"), responses(Sending))]
 async fn put_bid(
     State(context): Shared,
-    ConnectInfo(position): ConnectInfo<Position>,
+    change: Change,
     Path(target): Path<Target>,
     Path(Slot { auction, slot }): Path<Slot>,
-    Query(wait): Query<Wait>,
+    Query(options): Query<Options>,
     body: Bytes,
 ) -> Result<Response, Problem> {
     orders::check_size(&body)?;
@@ -278,7 +408,10 @@ async fn put_bid(
         value: Some(value),
         withdraw: false,
     });
-    send(&context, position, target, wait, |_| Ok(vec![(0, bid)])).await
+    send(&context, change, target, options, |_| {
+        Ok(vec![(0, bid)].into())
+    })
+    .await
 }
 
 /// Withdraw one bid
@@ -287,15 +420,15 @@ async fn put_bid(
 #[utoipa::path(
     delete,
     path = "/v1/rounds/{round}/bids/{input}/{auction}/{slot}",
-    params(Target, Slot, Wait),
+    params(Target, Slot, Options, Naming),
     responses(Sending)
 )]
 async fn withdraw_bid(
     State(context): Shared,
-    ConnectInfo(position): ConnectInfo<Position>,
+    change: Change,
     Path(target): Path<Target>,
     Path(Slot { auction, slot }): Path<Slot>,
-    Query(wait): Query<Wait>,
+    Query(options): Query<Options>,
 ) -> Result<Response, Problem> {
     let bid = NewBid {
         auction,
@@ -303,7 +436,10 @@ async fn withdraw_bid(
         value: None,
         withdraw: true,
     };
-    send(&context, position, target, wait, |_| Ok(vec![(0, Ok(bid))])).await
+    send(&context, change, target, options, |_| {
+        Ok(vec![(0, Ok(bid))].into())
+    })
+    .await
 }
 
 /// A round's results so far
@@ -335,10 +471,19 @@ struct Start {
     from: Option<u64>,
 }
 
+/// Each version counts its rounds from 0, so an id must tell them apart.
+fn id_suffix(bidder: &Bidder) -> String {
+    match bidder.version {
+        Version::Configured => String::new(),
+        Version::Accepted => format!("@{}", bidder.client.welcome().deployment),
+    }
+}
+
 /// Results as they are published
 ///
 /// Server-sent events, one for each window and in order. Each has its results on one `data:` line, and the id
-/// `ROUND-STAGE`. To carry on after a break without a gap, send the last id as `Last-Event-ID`.
+/// `ROUND-STAGE`, followed under a successor of the rule by `@` and its number. To carry on after a break without a gap, send the last id as `Last-Event-ID`.
+/// The stream ends when the owner accepts a new version of the rule, and is resumed at that one's first round.
 #[utoipa::path(get, path = "/v1/results", params(Start), responses(
     (status = OK, description = "An endless stream", body = Results, content_type = "text/event-stream"),
 ))]
@@ -348,25 +493,38 @@ async fn stream_results(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     let bidder = context.bidder().await?;
-    let window_of = |id: &str| {
-        let (round, stage) = id.split_once('-')?;
-        Some(bidder.window(round.parse().ok()?, stage.parse().ok()?))
+    let window_after = |id: &str| {
+        let (window, suffix) = id.split_at(id.find('@').unwrap_or(id.len()));
+        let (round, stage) = window.split_once('-')?;
+        let seen = bidder.window(round.parse().ok()?, stage.parse().ok()?);
+        if suffix != id_suffix(&bidder) {
+            return Some(bidder.window(0, 0));
+        }
+        Some(seen.next(bidder.stages()))
     };
     let start = if let Some(id) = headers.get("last-event-id") {
-        let Some(seen) = id.to_str().ok().and_then(window_of) else {
-            return Err(Problem::invalid("no event has that id"));
-        };
-        seen.next(bidder.stages())
+        let next = id.to_str().ok().and_then(window_after);
+        next.ok_or_else(|| Problem::invalid("no event has that id"))?
     } else if let Some(round) = from {
         bidder.window(round, 0)
     } else {
         *bidder.awaited.borrow()
     };
+    let mut current = context.bidder.subscribe();
+    let followed = bidder.clone();
+    let replaced = async move {
+        let is_followed = |it: &Arc<_>| Arc::ptr_eq(it, &followed);
+        current
+            .wait_for(|it| !it.as_ref().is_some_and(is_followed))
+            .await
+            .ok();
+    };
     let events = stream::try_unfold((bidder, start), async |(bidder, window)| {
-        let event = Event::default().id(format!("{}-{}", window.round, window.stage));
-        let event = event.json_data(bidder.results(window).await?)?;
+        let id = format!("{}-{}{}", window.round, window.stage, id_suffix(&bidder));
+        let event = Event::default().id(id);
+        let event = event.data(digits::to_json(&bidder.results(window).await?)?);
         let next = window.next(bidder.stages());
         anyhow::Ok(Some((event, (bidder, next))))
     });
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+    Ok(Sse::new(events.take_until(replaced)).keep_alive(KeepAlive::default()))
 }

@@ -1,41 +1,82 @@
 //! Accepting programs' connections, and knowing when those that were waiting have been.
 //!
 //! After a pause of the agent, thousands may wait in the kernel's queue. None of them has a
-//! [`Position`] yet, so a later click on the page must not take its own before they have.
+//! [`Position`] yet, so a later click on the page must not take its own before they have. That holds
+//! for the owner's socket and for the colleagues' port alike.
 
 use crate::{
     arrivals::Position,
-    connections::{Connection, Connections},
+    connections::{Connection, Connections, Peer, Stream},
 };
 use axum::{extract::connect_info::Connected, serve::IncomingStream};
-use bulkhead_host::open_file_limit;
-use std::{
-    collections::VecDeque,
-    io,
-    os::unix::net::{SocketAddr, UnixListener},
-    path::Path,
-    time::Duration,
-};
+use std::{collections::VecDeque, io, net::SocketAddr, path::Path, time::Duration};
 use tokio::{
-    net::{UnixSocket, UnixStream},
+    net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixSocket, UnixStream},
     sync::{mpsc, oneshot},
 };
 
 /// How long to wait after an error, such as having no file descriptor left.
 const RETRY: Duration = Duration::from_millis(100);
-/// How many connections the kernel is asked to queue.
-const QUEUE_MAX: u32 = 4096;
-/// The queue is first in, first out, so none waits through this many accepts. Linux queues one more
-/// than it is asked to, and BSD half as many again.
-const QUEUE_TURNOVER: u64 = 2 * QUEUE_MAX as u64;
 
 /// Is told when the connections before it have been accepted, or dropped if they cannot be.
 type Waiter = oneshot::Sender<()>;
 
-pub struct Socket {
-    listener: tokio::net::UnixListener,
-    /// The same socket. Tokio knows only whether its queue was empty when the runtime last looked.
-    queue: UnixListener,
+/// The kernel's queue of connections to one address.
+pub trait Queue: Send + Sync + 'static {
+    type Stream: Stream;
+    /// Who has made a connection, for all that is known when it is accepted.
+    const PEER: Peer;
+    /// How many connections the kernel is asked to queue.
+    const LENGTH_MAX: u32;
+    /// The queue is first in, first out, so none waits through this many accepts. Linux queues one
+    /// more than it is asked to, and BSD half as many again.
+    const TURNOVER: u64 = 2 * Self::LENGTH_MAX as u64;
+
+    /// Asks the kernel. Tokio knows only whether the queue was empty when the runtime last looked.
+    fn try_accept(&self) -> io::Result<Self::Stream>;
+    fn accept(&self) -> impl Future<Output = io::Result<Self::Stream>> + Send;
+}
+
+/// One socket, as Tokio and as the standard library have it.
+pub struct Unix(UnixListener, std::os::unix::net::UnixListener);
+/// Likewise.
+pub struct Tcp(TcpListener, std::net::TcpListener);
+
+impl Queue for Unix {
+    type Stream = UnixStream;
+    const PEER: Peer = Peer::Known;
+    const LENGTH_MAX: u32 = 4096;
+
+    fn try_accept(&self) -> io::Result<UnixStream> {
+        let (stream, _) = self.1.accept()?;
+        stream.set_nonblocking(true)?;
+        UnixStream::from_std(stream)
+    }
+
+    async fn accept(&self) -> io::Result<UnixStream> {
+        Ok(self.0.accept().await?.0)
+    }
+}
+
+impl Queue for Tcp {
+    type Stream = TcpStream;
+    const PEER: Peer = Peer::Stranger;
+    /// Short, since strangers can keep it full, and every click waits for it to turn over.
+    const LENGTH_MAX: u32 = 128;
+
+    fn try_accept(&self) -> io::Result<TcpStream> {
+        let (stream, _) = self.1.accept()?;
+        stream.set_nonblocking(true)?;
+        TcpStream::from_std(stream)
+    }
+
+    async fn accept(&self) -> io::Result<TcpStream> {
+        Ok(self.0.accept().await?.0)
+    }
+}
+
+pub struct Socket<Q> {
+    queue: Q,
     connections: Connections,
     accepted: u64,
     new_waiters: mpsc::UnboundedReceiver<Waiter>,
@@ -44,40 +85,61 @@ pub struct Socket {
 }
 
 /// The connections that have been made to a [`Socket`], and not yet accepted.
+#[derive(Clone)]
 pub struct Backlog(mpsc::UnboundedSender<Waiter>);
 
 /// Listens with a queue whose length [`Socket`] can rely on.
-pub fn listen(path: impl AsRef<Path>) -> io::Result<tokio::net::UnixListener> {
+pub fn listen(path: impl AsRef<Path>) -> io::Result<UnixListener> {
     let socket = UnixSocket::new_stream()?;
     socket.bind(path)?;
-    socket.listen(QUEUE_MAX)
+    socket.listen(Unix::LENGTH_MAX)
 }
 
-impl Socket {
+impl Socket<Unix> {
     /// Takes what [`listen`] gives.
-    pub fn new(listener: tokio::net::UnixListener) -> io::Result<(Self, Backlog)> {
+    pub fn unix(listener: UnixListener, connections: Connections) -> io::Result<(Self, Backlog)> {
+        let plain = listener.into_std()?;
+        let queue = Unix(UnixListener::from_std(plain.try_clone()?)?, plain);
+        Ok(Self::new(queue, connections))
+    }
+}
+
+impl Socket<Tcp> {
+    pub fn tcp(address: SocketAddr, connections: Connections) -> io::Result<(Self, Backlog)> {
+        let socket = match address {
+            SocketAddr::V4(_) => TcpSocket::new_v4()?,
+            SocketAddr::V6(_) => TcpSocket::new_v6()?,
+        };
+        socket.set_reuseaddr(true)?;
+        // Connections inherit it. Without it, an answer waits for the ack of the handshake.
+        socket.set_nodelay(true)?;
+        socket.bind(address)?;
+        let plain = socket.listen(Tcp::LENGTH_MAX)?.into_std()?;
+        let queue = Tcp(TcpListener::from_std(plain.try_clone()?)?, plain);
+        Ok(Self::new(queue, connections))
+    }
+
+    pub fn port(&self) -> io::Result<u16> {
+        Ok(self.queue.0.local_addr()?.port())
+    }
+}
+
+impl<Q: Queue> Socket<Q> {
+    fn new(queue: Q, connections: Connections) -> (Self, Backlog) {
         let (sender, new_waiters) = mpsc::unbounded_channel();
-        let queue = listener.into_std()?;
         let socket = Self {
-            listener: tokio::net::UnixListener::from_std(queue.try_clone()?)?,
             queue,
-            connections: Connections::default(),
+            connections,
             accepted: 0,
             new_waiters,
             waiters: VecDeque::new(),
         };
-        Ok((socket, Backlog(sender)))
+        (socket, Backlog(sender))
     }
 
-    fn try_accept(&self) -> io::Result<(UnixStream, SocketAddr)> {
-        let (stream, address) = self.queue.accept()?;
-        stream.set_nonblocking(true)?;
-        Ok((UnixStream::from_std(stream)?, address))
-    }
-
-    fn keep(&mut self, stream: UnixStream) -> Connection {
+    fn keep(&mut self, stream: Q::Stream) -> (Connection, Position) {
         self.accepted += 1;
-        self.connections.add(self.accepted, stream)
+        (self.connections.add(stream, Q::PEER), Position::next())
     }
 
     /// Programs may never let the queue run empty, so a waiter also goes on once it has turned over.
@@ -85,7 +147,7 @@ impl Socket {
         while let Ok(waiter) = self.new_waiters.try_recv() {
             self.waiters.push_back((self.accepted, waiter));
         }
-        let is_due = |(since, _): &mut (u64, Waiter)| self.accepted - *since >= QUEUE_TURNOVER;
+        let is_due = |(since, _): &mut (u64, Waiter)| self.accepted - *since >= Q::TURNOVER;
         while let Some((_, waiter)) = self.waiters.pop_front_if(is_due) {
             waiter.send(()).ok();
         }
@@ -102,32 +164,35 @@ impl Backlog {
     }
 }
 
-impl axum::serve::Listener for Socket {
+impl<Q: Queue> axum::serve::Listener for Socket<Q> {
     type Io = Connection;
-    type Addr = SocketAddr;
+    /// It stands where a caller's address would, for which the agent has no use.
+    type Addr = Position;
 
-    async fn accept(&mut self) -> (Connection, SocketAddr) {
+    async fn accept(&mut self) -> (Connection, Position) {
         loop {
             tokio::task::coop::consume_budget().await;
-            // The port has an eighth, and each connection may also have a file of the archive open.
-            self.connections.keep_newest(open_file_limit() / 4);
             self.attend_to_waiters();
-            match self.try_accept() {
-                Ok((stream, address)) => return (self.keep(stream), address),
+            match self.queue.try_accept() {
+                Ok(stream) => return self.keep(stream),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     for (_, waiter) in self.waiters.drain(..) {
                         waiter.send(()).ok();
                     }
                     tokio::select! {
-                        accepted = self.listener.accept() => {
-                            if let Ok((stream, address)) = accepted {
-                                return (self.keep(stream), address.into());
+                        accepted = self.queue.accept() => {
+                            if let Ok(stream) = accepted {
+                                return self.keep(stream);
                             }
                         }
                         Some(waiter) = self.new_waiters.recv() => {
                             self.waiters.push_back((self.accepted, waiter));
                         }
                     }
+                }
+                // Its caller has hung up, which says nothing of the next.
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {
+                    self.accepted += 1
                 }
                 Err(_) => {
                     self.waiters.clear();
@@ -137,15 +202,14 @@ impl axum::serve::Listener for Socket {
         }
     }
 
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.queue.local_addr()
+    fn local_addr(&self) -> io::Result<Position> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 }
 
-/// The loop that accepts connections calls this for each, before it accepts the next.
-impl Connected<IncomingStream<'_, Socket>> for Position {
-    fn connect_info(_: IncomingStream<'_, Socket>) -> Self {
-        Self::next()
+impl Connected<IncomingStream<'_, Socket<Unix>>> for Position {
+    fn connect_info(stream: IncomingStream<'_, Socket<Unix>>) -> Self {
+        *stream.remote_addr()
     }
 }
 
@@ -160,8 +224,8 @@ mod tests {
     async fn a_click_does_not_wait_for_connections_that_come_after_it() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("socket");
-        let listener = tokio::net::UnixListener::bind(&path).unwrap();
-        let (mut socket, backlog) = Socket::new(listener).unwrap();
+        let listener = UnixListener::bind(&path).unwrap();
+        let (mut socket, backlog) = Socket::unix(listener, Connections::default()).unwrap();
         let mut click = Box::pin(backlog.cleared());
         for _ in 0..10_000 {
             if let Some(is_cleared) = (&mut click).now_or_never() {
@@ -179,7 +243,8 @@ mod tests {
     async fn but_it_waits_for_a_full_queue_that_never_runs_empty() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("socket");
-        let (mut socket, backlog) = Socket::new(listen(&path).unwrap()).unwrap();
+        let (mut socket, backlog) =
+            Socket::unix(listen(&path).unwrap(), Connections::default()).unwrap();
         let mut earlier = 0;
         while UnixStream::connect(&path).await.is_ok() {
             earlier += 1;
@@ -199,8 +264,8 @@ mod tests {
     async fn a_click_is_refused_while_nothing_can_be_accepted() {
         let (not_listening, _peer) = UnixStream::pair().unwrap();
         let descriptor = std::os::fd::OwnedFd::from(not_listening.into_std().unwrap());
-        let listener = tokio::net::UnixListener::from_std(descriptor.into()).unwrap();
-        let (mut socket, backlog) = Socket::new(listener).unwrap();
+        let listener = UnixListener::from_std(descriptor.into()).unwrap();
+        let (mut socket, backlog) = Socket::unix(listener, Connections::default()).unwrap();
         let click = backlog.cleared();
         let accepting = tokio::task::unconstrained(socket.accept());
         assert!(accepting.now_or_never().is_none());

@@ -5,11 +5,12 @@
 //! that could sign for the successor is kept, so nothing can be bid under it.
 
 use crate::{
-    archive,
     bidder::{AgentContext, Bidder},
+    files,
     guard::Caller,
     problem::Problem,
     program::{Description, Release},
+    routes::IF_DEPLOYMENT,
 };
 use anyhow::Result;
 use axum::{
@@ -120,7 +121,7 @@ fn without_lines(sentence: &str) -> String {
 impl Bidder {
     /// The name of the successor that the owner has accepted, if it has.
     pub fn accepted_successor(&self) -> Result<Option<String>> {
-        archive::read_blocking(&self.archive.successor_file())
+        files::read_checked_blocking(&self.archive.successor_file())
     }
 
     /// Waits for a successor, offers it, and gives its name once the owner has accepted.
@@ -215,10 +216,10 @@ async fn accept_successor(
         let other = Problem::new(StatusCode::CONFLICT, "another version is on offer");
         return Err(offer.map_or_else(none_offered, |_| other));
     };
-    let name = serde_json::to_vec(&offer.deployment).map_err(anyhow::Error::from)?;
+    let name = offer.deployment.clone();
     // A caller that hangs up must not leave the disk accepted and the agent as it was.
     let accept = async move {
-        archive::write_privately(bidder.archive.successor_file(), name).await?;
+        files::write_checked(bidder.archive.successor_file(), &name).await?;
         context
             .bidder
             .send_if_modified(|current| current.take_if(|it| Arc::ptr_eq(it, &bidder)).is_some());
@@ -232,7 +233,7 @@ async fn accept_successor(
 /// Each version numbers its own rounds and auctions. A caller that names the version that it means
 /// cannot bid in another's by accident, when the owner accepts behind its back.
 pub async fn check_version(State(context): Shared, request: Request, next: Next) -> Response {
-    let Some(meant) = request.headers().get("if-deployment").cloned() else {
+    let Some(meant) = request.headers().get(IF_DEPLOYMENT).cloned() else {
         return next.run(request).await;
     };
     let bidder = match context.bidder().await {

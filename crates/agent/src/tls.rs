@@ -1,9 +1,17 @@
 //! The port for other machines. There is none unless the owner asks for it.
 
-use crate::archive;
+use crate::{
+    arrivals::Position,
+    connections::{Connection, Connections, Handle},
+    files,
+    socket::{Backlog, Socket, Tcp},
+};
 use anyhow::{Context, Result};
-use bulkhead_host::{Duplex, PlainListener};
-use futures::{StreamExt, stream::FuturesUnordered};
+use axum::{
+    extract::connect_info::Connected,
+    serve::{IncomingStream, Listener},
+};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use sha2::{Digest, Sha256};
 use std::{
     io,
@@ -11,9 +19,8 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use tokio::net::TcpListener;
 use tokio_rustls::{
-    Accept, TlsAcceptor,
+    TlsAcceptor,
     rustls::{
         ServerConfig,
         crypto::aws_lc_rs,
@@ -26,8 +33,6 @@ use tokio_rustls::{
 /// In the party's folder, unless the owner gives another: a certificate that the agent has signed
 /// itself, and its key.
 const CERTIFICATE_FILE: &str = "agent.pem";
-/// These are apart from the owner's own, so a flood from outside leaves the owner's page alone.
-const CONNECTIONS_MAX: usize = 512;
 
 /// How other machines are to reach the agent.
 pub struct Remote {
@@ -46,16 +51,30 @@ pub struct Site {
     pub fingerprint: String,
 }
 
+/// What is known of a connection before its first request.
+#[derive(Clone)]
+pub struct Visit {
+    /// From before the handshake, which may be slower than a later connection's.
+    pub position: Position,
+    pub connection: Handle,
+}
+
+type Handshake = BoxFuture<'static, (io::Result<TlsStream<Connection>>, Position)>;
+
 pub struct TlsPort {
-    listener: PlainListener,
+    listener: Socket<Tcp>,
     acceptor: TlsAcceptor,
-    /// They run side by side, so that a silent caller holds up nobody. The listener bounds their
-    /// number, by closing the oldest connection.
-    handshakes: FuturesUnordered<Accept<Duplex>>,
+    /// They run side by side, so that a silent caller holds up nobody. Each is a stranger's
+    /// connection, which bounds their number.
+    handshakes: FuturesUnordered<Handshake>,
 }
 
 impl TlsPort {
-    pub async fn open(remote: Remote, home: &Path) -> Result<(Self, Site)> {
+    pub async fn open(
+        remote: Remote,
+        home: &Path,
+        connections: Connections,
+    ) -> Result<(Self, Backlog, Site)> {
         let (chain_file, key_file) = match remote.certificate {
             Some(files) => files,
             None => {
@@ -76,20 +95,21 @@ impl TlsPort {
             .with_single_cert(chain, key)
             .context("cannot use that certificate with that key")?;
 
-        let listener = TcpListener::bind(remote.listen).await;
-        let listener = listener.with_context(|| format!("cannot listen on {}", remote.listen))?;
-        let number = listener.local_addr()?.port();
+        let listener = Socket::tcp(remote.listen, connections);
+        let (listener, backlog) =
+            listener.with_context(|| format!("cannot listen on {}", remote.listen))?;
+        let number = listener.port()?;
         let url = if remote.name.contains(':') {
             format!("https://[{}]:{number}", remote.name)
         } else {
             format!("https://{}:{number}", remote.name)
         };
         let port = Self {
-            listener: PlainListener::new(listener, CONNECTIONS_MAX),
+            listener,
             acceptor: Arc::new(config).into(),
             handshakes: FuturesUnordered::new(),
         };
-        Ok((port, Site { url, fingerprint }))
+        Ok((port, backlog, Site { url, fingerprint }))
     }
 }
 
@@ -99,33 +119,43 @@ async fn self_signed(name: &str, home: &Path) -> Result<PathBuf> {
     if !tokio::fs::try_exists(&file).await? {
         let made = rcgen::generate_simple_self_signed([name.to_owned()])?;
         let pem = made.cert.pem() + &made.signing_key.serialize_pem();
-        archive::write_privately(file.clone(), pem.into()).await?;
+        files::write_privately(file.clone(), pem.into()).await?;
     }
     Ok(file)
 }
 
-impl axum::serve::Listener for TlsPort {
-    type Io = TlsStream<Duplex>;
-    /// The agent has no use for a caller's address.
-    type Addr = ();
+impl Listener for TlsPort {
+    type Io = TlsStream<Connection>;
+    type Addr = Position;
 
-    async fn accept(&mut self) -> (Self::Io, ()) {
+    async fn accept(&mut self) -> (Self::Io, Position) {
         loop {
             tokio::select! {
                 biased;
-                Some(outcome) = self.handshakes.next() => {
+                Some((outcome, position)) = self.handshakes.next() => {
                     if let Ok(stream) = outcome {
-                        return (stream, ());
+                        return (stream, position);
                     }
                 }
-                (stream, _) = self.listener.accept() => {
-                    self.handshakes.push(self.acceptor.accept(stream));
+                (connection, position) = self.listener.accept() => {
+                    let handshake = self.acceptor.accept(connection);
+                    self.handshakes.push(handshake.map(move |it| (it, position)).boxed());
                 }
             }
         }
     }
 
-    fn local_addr(&self) -> io::Result<()> {
-        Ok(())
+    fn local_addr(&self) -> io::Result<Position> {
+        self.listener.local_addr()
+    }
+}
+
+impl Connected<IncomingStream<'_, TlsPort>> for Visit {
+    fn connect_info(stream: IncomingStream<'_, TlsPort>) -> Self {
+        let (connection, _) = stream.io().get_ref();
+        Self {
+            position: *stream.remote_addr(),
+            connection: connection.handle(),
+        }
     }
 }

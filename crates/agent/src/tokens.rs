@@ -3,7 +3,7 @@
 //! The folder keeps only their hashes. They count only over TLS: on the plain port, whoever held it
 //! while the agent was down would be sent a token that still works.
 
-use crate::{archive, bidder::AgentContext, guard::Caller, problem::Problem};
+use crate::{bidder::AgentContext, files, guard::Caller, problem::Problem};
 use anyhow::Result;
 use axum::{
     Extension, Json,
@@ -17,7 +17,7 @@ use tokio::sync::{Mutex, watch};
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-/// In the party's folder.
+/// In the [party's folder](AgentContext::party_folder).
 pub const TOKENS_FILE: &str = "tokens.json";
 const NAME_CHARS_MAX: usize = 64;
 
@@ -65,7 +65,7 @@ fn hash(token: &[u8]) -> String {
 
 impl Tokens {
     pub fn open(file: PathBuf) -> Result<Self> {
-        let colleagues = archive::read_blocking(&file)?.unwrap_or_default();
+        let colleagues = files::read_checked_blocking(&file)?.unwrap_or_default();
         Ok(Self {
             file,
             colleagues: watch::Sender::new(colleagues),
@@ -94,12 +94,11 @@ impl Tokens {
         let changing = self.changing.clone().lock_owned().await;
         let mut colleagues = self.colleagues.borrow().clone();
         edit(&mut colleagues)?;
-        let json = serde_json::to_vec_pretty(&colleagues).map_err(anyhow::Error::from)?;
-        let writing = archive::write_privately(self.file.clone(), json);
+        let file = self.file.clone();
         let in_force = self.colleagues.clone();
         // It goes on if the caller hangs up, or else this write could land on top of a later one.
         let commit = tokio::spawn(async move {
-            writing.await?;
+            files::write_checked(file, &colleagues).await?;
             in_force.send_replace(colleagues);
             drop(changing);
             anyhow::Ok(())

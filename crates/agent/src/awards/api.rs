@@ -1,7 +1,7 @@
 //! The list of awards in the API. It answers from the party's own disk, with or without the cluster.
 
 use super::{Award, export};
-use crate::{NAMES_FILE, archive, bidder::AgentContext, digits, problem::Problem, proofs};
+use crate::{bidder::AgentContext, digits, problem::Problem, proofs};
 use axum::{
     Json,
     extract::{Path, Query, State},
@@ -14,7 +14,7 @@ use axum::{
 use futures::{TryStreamExt, stream};
 use jiff::civil::Date;
 use serde::Deserialize;
-use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
+use std::{num::NonZeroUsize, sync::Arc};
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -55,7 +55,7 @@ impl Search {
         let text = self.search.unwrap_or_default().to_lowercase();
         let words: Vec<_> = text.split_whitespace().map(String::from).collect();
         let days = day(self.from, "0000-01-01")?..=day(self.to, "9999-12-31")?;
-        let names = names(context).await?;
+        let names = context.names().await?;
         let is_wanted = |award: &Award| {
             let day = award.time.split('T').next().unwrap_or_default();
             days.contains(&day.to_owned()) && award.has_words(&words, &names)
@@ -64,11 +64,6 @@ impl Search {
         let limit = self.limit.map_or(limit, NonZeroUsize::get);
         Ok(context.awards.find(before, limit, is_wanted).await?)
     }
-}
-
-async fn names(context: &AgentContext) -> Result<BTreeMap<String, String>, Problem> {
-    let names = archive::read(&context.home.join(NAMES_FILE)).await?;
-    Ok(names.unwrap_or_default())
 }
 
 /// In the form that sorts as text.
@@ -99,7 +94,7 @@ async fn export_awards(
     Query(search): Query<Search>,
 ) -> Result<impl IntoResponse, Problem> {
     let awards = search.run(&context, usize::MAX).await?;
-    let names = names(&context).await?;
+    let names = context.names().await?;
     let file = context
         .host
         .compute(move || export::to_csv(&awards, &names))
@@ -123,13 +118,9 @@ async fn prove_listed_award(
     };
     // Once there is a bidder, every version is there.
     context.bidder().await?;
-    let versions = context.versions.lock().clone();
-    for bidder in versions {
-        let window = bidder.window(award.round, award.stage);
-        if bidder.batch_name(window) == batch_name {
-            let proving = bidder.client.prove_award(window, award.auction);
-            return proofs::download(&bidder, &format!("award-{id}.json"), proving).await;
-        }
+    if let Some((bidder, window)) = context.awards.origin_of(&batch_name) {
+        let proving = bidder.client.prove_award(window, award.auction);
+        return proofs::download(&bidder, &format!("award-{id}.json"), proving).await;
     }
     let reason = format!(
         "that award is of `{}`, which bidder.toml no longer names",

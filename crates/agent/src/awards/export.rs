@@ -26,11 +26,14 @@ impl Award {
             .into_iter()
             .zip(first)
             .collect();
+        cells.extend(
+            self.reference
+                .map(|it| ("reference".into(), it.to_string())),
+        );
         flatten("parameters".into(), &self.parameters, &mut cells);
         for (name, value) in &self.outputs {
             flatten(format!("outputs.{name}"), value, &mut cells);
         }
-        cells.extend(self.error.clone().map(|error| ("error".into(), error)));
         cells
     }
 
@@ -110,13 +113,16 @@ fn find_units(column: String, schema: &Value, units: &mut BTreeMap<String, Strin
 /// It has every column that any of the awards has.
 pub fn to_csv(awards: &[Award], names: &BTreeMap<String, String>) -> Result<Vec<u8>> {
     let mut columns = Vec::from(FIRST_COLUMNS.map(String::from));
+    if awards.iter().any(|award| award.reference.is_some()) {
+        columns.push("reference".into());
+    }
     for (column, _) in awards.iter().flat_map(|it| it.spreadsheet_cells(names)) {
         if !columns.contains(&column) {
             columns.push(column);
         }
     }
     let mut file = csv::Writer::from_writer(Vec::from(BYTE_ORDER_MARK));
-    file.write_record(&columns)?;
+    file.write_record(columns.iter().map(|column| defuse(column)))?;
     for award in awards {
         let cells = award.spreadsheet_cells(names);
         let mut row = Vec::new();
@@ -130,13 +136,23 @@ pub fn to_csv(awards: &[Award], names: &BTreeMap<String, String>) -> Result<Vec<
 }
 
 /// Other parties choose these strings, and a spreadsheet would run one that looks like a formula.
+/// Many spreadsheets part cells at a semicolon or a tab, and then quotes protect nothing. So a formula
+/// must not begin after one of those either, nor on a new line.
 fn defuse(text: &str) -> String {
     let is_negative_number = text
         .strip_prefix('-')
         .is_some_and(|rest| rest.chars().all(|it| it.is_ascii_digit() || it == '.'));
-    if text.trim_start().starts_with(['=', '+', '-', '@']) && !is_negative_number {
-        format!("'{text}")
-    } else {
-        text.into()
+    if is_negative_number {
+        return text.into();
     }
+    let mut defused = String::new();
+    for piece in text.split_inclusive([';', '\t', '\r', '\n']) {
+        let start =
+            piece.trim_start_matches(|it: char| it.is_whitespace() || it.is_control() || it == '"');
+        if start.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']) {
+            defused.push('\'');
+        }
+        defused += piece;
+    }
+    defused
 }

@@ -2,7 +2,8 @@
 //!
 //! The list is a folder with a file for each window that brought an award. A window's file is
 //! written before its results are archived, and only once, so a crash neither loses an award nor
-//! gives it a second number. Only the files' names are held in memory.
+//! gives it a second number. Only the files' names are held in memory. A file that is damaged is
+//! made again from its window's results.
 
 mod api;
 mod export;
@@ -12,16 +13,24 @@ mod tests;
 
 pub use api::routes;
 
-use crate::{archive, bidder::Bidder, results::Results};
-use anyhow::{Context, Result};
+use crate::{
+    bidder::{Bidder, ListSource, TIMEOUT},
+    files,
+    results::Results,
+};
+use anyhow::{Context, Result, ensure};
 use bulkhead_primitives::{Time, Window};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::{Arc, Weak},
+};
 use tokio::sync::{Mutex, watch};
 use utoipa::ToSchema;
 
-/// In the party's folder.
+/// In the [party's folder](crate::bidder::AgentContext::party_folder).
 pub const AWARDS_FOLDER: &str = "awards";
 
 /// A verified result that gives this party something, or that settles an auction of its own.
@@ -37,6 +46,8 @@ pub struct Award {
     round: u64,
     stage: u8,
     auction: u32,
+    /// If this party has posted the auction: under what reference.
+    reference: Option<u64>,
     /// Of that version's types, as are the outputs.
     #[schema(value_type = HashMap<String, Value>)]
     parameters: Value,
@@ -46,8 +57,6 @@ pub struct Award {
     /// The unit of each amount under that version, by its path, such as `outputs.price`.
     #[serde(default)]
     units: BTreeMap<String, String>,
-    /// Set if there are private outputs that cannot be decrypted. It may then be no award at all.
-    error: Option<String>,
 }
 
 /// One window's awards, as its file's name describes them.
@@ -64,7 +73,9 @@ pub struct Awards {
     /// By rising ids.
     batches: watch::Sender<Vec<Batch>>,
     /// Two versions of the rule may have results at once.
-    numbering: Mutex<()>,
+    numbering: Arc<Mutex<()>>,
+    /// Every version of the rule that the agent attends.
+    versions: parking_lot::Mutex<Vec<Weak<Bidder>>>,
 }
 
 impl Batch {
@@ -85,15 +96,35 @@ impl Batch {
 impl Awards {
     pub fn open(folder: PathBuf) -> Result<Self> {
         let mut batches = Vec::new();
-        for file in archive::list_private_folder(&folder)? {
+        for file in files::list_private_folder(&folder)? {
             batches.extend(file.file_name().to_str().and_then(Batch::of_file));
         }
         batches.sort_by_key(|batch| batch.first);
         Ok(Self {
             folder,
             batches: watch::Sender::new(batches),
-            numbering: Mutex::default(),
+            numbering: Arc::default(),
+            versions: Default::default(),
         })
+    }
+
+    pub fn add_version(&self, bidder: &Arc<Bidder>) {
+        self.versions.lock().push(Arc::downgrade(bidder));
+    }
+
+    /// The window that a batch is named for, if it is of a version that the agent attends.
+    fn origin_of(&self, name: &str) -> Option<(Arc<Bidder>, Window)> {
+        let mut numbers = name.rsplit('-');
+        let stage = numbers.next()?.parse().ok()?;
+        let round = numbers.next()?.parse().ok()?;
+        let versions = self.versions.lock();
+        versions
+            .iter()
+            .filter_map(Weak::upgrade)
+            .find_map(|bidder| {
+                let window = bidder.window(round, stage);
+                (bidder.batch_name(window) == name).then_some((bidder, window))
+            })
     }
 
     /// Zero if there is none.
@@ -103,7 +134,7 @@ impl Awards {
 
     /// Numbers a window's awards and makes them durable, unless that was done before.
     async fn add(&self, window: String, mut awards: Vec<Award>) -> Result<()> {
-        let _numbering = self.numbering.lock().await;
+        let numbering = self.numbering.clone().lock_owned().await;
         if awards.is_empty() || self.batches.borrow().iter().any(|it| it.window == window) {
             return Ok(());
         }
@@ -117,15 +148,48 @@ impl Awards {
             window,
         };
         let file = self.folder.join(batch.file_name());
-        archive::write_privately(file, serde_json::to_vec(&awards)?).await?;
-        self.batches.send_modify(|batches| batches.push(batch));
-        Ok(())
+        let batches = self.batches.clone();
+        // It goes on if the caller hangs up, or else the next window would get the same numbers.
+        let commit = tokio::spawn(async move {
+            files::write_checked(file, &awards).await?;
+            batches.send_modify(|batches| batches.push(batch));
+            drop(numbering);
+            Ok(())
+        });
+        commit.await?
     }
 
     async fn read(&self, batch: &Batch) -> Result<Vec<Award>> {
         let file = self.folder.join(batch.file_name());
-        let awards = archive::read(&file).await?;
-        awards.with_context(|| format!("{} has been removed", file.display()))
+        if let Ok(Some(awards)) = files::read_checked(&file).await {
+            return Ok(awards);
+        }
+        let failure = || {
+            format!(
+                "{} is damaged or gone, and cannot be made again now",
+                file.display()
+            )
+        };
+        let (bidder, window) = self.origin_of(&batch.window).with_context(failure)?;
+        let making = async {
+            bidder
+                .awards_in(window, &bidder.results(window).await?)
+                .await
+        };
+        let mut awards = bidder
+            .host
+            .timeout(TIMEOUT, making)
+            .await
+            .with_context(failure)??;
+        ensure!(
+            awards.len() as u64 == batch.last + 1 - batch.first,
+            failure()
+        );
+        for (id, award) in (batch.first..).zip(&mut awards) {
+            award.id = id;
+        }
+        files::write_checked(file, &awards).await?;
+        Ok(awards)
     }
 
     /// With the name of its window.
@@ -182,6 +246,18 @@ impl Awards {
 
 impl Bidder {
     pub async fn keep_awards(&self, window: Window, results: &Results) -> Result<()> {
+        let awards = self.awards_in(window, results).await?;
+        self.awards.add(self.batch_name(window), awards).await
+    }
+
+    /// They have no ids yet.
+    async fn awards_in(&self, window: Window, results: &Results) -> Result<Vec<Award>> {
+        // An award is written once, so it waits for its reference.
+        let own = loop {
+            if let Ok(own) = self.own_auctions(window.round, ListSource::Operators).await {
+                break own;
+            }
+        };
         let seconds = self.time_of(window).unix_micros / 1_000_000;
         let time = jiff::Timestamp::from_second(seconds as i64)?.to_string();
         let units = export::units_of(&self.description);
@@ -203,13 +279,13 @@ impl Bidder {
                 round: window.round,
                 stage: window.stage,
                 auction: result.auction,
+                reference: own.get(&result.auction).map(|posted| posted.reference),
                 parameters: result.parameters.clone(),
                 outputs,
                 units: units.clone(),
-                error: result.error.clone(),
             });
         }
-        self.awards.add(self.batch_name(window), awards).await
+        Ok(awards)
     }
 
     fn batch_name(&self, window: Window) -> String {

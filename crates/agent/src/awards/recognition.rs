@@ -11,8 +11,7 @@ use serde_json::Value;
 ///
 /// - an output names the party;
 /// - a private output of the party is something;
-/// - a parameter names the party, so that the auction is its own, and a public output is something;
-/// - the party's private outputs cannot be read, so that it may be one.
+/// - a parameter names the party, so that the auction is its own, and a public output is something.
 pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> bool {
     let is_own = names(&interface.parameter_shape(), &result.parameters, party);
     for output in &interface.outputs {
@@ -29,7 +28,7 @@ pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> b
             return true;
         }
     }
-    result.error.is_some()
+    false
 }
 
 /// It goes by the shape, since anyone can put a party's name into a string.

@@ -7,9 +7,10 @@
 //!    placed that bid.
 //!
 //! Nothing records what was placed. The party's own sheets say so, and those are durable before they
-//! are sent and come back from the operators after a lost disk. Wins are counted from the archive, in
+//! are sent and come back from the operators after a lost disk. Wins are counted from the results, in
 //! the same write that moves on to the next round, so a crash counts none twice.
 
+mod preview;
 mod routes;
 mod terms;
 #[cfg(test)]
@@ -18,9 +19,9 @@ mod tests;
 pub use routes::routes;
 
 use crate::{
-    archive,
-    bidder::{Bidder, TIMEOUT},
+    bidder::{Bidder, ListSource, TIMEOUT},
     bids::Bid,
+    files,
     problem::Problem,
     program::Auction,
     results::Results,
@@ -62,7 +63,7 @@ impl StandingBids {
     pub fn open(file: PathBuf) -> Result<Self> {
         Ok(Self {
             all: Arc::new(Mutex::new(
-                archive::read_blocking(&file)?.unwrap_or_default(),
+                files::read_checked_blocking(&file)?.unwrap_or_default(),
             )),
             file,
             changed: Notify::new(),
@@ -75,11 +76,11 @@ impl StandingBids {
 
     /// The disk comes first, so that nothing is bid on terms that a restart would forget.
     async fn replace(&self, mut all: Locked, next: Vec<StandingBid>) -> Result<Locked> {
-        let writing = archive::write_privately(self.file.clone(), serde_json::to_vec(&next)?);
+        let file = self.file.clone();
         // It goes on if the caller hangs up. Otherwise the disk could hold a standing bid that no
         // list shows, and that starts to bid after a restart.
         let commit = tokio::spawn(async move {
-            writing.await?;
+            files::write_checked(file, &next).await?;
             *all = next;
             Ok(all)
         });
@@ -93,7 +94,7 @@ impl StandingBid {
     }
 
     /// In how many auctions within its limits the party's bids may count.
-    fn at_stake(&self, auctions: &[Auction], held: &[Bid]) -> usize {
+    fn at_stake(&self, interface: &Interface, auctions: &[Auction], held: &[Bid]) -> usize {
         let counting = held
             .iter()
             .filter(|bid| bid.input == self.terms.input && bid.may_count());
@@ -102,7 +103,9 @@ impl StandingBid {
         // Only an auction that is known to be outside the limits is let off: the listing may be
         // incomplete while the operators are out of reach.
         for auction in auctions {
-            if counting.contains(&auction.auction) && !self.terms.covers(&auction.parameters) {
+            if counting.contains(&auction.auction)
+                && !self.terms.covers(interface, &auction.parameters)
+            {
                 at_stake -= 1;
             }
         }
@@ -110,20 +113,16 @@ impl StandingBid {
     }
 
     /// Adds the wins of its uncounted round, given the results of each stage.
-    fn count(&mut self, stages: &[Option<Results>], interface: &Interface, party: &str) {
+    fn count(&mut self, stages: &[Results], interface: &Interface, party: &str) {
         let named = |name: &String| interface.outputs.iter().find(|output| output.name == *name);
         let stage = match self.terms.won_by.as_ref().and_then(named) {
             Some(output) => usize::from(output.stage),
             None => stages.len() - 1,
         };
         self.uncounted_round += 1;
-        let Some(results) = &stages[stage] else {
-            // Somebody has removed the file, and anything may have been won.
-            self.won = self.won.max(self.terms.wins_max);
-            return;
-        };
-        for result in &results.auctions {
-            if self.terms.covers(&result.parameters) && self.terms.is_won(result, party) {
+        for result in &stages[stage].auctions {
+            if self.terms.covers(interface, &result.parameters) && self.terms.is_won(result, party)
+            {
                 self.won = self.won.saturating_add(1);
             }
         }
@@ -142,7 +141,7 @@ fn choose(
     let live: Vec<_> = all.iter().filter(|it| !it.is_expired(close)).collect();
     let mut room = Vec::new();
     for standing in &live {
-        let at_stake = standing.at_stake(auctions, held);
+        let at_stake = standing.at_stake(interface, auctions, held);
         let left = standing.terms.wins_max.saturating_sub(standing.won) as usize;
         // An earlier round may yet bring wins.
         let is_counted = standing.uncounted_round == window.round;
@@ -163,8 +162,9 @@ fn choose(
             if !is_open || taken.contains(&(auction.auction, name)) {
                 continue;
             }
-            let covers =
-                |terms: &StandingTerms| terms.input == *name && terms.covers(&auction.parameters);
+            let covers = |terms: &StandingTerms| {
+                terms.input == *name && terms.covers(interface, &auction.parameters)
+            };
             let covering: Vec<_> = (0..live.len())
                 .filter(|&index| covers(&live[index].terms))
                 .collect();
@@ -194,12 +194,10 @@ fn choose(
 impl Bidder {
     /// Ends only if the disk fails.
     pub async fn place_standing_bids(&self) -> Result<Infallible> {
+        let mut awaited = self.awaited.subscribe();
         loop {
-            let unpublished = match self.archive.latest() {
-                Some(latest) => latest.next(self.stages()),
-                None => self.window(0, 0),
-            };
-            self.count_wins().await?;
+            let unpublished_round = awaited.borrow_and_update().round;
+            self.count_wins(unpublished_round).await?;
             // The problem may quote a bid, so it is not logged.
             if self.place_in_open_window().await.is_err() {
                 tracing::warn!("standing bids could not be placed, and will be tried again");
@@ -207,32 +205,33 @@ impl Bidder {
             tokio::select! {
                 biased;
                 () = self.standing.changed.notified() => {}
-                _ = self.archive.first_from(unpublished) => {}
+                _ = awaited.changed() => {}
                 () = self.host.sleep(LOOK_AGAIN) => {}
             }
         }
     }
 
-    async fn count_wins(&self) -> Result<()> {
-        let mut all = self.standing.lock().await;
-        while let Some(round) = all.iter().map(|it| it.uncounted_round).min()
-            && self.archive.latest() >= Some(self.window(round, self.stages() - 1))
-        {
+    /// Counts those of all rounds before this one.
+    async fn count_wins(&self, unpublished_round: u64) -> Result<()> {
+        loop {
+            let all = self.standing.lock().await;
+            let uncounted = all.iter().map(|it| it.uncounted_round).min();
+            // Results may have to be fetched, and a removal must not wait for the operators.
+            drop(all);
+            let Some(round) = uncounted.filter(|round| *round < unpublished_round) else {
+                return Ok(());
+            };
             let mut stages = Vec::new();
             for stage in 0..self.stages() {
-                stages.push(
-                    self.archive
-                        .results::<Results>(self.window(round, stage))
-                        .await?,
-                );
+                stages.push(self.results(self.window(round, stage)).await?);
             }
+            let all = self.standing.lock().await;
             let mut next = all.clone();
             for standing in next.iter_mut().filter(|it| it.uncounted_round == round) {
                 standing.count(&stages, self.interface(), &self.description.party);
             }
-            all = self.standing.replace(all, next).await?;
+            self.standing.replace(all, next).await?;
         }
-        Ok(())
     }
 
     async fn place_in_open_window(&self) -> Result<(), Problem> {
@@ -253,22 +252,36 @@ impl Bidder {
         if !self.standing.lock().await.iter().any(is_due) {
             return Ok(());
         }
-        // This brings back any sheets that the disk lacks.
-        let stock = self.host.timeout(TIMEOUT, self.client.take_stock(window));
-        stock.await.ok_or_else(Problem::unreachable)?;
-        let mut auctions = self.auctions(window.round).await?;
+        let mut auctions = self.auctions(window.round, ListSource::Operators).await?;
         // In the listing's order, every carrier's few bids would go to the same few auctions.
         auctions.shuffle(&mut rand::rng());
+        let choose = |all: &[StandingBid], held: &[Bid]| {
+            choose(all, self.interface(), window, close, &auctions, held)
+        };
+        // Taking stock takes over from any other process of the party, so it needs a reason.
+        let held = self.open_bids(window.round).await?;
+        if choose(&self.standing.lock().await, &held).is_empty() {
+            return Ok(());
+        }
+        let stock = self.host.timeout(TIMEOUT, self.client.take_stock(window));
+        stock.await.ok_or_else(Problem::unreachable)?;
+        // From here on we outrank every other process, so the folder must have all that they have saved.
+        self.open_bids(window.round).await?;
 
         let all = self.standing.lock().await;
         let _alone = self.signing.write().await;
         // A sheet is reported only once it is durable.
         self.client.flush().await.map_err(anyhow::Error::from)?;
-        let held = self.bids(window.round).await?;
-        let orders = choose(&all, self.interface(), window, close, &auctions, &held);
-        if !orders.is_empty() {
-            let submitted = self.client.submit(window, orders).await;
-            submitted.map_err(anyhow::Error::from)?;
+        let orders = choose(&all, &self.bids_in_folder(window.round).await?);
+        // Otherwise another process has taken over again, and its bids are not in that list.
+        if !orders.is_empty() && self.client.has_reserved(window) {
+            let submitted = self
+                .host
+                .timeout(TIMEOUT, self.client.submit(window, orders))
+                .await;
+            submitted
+                .ok_or_else(Problem::unreachable)?
+                .map_err(anyhow::Error::from)?;
         }
         Ok(())
     }

@@ -1,12 +1,18 @@
 //! The API of standing bids.
 
-use super::{StandingBid, terms::StandingTerms};
-use crate::{bidder::AgentContext, orders, problem::Problem};
+use super::{StandingBid, preview::Preview, terms::StandingTerms};
+use crate::{
+    arrivals::{Arrival, Position, SlotId},
+    bidder::{AgentContext, Bidder},
+    orders,
+    problem::{Doubt, Problem},
+};
 use axum::{
     Json,
     body::Bytes,
-    extract::{Path, State},
+    extract::{ConnectInfo, Path, Query, State},
     http::StatusCode,
+    response::{IntoResponse, Response},
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -73,23 +79,45 @@ async fn list_standing_bids(State(context): Shared) -> Result<Json<Vec<StandingR
     Ok(Json(all.into_iter().map(report).collect()))
 }
 
-/// Make or change a standing bid
-///
-/// A change keeps the count of wins and the bids that are placed, so it is safe to repeat a request. The input, the
-/// limits and `won_by` say what is counted, and cannot be changed.
-#[utoipa::path(put, path = "/v1/standing-bids/{name}", params(Name), request_body = StandingTerms, responses(
-    (status = OK, description = "It is on disk", body = StandingBid),
-    (status = CONFLICT, description = "The name is taken by one that counts other wins", body = Problem),
-    (status = UNPROCESSABLE_ENTITY, description = "It does not fit the program", body = Problem),
-))]
-async fn put_standing_bid(
-    State(context): Shared,
-    Path(Name { name }): Path<Name>,
-    body: Bytes,
-) -> Result<Json<StandingBid>, Problem> {
-    orders::check_size(&body)?;
-    let bidder = context.bidder().await?;
-    let terms = serde_json::from_slice::<StandingTerms>(&body);
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Options {
+    /// Keep nothing, and answer with a preview: what it would bid, and where.
+    #[serde(default)]
+    dry_run: bool,
+    /// Refuse if the name is taken.
+    #[serde(default)]
+    new: bool,
+    /// Keep it though it matches no auction that is open.
+    #[serde(default)]
+    unmatched: bool,
+}
+
+/// Only [`ToSchema`] reads it.
+#[expect(dead_code)]
+#[derive(ToSchema)]
+#[serde(untagged)]
+enum KeptOrPreviewed {
+    Kept(StandingBid),
+    Previewed(Preview),
+}
+
+/// From now on the request is in order with the others for this name.
+fn arrive(context: &AgentContext, position: Position, name: &str) -> Result<Arrival, Problem> {
+    if name.len() > NAME_BYTES_MAX {
+        return Err(Problem::invalid(format!(
+            "a name may have {NAME_BYTES_MAX} bytes"
+        )));
+    }
+    let arrival = context.arrivals.add(position);
+    arrival.set_slots([SlotId::StandingBid { name: name.into() }].into());
+    Ok(arrival)
+}
+
+fn read_terms(bidder: &Bidder, body: &[u8]) -> Result<StandingTerms, Problem> {
+    orders::check_size(body)?;
+    let terms = serde_json::from_slice::<StandingTerms>(body);
     let terms = terms.map_err(|error| Problem::invalid(error.to_string()))?;
     let terms = terms
         .checked(bidder.interface())
@@ -100,11 +128,28 @@ async fn put_standing_bid(
             terms.input
         )));
     }
-    if name.len() > NAME_BYTES_MAX {
-        return Err(Problem::invalid(format!(
-            "a name may have {NAME_BYTES_MAX} bytes"
-        )));
-    }
+    Ok(terms)
+}
+
+/// Make, change or preview a standing bid
+///
+/// A change keeps the count of wins and the bids that are placed, so it is safe to repeat a request. The input, the
+/// limits, the search and `won_by` say what is counted, and cannot be changed.
+#[utoipa::path(put, path = "/v1/standing-bids/{name}", params(Name, Options), request_body = StandingTerms, responses(
+    (status = OK, description = "It is on disk, or this is its preview", body = KeptOrPreviewed),
+    (status = CONFLICT, description = "The name is taken, no open auction matches, or a later request came first", body = Problem),
+    (status = UNPROCESSABLE_ENTITY, description = "It does not fit the program", body = Problem),
+))]
+async fn put_standing_bid(
+    State(context): Shared,
+    ConnectInfo(position): ConnectInfo<Position>,
+    Path(Name { name }): Path<Name>,
+    Query(options): Query<Options>,
+    body: Bytes,
+) -> Result<Response, Problem> {
+    let arrival = arrive(&context, position, &name)?;
+    let bidder = context.bidder().await?;
+    let terms = read_terms(&bidder, &body)?;
     let mut standing = StandingBid {
         name,
         terms,
@@ -115,9 +160,35 @@ async fn put_standing_bid(
         return Err(Problem::invalid("its expiry has passed"));
     }
 
+    if options.dry_run {
+        drop(arrival);
+        return Ok(Json(bidder.preview(standing.terms).await?).into_response());
+    }
+    let has_its_price =
+        |it: &StandingBid| it.name == standing.name && it.terms.bids_the_same_as(&standing.terms);
+    if !options.unmatched && !bidder.standing.lock().await.iter().any(has_its_price) {
+        let preview = bidder.preview(standing.terms.clone()).await?;
+        if preview.matches == 0 {
+            let reason = format!(
+                "{} No open auction matches, so it was not kept",
+                preview.summary
+            );
+            return Err(Problem::in_doubt(
+                &reason,
+                [Doubt::Unmatched].into(),
+                Vec::new(),
+            ));
+        }
+    }
+
+    arrival.turn(None).await?;
     let all = bidder.standing.lock().await;
     let mut next = all.clone();
     if let Some(earlier) = next.iter_mut().find(|it| it.name == standing.name) {
+        if options.new {
+            let advice = "a standing bid has this name already; choose another";
+            return Err(Problem::new(StatusCode::CONFLICT, advice));
+        }
         if !earlier.terms.counts_the_same_as(&standing.terms) {
             let advice =
                 "a standing bid with other limits has this name; remove it, or choose another name";
@@ -134,7 +205,7 @@ async fn put_standing_bid(
     }
     bidder.standing.replace(all, next).await?;
     bidder.standing.changed.notify_one();
-    Ok(Json(standing))
+    Ok(Json(standing).into_response())
 }
 
 /// Remove a standing bid
@@ -145,9 +216,12 @@ async fn put_standing_bid(
 ))]
 async fn remove_standing_bid(
     State(context): Shared,
+    ConnectInfo(position): ConnectInfo<Position>,
     Path(Name { name }): Path<Name>,
 ) -> Result<Json<Vec<StandingBid>>, Problem> {
+    let arrival = arrive(&context, position, &name)?;
     let bidder = context.bidder().await?;
+    arrival.turn(None).await?;
     let all = bidder.standing.lock().await;
     let next = all.iter().filter(|it| it.name != name).cloned().collect();
     let all = bidder.standing.replace(all, next).await?;

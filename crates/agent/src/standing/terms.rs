@@ -12,6 +12,9 @@ use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
+/// Each word is looked for in every auction of every round.
+const SEARCH_BYTES_MAX: usize = 200;
+
 /// A bid that the agent places in every round, in auctions that meet its limits.
 #[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -23,9 +26,11 @@ pub struct StandingTerms {
     /// Fields of the value that are rates, each with the parameter by which it is multiplied.
     #[serde(default)]
     pub times: BTreeMap<String, String>,
-    /// By parameter. An auction must meet all of them.
-    #[serde(default)]
+    /// By parameter. An auction must meet all of them. To bid in every auction, give `{}`.
     pub limits: BTreeMap<String, Limit>,
+    /// Words that must each be in some parameter that is a string, a variant, a date or a party, in any case.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub search: String,
     /// A time such as `2027-01-12T18:00:00Z`. Nothing is bid in a window that is due to close later.
     pub expires: String,
     /// The most auctions that may be won within the limits, in all rounds together.
@@ -83,6 +88,9 @@ impl StandingTerms {
                 return Err(advice.into());
             }
         }
+        if self.search.len() > SEARCH_BYTES_MAX {
+            return Err(format!("`search` may have {SEARCH_BYTES_MAX} bytes"));
+        }
         if self.expiry_micros().is_none() {
             return Err("`expires` must be a time such as 2027-01-12T18:00:00Z".into());
         }
@@ -116,12 +124,28 @@ impl StandingTerms {
     }
 
     pub fn counts_the_same_as(&self, other: &Self) -> bool {
-        self.input == other.input && self.limits == other.limits && self.won_by == other.won_by
+        self.input == other.input
+            && self.limits == other.limits
+            && self.search == other.search
+            && self.won_by == other.won_by
     }
 
-    pub fn covers(&self, parameters: &Value) -> bool {
+    pub fn bids_the_same_as(&self, other: &Self) -> bool {
+        self.counts_the_same_as(other) && self.value == other.value && self.times == other.times
+    }
+
+    pub fn covers(&self, interface: &Interface, parameters: &Value) -> bool {
+        let has = |word: &str| {
+            let searched = interface
+                .parameters
+                .iter()
+                .filter(|it| is_searched(&it.shape));
+            let mut texts = searched.filter_map(|field| parameters[&field.name].as_str());
+            texts.any(|text| text.to_lowercase().contains(&word.to_lowercase()))
+        };
         let mut limits = self.limits.iter();
         limits.all(|(name, limit)| limit.admits(&parameters[name]))
+            && self.search.split_whitespace().all(has)
     }
 
     /// The bid for one auction. `None` if a rate comes to more than its field holds.
@@ -138,19 +162,40 @@ impl StandingTerms {
         canonical(interface, &input.shape, &value).ok()
     }
 
-    /// Whether `party` has won this auction, or may have for all that can be read.
+    /// Whether `party` has won this auction.
     pub fn is_won(&self, result: &AuctionResult, party: &str) -> bool {
         let Some(name) = &self.won_by else {
             return true;
         };
-        match result.public.as_ref().and_then(|public| public.get(name)) {
-            Some(output) => output == party || output == true,
-            None => result.error.is_some(),
-        }
+        let output = result.public.as_ref().and_then(|public| public.get(name));
+        output.is_some_and(|output| output == party || output == true)
     }
 }
 
 impl Limit {
+    /// What it asks of a parameter, as in `is at least 200`.
+    pub fn clauses(&self) -> Vec<String> {
+        let any_of = |values: &Vec<Value>| Vec::from_iter(values.iter().map(bare)).join(" or ");
+        let clauses = [
+            self.min
+                .as_ref()
+                .map(|min| format!("is at least {}", bare(min))),
+            self.max
+                .as_ref()
+                .map(|max| format!("is at most {}", bare(max))),
+            self.one_of
+                .as_ref()
+                .map(|all| format!("is {}", any_of(all))),
+            self.none_of
+                .as_ref()
+                .map(|all| format!("is not {}", any_of(all))),
+            self.contains
+                .as_ref()
+                .map(|part| format!("contains \"{part}\"")),
+        ];
+        clauses.into_iter().flatten().collect()
+    }
+
     fn check(&mut self, interface: &Interface, shape: &Shape) -> Result<(), String> {
         let is_ordered = places(shape).is_some() || *shape == Shape::Date;
         if (self.min.is_some() || self.max.is_some()) && !is_ordered {
@@ -177,6 +222,14 @@ impl Limit {
             && self.one_of.as_ref().is_none_or(|all| all.contains(value))
             && self.none_of.as_ref().is_none_or(|all| !all.contains(value))
             && self.contains.as_ref().is_none_or(has)
+    }
+}
+
+/// Numbers have limits instead, though some are written as strings.
+fn is_searched(shape: &Shape) -> bool {
+    match shape {
+        Shape::Optional(value) => is_searched(value),
+        shape => places(shape).is_none(),
     }
 }
 
@@ -207,6 +260,13 @@ fn winning_output(interface: &Interface, named: Option<String>) -> Result<Option
         )),
         None => Ok(parties.pop()),
     }
+}
+
+/// A value for a sentence, in which a string needs no quotes.
+pub fn bare(value: &Value) -> String {
+    value
+        .as_str()
+        .map_or_else(|| value.to_string(), String::from)
 }
 
 fn canonical(interface: &Interface, shape: &Shape, value: &Value) -> Result<Value, String> {

@@ -1,10 +1,10 @@
 use crate::home;
-use anyhow::Result;
-use bulkhead_agent::Agent;
+use anyhow::{Result, ensure};
+use bulkhead_agent::{Agent, Remote};
 use bulkhead_client::Focus;
 use bulkhead_devnet::local;
 use bulkhead_host::{Runtime, Threads};
-use std::path::PathBuf;
+use std::{net::SocketAddr, path::PathBuf};
 
 /// Bid from a web page, or from any program by plain HTTP
 ///
@@ -24,14 +24,65 @@ pub struct Arguments {
     // what it asks for. Turn it on to watch the whole market (journal 135).
     #[arg(long)]
     all: bool,
+    #[command(flatten)]
+    sharing: Sharing,
 }
 
-pub fn run(Arguments { home, port, all }: Arguments) -> Result<()> {
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Colleagues and phones")]
+struct Sharing {
+    /// Also serve whoever has a token from the owner, over TLS, as in 192.168.1.20:7443
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    listen: Option<SocketAddr>,
+    /// The host name or address by which they reach this machine [default: that of --listen]
+    #[arg(long, value_name = "HOST", requires = "listen")]
+    name: Option<String>,
+    /// A chain of certificates in PEM [default: one that the agent signs itself, in HOME/agent.pem]
+    #[arg(long, value_name = "FILE", requires_all = ["listen", "certificate_key"])]
+    certificate: Option<PathBuf>,
+    /// The certificate's key in PEM
+    #[arg(long, value_name = "FILE", requires = "certificate")]
+    certificate_key: Option<PathBuf>,
+}
+
+impl Sharing {
+    fn remote(self) -> Result<Option<Remote>> {
+        let Some(listen) = self.listen else {
+            return Ok(None);
+        };
+        ensure!(
+            self.name.is_some() || !listen.ip().is_unspecified(),
+            "give --name too: the host name or address by which colleagues reach this machine"
+        );
+        Ok(Some(Remote {
+            listen,
+            name: self.name.unwrap_or_else(|| listen.ip().to_string()),
+            certificate: self.certificate.zip(self.certificate_key),
+        }))
+    }
+}
+
+pub fn run(
+    Arguments {
+        home,
+        port,
+        all,
+        sharing,
+    }: Arguments,
+) -> Result<()> {
+    let remote = sharing.remote()?;
     let (config, _lock) = home::open(&home)?;
     let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
     runtime.block_on(async {
         let interruption = local::interruption()?;
-        let agent = Agent::open(runtime.host(&home), config, &home, port.unwrap_or(0)).await?;
+        let mut agent = Agent::open(runtime.host(&home), config, &home, port.unwrap_or(0)).await?;
+        if let Some(remote) = remote {
+            let site = agent.share(remote).await?;
+            eprintln!(
+                "Colleagues with a token can reach {}. Its certificate has the SHA-256 fingerprint {}.",
+                site.url, site.fingerprint
+            );
+        }
         let address = agent.write_page()?;
         crate::print_line(format!("Open {address}"))?;
         let focus = if all { Focus::EVERYTHING } else { Focus::OWN };

@@ -1,0 +1,128 @@
+//! Files that only their owner can read, and that are on disk before anybody is told of them.
+//!
+//! A *checked* file has its checksum inside, so that one rename replaces both. That is for files which
+//! change, or which nobody could make again. The checksum covers the names of the file and of its
+//! folder too, and those name the party, so one party's file cannot pass for another's.
+
+use anyhow::{Context, Result, anyhow};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::value::RawValue;
+use std::{
+    fs,
+    io::{ErrorKind, Write},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Checked<'a> {
+    checksum: String,
+    #[serde(borrow)]
+    content: &'a RawValue,
+}
+
+fn checksum(path: &Path, content: &RawValue) -> String {
+    let mut hasher = blake3::Hasher::new();
+    for name in path.iter().rev().take(2) {
+        hasher.update(name.as_encoded_bytes()).update(b"/");
+    }
+    hasher.update(content.get().as_bytes());
+    hasher.finalize().to_string()
+}
+
+/// Makes the folder if need be, durably and for its owner's eyes only.
+pub fn list_private_folder(folder: &Path) -> Result<Vec<fs::DirEntry>> {
+    let list = || {
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(folder)?;
+        fs::File::open(folder.join(".."))?.sync_all()?;
+        fs::read_dir(folder)?.collect::<Result<Vec<_>, _>>()
+    };
+    list().with_context(|| format!("cannot use {}", folder.display()))
+}
+
+/// Replaces a file whole and durably, with one that only its owner has ever been able to read.
+pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
+    let failure = format!("cannot write {}", path.display());
+    let write = move || {
+        let mut folder = std::path::absolute(&path)?;
+        folder.pop();
+        let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
+        draft.write_all(&bytes)?;
+        draft.as_file().sync_all()?;
+        draft.persist(&path)?;
+        fs::File::open(folder)?.sync_all()
+    };
+    tokio::task::spawn_blocking(write).await?.context(failure)
+}
+
+pub async fn write_checked(path: PathBuf, value: &impl Serialize) -> Result<()> {
+    let content = &*serde_json::value::to_raw_value(value)?;
+    let checksum = checksum(&path, content);
+    write_privately(path, serde_json::to_vec(&Checked { checksum, content })?).await
+}
+
+/// `None` if there is no such file. It blocks, so it is for a small file at the start.
+pub fn read_checked_blocking<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    parse_checked(path, fs::read(path))
+}
+
+/// `None` if there is no such file.
+pub async fn read_checked<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    parse_checked(path, tokio::fs::read(path).await)
+}
+
+fn parse_checked<T: DeserializeOwned>(
+    path: &Path,
+    bytes: std::io::Result<Vec<u8>>,
+) -> Result<Option<T>> {
+    let bytes = match bytes {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    // The parser's own message might quote a bid.
+    let file = serde_json::from_slice::<Checked>(&bytes).ok();
+    let intact = file.filter(|file| file.checksum == checksum(path, file.content));
+    match intact.and_then(|file| serde_json::from_str(file.content.get()).ok()) {
+        Some(value) => Ok(Some(value)),
+        None => Err(anyhow!(
+            "{} is damaged, edited or another party's; remove it, and make anew what it held",
+            path.display()
+        )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_checked_file_that_is_torn_changed_or_moved_is_refused() {
+        let home = tempfile::tempdir().unwrap();
+        let [own, other] = ["party-a", "party-b"].map(|name| {
+            list_private_folder(&home.path().join(name)).unwrap();
+            home.path().join(name).join("rates.json")
+        });
+        let read = |path| read_checked_blocking::<Vec<u32>>(path);
+        assert_eq!(read(&own).unwrap(), None);
+        write_checked(own.clone(), &[185, 40]).await.unwrap();
+        assert_eq!(read(&own).unwrap(), Some(vec![185, 40]));
+
+        let whole = fs::read(&own).unwrap();
+        fs::write(&other, &whole).unwrap();
+        assert!(read(&other).is_err());
+        for length in 0..whole.len() {
+            fs::write(&own, &whole[..length]).unwrap();
+            assert!(read(&own).is_err());
+        }
+        for bit in 0..whole.len() * 8 {
+            let mut flipped = whole.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&own, flipped).unwrap();
+            assert!(read(&own).is_err());
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The party's postings for a round: from its sheets, from the operators, and at last from the archive.
+
+use super::{Posting, describe, fetch_listed};
+use crate::{
+    bidder::{Bidder, ListSource, TIMEOUT},
+    bids::BidStatus,
+    problem::Problem,
+};
+use anyhow::Result;
+use bulkhead_primitives::AuctionId;
+use bulkhead_protocol::posting::{Posted, PostingFate};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// For how many rounds the operators' word stays in memory. The archive has it by then.
+const CACHED_ROUNDS_MAX: usize = 8;
+
+/// The auctions of one round that this party has posted.
+pub type OwnAuctions = BTreeMap<AuctionId, Posted>;
+
+/// What can no longer change, by round.
+#[derive(Default)]
+pub struct PostingCache {
+    outcomes: Mutex<BTreeMap<u64, Arc<[Posted]>>>,
+    /// Of archived rounds: the references under which an auction may have run, in order.
+    pub(super) references: Mutex<BTreeMap<u64, Arc<[u64]>>>,
+}
+
+fn by_auction(listed: impl Iterator<Item = Posted>) -> OwnAuctions {
+    let entry = |posted: Posted| match posted.fate {
+        PostingFate::Listed(auction) => Some((auction, posted)),
+        _ => None,
+    };
+    listed.filter_map(entry).collect()
+}
+
+impl Bidder {
+    fn may_post(&self) -> bool {
+        self.client.program().form.may_post(self.client.party())
+    }
+
+    /// Whether the postings for a round are listed, or will be in a moment.
+    fn has_outcomes(&self, round: u64) -> bool {
+        let calendar = self.calendar();
+        let window = self.client.posting_window(round);
+        self.may_post()
+            && window.is_some_and(|window| window < calendar.open)
+            && calendar.retired_before(round).is_none()
+    }
+
+    fn known_outcomes(&self, round: u64) -> Option<Arc<[Posted]>> {
+        self.posting_cache.outcomes.lock().get(&round).cloned()
+    }
+
+    /// Empty before the listing, and once the operators have forgotten it.
+    pub(super) async fn outcomes(&self, round: u64) -> Result<Arc<[Posted]>, Problem> {
+        if let Some(known) = self.known_outcomes(round) {
+            return Ok(known);
+        }
+        if !self.has_outcomes(round) {
+            return Ok([].into());
+        }
+        let fetched = self
+            .host
+            .timeout(TIMEOUT, fetch_listed(&self.client, round))
+            .await;
+        let listed: Arc<[_]> = fetched
+            .ok_or_else(Problem::unreachable)?
+            .unwrap_or_default()
+            .into();
+        let mut cache = self.posting_cache.outcomes.lock();
+        cache.insert(round, listed.clone());
+        if cache.len() > CACHED_ROUNDS_MAX {
+            cache.pop_first();
+        }
+        Ok(listed)
+    }
+
+    /// `None` if the round's postings are not archived.
+    async fn archived_auctions(&self, round: u64) -> Option<OwnAuctions> {
+        if !self.has_outcomes(round) {
+            return None;
+        }
+        let postings: Vec<Posting> = self.archive.postings(round).await?;
+        let listed = postings.into_iter().filter_map(|posting| {
+            let outcome = posting.outcome?;
+            Some(Posted {
+                reference: posting.reference,
+                version: outcome.version,
+                fate: PostingFate::Listed(outcome.auction?),
+            })
+        });
+        Some(by_auction(listed))
+    }
+
+    pub(crate) async fn own_auctions(
+        &self,
+        round: u64,
+        source: ListSource,
+    ) -> Result<OwnAuctions, Problem> {
+        if let ListSource::Unchecked = source {
+            return Ok(self.known_own_auctions(round).await);
+        }
+        if let Some(archived) = self.archived_auctions(round).await {
+            return Ok(archived);
+        }
+        Ok(by_auction(self.outcomes(round).await?.iter().copied()))
+    }
+
+    pub(crate) async fn known_own_auctions(&self, round: u64) -> OwnAuctions {
+        if let Some(archived) = self.archived_auctions(round).await {
+            return archived;
+        }
+        by_auction(
+            self.known_outcomes(round)
+                .unwrap_or_default()
+                .iter()
+                .copied(),
+        )
+    }
+
+    /// The folder may be old, and another process may have posted, so only the operators can say which
+    /// postings stand.
+    pub(super) async fn postings(
+        &self,
+        round: u64,
+        source: ListSource,
+    ) -> Result<Vec<Posting>, Problem> {
+        if let Some(archived) = self.archive.postings(round).await {
+            return Ok(archived);
+        }
+        if let ListSource::Operators = source {
+            self.catch_up_on_postings(round).await?;
+        }
+        Ok(self.postings_in_folder(round).await?)
+    }
+
+    /// Postings travel in the round before their own, and their inputs in that one.
+    pub(super) async fn catch_up_on_postings(&self, round: u64) -> Result<(), Problem> {
+        let Some(window) = self
+            .client
+            .posting_window(round)
+            .filter(|_| self.may_post())
+        else {
+            return Ok(());
+        };
+        let both = futures::future::try_join(self.catch_up(window.round), self.catch_up(round));
+        self.host
+            .timeout(TIMEOUT, both)
+            .await
+            .ok_or_else(Problem::unreachable)??;
+        self.outcomes(round).await?;
+        Ok(())
+    }
+
+    pub(super) async fn postings_in_folder(&self, round: u64) -> Result<Vec<Posting>> {
+        let own = self.client.own_postings(round).await?;
+        // The next process on this folder must not judge anew what this one has told.
+        self.client.flush().await?;
+        let listed = self.known_outcomes(round).unwrap_or_default();
+        Ok(describe(&self.client, round, &own, &listed))
+    }
+
+    /// For the round after one that is over. Operators forget the outcomes a few rounds later.
+    pub(crate) async fn archive_postings(&self, round: u64) -> Result<()> {
+        // After a crash, the operators may have forgotten what the archive has already.
+        if !self.may_post() || self.archive.postings::<Vec<Posting>>(round).await.is_some() {
+            return Ok(());
+        }
+        // No result of that round can come before its listing, so this wait delays none.
+        self.client.await_postings(round).await;
+        while self.outcomes(round).await.is_err() {}
+        let mut postings = self.postings_in_folder(round).await?;
+        if postings.is_empty() {
+            return Ok(());
+        }
+        for posting in &mut postings {
+            if posting.status == BidStatus::Pending {
+                posting.status = BidStatus::Unknown;
+            }
+        }
+        self.archive.keep_postings(round, &postings).await
+    }
+}

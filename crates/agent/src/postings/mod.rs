@@ -1,0 +1,214 @@
+//! Posting auctions, and saying what has become of each. The command line shares the checks and the
+//! JSON.
+//!
+//! A posting names the round in which its auction is to run, and travels in the first stage of the
+//! round before. Like a bid, it never slides into a later round.
+
+mod doubts;
+mod list;
+mod routes;
+mod rows;
+mod sending;
+
+pub(crate) use list::{OwnAuctions, PostingCache};
+pub(crate) use routes::routes;
+pub use rows::check;
+
+use crate::bids::{BidStatus, canonical, judge};
+use bulkhead_client::{Client, OwnPosting};
+use bulkhead_primitives::Window;
+use bulkhead_protocol::posting::{self, Posted, PostingFate};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use std::collections::BTreeMap;
+use utoipa::ToSchema;
+
+/// The last thing that this party has said under one reference, and what has become of it.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Posting {
+    /// The round in which the auction is to run.
+    round: u64,
+    reference: u64,
+    #[serde(flatten)]
+    content: PostingContent,
+    status: BidStatus,
+    /// From how many operators there is a receipt, up to the number that saves it.
+    receipts: usize,
+    /// What the operators hold against it.
+    reason: Option<String>,
+    /// The inputs that were saved with this version, by name, as far as this folder knows. A value is null if the disk
+    /// that had it was lost.
+    #[serde(default)]
+    #[schema(value_type = Object)]
+    inputs: Map<String, Value>,
+    /// While it is not saved: the earlier version that is, and that counts unless this one does.
+    earlier: Option<PostingContent>,
+    /// Null until the round's auctions are listed, and if no version counted.
+    outcome: Option<Outcome>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+struct PostingContent {
+    version: u64,
+    withdrawn: bool,
+    /// Null for a withdrawal, and if neither this folder nor an open round has them any more.
+    parameters: Value,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+struct Outcome {
+    fate: OutcomeKind,
+    /// Its number in the round, if it is listed.
+    auction: Option<u32>,
+    /// For `key_taken`: the auction that has the key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    taken_by: Option<u32>,
+    /// The version that counted.
+    version: u64,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum OutcomeKind {
+    Listed,
+    Withdrawn,
+    /// This party signed two different postings as one version, so neither is listed.
+    Equivocated,
+    /// Another auction of the round has the same key of persistent state.
+    KeyTaken,
+    /// Its key of persistent state is new, and this party may add no more.
+    TooManyKeys,
+    /// This party signed more than twice its quota of postings, so none of them is listed.
+    Overdrawn,
+}
+
+impl Posting {
+    /// False only if it is sure that no auction runs, or has run, under this reference.
+    fn may_run(&self) -> bool {
+        if let Some(outcome) = &self.outcome {
+            return outcome.auction.is_some();
+        }
+        let may_count = self.status != BidStatus::Refused && !self.content.withdrawn;
+        may_count || self.earlier.as_ref().is_some_and(|it| !it.withdrawn)
+    }
+}
+
+/// The first round for which auctions can be posted while `window` takes bids.
+pub fn first_round_from(window: Window) -> u64 {
+    if window.stage == 0 {
+        window.round + 1
+    } else {
+        window.round + 2
+    }
+}
+
+/// What became of the party's postings for a round, once they are listed. While the round is open
+/// this fetches their auctions too, so that [`describe`] has the parameters even without the sheets.
+pub async fn fetch_listed(client: &Client, round: u64) -> Option<Vec<Posted>> {
+    let listed = client.postings(round).await?;
+    let mut auctions: Vec<_> = listed.iter().filter_map(|it| outcome(it).auction).collect();
+    auctions.sort_unstable();
+    let is_open = client
+        .known_calendar()
+        .is_some_and(|it| it.open.round <= round);
+    if is_open && !auctions.is_empty() {
+        client.listed_among(round, &auctions).await;
+    }
+    Some(listed)
+}
+
+/// By reference, from the party's own sheets and from what the operators have listed. Either may
+/// know of a posting that the other does not.
+pub fn describe(
+    client: &Client,
+    round: u64,
+    own: &[OwnPosting],
+    listed: &[Posted],
+) -> Vec<Posting> {
+    let to_json = |words: Option<&[u64]>| match words {
+        Some(words) => client.engine().interface().posted_to_json(words),
+        None => Value::Null,
+    };
+    let content = |posting: &posting::Posting| PostingContent {
+        version: posting.version,
+        withdrawn: posting.parameters.is_none(),
+        parameters: to_json(posting.parameters.as_deref()),
+    };
+    let mut postings = BTreeMap::new();
+    for posting in own {
+        let reference = posting.latest.reference;
+        let (status, refusal) = judge(posting.progress.fate);
+        let objection = posting.progress.objection.map(|it| it.to_string());
+        let mut inputs = Map::new();
+        for (input, value) in &posting.inputs {
+            let interface = client.engine().interface();
+            let name = &interface.inputs[usize::from(*input)].name;
+            let value = value
+                .as_ref()
+                .and_then(|text| canonical(interface, *input, text));
+            inputs.insert(name.clone(), value.unwrap_or_default());
+        }
+        let described = Posting {
+            round,
+            reference,
+            content: content(&posting.latest),
+            inputs,
+            status,
+            receipts: posting.progress.receipts,
+            reason: refusal.or(objection),
+            earlier: posting.earlier.as_ref().map(content),
+            outcome: None,
+        };
+        postings.insert(reference, described);
+    }
+    let listing = client.known_auctions(round);
+    for posted in listed {
+        let outcome = outcome(posted);
+        let words = outcome.auction.and_then(|auction| listing.get(&auction));
+        let without_sheet = || Posting {
+            round,
+            reference: posted.reference,
+            content: PostingContent {
+                version: posted.version,
+                withdrawn: posted.fate == PostingFate::Withdrawn,
+                parameters: to_json(words.map(|words| &words[..])),
+            },
+            inputs: Map::new(),
+            status: BidStatus::Saved,
+            receipts: client.roster().committee().quorum(),
+            reason: None,
+            earlier: None,
+            outcome: None,
+        };
+        let posting = postings
+            .entry(posted.reference)
+            .or_insert_with(without_sheet);
+        // The listing can come before the receipts, as it does after a restart. It settles the
+        // matter, since this version is in the agreed set.
+        if posting.content.version == posted.version && posted.fate != PostingFate::Equivocated {
+            posting.status = BidStatus::Saved;
+            posting.receipts = client.roster().committee().quorum();
+            posting.reason = None;
+            posting.earlier = None;
+        }
+        posting.outcome = Some(outcome);
+    }
+    postings.into_values().collect()
+}
+
+fn outcome(posted: &Posted) -> Outcome {
+    let (fate, auction, taken_by) = match posted.fate {
+        PostingFate::Listed(auction) => (OutcomeKind::Listed, Some(auction), None),
+        PostingFate::Withdrawn => (OutcomeKind::Withdrawn, None, None),
+        PostingFate::Equivocated => (OutcomeKind::Equivocated, None, None),
+        PostingFate::KeyTaken(holder) => (OutcomeKind::KeyTaken, None, Some(holder)),
+        PostingFate::TooManyKeys => (OutcomeKind::TooManyKeys, None, None),
+        PostingFate::Overdrawn => (OutcomeKind::Overdrawn, None, None),
+    };
+    Outcome {
+        fate,
+        auction,
+        taken_by,
+        version: posted.version,
+    }
+}

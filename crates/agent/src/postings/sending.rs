@@ -1,0 +1,144 @@
+//! Signing postings, in the order in which their requests came.
+
+use super::{check, doubts::Confirmed};
+use crate::{
+    arrivals::{Arrival, SlotId},
+    bidder::{Bidder, TIMEOUT},
+    bids::{Sent, canonical_value},
+    problem::{Complaint, Problem},
+};
+use axum::http::StatusCode;
+use bulkhead_client::{Post, RequestName};
+use bulkhead_language::{
+    interface::Interface,
+    table::{self, Rows},
+};
+use bulkhead_primitives::Window;
+use serde::Serialize;
+use serde_json::{Map, Value};
+use std::time::Duration;
+
+/// One row of a request, as the agent has understood it.
+#[derive(Serialize)]
+pub struct ReadPosting {
+    pub row: usize,
+    pub reference: u64,
+    /// `None` for a withdrawal.
+    pub parameters: Option<Value>,
+    pub inputs: Map<String, Value>,
+}
+
+impl ReadPosting {
+    fn of(row: usize, post: &Post, interface: &Interface) -> Self {
+        let input = |(index, value): (&u8, &Value)| {
+            let name = interface.inputs[usize::from(*index)].name.clone();
+            (
+                name,
+                canonical_value(interface, *index, value).unwrap_or_default(),
+            )
+        };
+        Self {
+            row,
+            reference: post.reference,
+            parameters: post
+                .parameters
+                .as_ref()
+                .map(|words| interface.posted_to_json(words)),
+            inputs: post.inputs.iter().map(input).collect(),
+        }
+    }
+}
+
+impl Bidder {
+    pub(super) fn check_poster(&self) -> Result<(), Problem> {
+        let checked = self.interface().check_poster(self.client.party());
+        checked.map_err(|reason| Problem::new(StatusCode::FORBIDDEN, reason))
+    }
+
+    /// The rows as posts and as they are understood, or all that is wrong with them. That needs no
+    /// open round, so a file's flaws are told after the close too.
+    pub(super) fn check_postings(
+        &self,
+        rows: Rows<table::Posting>,
+    ) -> Result<(Vec<Post>, Vec<ReadPosting>), Problem> {
+        let interface = self.interface();
+        let numbers: Vec<_> = rows.iter().map(|(row, _)| *row).collect();
+        let posts = check(rows, interface, self.client.party()).map_err(|wrong| {
+            let complaints = wrong
+                .into_iter()
+                .map(|(row, error)| Complaint { row, error });
+            Problem::in_rows("posting", complaints.collect())
+        })?;
+        if posts.is_empty() {
+            return Err(Problem::invalid("there are no postings in it"));
+        }
+        let read = numbers.into_iter().zip(&posts);
+        let read = read
+            .map(|(row, post)| ReadPosting::of(row, post, interface))
+            .collect();
+        Ok((posts, read))
+    }
+
+    /// Sends all the rows or none, and then waits so long for them to be saved.
+    pub(super) async fn post(
+        &self,
+        arrival: Arrival,
+        name: Option<RequestName>,
+        round: u64,
+        rows: Rows<table::Posting>,
+        confirmed: Confirmed,
+        wait: Duration,
+    ) -> Result<Sent, Problem> {
+        let (posts, read) = self.check_postings(rows)?;
+        let slots = posts.iter().map(|post| SlotId::Posting {
+            reference: post.reference,
+        });
+        arrival.set_slots(slots.collect());
+        let window = match self.client.posting_window(round) {
+            Some(window) if self.is_repeat(window, name).await? => window,
+            _ => {
+                let window = self.open_posting_window(round).await?;
+                if posts.iter().any(|post| !post.inputs.is_empty()) {
+                    self.check_open(self.window(round, 0)).await?;
+                }
+                self.prepare_to_sign(window).await?;
+                // In our turn, no other request for these references is signed between the look and
+                // our signing.
+                arrival.turn(Some(window)).await?;
+                self.check_meant(round, &read, confirmed).await?;
+                window
+            }
+        };
+        let posting = self.client.post_named(window, name, posts);
+        let submitted = self.host.timeout(TIMEOUT, posting).await;
+        drop(arrival);
+        let Some(submitted) = submitted else {
+            let Some(objection) = self.client.objection_to_terms(round).await else {
+                return Err(Problem::unreachable());
+            };
+            let reason = format!("nothing was posted, since its inputs are not saved: {objection}");
+            return Err(Problem::new(StatusCode::CONFLICT, reason));
+        };
+        let numbers: Vec<_> = read.iter().map(|it| it.row).collect();
+        let mut sent = self
+            .await_saved(window, submitted, "posting", &numbers, wait)
+            .await?;
+        sent.postings = Some(numbers.len());
+        Ok(sent)
+    }
+
+    pub(super) async fn open_posting_window(&self, round: u64) -> Result<Window, Problem> {
+        let conflict = |reason: String| Err(Problem::new(StatusCode::CONFLICT, reason));
+        if let Some(last) = self.calendar().retired_before(round) {
+            return conflict(format!(
+                "round {round} will never open: the rule is retired after round {last}"
+            ));
+        }
+        let window = self.client.posting_window(round);
+        let Some(window) = window.filter(|window| *window >= self.calendar().open) else {
+            return conflict(format!("round {round} takes no more postings"));
+        };
+        self.check_open(window).await?;
+        Ok(window)
+    }
+}

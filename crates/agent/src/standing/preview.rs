@@ -1,0 +1,133 @@
+//! What a standing bid would bid, shown before it is kept. It will bid when nobody is looking, so its
+//! price is spelled out even if no auction matches yet.
+
+use super::terms::{StandingTerms, bare};
+use crate::{
+    bidder::{Bidder, ListSource},
+    problem::Problem,
+    program::Auction,
+};
+use bulkhead_language::{
+    interface::{Interface, Shape},
+    table,
+};
+use serde::Serialize;
+use serde_json::Value;
+use utoipa::ToSchema;
+
+const EXAMPLES_MAX: usize = 5;
+
+#[derive(Serialize, ToSchema)]
+pub struct Preview {
+    /// With every value in the form that its schema gives.
+    terms: StandingTerms,
+    /// What it bids and where, in words.
+    pub summary: String,
+    /// The round that takes bids now.
+    round: u64,
+    /// How many of that round's auctions are within its limits.
+    pub matches: usize,
+    /// A few of those, or a few others if there are none.
+    examples: Vec<Example>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Example {
+    auction: u32,
+    parameters: Value,
+    /// The bid that the terms come to there.
+    value: Value,
+    /// Whether it is within the limits.
+    matches: bool,
+}
+
+impl Preview {
+    pub fn of(
+        terms: StandingTerms,
+        interface: &Interface,
+        round: u64,
+        auctions: Vec<Auction>,
+    ) -> Self {
+        let open = auctions
+            .into_iter()
+            .filter(|it| it.inputs.contains(&terms.input));
+        let (within, outside): (Vec<_>, _) =
+            open.partition(|it| terms.covers(interface, &it.parameters));
+        let matches = within.len();
+        let example = |auction: Auction| {
+            Some(Example {
+                auction: auction.auction,
+                value: terms.value_for(interface, &auction.parameters)?,
+                parameters: auction.parameters,
+                matches: matches > 0,
+            })
+        };
+        let shown = if matches > 0 { within } else { outside };
+        let examples = shown
+            .into_iter()
+            .filter_map(example)
+            .take(EXAMPLES_MAX)
+            .collect();
+        Self {
+            summary: summary(&terms, interface),
+            terms,
+            round,
+            matches,
+            examples,
+        }
+    }
+}
+
+fn summary(terms: &StandingTerms, interface: &Interface) -> String {
+    let mut conditions = Vec::new();
+    for (name, limit) in &terms.limits {
+        conditions.extend(
+            limit
+                .clauses()
+                .iter()
+                .map(|clause| format!("{name} {clause}")),
+        );
+    }
+    for word in terms.search.split_whitespace() {
+        conditions.push(format!("a parameter contains \"{word}\""));
+    }
+    let place = if conditions.is_empty() {
+        "In every auction".into()
+    } else {
+        format!("Where {}", conditions.join(" and "))
+    };
+
+    let mut parts = Vec::new();
+    for input in interface.inputs.iter().filter(|it| it.name == terms.input) {
+        for field in table::fields(&input.shape) {
+            let value = match input.shape {
+                Shape::Record(_) => &terms.value[&field.name],
+                _ => &terms.value,
+            };
+            let mut part = format!("{} {}", field.name, bare(value));
+            if let Some(unit) = table::unit_of(&field.shape) {
+                part += &format!(" {unit}");
+            }
+            if let Some(factor) = terms.times.get(&field.name) {
+                part += &format!(" times {factor}");
+            }
+            parts.push(part);
+        }
+    }
+    let StandingTerms {
+        expires, wins_max, ..
+    } = terms;
+    let wins = if *wins_max == 1 { "win" } else { "wins" };
+    format!(
+        "{place}, it bids {}. It stops after {wins_max} {wins}, or at {expires}.",
+        parts.join(", ")
+    )
+}
+
+impl Bidder {
+    pub(super) async fn preview(&self, terms: StandingTerms) -> Result<Preview, Problem> {
+        let round = self.calendar().open.round;
+        let auctions = self.auctions(round, ListSource::Operators).await?;
+        Ok(Preview::of(terms, self.interface(), round, auctions))
+    }
+}
