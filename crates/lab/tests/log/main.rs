@@ -5,6 +5,7 @@ mod continuations;
 mod long_lot;
 mod outrun;
 mod party_audit;
+mod posted_audit;
 mod renewal;
 mod replayed_motion;
 mod revoked;

@@ -3,7 +3,7 @@
 
 use super::ENTRIES_A_HEARTBEAT;
 use crate::intercept::Insider;
-use bulkhead_primitives::{Digest, OperatorId, Signature, Signed, Statement, Time, Window, codec};
+use bulkhead_primitives::{Certificate, Digest, OperatorId, Shard, Signature, Signed, Statement, Time, Window, codec};
 use bulkhead_protocol::{
     close::{Cause, MoveClose, OutageReport},
     folder::Folder,
@@ -11,9 +11,16 @@ use bulkhead_protocol::{
     incarnation::{NewIncarnation, Scope},
     ledger::{Entry, Ledger},
     motion::{ApprovedMotion, Change, Motion},
+    posting::{PostingsPage, PostingsVote},
+    record::RecordSize,
+    results::ShardResult,
+    voucher::Voucher,
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
 };
 use bytes::Bytes;
+
+const POSTINGS_PAGE_BYTES: usize = 64 << 10;
+const PAGES_A_BLOCK: u64 = 30;
 
 /// A pool takes no entry twice, so each must differ from all before it.
 pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes>> {
@@ -27,12 +34,19 @@ pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes
         4 => forged_announcement(insider, ledger)?,
         5 => return restarts(insider, ledger, window),
         // Each byte becomes an empty list of 24.
-        _ => unsigned_listing(ledger, vec![Vec::new(); 1_000_000])?,
+        6 => unsigned_listing(ledger, vec![Vec::new(); 1_000_000])?,
+        7 => Entry::Voucher(Box::new(forged_voucher(insider, window.shard(0))?)),
+        8 => forged_postings_vote(insider, ledger, window)?,
+        _ => Entry::PostingsPage(PostingsPage {
+            shard: window.shard(0),
+            number: 0,
+            bytes: vec![0; POSTINGS_PAGE_BYTES].into(),
+        }),
     };
-    let count = if kind == 6 {
-        1
-    } else {
-        6 * ENTRIES_A_HEARTBEAT as u64
+    let count = match entry {
+        Entry::PostingsPage(_) => PAGES_A_BLOCK,
+        _ if kind == 6 => 1,
+        _ => 6 * ENTRIES_A_HEARTBEAT as u64,
     };
     let mut entries = Vec::new();
     for serial in first_serial..first_serial + count {
@@ -59,13 +73,15 @@ fn vary(entry: &mut Entry, serial: u64) {
             .reports
             .last_mut()
             .map(|report| &mut report.signature),
-        Entry::Evidence(_)
-        | Entry::Seat(_)
-        | Entry::Continuation(_)
-        | Entry::PartySeal(_)
-        | Entry::PostingsVote(_)
-        | Entry::Voucher(_)
-        | Entry::PostingsPage(_) => None,
+        Entry::PostingsVote(vote) => Some(&mut vote.signature),
+        Entry::Voucher(voucher) => voucher.signatures.last_mut().map(|(_, signature)| signature),
+        Entry::PostingsPage(page) => {
+            let mut bytes = page.bytes.to_vec();
+            bytes[..8].copy_from_slice(&serial.to_le_bytes());
+            page.bytes = bytes.into();
+            return;
+        }
+        Entry::Evidence(_) | Entry::Seat(_) | Entry::Continuation(_) | Entry::PartySeal(_) => None,
     };
     if let Some(Signature(bytes)) = last_signature {
         bytes[32..40].copy_from_slice(&serial.to_le_bytes());
@@ -171,6 +187,40 @@ fn forged_move(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Ent
         .map(|signer| sign_as(insider, signer, report))
         .collect::<Option<_>>()?;
     Some(Entry::MoveClose(MoveClose { shard, reports }))
+}
+
+/// Of its five signatures, only ours is true.
+pub fn forged_voucher(insider: &Insider, shard: Shard) -> Option<Certificate<Voucher>> {
+    let committee = insider.ledger.as_ref()?.roster().committee();
+    let vote = insider.sign(Voucher {
+        cleared: ShardResult {
+            shard,
+            agreed_set: Digest::ZERO,
+            results: Digest::ZERO,
+            carry: Digest::ZERO,
+            participation: Digest::ZERO,
+            record: RecordSize::default(),
+        },
+        program: Digest::ZERO,
+        pads: Digest::ZERO,
+    })?;
+    let signers = committee.operators().take(committee.quorum());
+    Some(Certificate {
+        statement: vote.statement,
+        signatures: signers.map(|signer| (signer, vote.signature)).collect(),
+    })
+}
+
+/// It is as long as an honest vote can be, so its length does not give it away.
+fn forged_postings_vote(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
+    let shard = window.shard(0);
+    let pages = ledger.deployment(window.deployment)?.postings_pages_max(shard);
+    let vote = PostingsVote {
+        shard,
+        pages: vec![Digest::ZERO; pages as usize],
+    };
+    let victim = *insider.peers().last()?;
+    Some(Entry::PostingsVote(sign_as(insider, victim, vote)?))
 }
 
 /// The log checks these too, to see whether its consensus epoch ends.

@@ -1,13 +1,13 @@
 //! The dearest messages of each kind, for each link between operators. Each function gives one
 //! volley.
 
-use super::{Aim, entries::forgery};
+use super::{Aim, STORED_VOUCHERS, VOUCHING, entries::{forged_voucher, forgery}};
 use crate::intercept::{Insider, Message};
 use bulkhead_consensus::{Block, BlockRef, Final, Message as Log};
 use bulkhead_control::message::{Message as Control, Published};
 use bulkhead_intake::{BookName, Message as Intake};
 use bulkhead_mpc_net::wire::{Message as Mpc, Part, Want};
-use bulkhead_primitives::{Certificate, Digest, Signed, Window, merkle};
+use bulkhead_primitives::{Certificate, Digest, Shard, Signed, Window, merkle};
 use bulkhead_protocol::{
     incarnation::Scope,
     motion::Approval,
@@ -15,8 +15,10 @@ use bulkhead_protocol::{
     seal::{AvailabilityAck, BookPrefix, Seal},
     sheet::Sheet,
     sighting::{CheckedSighting, SIGHTING_SHEETS_MAX, SightedSheet},
+    voucher::{PAGE_RECIPIENTS, VoucherPage},
 };
-use bulkhead_worker::wire::Note;
+use bulkhead_mpc_core::Holders;
+use bulkhead_worker::{VouchingMessage, wire::Note};
 use bytes::Bytes;
 
 const SHEETS_KEPT: usize = 1024;
@@ -211,6 +213,8 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
     let note = |message| Message::Note(Note::Intake(shard.window, message));
     let ours = book_of(insider.me);
     let message = match kind {
+        STORED_VOUCHERS => return about_stored_vouchers(insider, shard),
+        VOUCHING => return about_vouching(insider, aim),
         0 => {
             let moves = ledger
                 .deployment(shard.window.deployment)?
@@ -294,6 +298,43 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
         let ids = sheets.map(|sheet| sheet.id(ledger.roster().genesis()));
         let request = note(Intake::WantSightings(ids.collect()));
         frames.extend(copies(&request, NOTES_A_VOLLEY / 2));
+    }
+    Some(frames)
+}
+
+/// Requests that make the peer read its disk, and a full page that it has not asked for.
+fn about_stored_vouchers(insider: &Insider, shard: Shard) -> Option<Vec<Bytes>> {
+    let request = Note::WantVoucherPage(Window::first(shard.window.deployment), 0);
+    let page = VoucherPage {
+        certificate: forged_voucher(insider, shard)?,
+        number: 0,
+        leaves: vec![Digest::ZERO; PAGE_RECIPIENTS],
+        path: merkle::Tree::new(vec![Digest::ZERO]).prove([0]),
+    };
+    let mut frames = copies(&Message::Note(request), NOTES_A_VOLLEY / 2);
+    frames.push(Message::Note(Note::VoucherPage(shard.window, Some(page))).encode());
+    Some(frames)
+}
+
+/// Questions that are answered with columns, forged votes, and a full column.
+fn about_vouching(insider: &Insider, Aim { shard, peer, .. }: Aim) -> Option<Vec<Bytes>> {
+    let note = |message| Message::Note(Note::Vouching(shard.window, message));
+    let committee = insider.ledger.as_ref()?.roster().committee();
+    let vote = Signed {
+        statement: forged_voucher(insider, shard)?.statement,
+        signer: insider.me,
+        signature: forgery(insider),
+    };
+    let column = VouchingMessage::Column {
+        holders: Holders::including(committee, insider.me).find(|it| !it.contains(peer))?,
+        page: 0,
+        column: vec![Digest::ZERO; PAGE_RECIPIENTS],
+    };
+    let question = note(VouchingMessage::Want { page: Some(0) }).encode();
+    let vote = note(VouchingMessage::Vote(vote)).encode();
+    let mut frames = vec![note(column).encode()];
+    for _ in 0..NOTES_A_VOLLEY / 4 {
+        frames.extend([question.clone(), vote.clone()]);
     }
     Some(frames)
 }

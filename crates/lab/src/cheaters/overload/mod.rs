@@ -8,9 +8,11 @@
 
 mod entries;
 mod messages;
+mod rescues;
 
 use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
 use bulkhead_consensus::Message as Log;
+use bulkhead_host::Task;
 use bulkhead_intake::Message as Intake;
 use bulkhead_primitives::{OperatorId, Shard, Time, Window};
 use bulkhead_protocol::{bidder::Request, feed::Feed};
@@ -24,7 +26,13 @@ use std::{
 };
 
 /// How many kinds there are on each link.
-pub const KINDS: u64 = 7;
+pub const KINDS: u64 = 10;
+/// The kind with the largest frames. It comes first, so that a short run sees it.
+const LARGEST: u64 = 6;
+/// The kinds after it are new only among entries and between workers.
+const STORED_VOUCHERS: u64 = 7;
+const VOUCHING: u64 = 8;
+const RESCUES: u64 = 9;
 const LEAD: Duration = Duration::from_millis(500);
 const VOLLEY_PERIOD: Duration = Duration::from_millis(20);
 /// With each heartbeat to or from a peer. Six peers' worth fills a block.
@@ -56,6 +64,10 @@ pub struct Overload {
     /// Empty between floods.
     entries: Vec<Bytes>,
     seen: Seen,
+    /// The kind of the latest flood.
+    kind: u64,
+    /// Empty but in a flood of that kind.
+    rescues: Vec<Task>,
 }
 
 impl Meddler for Overload {
@@ -170,7 +182,12 @@ impl Overload {
         let window = *window;
         let close = deployment.close_of(window);
         if close != Time::NEVER && insider.host.wall_clock() + LEAD < close {
+            // A voucher is made after its window is published.
+            if self.kind == VOUCHING {
+                return;
+            }
             self.entries.clear();
+            self.rescues.clear();
             for target in &self.targets {
                 target.volley.lock().clear();
             }
@@ -178,15 +195,20 @@ impl Overload {
         }
         let index =
             window.round * u64::from(deployment.program.form.stages) + u64::from(window.stage);
-        // The last kind has the largest frames. It comes first, so that a short run sees it.
-        let kind = KINDS - 1 - index % KINDS;
+        let turn = index % KINDS;
+        let kind = LARGEST.checked_sub(turn).unwrap_or(turn);
         self.reload(insider, window, kind);
     }
 
     fn reload(&mut self, insider: &mut Insider, window: Window, kind: u64) {
         insider.confess("overloaded its peers");
+        self.kind = kind;
         if !insider.identity.is_worker {
             self.entries = entries::dearest(insider, window, kind).unwrap_or_default();
+        } else if kind != RESCUES {
+            self.rescues.clear();
+        } else if self.rescues.is_empty() {
+            self.rescues = rescues::flood(insider, window);
         }
         for target in &self.targets {
             let Peer::Operator(peer) = target.line.peer else {
