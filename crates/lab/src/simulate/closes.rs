@@ -4,21 +4,24 @@
 //! 2. A close moves only on an honest operator's word, and to no later than a rush from now and
 //!    some slack.
 //! 3. No seal is taken back, unless a move has voided it.
-//! 4. No shard has a seal in the log before the close that an honest gateway has told a bidder.
+//! 4. No shard has a seal in the log before the close that an honest gateway has told a bidder,
+//!    unless a move then deletes that seal.
+//! 5. A window has one close. At one height of the log, all its shards' workers go by the same, and
+//!    all the seals that make it agreed follow its last move.
 //!
 //! The numbers are stated again here, so that a change to the product's cannot go unnoticed.
 
 use super::{faults::Fault, history::History, scenario::Scenario};
 use crate::intercept::{Insider, Meddler, Message, TappedLink};
-use anyhow::{Result, ensure};
-use bulkhead_intake::{Message as Intake, OutageStatus};
+use anyhow::{Result, bail, ensure};
+use bulkhead_intake::{Heartbeat, Message as Intake, OutageStatus};
 use bulkhead_primitives::{OperatorId, Shard, Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply},
     close::MoveClose,
     feed::Feed,
     incarnation::Scope,
-    ledger::{Entry, Ledger},
+    ledger::{Entry, Ledger, WindowState},
     seal::Seal,
 };
 use bulkhead_worker::wire::Note;
@@ -47,10 +50,15 @@ pub struct CloseChecker {
 struct Seen {
     /// When an honest operator first knew each window to be open.
     opened: BTreeMap<Window, Time>,
-    /// The latest close that an honest gateway has told a bidder.
-    told: BTreeMap<Shard, Time>,
-    /// When an honest operator first saw a seal in the log. From then on no bid is sure to count.
-    first_sealed: BTreeMap<Shard, Time>,
+    /// By window and count of moves, the latest close that an honest gateway has told a bidder.
+    told: BTreeMap<(Window, u64), Time>,
+    /// By the same, when an honest operator first saw a seal in the log, in any shard. From then on
+    /// no bid is sure to count.
+    first_sealed: BTreeMap<(Window, u64), Time>,
+    /// The count of moves that the seals of each agreed window state.
+    agreed_after: BTreeMap<Window, u64>,
+    /// By window and height of the ledger, the close in an honest worker's heartbeat.
+    followed: BTreeMap<(Window, u64), Time>,
 }
 
 /// The checker's ear on one process.
@@ -116,39 +124,72 @@ impl CloseChecker {
         };
         let stages = deployment.program.form.stages;
         for window in [calendar.open, calendar.open.next(stages)] {
-            for index in 0..deployment.program.shards {
-                let shard = window.shard(index);
-                let close = calendar.close_of(shard.window, &deployment.program);
-                if close != Time::NEVER {
-                    self.seen
-                        .lock()
-                        .told
-                        .entry(shard)
-                        .and_modify(|told| *told = close.max(*told))
-                        .or_insert(close);
-                    self.check_told_close(shard)?;
-                }
+            let close = calendar.close_of(window, &deployment.program);
+            if close != Time::NEVER {
+                self.seen
+                    .lock()
+                    .told
+                    .entry((window, calendar.moves.count(window)))
+                    .and_modify(|told| *told = close.max(*told))
+                    .or_insert(close);
+                self.check_told_closes(window)?;
             }
         }
         Ok(())
     }
 
-    fn note_logged_seal(&self, shard: Shard, now: Time) -> Result<()> {
-        self.seen.lock().first_sealed.entry(shard).or_insert(now);
-        self.check_told_close(shard)
+    /// The ledger has taken the seal.
+    fn note_logged_seal(&self, seal: &Seal, ledger: &Ledger, now: Time) -> Result<()> {
+        let window = seal.shard.window;
+        let key = (window, seal.moves);
+        self.seen.lock().first_sealed.entry(key).or_insert(now);
+        self.check_told_closes(window)?;
+        let Some(deployment) = ledger.deployment(window.deployment) else {
+            return Ok(());
+        };
+        // One seal can make several windows agreed.
+        let is_agreed = |it: &Window| *it >= window && deployment.stand(*it) == WindowState::Agreed;
+        for agreed in deployment.windows().filter(is_agreed) {
+            let shards = (0..deployment.program.shards).map(|index| agreed.shard(index));
+            let seals = shards.flat_map(|shard| ledger.seals(shard));
+            let counts: BTreeSet<u64> = seals.map(|seal| seal.statement.moves).collect();
+            let [count] = Vec::from_iter(counts)[..] else {
+                bail!("saw {agreed} agreed under seals for different closes");
+            };
+            self.seen.lock().agreed_after.insert(agreed, count);
+            self.check_told_closes(agreed)?;
+        }
+        Ok(())
     }
 
-    fn check_told_close(&self, shard: Shard) -> Result<()> {
+    fn check_told_closes(&self, window: Window) -> Result<()> {
         let seen = self.seen.lock();
-        if let (Some(told), Some(sealed)) = (seen.told.get(&shard), seen.first_sealed.get(&shard))
-            && self.are_clocks_right
-        {
-            let early_by = told.since(*sealed);
+        for (&(_, moves), told) in seen.told.range((window, 0)..=(window, u64::MAX)) {
             ensure!(
-                early_by.is_zero(),
-                "saw {shard} sealed {early_by:?} before the close that bidders were told"
+                seen.agreed_after.get(&window).is_none_or(|it| moves <= *it),
+                "saw {window} agreed under seals from before a move that bidders were told of"
             );
+            for (_, sealed) in seen
+                .first_sealed
+                .range((window, moves)..=(window, u64::MAX))
+            {
+                let early_by = told.since(*sealed);
+                ensure!(
+                    early_by.is_zero() || !self.are_clocks_right,
+                    "saw {window} sealed {early_by:?} before the close that bidders were told"
+                );
+            }
         }
+        Ok(())
+    }
+
+    fn check_one_close(&self, window: Window, heartbeat: &Heartbeat) -> Result<()> {
+        let followed = &mut self.seen.lock().followed;
+        let key = (window, heartbeat.height);
+        ensure!(
+            *followed.entry(key).or_insert(heartbeat.close) == heartbeat.close,
+            "goes by another close of {window} than a worker with the same ledger"
+        );
         Ok(())
     }
 
@@ -186,7 +227,7 @@ impl Listener {
             Message::Feed(_, Feed::Entry(Entry::Seal(held))) => {
                 self.checker.note_open_windows(ledger, now);
                 self.checker
-                    .note_logged_seal(held.seal.statement.shard, now)?;
+                    .note_logged_seal(&held.seal.statement, ledger, now)?;
             }
             Message::Reply(Reply::Calendar(calendar)) => {
                 self.checker.note_calendar(calendar, ledger)?
@@ -209,7 +250,8 @@ impl Listener {
                     }
                 }
             }
-            Message::Note(Note::Intake(_, Intake::Heartbeat(heartbeat))) => {
+            Message::Note(Note::Intake(window, Intake::Heartbeat(heartbeat))) => {
+                self.checker.check_one_close(*window, heartbeat)?;
                 if let OutageStatus::Outage(report) = &heartbeat.outage_status
                     && self.checker.are_clocks_right
                 {
