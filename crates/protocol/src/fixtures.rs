@@ -2,6 +2,7 @@
 
 use crate::{
     circuits::{Circuits, CircuitsSerial, Network},
+    close::{Cause, MoveClose, OutageReport},
     genesis::{FORMAT, Genesis},
     incarnation::{NewIncarnation, Scope},
     input_schema::{InputSchema, InputSpec, SenderRole},
@@ -14,7 +15,7 @@ use crate::{
     versions::{Reservation, Reserving},
 };
 use bulkhead_primitives::{
-    Committee, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement,
+    Committee, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement, Time,
 };
 use bytes::Bytes;
 
@@ -277,4 +278,20 @@ pub fn sighted_by(
     let sign = |signer| sighting(ledger, sheet.header.shard, OperatorId(signer), &[id]).of_sheet(0);
     let sightings = signers.into_iter().map(sign).collect();
     SightedSheet { sheet, sightings }
+}
+
+/// The first t + 1 operators report an outage in the shard.
+pub fn move_close(ledger: &Ledger, shard: Shard, proposed: Time) -> Entry {
+    let deployment = &ledger.deployments()[shard.window.deployment as usize];
+    let report = OutageReport {
+        shard,
+        close: deployment.close_of(shard.window),
+        moves: deployment.moves().count(shard.window),
+        proposed,
+        cause: Cause::Outage,
+    };
+    let committee = ledger.roster().committee();
+    let signers = committee.operators().take(committee.one_honest());
+    let reports = signers.map(|signer| sign(ledger, signer, report)).collect();
+    Entry::MoveClose(MoveClose { shard, reports })
 }
