@@ -65,7 +65,7 @@ enum Matter {
 }
 
 impl Waiting {
-    /// `None` if honest peers would not answer it.
+    /// `None` if honest peers would not answer it, or it is not for the party's intake shard.
     fn open(self, ledger: &Ledger) -> Option<Matter> {
         Some(match self {
             Self::Range(appeal) => Matter::Range {
@@ -73,10 +73,17 @@ impl Waiting {
                 appeal,
                 grants: BTreeMap::new(),
             },
-            Self::Facts(appeal) => Matter::Facts {
-                appeal,
-                answers: BTreeMap::new(),
-            },
+            Self::Facts(appeal) => {
+                // Otherwise a party could keep every shard busy with its appeals.
+                let program = &ledger.deployment(appeal.shard.window.deployment)?.program;
+                if program.intake_shard(appeal.party).index() != appeal.shard.index {
+                    return None;
+                }
+                Matter::Facts {
+                    appeal,
+                    answers: BTreeMap::new(),
+                }
+            }
         })
     }
 }

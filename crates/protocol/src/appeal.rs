@@ -48,18 +48,27 @@ impl Appeal {
         }
     }
 
-    /// The key of its party, if that has signed it.
+    /// The key of its party, if that has signed it, and for its own intake shard.
     pub fn signer<'a>(&self, ledger: &'a Ledger) -> Option<&'a PublicKey> {
         let deployment = ledger.deployment(self.shard.window.deployment)?;
+        if deployment.program.intake_shard(self.party).index() != self.shard.index {
+            return None;
+        }
+        // No honest worker would answer, so the appeal would move the close.
+        if !self.wanted.fits(Scope::of(self.shard), ledger) {
+            return None;
+        }
         let key = &deployment.admission(self.party)?.key;
         let digest = appeal_digest(ledger.roster().genesis(), self.shard, &self.wanted);
         key.verify(&digest, &self.signature).then_some(key)
     }
 
-    /// Whether another process of the party with this key has asked for as high a number.
+    /// Whether another process of the party with this key has asked for as high a number, or for the
+    /// same rows.
     pub fn is_outbid_by(&self, rival: &Reservation, roster: &Roster, key: &PublicKey) -> bool {
-        rival.mark() != self.wanted.mark()
-            && rival.number() >= self.wanted.number()
+        let is_as_high =
+            rival.mark() != self.wanted.mark() && rival.number() >= self.wanted.number();
+        (is_as_high || self.wanted.clashes_with(rival))
             && rival.verify(roster, Scope::of(self.shard), key)
     }
 
@@ -85,7 +94,7 @@ pub(crate) fn appeal_digest(genesis: &Digest, shard: Shard, wanted: &Reservation
 }
 
 /// "I have synced this number or a higher one of the same process, and know of none as high that another
-/// process has signed."
+/// process has signed, nor of one that draws the same rows."
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub appeal: Appeal,
@@ -140,6 +149,6 @@ pub enum Answer {
 pub enum Ruling {
     /// See [`Appeal::is_won_by`].
     Granted(Vec<Signed<Grant>>),
-    /// The bidder must ask for a number above this one.
+    /// The bidder must ask for a number above this one, and for rows beyond it.
     Outbid(Reservation),
 }

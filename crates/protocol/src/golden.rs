@@ -85,7 +85,7 @@ fn golden_vectors_are_unchanged() {
     vectors.digest("agreed set", agreed_set_digest(&[sample()], sample()));
     vectors.digest(
         "reservation of versions",
-        reservation_digest(&GENESIS, sample(), 1, [2; 16]),
+        reservation_digest(&GENESIS, sample(), 1, [2; 16], Some(sample())),
     );
     vectors.digest("appeal", appeal_digest(&GENESIS, sample(), &sample()));
     vectors.digest("appeal for facts", sample::<FactsAppeal>().digest(&GENESIS));

@@ -20,6 +20,7 @@ pub mod appeal;
 pub mod bidder;
 pub mod circuits;
 pub mod close;
+pub mod draws;
 pub mod erasure;
 pub mod facts_appeal;
 pub mod feed;

@@ -13,17 +13,24 @@
 //!
 //! A process signs without asking anybody, so another may have reserved since. While its sheet is on
 //! its way it has its range [confirmed](Confirming).
+//!
+//! Under a strict quota, a reservation also [draws](crate::draws) the rows that the process may sign.
 
 use crate::{
     appeal::{Answer, Appeal, Grant},
+    draws::{Draw, Need, Rows},
     incarnation::{Incarnation, KnownIncarnations, NewIncarnation, Scope},
-    ledger::Ledger,
+    ledger::{Ledger, OPEN_ROUNDS},
 };
 use bulkhead_primitives::{
     Digest, OperatorId, Party, PublicKey, Roster, SecretKey, Signature, Signed,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, ops::Bound};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
 
 /// A version has 32 bits for a height, these for a count at that height, and [`RANGE_BITS`].
 const COUNT_BITS: u32 = 16;
@@ -49,13 +56,14 @@ impl VersionRange {
     }
 }
 
-/// A range of versions in one shard of every window. The party signs it, so that no operator can
+/// A range of versions in the party's intake shard of every window. The party signs it, so that no operator can
 /// make one up and use up the party's versions.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
     number: u64,
     /// Tells the process that asks from an earlier one that asked for the same number.
     nonce: [u8; 16],
+    draw: Option<Draw>,
     signature: Signature,
 }
 
@@ -74,10 +82,31 @@ impl Reservation {
         floor_of(self.number)
     }
 
+    /// The rows that the process may sign once it is granted.
+    pub fn draw(&self) -> Option<Draw> {
+        self.draw
+    }
+
+    /// Whether it wants rows that another process may have drawn with `rival`, which may be made up.
+    pub(crate) fn clashes_with(&self, rival: &Self) -> bool {
+        let draws = self.draw.zip(rival.draw);
+        self.mark() != rival.mark() && draws.is_some_and(|(own, other)| own.clashes_with(&other))
+    }
+
+    /// Otherwise a party could have a worker keep the draws of any number of stages.
+    pub(crate) fn fits(&self, scope: Scope, ledger: &Ledger) -> bool {
+        let (Some(draw), Scope::Shard { deployment, .. }) = (self.draw, scope) else {
+            return true;
+        };
+        let deployment = ledger.deployment(deployment);
+        deployment.is_some_and(|it| draw.stage < it.program.form.stages)
+    }
+
     /// Whether the party with this key has asked for it, and no operator has made it up.
     #[must_use]
     pub fn verify(&self, roster: &Roster, scope: Scope, key: &PublicKey) -> bool {
-        let digest = reservation_digest(roster.genesis(), scope, self.number, self.nonce);
+        let digest =
+            reservation_digest(roster.genesis(), scope, self.number, self.nonce, self.draw);
         key.verify(&digest, &self.signature)
     }
 
@@ -102,8 +131,12 @@ pub(crate) fn reservation_digest(
     scope: Scope,
     number: u64,
     nonce: [u8; 16],
+    draw: Option<Draw>,
 ) -> Digest {
-    Digest::of("reservation of versions", &(genesis, scope, number, nonce))
+    Digest::of(
+        "reservation of versions",
+        &(genesis, scope, number, nonce, draw),
+    )
 }
 
 /// A worker's answer to a party that asks for a reservation.
@@ -112,6 +145,8 @@ pub struct Reserved {
     pub scope: Scope,
     /// The last that this incarnation has granted to the party, but see [`Grants::rival`].
     pub granted: Option<Reservation>,
+    /// Those with the party's furthest draws, from this incarnation or before.
+    pub drawn: Vec<Reservation>,
     /// The lowest height that the worker grants.
     pub since: u64,
     /// The highest, which is that of its ledger.
@@ -121,46 +156,87 @@ pub struct Reserved {
     pub seen: Vec<Signed<NewIncarnation>>,
 }
 
-/// For each party, the highest grant, and the highest to any process but that one's.
+/// For each party, the highest grant, and the highest to any process but that one's. The same goes for
+/// the furthest draw of each kind of row, in each window that may be open.
 ///
 /// That is enough to show each process its highest rival, whatever it has reserved itself since.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct HighestGrants(BTreeMap<Party, Vec<Reservation>>);
+pub struct HighestGrants {
+    by_party: BTreeMap<Party, Vec<Reservation>>,
+    count: usize,
+}
+
+/// The places of the grants that [`HighestGrants`] keeps. Of two equal ones, that is the earlier.
+fn worth_keeping(grants: &[&Reservation]) -> BTreeSet<usize> {
+    let mut places = BTreeSet::new();
+    let mut keep_highest = |measure: &dyn Fn(&Reservation) -> Option<u64>| {
+        let highest_but = |mark: Option<Mark>| {
+            let others = (0..grants.len()).filter(|place| Some(grants[*place].mark()) != mark);
+            let measured = others.filter_map(|it| Some((measure(grants[it])?, Reverse(it))));
+            measured.max().map(|(_, Reverse(place))| place)
+        };
+        if let Some(highest) = highest_but(None) {
+            places.insert(highest);
+            places.extend(highest_but(Some(grants[highest].mark())));
+        }
+    };
+    keep_highest(&|grant| Some(grant.number));
+
+    let draws = grants.iter().filter_map(|grant| grant.draw);
+    let windows: BTreeSet<_> = draws.map(|draw| draw.window()).collect();
+    let latest_round = windows.last().map_or(0, |(round, _)| *round);
+    for window in windows {
+        if latest_round - window.0 >= OPEN_ROUNDS {
+            continue;
+        }
+        for kind in 0..Rows::default().kinds().len() {
+            keep_highest(&|grant| {
+                let draw = grant.draw.filter(|draw| draw.window() == window)?;
+                Some(draw.until.kinds()[kind])
+            });
+        }
+    }
+    places
+}
 
 impl HighestGrants {
-    const MARKS_MAX: usize = 2;
-
-    /// The highest comes first.
+    /// The highest number comes first.
     fn of(&self, party: Party) -> &[Reservation] {
-        self.0.get(&party).map_or(&[], Vec::as_slice)
+        self.by_party.get(&party).map_or(&[], Vec::as_slice)
+    }
+
+    /// What we would keep of the party's with this one. `None` if that is not among them.
+    fn with<'a>(&'a self, party: Party, grant: &'a Reservation) -> Option<Vec<&'a Reservation>> {
+        let all: Vec<_> = self.of(party).iter().chain([grant]).collect();
+        let places = worth_keeping(&all);
+        let is_kept = places.contains(&(all.len() - 1));
+        is_kept.then(|| places.into_iter().map(|place| all[place]).collect())
     }
 
     /// Whether it would show some process a higher rival than these do.
     pub fn is_news(&self, party: Party, grant: &Reservation) -> bool {
-        let kept = self.of(party).iter();
-        let mut as_high = kept.filter(|kept| kept.number >= grant.number);
-        as_high.clone().count() < Self::MARKS_MAX && as_high.all(|kept| kept.mark() != grant.mark())
+        self.with(party, grant).is_some()
     }
 
     /// False if it is no [news](Self::is_news).
     pub fn add(&mut self, party: Party, grant: &Reservation) -> bool {
-        if !self.is_news(party, grant) {
+        let Some(kept) = self.with(party, grant) else {
             return false;
-        }
-        let kept = self.0.entry(party).or_default();
-        kept.retain(|kept| kept.mark() != grant.mark());
-        let place = kept.partition_point(|kept| kept.number >= grant.number);
-        kept.insert(place, grant.clone());
-        kept.truncate(Self::MARKS_MAX);
+        };
+        let mut kept: Vec<Reservation> = kept.into_iter().cloned().collect();
+        kept.sort_by_key(|grant| Reverse(grant.number));
+        self.count = self.count + kept.len() - self.of(party).len();
+        self.by_party.insert(party, kept);
         true
     }
 
-    pub fn parties(&self) -> usize {
-        self.0.len()
+    /// Of all parties together.
+    pub fn count(&self) -> usize {
+        self.count
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Party, &Reservation)> {
-        self.0
+        self.by_party
             .iter()
             .flat_map(|(party, kept)| kept.iter().map(|grant| (*party, grant)))
     }
@@ -169,7 +245,7 @@ impl HighestGrants {
     pub fn page(&self, after: Option<Party>) -> GrantPage {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         let mut page = GrantPage::default();
-        for (party, kept) in self.0.range((start, Bound::Unbounded)) {
+        for (party, kept) in self.by_party.range((start, Bound::Unbounded)) {
             if page.grants.len() + kept.len() > GrantPage::GRANTS_MAX {
                 page.next_after = page.grants.last().map(|(party, _)| *party);
                 break;
@@ -201,7 +277,8 @@ impl GrantPage {
         let deployment = ledger.deployment(deployment);
         self.grants.retain(|(party, grant)| {
             let admission = deployment.and_then(|it| it.admission(*party));
-            admission.is_some_and(|it| grant.verify(ledger.roster(), scope, &it.key))
+            grant.fits(scope, ledger)
+                && admission.is_some_and(|it| grant.verify(ledger.roster(), scope, &it.key))
         });
         self.grants
     }
@@ -249,7 +326,7 @@ impl Grants {
         known: &HighestGrants,
         ledger: &Ledger,
     ) -> Option<Reserved> {
-        let mut answer = self.answer(party, None, ledger)?;
+        let mut answer = self.answer(party, None, &HighestGrants::default(), ledger)?;
         let grants = if range.is_remembered_since(self.since) {
             &self.granted
         } else {
@@ -285,7 +362,7 @@ impl Grants {
         if let Some(rival) = rivals.find(|rival| appeal.is_outbid_by(rival, roster, party_key)) {
             return Some(Answer::Outbid(rival.clone()));
         }
-        self.answer(*party, Some(wanted.clone()), ledger)?;
+        self.answer(*party, Some(wanted.clone()), known, ledger)?;
         let operators = roster.committee().operators();
         let incarnations = operators.map(|operator| ledger.incarnation(self.scope, operator));
         let grant = Grant {
@@ -300,22 +377,29 @@ impl Grants {
         )))
     }
 
-    /// Grants what is wanted if it can. `None` once the incarnation has ended.
+    /// Grants what is wanted if it can. `known` is as for [`Self::answer_appeal`]. `None` once the
+    /// incarnation has ended.
     pub fn answer(
         &mut self,
         party: Party,
         wanted: Option<Reservation>,
+        known: &HighestGrants,
         ledger: &Ledger,
     ) -> Option<Reserved> {
         if ledger.incarnation(self.scope, self.operator) != self.incarnation {
             return None;
         }
         let last = self.granted.of(party).first().map(|last| last.number);
+        let drawn = known.of(party).iter().filter(|grant| grant.draw.is_some());
+        let drawn: Vec<Reservation> = drawn.cloned().collect();
+        // Two processes that both signed the same rows could make their party overdraw.
+        let wanted = wanted.filter(|wanted| !drawn.iter().any(|rival| wanted.clashes_with(rival)));
         // An earlier incarnation may have granted any height below ours, and the next one will
         // know nothing of heights above the log's.
         if let Some(wanted) = wanted
             && (self.since..=ledger.height()).contains(&wanted.height())
             && Some(wanted.number) > last
+            && wanted.fits(self.scope, ledger)
         {
             self.granted.add(party, &wanted);
         }
@@ -324,6 +408,7 @@ impl Grants {
         Some(Reserved {
             scope: self.scope,
             granted: self.granted.of(party).first().cloned(),
+            drawn,
             since: self.since,
             height: ledger.height(),
             incarnation: self.incarnation,
@@ -358,10 +443,19 @@ pub struct Reserving<'a> {
     rivals: u64,
     /// Each number that we have asked for, and who has granted it in which incarnation. Grants of
     /// the earlier ones still count, or cheaters could keep us asking anew for ever.
-    asked: BTreeMap<u64, BTreeMap<OperatorId, Incarnation>>,
+    asked: BTreeMap<u64, Asked>,
+    /// What we would draw if we asked now.
+    need: Option<Need>,
     /// The number of our last appeal, or 0.
     appealed: u64,
     latest: KnownIncarnations,
+}
+
+struct Forged;
+
+struct Asked {
+    draw: Option<Draw>,
+    grants: BTreeMap<OperatorId, Incarnation>,
 }
 
 impl<'a> Reserving<'a> {
@@ -376,9 +470,21 @@ impl<'a> Reserving<'a> {
             taken: 0,
             rivals: 0,
             asked: BTreeMap::new(),
+            need: None,
             appealed: 0,
             latest: KnownIncarnations::default(),
         }
+    }
+
+    /// Also draws rows. Once there is a [floor](Self::floor), [`Self::draw`] says which.
+    pub fn drawing(mut self, need: Need) -> Self {
+        self.need = Some(need);
+        self
+    }
+
+    /// Whether the party's processes have drawn so much that the rows do not fit. We then ask no more.
+    pub fn is_overdrawn(&self) -> bool {
+        self.need.is_some_and(|need| need.is_over_ceiling())
     }
 
     pub fn incarnations(&self) -> &KnownIncarnations {
@@ -388,20 +494,52 @@ impl<'a> Reserving<'a> {
     pub fn hear(&mut self, operator: OperatorId, answer: &Reserved) {
         self.heights.insert(operator, (answer.since, answer.height));
         self.latest.hear(&answer.seen, self.scope, self.roster);
+        for rival in &answer.drawn {
+            // No honest worker keeps a forgery, and each would cost us a check.
+            if self.draw_beyond(rival).is_err() {
+                break;
+            }
+        }
         let Some(granted) = &answer.granted else {
             return;
         };
         if granted.nonce == self.nonce {
-            if let Some(grants) = self.asked.get_mut(&granted.number) {
-                grants.insert(operator, answer.incarnation);
+            // An appeal may have had the same number, and another draw.
+            if let Some(asked) = self.asked.get_mut(&granted.number)
+                && asked.draw == granted.draw
+            {
+                asked.grants.insert(operator, answer.incarnation);
             }
             return;
         }
         self.outbid(granted);
     }
 
-    /// Will ask for a number above this one, if the party has signed it.
+    /// Will draw beyond this one, if it is another process's and in our way.
+    fn draw_beyond(&mut self, rival: &Reservation) -> Result<(), Forged> {
+        let (Some(need), Some(taken)) = (&mut self.need, rival.draw) else {
+            return Ok(());
+        };
+        if self.nonce.starts_with(&rival.mark()) || !need.draw().clashes_with(&taken) {
+            return Ok(());
+        }
+        // Otherwise a cheater could use up the party's quota.
+        if !rival.verify(self.roster, self.scope, self.key.public()) {
+            return Err(Forged);
+        }
+        need.from = need.from.max(taken.until);
+        // Another draw needs another number, from workers and in an appeal alike.
+        let last_asked = self.asked.keys().next_back().copied().unwrap_or(0);
+        self.taken = self.taken.max(last_asked).max(self.appealed);
+        self.rivals = self.rivals.max(self.appealed);
+        Ok(())
+    }
+
+    /// Will ask for a number above this one, and for other rows, if the party has signed it.
     pub fn outbid(&mut self, granted: &Reservation) {
+        if self.draw_beyond(granted).is_err() {
+            return;
+        }
         let is_rival = !self.nonce.starts_with(&granted.mark());
         let known = if is_rival { self.rivals } else { self.taken };
         if granted.number > known && granted.verify(self.roster, self.scope, self.key.public()) {
@@ -415,7 +553,7 @@ impl<'a> Reserving<'a> {
     /// What to ask for, if the answers show that what we last asked for will not do.
     pub fn ask_anew(&mut self) -> Option<Reservation> {
         let committee = self.roster.committee();
-        if self.heights.len() < committee.quorum() {
+        if self.heights.len() < committee.quorum() || self.is_overdrawn() {
             return None;
         }
         let height = self.highest_start()?;
@@ -425,8 +563,13 @@ impl<'a> Reserving<'a> {
         if self.asked.range(number..).next().is_some() {
             return None;
         }
-        self.asked.insert(number, BTreeMap::new());
-        Some(self.sign(number))
+        let wanted = self.sign(number);
+        let asked = Asked {
+            draw: wanted.draw,
+            grants: BTreeMap::new(),
+        };
+        self.asked.insert(number, asked);
+        Some(wanted)
     }
 
     /// Whether some honest worker has answered. Until then there is nobody to appeal to.
@@ -437,7 +580,7 @@ impl<'a> Reserving<'a> {
     /// What to appeal for, unless our last appeal will still do. It is not raised for a start that is
     /// named later, or cheaters could keep it above the heights that honest workers have.
     pub fn appeal_anew(&mut self) -> Option<Reservation> {
-        if self.appealed > self.rivals {
+        if self.appealed > self.rivals || self.is_overdrawn() {
             return None;
         }
         let height = self.highest_start();
@@ -459,25 +602,31 @@ impl<'a> Reserving<'a> {
     }
 
     pub(crate) fn sign(&self, number: u64) -> Reservation {
+        let draw = self.need.map(|need| need.draw());
+        let digest =
+            reservation_digest(self.roster.genesis(), self.scope, number, self.nonce, draw);
         Reservation {
             number,
             nonce: self.nonce,
-            signature: self.key.sign(&self.digest(number, self.nonce)),
+            draw,
+            signature: self.key.sign(&digest),
         }
     }
 
     /// Once a quorum has granted a reservation: the version after which the [`RANGE`] begins.
     pub fn floor(&self) -> Option<u64> {
-        for (number, grants) in &self.asked {
-            if count_standing(grants, &self.latest) >= self.roster.committee().quorum() {
-                return Some(floor_of(*number));
-            }
-        }
-        None
+        self.granted().map(|(number, _)| floor_of(*number))
     }
 
-    fn digest(&self, number: u64, nonce: [u8; 16]) -> Digest {
-        reservation_digest(self.roster.genesis(), self.scope, number, nonce)
+    /// The rows that came with that.
+    pub fn draw(&self) -> Option<Draw> {
+        self.granted().and_then(|(_, asked)| asked.draw)
+    }
+
+    fn granted(&self) -> Option<(&u64, &Asked)> {
+        let quorum = self.roster.committee().quorum();
+        let mut asked = self.asked.iter();
+        asked.find(|(_, asked)| count_standing(&asked.grants, &self.latest) >= quorum)
     }
 }
 
@@ -563,6 +712,7 @@ mod tests {
         let grant = |choice: u32| Reservation {
             number: (choice % 3).into(),
             nonce: [(choice / 3 % 3) as u8; 16],
+            draw: None,
             signature,
         };
         let highest_rival = |grants: &[Reservation], mark: u8| {
@@ -593,6 +743,7 @@ mod tests {
                 let grant = Reservation {
                     number: 1,
                     nonce: [mark; 16],
+                    draw: None,
                     signature,
                 };
                 all.add(Party { role: 0, number }, &grant);
@@ -619,10 +770,11 @@ mod tests {
         let ledger = ledger(1);
         let [here, elsewhere] = [0, 1].map(|index| Scope::of(Window::first(0).shard(index)));
         let grant = |signer, scope| {
-            let digest = reservation_digest(ledger.roster().genesis(), scope, 1, [0; 16]);
+            let digest = reservation_digest(ledger.roster().genesis(), scope, 1, [0; 16], None);
             Reservation {
                 number: 1,
                 nonce: [0; 16],
+                draw: None,
                 signature: bidder_key(party(signer)).sign(&digest),
             }
         };
@@ -650,6 +802,7 @@ mod tests {
             let answer = Reserved {
                 scope,
                 granted: None,
+                drawn: Vec::new(),
                 since,
                 height,
                 incarnation: 0,
@@ -711,7 +864,12 @@ mod tests {
             } else {
                 &ahead
             };
-            let answer = workers[operator.index()].answer(party(0), wanted.clone(), known);
+            let answer = workers[operator.index()].answer(
+                party(0),
+                wanted.clone(),
+                &HighestGrants::default(),
+                known,
+            );
             reserving.hear(operator, &answer.unwrap());
         };
         for number in 0..5 {

@@ -19,8 +19,8 @@ use std::{
 };
 use tokio::sync::{Notify, mpsc, oneshot};
 
-/// The journal is written anew once it has this many records for each party, and [`SPARE_RECORDS`].
-const RECORDS_A_PARTY: usize = 4;
+/// The journal is written anew once it has this many records for each grant, and [`SPARE_RECORDS`].
+const RECORDS_A_GRANT: usize = 4;
 const SPARE_RECORDS: usize = 256;
 
 /// Answers to appeals, by who asked. A later one replaces an earlier.
@@ -191,18 +191,18 @@ impl GrantJournal {
             self.saved.add(party, grant);
             self.records += 1;
         }
-        if self.records <= RECORDS_A_PARTY * self.saved.parties() + SPARE_RECORDS {
+        if self.records <= RECORDS_A_GRANT * self.saved.count() + SPARE_RECORDS {
             return self.append(grants).await;
         }
         self.journal = None;
         self.names.swap(0, 1);
         self.append(&self.saved.clone()).await?;
-        self.records = self.saved.iter().count();
+        self.records = self.saved.count();
         self.host.destroy_journal(&self.names[1]).await
     }
 
     async fn append(&mut self, grants: &HighestGrants) -> Result<(), DiskError> {
-        if grants.parties() == 0 {
+        if grants.count() == 0 {
             return Ok(());
         }
         let journal = match &mut self.journal {
@@ -227,7 +227,7 @@ mod tests {
         let signature = SecretKey::from_seed(&[0; 32]).sign(&Digest::ZERO);
         let mut grants = HighestGrants::default();
         for (party, mark, number) in list {
-            let encoded = codec::encode(&(number, [*mark; 16], &signature));
+            let encoded = codec::encode(&(number, [*mark; 16], None::<()>, &signature));
             grants.add(*party, &codec::decode(&encoded).unwrap());
         }
         grants

@@ -5,8 +5,8 @@
 //! are enough. Here each is only held back until we have synced the grants that its sender had when
 //! it made it. The party has signed those, so a cheater can only withhold them.
 //!
-//! Two kinds of window are recovered without reports, and neither needs a grant. If the shard is
-//! fixed, a bidder reads every sheet that can count. If the window opened after our incarnation, no
+//! Two kinds of window are recovered without reports, and neither needs a grant. If the window is
+//! agreed, a bidder reads every sheet that can count. If the window opened after our incarnation, no
 //! earlier one has granted a range for it, since none is granted before its round opens.
 
 use super::{ShardServer, intake_driver::IntakeEvent, window::Lifecycle};

@@ -1,0 +1,105 @@
+//! How a party's processes share a [strict quota](crate::limits::QUOTAS_MAX), whatever disks they lose:
+//! rules Q4 and Q5 of `docs/protocol.md`.
+//!
+//! A process cannot count what earlier ones have signed, since cheaters may hide the sheets that were
+//! never saved, and bring them out at the close. So it signs only rows that it has *drawn*. A [`Draw`] is
+//! a stretch of the rows that a party may have in one window, and is part of a
+//! [reservation](crate::versions::Reservation). A worker grants none that begins before the end of
+//! another process's. Two quorums share an honest worker, so no two draws overlap, and all that the
+//! processes sign fits under the end of the last.
+
+use serde::{Deserialize, Serialize};
+
+/// So many of each kind that a quota limits. Terms are bids.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows {
+    pub bids: u64,
+    pub postings: u64,
+}
+
+impl Rows {
+    pub(crate) fn kinds(self) -> [u64; 2] {
+        [self.bids, self.postings]
+    }
+
+    fn combine(self, other: Self, each: fn(u64, u64) -> u64) -> Self {
+        Self {
+            bids: each(self.bids, other.bids),
+            postings: each(self.postings, other.postings),
+        }
+    }
+
+    pub fn saturating_add(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_add)
+    }
+
+    pub fn saturating_sub(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_sub)
+    }
+
+    /// The greater of each kind.
+    pub fn max(self, other: Self) -> Self {
+        self.combine(other, u64::max)
+    }
+}
+
+/// The rows of one window that one process may sign.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Draw {
+    /// It must have opened, since workers keep only the draws of a party's latest rounds.
+    pub round: u64,
+    pub stage: u8,
+    pub from: Rows,
+    pub until: Rows,
+}
+
+impl Draw {
+    pub fn rows(&self) -> Rows {
+        self.until.saturating_sub(self.from)
+    }
+
+    pub(crate) fn window(&self) -> (u64, u8) {
+        (self.round, self.stage)
+    }
+
+    /// Whether it takes rows that do not all lie beyond the other's.
+    pub(crate) fn clashes_with(&self, other: &Self) -> bool {
+        let shortfall = other.until.saturating_sub(self.from);
+        self.window() == other.window() && self.takes_any_kind_of(shortfall)
+    }
+
+    fn takes_any_kind_of(&self, rows: Rows) -> bool {
+        self.rows().combine(rows, u64::min) != Rows::default()
+    }
+}
+
+/// What a process wants to draw.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Need {
+    pub round: u64,
+    pub stage: u8,
+    /// The end of this process's last draw in the window. Workers compare only different processes'.
+    pub from: Rows,
+    pub rows: Rows,
+    /// With more than this in the agreed set, the party has overdrawn.
+    pub ceiling: Rows,
+}
+
+impl Need {
+    pub(crate) fn draw(&self) -> Draw {
+        Draw {
+            round: self.round,
+            stage: self.stage,
+            from: self.from,
+            until: self.from.saturating_add(self.rows),
+        }
+    }
+
+    pub(crate) fn is_over_ceiling(&self) -> bool {
+        let draw = self.draw();
+        draw.takes_any_kind_of(draw.until.saturating_sub(self.ceiling))
+    }
+}
+
+#[cfg(test)]
+mod tests;
