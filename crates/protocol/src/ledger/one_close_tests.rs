@@ -3,7 +3,7 @@
 use super::{Entry, Ledger, Rejection, WindowState};
 use crate::{
     fixtures::*,
-    limits::Quota,
+    limits::{Capacity, Quota},
     motion::{Bidder, Change, Schedule},
     party_seal::{PARTY_SEAL_SHEETS_MAX, PartySeal},
 };
@@ -173,6 +173,16 @@ fn revoke(ledger: &mut Ledger, party: Party) {
 #[test]
 fn a_party_that_has_filled_the_largest_default_quota_is_sealed_in_one_of_four_shards() {
     let mut ledger = ledger(4);
+    let capacity = Capacity {
+        sheets: 2 * PARTY_SEAL_SHEETS_MAX,
+        ..CAPACITY
+    };
+    let change = Change::Limit {
+        deployment: 0,
+        capacity: Some(capacity),
+        quotas: Vec::new(),
+    };
+    enact(&mut ledger, change).unwrap();
     let party = party(7);
     let quota = Quota {
         sheets: PARTY_SEAL_SHEETS_MAX,
