@@ -8,6 +8,8 @@
 //!   code and its links.
 
 pub mod cheaters;
+pub mod hostile;
 pub mod intercept;
 pub mod relay;
+pub mod run;
 pub mod simulate;
