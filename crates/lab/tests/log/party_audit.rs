@@ -25,7 +25,7 @@ use std::{
     time::Duration,
 };
 
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Changes the answers that these operators' gateways give.
 #[derive(Clone)]
@@ -68,7 +68,7 @@ fn with_period(seconds: u64) -> Scenario {
 }
 
 /// A party, once the first round is published.
-async fn party(cluster: &Cluster) -> Client {
+pub async fn party(cluster: &Cluster) -> Client {
     while cluster.history.facts().results.is_empty() {
         cluster.world.sleep(Duration::from_millis(100)).await;
     }
@@ -82,7 +82,7 @@ async fn party(cluster: &Cluster) -> Client {
     Client::start(host, config).await.unwrap()
 }
 
-fn run(scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) {
+pub fn run(scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) {
     let script = async |cluster: &Cluster| {
         script(cluster).await;
         tracing::info!(path = "script-ended");
