@@ -322,6 +322,8 @@ mod tests {
             parameters: 0,
             party_words: Vec::new(),
             state_key: None,
+            group_key: None,
+            poster: None,
             inputs: Vec::new(),
         };
 

@@ -48,7 +48,7 @@ impl Bidder {
 
     fn stage_named(&self, name: Option<String>) -> Result<u8> {
         let Some(name) = name else {
-            return Ok(self.last_stage());
+            return Ok(self.client.program().form.stages - 1);
         };
         let stages = &self.interface().stages;
         let index = stages.iter().position(|stage| *stage == name);
