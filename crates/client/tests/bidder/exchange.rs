@@ -1,7 +1,7 @@
 //! Seven real operators in the simulator, with `lane` deployed. A test may rewrite what a bidder
 //! hears.
 
-use bulkhead_client::{Admin, Client, Config, Ending, Fate, Focus, Order};
+use bulkhead_client::{Admin, Client, Config, Ending, Fate, Focus, Order, Post};
 use bulkhead_engine::Engine;
 use bulkhead_host::{
     Host, LinkKind,
@@ -33,6 +33,8 @@ pub const WINDOW: Window = Window {
     round: 0,
     stage: 0,
 };
+/// Where the auctions run that are posted in [`WINDOW`].
+pub const NEXT: Window = Window { round: 1, ..WINDOW };
 pub const CARRIER: Party = Party { number: 0, role: 0 };
 pub const SHIPPER: Party = Party { number: 0, role: 1 };
 pub const AUCTIONS: usize = 3;
@@ -103,6 +105,27 @@ pub fn terms(auction: u32, reserve: u32) -> Order {
         value: Some(json!({"reserve": reserve, "max_transit": 9})),
         ..offer(auction, 0)
     }
+}
+
+pub fn withdrawal(auction: u32) -> Order {
+    Order {
+        value: None,
+        ..offer(auction, 0)
+    }
+}
+
+/// A posting of the shipper's, with terms if it has a reserve.
+pub fn load(reference: u64, miles: u64, reserve: Option<u32>) -> Post {
+    let mut post = Post::new(reference, vec![SHIPPER.to_word(), miles]);
+    let terms = reserve.and_then(|reserve| terms(0, reserve).value);
+    post.inputs.extend(terms.map(|terms| (0, terms)));
+    post
+}
+
+/// Posts one auction, and waits for the fate of its posting.
+pub async fn post(client: &Client, post: Post) -> Fate {
+    let mut tickets = client.post(WINDOW, vec![post]).await.unwrap();
+    tickets.remove(0).verdict().await.unwrap().fate
 }
 
 /// Submits one order, and waits for its fate.

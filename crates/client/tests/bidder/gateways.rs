@@ -14,7 +14,7 @@ use std::time::Duration;
 const SOON: Duration = Duration::from_secs(8);
 
 /// Gives the worker that has lost its shard without hearing of it, and the one that has it now.
-async fn stale_and_good(exchange: &Exchange) -> (Machine, Machine) {
+pub async fn stale_and_good(exchange: &Exchange) -> (Machine, Machine) {
     let world = &exchange.world;
     set_reserves(exchange, 500).await;
     let (stale, good) = owner_and_sibling(exchange).await;

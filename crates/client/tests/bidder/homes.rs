@@ -1,6 +1,6 @@
 //! A bidder goes to the worker that takes its sheets, and does without it when it must.
 
-use crate::{A_WHILE, exchange::*, test};
+use crate::{A_WHILE, exchange::*, gateways::stale_and_good, test};
 use bulkhead_client::Fate;
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{bidder::Reply, timing};
@@ -8,7 +8,7 @@ use bulkhead_simulator::Machine;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -134,5 +134,68 @@ fn a_cheater_cannot_aim_a_bidder_at_an_address_that_is_not_its_gateway() {
         let (lie, _) = false_homes(["victim:1"; 2]);
         let _carrier = exchange.client_hearing(CARRIER, lie).await;
         assert!(victim.timeout(A_WHILE, listener.accept()).await.is_none());
+    });
+}
+
+/// Operator 0's home has lost its shard without hearing of it, and its sibling goes on naming it.
+#[test]
+fn a_bidder_does_not_go_to_a_home_that_is_cut_off() {
+    test(async |exchange| {
+        let (stale, _) = stale_and_good(&exchange).await;
+        let home = stale.name().to_owned();
+        let lie: Lie = Arc::new(move |from, reply| match (from, reply) {
+            (OperatorId(0), Reply::Home(_)) => None,
+            (_, reply) => Some(reply),
+        });
+        let naming: Flood = Arc::new(move |from, reply| {
+            let is_welcome = from == OperatorId(0) && matches!(reply, Reply::Welcome(_));
+            let advice = is_welcome.then(|| Reply::Home(home.clone()));
+            lie(from, reply).into_iter().chain(advice).collect()
+        });
+        let carrier = exchange.client_flooded(CARRIER, naming).await;
+        exchange.world.sleep(A_WHILE).await;
+        let moves_before = exchange.world.paths().get("cut-off-gateway-left").copied();
+        // Two operators are away, so each of these needs operator 0.
+        for linehaul in 100..160 {
+            let sent = exchange.world.now();
+            assert_eq!(send(&carrier, offer(0, linehaul)).await, Fate::Saved);
+            assert!(exchange.world.now().since(sent) < timing::HEDGE);
+            exchange.world.sleep(Duration::from_millis(300)).await;
+        }
+        let moves = exchange.world.paths().get("cut-off-gateway-left").copied();
+        assert_eq!(moves, moves_before);
+    });
+}
+
+/// The home becomes reachable while every welcome of operator 0's is to another party.
+#[test]
+fn nor_to_one_that_serves_another_party() {
+    test(async |exchange| {
+        let (home, _) = homes(&exchange).await.remove(0);
+        let machine = exchange.machine(CARRIER);
+        exchange.world.cut(&machine, &home);
+        let is_foreign = Arc::new(AtomicBool::new(false));
+        let flag = is_foreign.clone();
+        let lie: Lie = Arc::new(move |from, mut reply| {
+            if let Reply::Welcome(welcome) = &mut reply
+                && from == OperatorId(0)
+                && flag.load(Relaxed)
+            {
+                welcome.party = SHIPPER;
+            }
+            Some(reply)
+        });
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        exchange.world.sleep(A_WHILE).await;
+        is_foreign.store(true, Relaxed);
+        let moves_before = exchange.world.paths().get("moved-home").copied();
+        exchange.world.mend(&machine, &home);
+        exchange.world.sleep(A_WHILE).await;
+        let moves = exchange.world.paths().get("moved-home").copied();
+        assert_eq!(moves, moves_before);
+        assert_eq!(carrier.reachable().len(), 7);
+
+        is_foreign.store(false, Relaxed);
+        assert_eq!(bidders_at_home(&exchange).await, [1; 7]);
     });
 }

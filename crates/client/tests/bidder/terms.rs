@@ -2,12 +2,9 @@
 
 use crate::{exchange::*, test};
 use bulkhead_client::{Ending, Error, Fate, Focus, Post};
-use bulkhead_primitives::Window;
 use bulkhead_protocol::bidder::Reply;
 use serde_json::json;
 use std::{sync::Arc, time::Duration};
-
-const NEXT: Window = Window { round: 1, ..WINDOW };
 
 /// Two sheets with the same terms are equivocation, and neither counts. The posting is sent only
 /// once here, so its auction would run without them.

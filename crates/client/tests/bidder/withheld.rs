@@ -29,7 +29,7 @@ fn is_needed(reply: &Reply) -> bool {
 }
 
 /// The lie is told of whatever is not withheld.
-fn withholding(lie: impl Fn(Reply) -> Option<Reply> + Send + Sync + 'static) -> Lie {
+pub fn withholding(lie: impl Fn(Reply) -> Option<Reply> + Send + Sync + 'static) -> Lie {
     Arc::new(move |operator, reply| match operator.0 {
         0 => None,
         5 | 6 if is_needed(&reply) => None,

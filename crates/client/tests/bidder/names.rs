@@ -1,0 +1,190 @@
+//! A request that is repeated under its name costs nothing, and gets the first one's fate.
+
+use crate::{A_WHILE, deaf_to_receipts, exchange::*, set_reserves, test, test_with, won};
+use bulkhead_client::{Client, Error, Fate, Focus, Order, RequestName};
+use bulkhead_protocol::{limits::Quota, sheet::Refusal};
+use futures::future::join_all;
+use std::time::Duration;
+
+/// Each sheet's fate, and whether it is an earlier request's.
+async fn send_named(client: &Client, name: &str, orders: Vec<Order>) -> Vec<(Fate, bool)> {
+    let name = Some(RequestName::new(name));
+    let mut fates = Vec::new();
+    for ticket in client.submit_named(WINDOW, name, orders).await.unwrap() {
+        let is_repeat = ticket.is_repeat;
+        fates.push((ticket.verdict().await.unwrap().fate, is_repeat));
+    }
+    fates
+}
+
+/// How many sheets of round 0 the operators have of the party's. This wipes its folder.
+async fn sheets_at_operators(exchange: &Exchange, party: bulkhead_primitives::Party) -> usize {
+    exchange.machine(party).wipe();
+    let client = exchange.client(party).await;
+    client.catch_up(0).await.unwrap();
+    client.sheets(0).await.unwrap().len()
+}
+
+#[test]
+fn a_repeat_after_a_crash_leaves_room_for_an_amendment() {
+    let quota = Quota {
+        bids: 3,
+        ..Quota::UNLIMITED
+    };
+    let setup = Setup {
+        quota,
+        ..Setup::default()
+    };
+    test_with(setup, async |exchange| {
+        set_reserves(&exchange, 500).await;
+        let orders = vec![offer(0, 900), offer(1, 400)];
+        let name = Some(RequestName::new("upload"));
+        let first = exchange.client_hearing(CARRIER, deaf_to_receipts()).await;
+        first
+            .submit_named(WINDOW, name, orders.clone())
+            .await
+            .unwrap();
+        exchange.world.sleep(Duration::from_secs(1)).await;
+        for _ in 0..3 {
+            exchange.machine(CARRIER).crash();
+            let carrier = exchange.client(CARRIER).await;
+            let fates = send_named(&carrier, "upload", orders.clone()).await;
+            assert_eq!(fates, [(Fate::Saved, true)]);
+        }
+
+        let carrier = exchange.client(CARRIER).await;
+        let fates = send_named(&carrier, "amendment", vec![offer(0, 400)]).await;
+        assert_eq!(fates, [(Fate::Saved, false)]);
+        // Nor does a repeat that comes later undo the amendment.
+        send_named(&carrier, "upload", orders).await;
+        let results = exchange.results(&carrier).await;
+        assert_eq!(results, [(0, won(500)), (1, won(500))]);
+    });
+}
+
+/// Whether a sheet is signed follows from the names alone, so the record shows nothing of the values.
+#[test]
+fn no_value_is_compared() {
+    test(async |exchange| {
+        set_reserves(&exchange, 500).await;
+        let carrier = exchange.client(CARRIER).await;
+        for (name, price, is_repeat) in [("a", 400, false), ("b", 400, false), ("b", 900, true)] {
+            let fates = send_named(&carrier, name, vec![offer(0, price)]).await;
+            assert_eq!(fates, [(Fate::Saved, is_repeat)]);
+        }
+        assert_eq!(exchange.results(&carrier).await, [(0, won(500))]);
+        assert_eq!(sheets_at_operators(&exchange, CARRIER).await, 2);
+    });
+}
+
+#[test]
+fn a_name_is_refused_for_other_slots_and_for_a_withdrawal() {
+    test(async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        send_named(&carrier, "a", vec![offer(0, 400)]).await;
+        for orders in [
+            vec![offer(1, 400)],
+            vec![offer(0, 400), offer(1, 400)],
+            vec![withdrawal(0)],
+        ] {
+            let name = Some(RequestName::new("a"));
+            let outcome = carrier.submit_named(WINDOW, name, orders).await;
+            assert!(matches!(outcome, Err(Error::NameTaken)));
+        }
+        assert_eq!(sheets_at_operators(&exchange, CARRIER).await, 1);
+    });
+}
+
+#[test]
+fn repeats_that_overtake_each_other_share_one_sheet() {
+    test(async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        let sending = (0..5).map(|_| send_named(&carrier, "a", vec![offer(0, 400)]));
+        let mut fates = join_all(sending).await.concat();
+        fates.retain(|fate| *fate != (Fate::Saved, true));
+        assert_eq!(fates, [(Fate::Saved, false)]);
+        assert_eq!(sheets_at_operators(&exchange, CARRIER).await, 1);
+    });
+}
+
+/// The power fails before the sync, so the disk may have the name without its sheet.
+#[test]
+fn a_name_is_never_kept_without_its_sheet() {
+    const REQUESTS: usize = 40;
+    test(async |exchange| {
+        let machine = exchange.machine(CARRIER);
+        let mut carrier = exchange.client(CARRIER).await;
+        for number in 0..REQUESTS {
+            let name = number.to_string();
+            carrier.get_ready(0, &[0]).await;
+            carrier.take_stock(WINDOW).await;
+            machine.set_sync_delay(Duration::from_secs(1));
+            let named = Some(RequestName::new(&name));
+            let submitting = carrier.submit_named(WINDOW, named, vec![offer(0, 400)]);
+            submitting.await.unwrap();
+            exchange.world.sleep(Duration::from_millis(100)).await;
+            machine.crash();
+            machine.set_sync_delay(Duration::ZERO);
+
+            carrier = exchange.client(CARRIER).await;
+            let fates = send_named(&carrier, &name, vec![offer(0, 400)]).await;
+            assert!(matches!(fates[..], [(Fate::Saved, _)]), "{fates:?}");
+        }
+        assert_eq!(sheets_at_operators(&exchange, CARRIER).await, REQUESTS);
+    });
+}
+
+#[test]
+fn a_repeat_gets_the_first_fate_when_the_round_is_over_and_no_operator_answers() {
+    let quota = Quota {
+        bids: 1,
+        ..Quota::UNLIMITED
+    };
+    let setup = Setup {
+        quota,
+        ..Setup::default()
+    };
+    test_with(setup, async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        send_named(&carrier, "in time", vec![offer(0, 400)]).await;
+        let closing = async {
+            exchange.world.sleep(A_WHILE).await;
+            exchange.admin.close(WINDOW).await;
+        };
+        futures::join!(
+            send_named(&carrier, "too many", vec![offer(1, 400)]),
+            closing
+        );
+        let published = carrier.results(WINDOW, &Focus::OWN).await.unwrap();
+        carrier.mark_read(&published.head.statement).await.unwrap();
+
+        exchange.machine(CARRIER).crash();
+        let carrier = exchange.client(CARRIER).await;
+        for operator in 0..7 {
+            (0..3).for_each(|number| exchange.node(operator, number).crash());
+        }
+        let fates = send_named(&carrier, "in time", vec![offer(0, 400)]).await;
+        assert_eq!(fates, [(Fate::Saved, true)]);
+        let fates = send_named(&carrier, "too many", vec![offer(1, 400)]).await;
+        assert_eq!(fates, [(Fate::Refused(Refusal::OverBidQuota(1)), true)]);
+        let unknown = carrier.tickets_named(WINDOW, RequestName::new("never"));
+        assert!(unknown.await.unwrap().is_none());
+    });
+}
+
+#[test]
+fn a_repeated_post_signs_neither_terms_nor_a_posting() {
+    test(async |exchange| {
+        for is_repeat in [false, true] {
+            exchange.machine(SHIPPER).crash();
+            let shipper = exchange.client(SHIPPER).await;
+            let name = Some(RequestName::new("load"));
+            let posting = shipper.post_named(WINDOW, name, vec![load(7, 100, Some(500))]);
+            let ticket = posting.await.unwrap().remove(0);
+            assert_eq!(ticket.is_repeat, is_repeat);
+            assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
+            assert_eq!(shipper.sheets(NEXT.round).await.unwrap().len(), 1);
+        }
+        assert_eq!(sheets_at_operators(&exchange, SHIPPER).await, 1);
+    });
+}
