@@ -139,10 +139,10 @@ fn a_listing_stays_within_two_quotas_of_each_poster_without_groups_too() {
             let own = deployment.posted(round).unwrap().of_party(party).iter();
             own.map(|(_, posted)| posted.fate).collect::<Vec<_>>()
         };
-        // For round 1 it has sent each operator a whole quota, and for round 2 two quotas in all.
+        // For round 1 each operator has had a whole quota, and for round 2 there are two in all.
         assert!(!fates(1).is_empty());
         assert!(fates(1).iter().all(|it| *it == PostingFate::Overdrawn));
-        assert!(fates(2).len() as u64 > QUOTA.postings);
+        assert_eq!(fates(2).len() as u64, 2 * QUOTA.postings);
         let is_listed = |fate: &PostingFate| matches!(fate, PostingFate::Listed(_));
         assert!(fates(2).iter().all(is_listed));
     }

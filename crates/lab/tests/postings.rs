@@ -19,7 +19,11 @@ use bulkhead_protocol::{
 };
 use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 const LANE: &str = include_str!("../../../examples/lane.bh");
 const POSTED_TOTAL: &str = include_str!("../src/simulate/posted_total.bh");
@@ -132,16 +136,14 @@ fn rounds_go_on_with_no_administrator() {
     assert!(staged.took("posting-withdrawn") > 0);
     let log = staged.audits[0].0.log.iter();
     let entries = log.flat_map(|next| next.entries());
-    let mut serials: Vec<u64> = entries
+    let motions: BTreeSet<_> = entries
         .filter_map(|bytes| match codec::decode(bytes) {
-            Ok(Entry::Motion(approved)) => Some(approved.motion.serial),
+            Ok(Entry::Motion(approved)) => Some(approved.motion.id()),
             _ => None,
         })
         .collect();
-    serials.sort_unstable();
-    serials.dedup();
     // They deploy, admit, list round 0 and set the schedule.
-    assert_eq!(serials.len(), 4);
+    assert_eq!(motions.len(), 4);
 }
 
 #[test]

@@ -159,8 +159,12 @@ pub fn check_listings(
         let postings = postings_for(round, facts, agreed);
         for (&(party, _), versions) in &postings {
             let references = postings.range((party, 0)..=(party, u64::MAX)).count() as u64;
-            let is_overdrawn =
-                exchange.engine.has_groups() && references > 2 * exchange.quota.postings;
+            let references_max = 2 * exchange.quota.postings;
+            let is_overdrawn = references > references_max;
+            // The log names only as many as it takes to see that the party has overdrawn.
+            if fates.get(&party).map_or(0, Vec::len) as u64 > references_max {
+                continue;
+            }
             let posted = settle(exchange, party, versions, is_overdrawn, &mut listing)?;
             if let PostingFate::Listed(auction) = posted.fate {
                 let parameters = &listing[auction as usize];

@@ -205,11 +205,10 @@ impl Player {
         lines
     }
 
-    /// Copies of the rows in ever other slots and versions, with a portion for each operator.
+    /// Copies of the rows in ever other slots and versions, as many as the trick sends.
     fn multiply(&self, window: Window, rows: &[&Row]) -> Vec<ForgedBid> {
         let exchange = &self.exchange;
-        let each = overdraw::portion(exchange.quota.bids, window.round, self.committee);
-        let count = each * self.committee.size() as u64;
+        let count = overdraw::rows(exchange.quota.bids, window.round, self.committee);
         let mut lines = Vec::new();
         for (version, row) in (0..count).zip(rows.iter().cycle()) {
             let slots = exchange.program.form.inputs[row.input].slots;

@@ -1,35 +1,50 @@
-//! Sends each operator other bids and other postings, so that several quotas are in the agreed set.
+//! Sends different operators other bids and other postings, so that over two quotas are in the agreed
+//! set.
 //!
-//! In even rounds each operator gets a whole quota. In odd ones the sealed books together have two
-//! quotas at most, all of which must count.
+//! A sheet is booked only once t + 1 operators have sighted it, so each goes to that many. In even
+//! rounds each operator gets a whole quota. In odd ones all sheets together have two quotas, all of
+//! which must count.
 
 use super::{ForgedBid, Rogue};
 use bulkhead_client::SheetWithValues;
 use bulkhead_primitives::{Committee, OperatorId};
 use bulkhead_protocol::posting::Posting;
 
-/// How much of a quota each operator is sent.
-pub fn portion(quota: u64, round: u64, committee: Committee) -> u64 {
+/// How many rows are sent in all.
+pub fn rows(quota: u64, round: u64, committee: Committee) -> u64 {
     if round.is_multiple_of(2) {
-        quota
+        quota * committee.size() as u64 / committee.one_honest() as u64
     } else {
-        2 * quota / committee.quorum() as u64
+        2 * quota
     }
 }
 
-/// `lines` has a portion for each operator, and no version twice.
-pub fn play(
-    rogue: &mut Rogue,
-    mut lines: Vec<ForgedBid>,
-) -> Vec<(SheetWithValues, Vec<OperatorId>)> {
-    let portions = lines.len().div_ceil(rogue.committee.size());
+/// Deals rows out to sheets, and gives each sheet's operators. Every row goes to the t + 1 operators
+/// after those of the row before, so all get equally many.
+fn deal<Row>(rows: Vec<Row>, committee: Committee) -> Vec<(Vec<Row>, Vec<OperatorId>)> {
+    let size = committee.size();
+    let copies = committee.one_honest();
+    let mut hands = Vec::new();
+    for hand in 0..size.min(rows.len()) {
+        let places = hand * copies..(hand + 1) * copies;
+        let operators = places.map(|place| OperatorId((place % size) as u8));
+        hands.push((Vec::new(), operators.collect()));
+    }
+    for (index, row) in rows.into_iter().enumerate() {
+        hands[index % size].0.push(row);
+    }
+    hands
+}
+
+/// `lines` has no version twice.
+pub fn play(rogue: &mut Rogue, lines: Vec<ForgedBid>) -> Vec<(SheetWithValues, Vec<OperatorId>)> {
     let mut sheets = Vec::new();
-    for (operator, own) in rogue.everyone().into_iter().zip(lines.chunks_mut(portions)) {
+    for (mut own, operators) in deal(lines, rogue.committee) {
         own.sort_by_key(|line| {
             let bid = line.bid;
             (bid.auction, bid.input, bid.slot, bid.version)
         });
-        sheets.push((rogue.sheet(own), vec![operator]));
+        sheets.push((rogue.sheet(&own), operators));
     }
     tracing::info!(path = "cheated: sent each operator other bids");
     sheets
@@ -41,19 +56,18 @@ pub fn post(
     quota: u64,
     mut draw: impl FnMut() -> Option<Vec<u64>>,
 ) -> Vec<(SheetWithValues, Vec<OperatorId>)> {
-    let each = portion(quota, rogue.header.shard.window.round, rogue.committee);
+    let count = rows(quota, rogue.header.shard.window.round, rogue.committee);
+    let posting = |reference| Posting {
+        reference,
+        version: 1,
+        parameters: draw(),
+    };
     let mut sheets = Vec::new();
-    for (turn, operator) in (0..).zip(rogue.everyone()) {
-        for reference in turn * each..(turn + 1) * each {
-            rogue.header.postings.push(Posting {
-                reference,
-                version: 1,
-                parameters: draw(),
-            });
-        }
-        sheets.push((rogue.sheet(&[]), vec![operator]));
-        rogue.header.postings.clear();
+    for (own, operators) in deal((0..count).map(posting).collect(), rogue.committee) {
+        rogue.header.postings = own;
+        sheets.push((rogue.sheet(&[]), operators));
     }
+    rogue.header.postings.clear();
     tracing::info!(path = "cheated: sent each operator other postings");
     sheets
 }
