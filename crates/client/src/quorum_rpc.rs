@@ -110,6 +110,18 @@ impl<Reply> QuorumRpc<Reply> {
         self.state.lock().round_trips.add(operator, round_trip);
     }
 
+    /// As [`Self::note_round_trip`], for an exchange on a new link.
+    pub fn note_handshake(&self, operator: OperatorId, round_trip: Duration) {
+        self.state
+            .lock()
+            .round_trips
+            .add_fresh(operator, round_trip);
+    }
+
+    pub fn round_trip_to(&self, operator: OperatorId) -> Duration {
+        self.state.lock().round_trips.to(operator)
+    }
+
     pub fn resend_max(&self) -> Duration {
         self.state.lock().resend_max
     }

@@ -157,13 +157,28 @@ pub struct RoundTrips(BTreeMap<OperatorId, VecDeque<Duration>>);
 impl RoundTrips {
     const SAMPLES: usize = 3;
 
-    /// An answer that took longer than any link is waited for says nothing of the distance.
+    /// An answer that took longer than any link is waited for may have sat out an outage. It says
+    /// nothing of the distance, unless a new link has just been about as slow.
     pub fn add(&mut self, operator: OperatorId, round_trip: Duration) {
-        if round_trip <= GIVE_UP_AFTER {
-            let samples = self.0.entry(operator).or_default();
-            samples.push_front(round_trip);
-            samples.truncate(Self::SAMPLES);
+        let latest = self.0.get(&operator).and_then(VecDeque::front);
+        let is_far =
+            latest.is_some_and(|&latest| GIVE_UP_AFTER < latest && round_trip <= 2 * latest);
+        if round_trip <= GIVE_UP_AFTER || is_far {
+            self.add_fresh(operator, round_trip);
         }
+    }
+
+    /// One that was measured on a new link, and so counts however long it is.
+    pub fn add_fresh(&mut self, operator: OperatorId, round_trip: Duration) {
+        let samples = self.0.entry(operator).or_default();
+        samples.push_front(round_trip);
+        samples.truncate(Self::SAMPLES);
+    }
+
+    /// With passing delays left out. It is zero until the operator has answered.
+    pub fn to(&self, operator: OperatorId) -> Duration {
+        let samples = self.0.get(&operator).into_iter().flatten();
+        samples.min().copied().unwrap_or_default()
     }
 
     /// How long it takes to hear from so many operators, with passing delays left out. Once that

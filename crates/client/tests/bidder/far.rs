@@ -1,7 +1,8 @@
 //! A bidder that is over a second from the operators does not take that for silence.
 
-use crate::{exchange::*, test};
-use bulkhead_client::{Client, Focus};
+use crate::{exchange::*, set_reserves, test, won};
+use bulkhead_client::{Client, Fate, Focus};
+use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::bidder::Reply;
 use bulkhead_simulator::LinkConditions;
 use parking_lot::Mutex;
@@ -76,5 +77,50 @@ fn a_bidder_whose_network_slows_down_soon_stops_dialling() {
             tally.link_counts == 0 && tally.calendars <= 100,
             "{tally:?}"
         );
+    });
+}
+
+/// The carrier bids, and is told that it has won.
+async fn trade(exchange: &Exchange, carrier: &Client) {
+    assert_eq!(send(carrier, offer(0, 100)).await, Fate::Saved);
+    let results = exchange.results(carrier).await;
+    assert_eq!(results, [(0, won(900))]);
+}
+
+#[test]
+fn a_bidder_trades_although_a_handshake_takes_longer_than_any_quick_attempt() {
+    for seconds in [6, 9] {
+        test(|exchange| async move {
+            set_reserves(&exchange, 900).await;
+            set_round_trip(&exchange, Duration::from_secs(seconds));
+            trade(&exchange, &exchange.client(CARRIER).await).await;
+        });
+    }
+}
+
+#[test]
+fn a_bidder_links_again_over_a_network_that_has_become_very_slow() {
+    test(|exchange| async move {
+        set_reserves(&exchange, 900).await;
+        let carrier = exchange.client(CARRIER).await;
+        set_round_trip(&exchange, Duration::from_secs(8));
+        for operator in 0..7 {
+            exchange.restart_operator(OperatorId(operator));
+        }
+        trade(&exchange, &carrier).await;
+    });
+}
+
+/// A handshake in the simulator takes only the way out, so here it understates the round trip.
+#[test]
+fn a_bidder_trades_although_a_welcome_takes_longer_than_its_usual_patience() {
+    test(|exchange| async move {
+        set_reserves(&exchange, 900).await;
+        set_round_trip(&exchange, Duration::from_secs(9));
+        let carrier = exchange.machine(CARRIER).name().to_owned();
+        let way_back =
+            move |_: &str, to: &str| Duration::from_secs(if to == carrier { 11 } else { 0 });
+        exchange.world.set_distances(way_back);
+        trade(&exchange, &exchange.client(CARRIER).await).await;
     });
 }
