@@ -30,10 +30,10 @@ use std::{
 
 const SHARDS: u16 = 2;
 const CARRIER: Party = Party { role: 0, number: 0 };
-const SHIPPER: Party = Party { role: 1, number: 1 };
+pub const SHIPPER: Party = Party { role: 1, number: 1 };
 
 /// Each operator has a worker for each shard. All sheets are made 30 s before their close.
-fn market(rounds: u64) -> Scenario {
+pub fn market(rounds: u64) -> Scenario {
     let workload = Arbitrary {
         rounds,
         auctions: 6,
@@ -74,7 +74,7 @@ fn workers_of(cluster: &Cluster, operator: OperatorId) -> Vec<Machine> {
 
 /// Two cheaters and a laggard put the party's sheets of round 0 into a sealed book, although it
 /// signs them after its revocation.
-fn strike(mut scenario: Scenario, party: Party) -> Staged {
+pub fn strike(mut scenario: Scenario, party: Party) -> Staged {
     scenario.cheats = CHEATERS.map(|cheater| (cheater, Vec::new())).into();
     scenario
         .meddlers
