@@ -8,6 +8,7 @@ use crate::{
     arrivals::{Arrivals, Position},
     bidder::{AgentContext, Bidder, TIMEOUT},
     bids::BidStatus,
+    guard::Caller,
     orders,
     problem::Problem,
 };
@@ -40,7 +41,7 @@ async fn offer(agent: &Bidder, wait: Duration) -> BidStatus {
     let body = br#"[{"auction": 0, "value": {"linehaul": 400, "fuel": 0, "transit": 1}}]"#;
     let rows = orders::from_json(body).ok().unwrap();
     let arrival = Arrivals::default().add(Position::next());
-    let sent = agent.send(arrival, 0, 1, rows, wait).await;
+    let sent = agent.send(arrival, None, 0, 1, rows, wait).await;
     sent.ok().unwrap().status
 }
 
@@ -62,7 +63,7 @@ fn the_same_request_again_leaves_one_bid_in_force() {
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
             let agent = start(&exchange, home.path()).await;
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
-            let bids = json!(agent.latest_bids(&agent.client.sheets(0).await.unwrap()));
+            let bids = json!(agent.bids_in_folder(0).await.unwrap());
             assert_eq!(
                 (bids.as_array().unwrap().len(), &bids[0]["status"]),
                 (1, &json!("saved"))
@@ -89,7 +90,7 @@ fn an_agent_ends_as_soon_as_a_write_has_failed() {
             let machine = exchange.machine(CARRIER);
             let host = machine.boot();
             let config = exchange.config(CARRIER);
-            let context = AgentContext::new(host.clone(), &config);
+            let context = AgentContext::open(host.clone(), &config, home.path()).unwrap();
             let attending = context.attend(config, home.path(), Focus::OWN);
             let failing = async {
                 let agent = context.bidder().await.ok().unwrap();
@@ -142,7 +143,7 @@ fn a_bid_that_another_process_outranks_is_not_shown_as_saved() {
             }
 
             world.sleep(TIMEOUT).await;
-            let bids = json!(agent.latest_bids(&agent.client.sheets(0).await.unwrap()));
+            let bids = json!(agent.bids_in_folder(0).await.unwrap());
             assert_eq!(bids[0]["status"], "contested");
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
         });
@@ -183,7 +184,7 @@ fn the_list_hides_no_version_that_may_count() {
                     is_outranked |= ["saved", "contested"].contains(&status);
                 }
 
-                let bid = &json!(agent.latest_bids(&sheets))[0];
+                let bid = &json!(agent.latest_bids(&sheets, &Default::default()))[0];
                 let mut shown = vec![bid];
                 shown.extend(bid["undecided"].as_array().into_iter().flatten());
                 shown.extend(Some(&bid["earlier"]).filter(|it| !it.is_null()));
@@ -214,7 +215,14 @@ fn a_request_that_waits_is_overtaken_only_in_other_slots() {
             let request = async |body: serde_json::Value| {
                 let rows = orders::from_json(body.to_string().as_bytes()).ok().unwrap();
                 let sent = agent
-                    .send(arrivals.add(Position::next()), 0, 1, rows, Duration::ZERO)
+                    .send(
+                        arrivals.add(Position::next()),
+                        None,
+                        0,
+                        1,
+                        rows,
+                        Duration::ZERO,
+                    )
                     .await;
                 assert!(sent.is_ok());
                 exchange.world.now()
@@ -228,7 +236,7 @@ fn a_request_that_waits_is_overtaken_only_in_other_slots() {
             )
             .await;
 
-            let bids = json!(agent.latest_bids(&agent.client.sheets(0).await.unwrap()));
+            let bids = json!(agent.bids_in_folder(0).await.unwrap());
             assert_eq!(bids[0]["withdrawn"], true, "the earlier request stands");
             assert!(third_done < first_done, "another slot was held up");
         });
@@ -383,11 +391,11 @@ fn the_revision_of_the_bids_moves_when_the_agent_may_have_missed_one() {
             assert_eq!(send(&other, exchange::offer(0, 300)).await, Fate::Saved);
             exchange.world.sleep(TIMEOUT).await;
 
-            let revision = || json!(context.status())["bids_revision"].clone();
+            let revision = || json!(context.status(Caller::Owner))["bids_revision"].clone();
             let before = revision();
             bring_back(&exchange);
             exchange.world.sleep(TIMEOUT * 2).await;
-            assert_eq!(json!(context.status())["cluster"], "connected");
+            assert_eq!(json!(context.status(Caller::Owner))["cluster"], "connected");
             assert_ne!(revision(), before, "nothing says to list the bids anew");
         });
 }
@@ -417,6 +425,7 @@ fn in_an_outage_nothing_that_the_folder_knows_passes_for_the_operators_word() {
             let rows = orders::from_json(withdrawal.as_bytes()).ok().unwrap();
             let sending = agent.send(
                 Arrivals::default().add(Position::next()),
+                None,
                 0,
                 1,
                 rows,
@@ -498,6 +507,7 @@ fn a_bid_that_is_signed_in_an_outage_is_listed_though_the_rule_has_stages() {
                 let rows = orders::from_json(br#"[{"auction": 0, "value": 9}]"#);
                 let sent = agent.send(
                     Arrivals::default().add(Position::next()),
+                    None,
                     0,
                     0,
                     rows.ok().unwrap(),

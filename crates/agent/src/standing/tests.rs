@@ -10,7 +10,7 @@ const ROUND: u64 = 5;
 
 fn terms(changes: Value) -> Result<StandingTerms, String> {
     let mut terms = json!({
-        "input": "offers", "expires": "1970-01-01T00:00:01Z", "wins_max": 100,
+        "input": "offers", "expires": "1970-01-01T00:00:01Z", "wins_max": 100, "limits": {},
         "value": {
             "linehaul": "$1.85", "fuel": 0, "transit": 24, "trailer": "Van", "payload": 45_000,
             "available": "2027-01-01",
@@ -55,6 +55,7 @@ fn orders(all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
         auction,
         parameters: load(auction),
         inputs: vec!["offers".into()],
+        reference: None,
     };
     let auctions: Vec<_> = (0..10).map(auction).collect();
     let window = Window {
@@ -131,7 +132,7 @@ fn whether_it_bids_tells_nothing_of_a_private_output() {
     let won_by = |named: Value| {
         let terms = json!({
             "input": "bids", "value": {"price": 7}, "expires": "2100-01-01T00:00:00Z",
-            "wins_max": 1, "won_by": named,
+            "limits": {}, "wins_max": 1, "won_by": named,
         });
         let terms = serde_json::from_value::<StandingTerms>(terms).unwrap();
         terms.checked(&interface).map(|terms| terms.won_by)
@@ -177,19 +178,17 @@ fn one_standing_bid_cannot_overrun_the_cap_of_another() {
 }
 
 #[test]
-fn wins_are_counted_within_the_limits_and_lost_results_fill_the_cap() {
+fn wins_are_counted_within_the_limits() {
     let result = |(number, winner)| json!({"auction": number, "parameters": load(number), "public": {"winner": winner}, "named": []});
     let auctions = [(0, "carrier-0"), (1, "carrier-1"), (9, "carrier-0")].map(result);
     let results = json!({"round": ROUND, "stage": 0, "proof": {"head": "", "signers": []}, "auctions": auctions});
     let mut norfolk = standing(json!({"limits": {"origin": {"contains": "Norfolk"}}}));
     norfolk.count(
-        &[Some(serde_json::from_value(results).unwrap())],
+        &[serde_json::from_value(results).unwrap()],
         &FREIGHT,
         "carrier-0",
     );
     assert_eq!((norfolk.won, norfolk.uncounted_round), (1, ROUND + 1));
-    norfolk.count(&[None], &FREIGHT, "carrier-0");
-    assert_eq!(norfolk.won, 100);
 }
 
 #[test]

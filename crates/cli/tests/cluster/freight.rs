@@ -2,7 +2,7 @@
 
 use crate::{
     Expect, Running, Turn,
-    agent::{Agent, close, serve},
+    agent::{Agent, close},
     bulkhead, example,
 };
 use serde_json::{Value as Json, json};
@@ -29,9 +29,8 @@ fn upload(agent: &Agent, input: usize, rows: &str) -> (u16, Json) {
     let program = agent.until("/v1/program", Json::is_object);
     let input = &program["inputs"][input];
     let name = input["name"].as_str().unwrap();
-    agent.ask_with(
+    agent.upload(
         &format!("POST /v1/rounds/0/bids/{name}?wait_ms=300000"),
-        &format!("{}\r\nContent-Type: text/csv", agent.owner()),
         &format!("{}{rows}", input["csv_template"].as_str().unwrap()),
     )
 }
@@ -84,10 +83,8 @@ fn loads_are_awarded_in_dollars_and_only_the_shipper_learns_the_backup() {
         &[&cluster, &example("freight"), &loads],
     ));
     let agents = ["shipper-0", "carrier-0", "carrier-1"]
-        .map(|name| Agent(cluster.join("bidders").join(name)));
-    let _running = agents
-        .each_ref()
-        .map(|agent| serve(&mut bulkhead("agent {}", &[&agent.0])));
+        .map(|name| Agent::at(cluster.join("bidders").join(name)));
+    let _running = agents.each_ref().map(Agent::start);
     let [shipper, dearer, cheaper] = &agents;
 
     check_description(dearer);
@@ -149,9 +146,8 @@ fn loads_are_awarded_in_dollars_and_only_the_shipper_learns_the_backup() {
     assert_eq!(weight["description"], "What it weighs.");
     let openapi = shipper.ask("GET /openapi.json", "").1.to_string();
     assert_eq!(openapi.matches("/schemas/PostedParameters").count(), 3);
-    let headers = format!("{}\r\nContent-Type: text/csv", shipper.owner());
     let request = "POST /v1/rounds/1/postings?wait_ms=300000";
-    assert_eq!(shipper.ask_with(request, &headers, POSTING).0, 200);
+    assert_eq!(shipper.upload(request, POSTING).0, 200);
 
     close(&cluster, "freight");
     let [of_shipper, of_dearer, of_cheaper] = agents.each_ref().map(results);

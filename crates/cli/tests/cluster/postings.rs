@@ -2,7 +2,7 @@
 
 use crate::{
     Expect, Running, Turn,
-    agent::{Agent, close, serve},
+    agent::{Agent, close},
     bulkhead, example,
 };
 use serde_json::{Value as Json, json};
@@ -187,8 +187,8 @@ fn a_shipper_that_has_posted_with_its_terms_need_not_be_there_for_the_auction() 
         json!([{"terms": null}, {"terms": {"reserve": 2222, "max_transit": 48}}, {}, {}])
     );
 
-    let agent = Agent(cluster.join("bidders/shipper-2"));
-    let running = serve(&mut bulkhead("agent {}", &[&agent.0]));
+    let agent = Agent::at(cluster.join("bidders/shipper-2"));
+    let running = agent.start();
     agent.until("/v1/status", |status| status["posting_round"] == 1);
     let terms = json!({"terms": {"reserve": 5000, "max_transit": 48}});
     let body = json!({"parameters": {"miles": 100}, "inputs": terms}).to_string();
@@ -313,8 +313,8 @@ fn an_agent_tells_the_fate_of_each_posting_and_keeps_it() {
     let rule = folder.path().join("docks.bh");
     fs::write(&rule, DOCKS).unwrap();
     let _up = Running::up(bulkhead("up {} {}", &[&cluster, &rule]));
-    let agent = Agent(cluster.join("bidders/shipper-1"));
-    let start = || serve(&mut bulkhead("agent {}", &[&agent.0]));
+    let agent = Agent::at(cluster.join("bidders/shipper-1"));
+    let start = || agent.start();
     let running = start();
 
     agent.until("/v1/status", |status| status["posting_round"] == 1);
@@ -332,9 +332,8 @@ fn an_agent_tells_the_fate_of_each_posting_and_keeps_it() {
     assert_eq!((code, &problem["rows"][0]["row"]), (422, &json!(0)));
     assert_eq!(agent.ask("GET /v1/rounds/1/postings", "").1, json!([]));
 
-    let csv = format!("{}\r\nContent-Type: text/csv", agent.owner());
     let request = "POST /v1/rounds/1/postings?wait_ms=300000";
-    let sent = agent.ask_with(request, &csv, "reference,dock\n1,1\n2,2\n3,3\n");
+    let sent = agent.upload(request, "reference,dock\n1,1\n2,2\n3,3\n");
     assert_eq!(
         sent,
         (200, json!({"status": "saved", "postings": 3, "saved": 3}))
@@ -390,9 +389,9 @@ fn the_served_demo_goes_on_with_no_administrator() {
     let _turn = Turn::take();
     let folder = TempDir::new().unwrap();
     let words = "demo --serve --rule {} --out demo --auctions 30 --window 3 --as shipper-0";
-    let _demo = serve(bulkhead(words, &[&example("lane")]).current_dir(&folder));
+    let agent = Agent::at(folder.path().join("demo/bidders/shipper-0"));
+    let _demo = agent.serve(bulkhead(words, &[&example("lane")]).current_dir(&folder));
     let demo = folder.path().join("demo");
-    let agent = Agent(demo.join("bidders/shipper-0"));
 
     // On a slow machine the made-up parties may miss a round, but not all of them.
     let mut events = agent.events("/v1/results?from=3", "").take(40);

@@ -2,7 +2,7 @@
 
 use crate::{
     Expect, Running, Turn,
-    agent::{Agent, close, serve},
+    agent::{Agent, close},
     bulkhead,
 };
 use serde_json::{Value as Json, json};
@@ -83,8 +83,8 @@ fn parties_prove_their_results_and_anyone_admitted_audits_the_live_cluster() {
     );
 
     let bids = shipper(0, "prove bids 0 --round 2").succeeds();
-    let agent = Agent(home(0));
-    let serving = serve(&mut bulkhead("agent {} --port 0", &[&agent.0]));
+    let agent = Agent::at(home(0));
+    let serving = agent.start();
     let downloaded = agent.until("/v1/rounds/1/proofs/0/award", |_| true);
     assert_eq!(agent.ask("GET /v1/rounds/2/proofs/0/bids", "").0, 200);
     for missing in ["9/proofs/0/award", "1/proofs/7/award", "2/proofs/1/bids"] {

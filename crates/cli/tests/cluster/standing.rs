@@ -2,7 +2,7 @@
 
 use crate::{
     Expect, Running, Turn,
-    agent::{Agent, close, serve},
+    agent::{Agent, close},
     bulkhead,
 };
 use serde_json::{Value as Json, json};
@@ -52,8 +52,8 @@ fn a_cap_on_wins_outlasts_crashes_and_an_old_disk() {
         "up {} {} --auctions {}",
         &[&cluster, &path("lots.bh"), &path("lots.csv")],
     ));
-    let agent = Agent(cluster.join("bidders/buyer-0"));
-    let start = || serve(&mut bulkhead("agent {}", &[&agent.0]));
+    let agent = Agent::at(cluster.join("bidders/buyer-0"));
+    let start = || agent.start();
 
     let running = start();
     assert_eq!(stand(&agent, "small", json!({"max": 10}), 3), 200);
@@ -65,7 +65,7 @@ fn a_cap_on_wins_outlasts_crashes_and_an_old_disk() {
     drop(running);
     Command::new("cp")
         .arg("-a")
-        .args([&agent.0, &path("old")])
+        .args([&agent.home, &path("old")])
         .succeeds();
     let outbidding = format!("auction,price\n{},15\n", bids[0]["auction"]);
     fs::write(path("rival.csv"), outbidding).unwrap();
@@ -83,8 +83,8 @@ fn a_cap_on_wins_outlasts_crashes_and_an_old_disk() {
 
     // This disk knows of neither those wins nor those bids. The bid for the huge lot shows that the agent has
     // looked at the round again.
-    fs::remove_dir_all(&agent.0).unwrap();
-    fs::rename(path("old"), &agent.0).unwrap();
+    fs::remove_dir_all(&agent.home).unwrap();
+    fs::rename(path("old"), &agent.home).unwrap();
     let _running = start();
     assert_eq!(stand(&agent, "huge", json!({"min": 1000}), 1), 200);
     assert_eq!(bids_including(&agent, 1, 51).len(), 3);
