@@ -39,13 +39,7 @@ Where to start:
   to be an operator  bulkhead configure, status and admin       docs/deployment.md";
 
 /// Operators compare the hash of their circuits before they move a deployment to it.
-static VERSION: LazyLock<String> = LazyLock::new(|| {
-    format!(
-        "{} (circuits {:.16})",
-        env!("CARGO_PKG_VERSION"),
-        bulkhead_deployment::CIRCUITS_HASH.to_string()
-    )
-});
+static VERSION: LazyLock<String> = LazyLock::new(bulkhead_deployment::release);
 
 /// Sealed-bid auctions with no trusted auctioneer.
 #[derive(Debug, clap::Parser)]

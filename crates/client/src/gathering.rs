@@ -16,7 +16,7 @@ use crate::{
     Error, Opened,
     download::{Download, HEDGE},
     opener::Opener,
-    quorum_rpc::Inquiry,
+    quorum_rpc::{Inquiry, UnreadRoom},
 };
 use bulkhead_primitives::{AuctionId, Instant, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
@@ -39,9 +39,9 @@ use std::{
 /// says it sooner once the window has closed.
 const WATCH_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(64);
 
-/// How much of one operator's word is kept, over all shards. Any one answer fits. But a cheater may
-/// send one as large for each shard, long before there is a head to hold them against.
-const CLAIMS_BYTES_MAX: u64 = 2 * REPLY_LIST_BYTES_MAX as u64;
+/// What one operator leaves with us unchecked may be so many times as long as the results that come
+/// unasked. The rest is for their proofs and tables of contents.
+const ANSWERS_OVER_RESULTS_MAX: u64 = 4;
 
 /// Auctions in rising order, each with the size of its result.
 type Contents = Vec<(AuctionId, u64)>;
@@ -101,7 +101,11 @@ async fn watch(opener: Arc<Opener>, window: Window, also: Interest) -> Result<Ve
         next_silence_check: None,
         // At worst an operator answers for each shard apart. Its answer to a repetition may be close
         // behind, and must not push out one with an excerpt, which is sent only once.
-        watch: watch.keeping_unread(2 * usize::from(shards)),
+        watch: watch.keeping_unread(UnreadRoom {
+            answers: 2 * usize::from(shards),
+            bytes: unchecked_bytes_max(shards),
+            bytes_of: reply_bytes,
+        }),
         unsettled,
         opened: BTreeMap::new(),
         results: Vec::new(),
@@ -169,6 +173,10 @@ impl Gathering {
         loop {
             // Nothing is opened until a quorum has signed the head.
             if let Some(head) = self.opener.head() {
+                if self.next_silence_check.is_none() {
+                    // Claims that found no room until now may fit.
+                    self.watch.hurry();
+                }
                 self.open_excerpts(&head.statement).await?;
                 self.settle(host.now());
                 if self.unsettled.is_empty() {
@@ -199,7 +207,15 @@ impl Gathering {
         };
         self.opener.count(operator, &answer.head)?;
         let program = self.opener.client.program();
-        if add_claims(&mut self.unsettled, program, &self.also, operator, answer) {
+        let mut room_bytes = unchecked_bytes_max(program.shards);
+        let head = self.opener.head();
+        if head.is_some_and(|head| head.statement == answer.head.statement) {
+            // Only now do we know how long an honest table of contents can be.
+            let entry_bytes = size_of::<(AuctionId, u64)>() as u64;
+            room_bytes += entry_bytes * u64::from(answer.head.statement.auctions);
+        }
+        let unsettled = &mut self.unsettled;
+        if add_claims(unsettled, program, &self.also, operator, answer, room_bytes) {
             self.watch.hurry();
         }
         Ok(())
@@ -363,13 +379,35 @@ impl ShardState {
     }
 }
 
-/// Gives each shard what an answer says of it. Whether that is the operator's first word on any.
+/// Over all shards. A cheater may send a full frame for each, long before there is a head to hold
+/// them against. An honest claim that finds no room is asked for again once there is one.
+fn unchecked_bytes_max(shards: u16) -> u64 {
+    ANSWERS_OVER_RESULTS_MAX * u64::from(shards) * page::unasked_bytes_max(shards)
+}
+
+/// About what a reply takes in memory, which can be many times its length on the wire.
+fn reply_bytes(reply: &Reply) -> u64 {
+    match reply {
+        Reply::Results(answer) => {
+            let parts_bytes = answer.parts.iter().map(|(_, part)| part.size_bytes());
+            let lists_bytes = size_of_val(&answer.parts[..]) + size_of_val(&answer.absent[..]);
+            let signatures_bytes = size_of_val(&answer.head.signatures[..]);
+            parts_bytes.sum::<u64>() + (lists_bytes + signatures_bytes) as u64
+        }
+        Reply::Certified(head) => size_of_val(&head.signatures[..]) as u64,
+        _ => 0,
+    }
+}
+
+/// Gives each shard what an answer says of it, while all the operator's claims fit in `room_bytes`.
+/// Whether that is the operator's first word on any.
 fn add_claims(
     unsettled: &mut [ShardState],
     program: &Program,
     also: &Interest,
     operator: OperatorId,
     answer: Answer,
+    room_bytes: u64,
 ) -> bool {
     let head = answer.head.statement;
     let mut named = BTreeMap::<u16, Vec<AuctionId>>::new();
@@ -380,7 +418,7 @@ fn add_claims(
         }
     }
     let mut parts = answer.parts;
-    let mut room_bytes = CLAIMS_BYTES_MAX.saturating_sub(held_bytes(unsettled, operator));
+    let mut room_bytes = room_bytes.saturating_sub(held_bytes(unsettled, operator));
 
     let shard_auctions_max = head.auctions.div_ceil(program.clearing_shards().into());
 
@@ -518,7 +556,15 @@ mod tests {
         };
         let ledger = fixtures::ledger(SHARDS);
         let program = &ledger.deployments()[0].program;
-        add_claims(unsettled, program, &Interest::NamingMe, operator, answer)
+        let room_bytes = unchecked_bytes_max(SHARDS);
+        add_claims(
+            unsettled,
+            program,
+            &Interest::NamingMe,
+            operator,
+            answer,
+            room_bytes,
+        )
     }
 
     #[test]
@@ -531,7 +577,7 @@ mod tests {
         for index in 0..SHARDS {
             hear(&mut unsettled, CHEATER, index, part.clone());
         }
-        assert!(held_bytes(&unsettled, CHEATER) <= 256 << 20);
+        assert!(held_bytes(&unsettled, CHEATER) <= 128 << 20);
         assert!(hear(&mut unsettled, OperatorId(1), 0, part));
     }
 

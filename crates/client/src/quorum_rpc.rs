@@ -49,12 +49,38 @@ struct Question<Reply> {
     awaited: BTreeSet<OperatorId>,
     /// Oldest first.
     unread: Vec<(OperatorId, Arc<Reply>)>,
-    /// For each operator and kind of answer.
-    unread_max: usize,
+    room: UnreadRoom<Reply>,
     has_reconnected: bool,
     /// An answer is due once this window has closed.
     due_after: Option<Window>,
     answered: Arc<Notify>,
+}
+
+/// What one operator's unread answers of one kind may take. The latest is always kept.
+pub(crate) struct UnreadRoom<Reply> {
+    pub answers: usize,
+    pub bytes: u64,
+    pub bytes_of: fn(&Reply) -> u64,
+}
+
+impl<Reply> Question<Reply> {
+    /// Newer answers replace unread ones of their kind, so a flood takes no memory.
+    fn keep(&mut self, from: OperatorId, reply: Arc<Reply>) {
+        let room = &self.room;
+        let mut answers = 1;
+        let mut bytes = (room.bytes_of)(&reply);
+        for index in (0..self.unread.len()).rev() {
+            let (operator, older) = &self.unread[index];
+            if *operator == from && discriminant(&**older) == discriminant(&*reply) {
+                answers += 1;
+                bytes += (room.bytes_of)(older);
+                if answers > room.answers || bytes > room.bytes {
+                    self.unread.remove(index);
+                }
+            }
+        }
+        self.unread.push((from, reply));
+    }
 }
 
 impl<Reply> QuorumRpc<Reply> {
@@ -222,18 +248,7 @@ impl<Reply> QuorumRpc<Reply> {
         let reply = Arc::new(reply);
         for question in self.state.lock().questions.values_mut() {
             if question.awaited.contains(&from) && (question.is_answer)(&reply) {
-                // A newer answer replaces an unread one of its kind, so a flood takes no memory.
-                let kind = discriminant(&*reply);
-                let is_alike = |(operator, older): &(OperatorId, Arc<Reply>)| {
-                    *operator == from && discriminant(&**older) == kind
-                };
-                let unread = &mut question.unread;
-                if unread.iter().filter(|it| is_alike(it)).count() >= question.unread_max
-                    && let Some(oldest) = unread.iter().position(is_alike)
-                {
-                    unread.remove(oldest);
-                }
-                question.unread.push((from, reply.clone()));
+                question.keep(from, reply.clone());
                 question.answered.notify_one();
             }
         }
@@ -259,7 +274,11 @@ impl<Reply> QuorumRpc<Reply> {
             is_answer: Box::new(is_answer),
             awaited: operators.into_iter().collect(),
             unread: Vec::new(),
-            unread_max: 1,
+            room: UnreadRoom {
+                answers: 1,
+                bytes: 0,
+                bytes_of: |_| 0,
+            },
             has_reconnected: false,
             due_after: None,
             answered: answered.clone(),
@@ -355,9 +374,9 @@ impl<Reply> Inquiry<Reply> {
     }
 
     /// Makes room for an answer that comes in so many frames.
-    pub fn keeping_unread(self, unread_max: usize) -> Self {
+    pub fn keeping_unread(self, room: UnreadRoom<Reply>) -> Self {
         if let Some(question) = self.rpc.state.lock().questions.get_mut(&self.number) {
-            question.unread_max = unread_max;
+            question.room = room;
         }
         self
     }

@@ -14,7 +14,7 @@ use bulkhead_lab::{
     simulate::{Cluster, Scenario, Staged, stage},
 };
 use bulkhead_language::interface::Interface;
-use bulkhead_mpc_core::output_keys;
+use bulkhead_mpc_core::{Coalition, output_keys};
 use bulkhead_primitives::{OperatorId, Outcome, Party, PublicKey, Window};
 use bulkhead_protocol::bidder::Reply;
 use bulkhead_workload::{Arbitrary, Listing, Row, Workload};
@@ -230,7 +230,7 @@ fn the_record_and_an_identity_key_open_the_partys_outputs_and_not_its_bids() {
     let mut sheets = record.shards[0].sheets.iter();
     let sheet = sheets.find(|it| it.header.party == PAYEE).unwrap();
     let mut bid = sheet.sealed.to_vec();
-    keys.encrypt(&sheet.header.digest(&genesis.id()), &mut bid);
+    Coalition::try_on_sheet(&keys, &sheet.header.digest(&genesis.id()), &mut bid);
     assert!(
         !shows(&bid, FLOOR),
         "the record and the identity key give the payee's floor of round 0"

@@ -18,6 +18,11 @@ use std::collections::BTreeMap;
 pub struct Coalition(pub Vec<Seeds>);
 
 impl Coalition {
+    /// Tries a party's output keys on one of its sheets, as a thief of its identity key could.
+    pub fn try_on_sheet(keys: &output_keys::OwnOutputKeys, header: &Digest, bytes: &mut [u8]) {
+        keys.0.encrypt(header, bytes);
+    }
+
     pub fn strip_sheet(
         &self,
         deployment: DeploymentId,

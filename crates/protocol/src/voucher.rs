@@ -24,8 +24,9 @@ use std::{collections::BTreeMap, ops::Range};
 
 /// How many recipients each page has but the last. A voucher without any has one empty page.
 pub const PAGE_RECIPIENTS: usize = 1 << 13;
-/// An encoded [`VoucherPage`] is never longer: its leaves, and room for its certificate and path.
-pub const PAGE_BYTES_MAX: usize = PAGE_RECIPIENTS * size_of::<Digest>() + (4 << 10);
+/// An encoded [`VoucherPage`] is never longer: its leaves, each with its length, and room for its
+/// certificate and path.
+pub const PAGE_BYTES_MAX: usize = PAGE_RECIPIENTS * (1 + size_of::<Digest>()) + (4 << 10);
 
 /// "These results are of this program, and these are the pads of their private outputs."
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -62,7 +62,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     for bid in proves["bids"].as_array().into_iter().flatten() {
         show("bid", bid)?;
     }
-    Ok(())
+    // Anybody can make the proof of a result for a party that got nothing in it.
+    if proves.get("private") == Some(&Json::Null) {
+        show("private", &"none for this party".into())?;
+    }
+    show("limits", &proves["limits"])
 }
 
 fn check_against_record(proof: &Proof, folder: &Path) -> Result<()> {

@@ -23,6 +23,10 @@ use serde_json::{Value as Json, json};
 /// Names the file's layout. A later release that writes another must still read this one.
 const FILE_FORMAT: &str = "bulkhead proof 1";
 
+/// A party picks the sheets that it shows, and may have got only five receipts for each.
+const LIMITS_OF_BIDS: &str = "It does not show the values, or that no later version replaced \
+    or withdrew them, or that they counted in a result. The keys of three operators could forge it.";
+
 /// Evidence about one party in one auction. Nothing in it is believed until it is verified.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Proof {
@@ -83,8 +87,16 @@ pub enum Unproven {
     #[error("the rule is not the one that the operators ran")]
     Rule,
     /// This release cannot load the rule, for the given reason.
-    #[error("this release cannot load the rule; try the one that made the proof: {0}")]
+    #[error("this release cannot load the rule: {0}")]
     Program(String),
+    /// This release cannot read the proof or load its rule, and the file names another.
+    #[error("try release {release:?}, which the file says that it was made by: {cause}")]
+    OtherRelease {
+        /// Anybody could have written it.
+        release: String,
+        /// What went wrong in this one.
+        cause: Box<Self>,
+    },
     /// The pad is missing, or is not the one that was vouched for.
     #[error("the private outputs are not those that the operators computed")]
     Pad,
@@ -103,18 +115,37 @@ pub enum Unproven {
 #[serde(deny_unknown_fields)]
 struct File {
     format: String,
+    /// Checking a proof compiles its rule, which a later release may do differently.
+    release: String,
     proves: Json,
     encoded: String,
 }
 
 /// Checks the text of a proof's file against the operators' keys, and gives what it proves.
 pub fn verify_file(text: &str, operators: &[PublicKey]) -> Result<Json, Unproven> {
-    let (proof, stated) = Proof::from_file(text)?;
-    let proves = proof.verify(operators)?;
+    let (proof, stated) = Proof::from_file(text).map_err(|cause| name_release(text, cause))?;
+    let proves = proof.verify(operators);
+    let proves = proves.map_err(|cause| name_release(text, cause))?;
     if proves != stated {
         return Err(Unproven::Misstated);
     }
     Ok(proves)
+}
+
+/// Adds the file's release to a failure that another release might not have.
+fn name_release(text: &str, cause: Unproven) -> Unproven {
+    #[derive(Deserialize)]
+    struct AnyFormat {
+        release: String,
+    }
+    if matches!(cause, Unproven::Malformed | Unproven::Program(_))
+        && let Ok(AnyFormat { release }) = serde_json::from_str(text)
+        && release != bulkhead_deployment::release()
+    {
+        let cause = Box::new(cause);
+        return Unproven::OtherRelease { release, cause };
+    }
+    cause
 }
 
 impl Proof {
@@ -133,6 +164,7 @@ impl Proof {
     pub fn to_file(&self) -> Result<String, Unproven> {
         let file = File {
             format: FILE_FORMAT.into(),
+            release: bulkhead_deployment::release(),
             proves: self.verify(&self.subject.genesis.keys)?,
             encoded: hex::encode(codec::encode(self)),
         };
@@ -237,6 +269,7 @@ impl Proof {
             }
         }
         proves["bids"] = bids.into();
+        proves["limits"] = LIMITS_OF_BIDS.into();
 
         if let Some(result) = result {
             let view = result.verify(roster, &self.subject)?;

@@ -27,7 +27,7 @@ pub fn quick_to_erase() -> Setup {
 }
 
 /// The two rounds that are open keep their epoch. The next one has the new seeds.
-async fn renew(exchange: &Exchange, epoch: SeedEpoch) {
+pub async fn renew(exchange: &Exchange, epoch: SeedEpoch) {
     exchange
         .admin
         .survey(&Request::Renew { epoch }, 7, Duration::from_secs(5))
@@ -138,7 +138,7 @@ async fn admit(exchange: &Exchange, party: Party) {
 }
 
 /// Closes a round that has an output for a party, and only then admits that party.
-async fn admit_a_latecomer(exchange: &Exchange) -> Party {
+pub async fn admit_a_latecomer(exchange: &Exchange) -> Party {
     list_an_auction_of(exchange, LATECOMER).await;
     close(exchange, 0).await;
     admit(exchange, LATECOMER).await;
@@ -157,7 +157,7 @@ async fn assert_grant_is_read(client: &Client) {
     assert_eq!(json!(private), json!({"granted": 7}));
 }
 
-fn grant() -> Setup {
+pub fn grant() -> Setup {
     Setup {
         source: GRANT,
         ..quick_to_erase()

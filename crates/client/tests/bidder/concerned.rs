@@ -1,7 +1,7 @@
-//! Findings 174, 284, 287 and 295. A party is told how an auction ends, even if it has no bid in
-//! that window, and is not told of auctions that do not concern it.
+//! A party is told how an auction ends, even if it has no bid in that window, and is not
+//! told of auctions that do not concern it.
 
-use crate::{A_WHILE, exchange::*, test_with};
+use crate::{A_WHILE, exchange::*, test_with_four_shards_too};
 use bulkhead_client::{Client, Ending, Fate, Focus, Order};
 use bulkhead_primitives::Window;
 use futures::future::join_all;
@@ -61,7 +61,7 @@ fn a_bidder_of_the_first_stage_is_told_of_every_later_one() {
         shards: 2,
         ..Setup::default()
     };
-    test_with(setup, |exchange| async move {
+    test_with_four_shards_too(setup, async |exchange| {
         let carrier = exchange.client(CARRIER).await;
         assert_eq!(send(&carrier, first_input(2, json!(5))).await, Fate::Saved);
         let windows = [0, 1, 2].map(|stage| Window { stage, ..WINDOW });
@@ -102,10 +102,10 @@ fn a_winner_from_an_earlier_round_is_told_that_it_has_won_again() {
         auctions: lanes.clone(),
         ..Setup::default()
     };
-    test_with(setup, |exchange| async move {
+    test_with_four_shards_too(setup, async |exchange| {
         let carrier = exchange.client(CARRIER).await;
         assert_eq!(send(&carrier, first_input(1, json!(5))).await, Fate::Saved);
-        exchange.admin.list(0, 1, 0, lanes).await.unwrap();
+        exchange.admin.list(0, 1, 0, lanes.clone()).await.unwrap();
         for round in 0..2 {
             let window = Window { round, ..WINDOW };
             exchange.admin.close(window).await;
@@ -142,7 +142,7 @@ fn a_party_without_a_bid_is_told_where_a_public_outcome_names_it_and_nowhere_els
         auctions: (0..3).map(|lane| vec![SHIPPER.to_word(), lane]).collect(),
         ..Setup::default()
     };
-    test_with(setup, |exchange| async move {
+    test_with_four_shards_too(setup, async |exchange| {
         let shipper = exchange.client(SHIPPER).await;
         for auction in 0..3 {
             let choice = first_input(auction, json!("carrier-0"));
@@ -167,7 +167,7 @@ fn results_that_are_read_late_have_the_same_auctions() {
         auctions: vec![Vec::new(); 1_040],
         ..Setup::default()
     };
-    test_with(setup, |exchange| async move {
+    test_with_four_shards_too(setup, async |exchange| {
         let carrier = exchange.client(CARRIER).await;
         let middle = Window { stage: 1, ..WINDOW };
         let openings = (0..FIRST_BIDS).map(|auction| first_input(auction, json!(5)));
@@ -200,10 +200,9 @@ fn results_that_are_read_late_have_the_same_auctions() {
     });
 }
 
-/// Finding 295, which is open. An answer does not say which question it is to, so one reader's
-/// answer to a long list passes for another's to the question of which auctions are its own.
+/// One reader's answer to a long list must not pass for another's to the question of which auctions
+/// are its own.
 #[test]
-#[should_panic(expected = "a reader was told of auctions that do not concern it")]
 fn readers_of_one_old_window_at_once_have_the_same_auctions() {
     const BIDS: u32 = 1_030;
     let setup = Setup {
@@ -211,7 +210,7 @@ fn readers_of_one_old_window_at_once_have_the_same_auctions() {
         auctions: vec![Vec::new(); 1_040],
         ..Setup::default()
     };
-    test_with(setup, |exchange| async move {
+    test_with_four_shards_too(setup, async |exchange| {
         let carrier = exchange.client(CARRIER).await;
         let openings = (0..BIDS).map(|auction| first_input(auction, json!(5)));
         for ticket in carrier.submit(WINDOW, openings.collect()).await.unwrap() {

@@ -48,6 +48,7 @@ pub struct Exchange {
 }
 
 /// What is deployed, and on what terms.
+#[derive(Clone)]
 pub struct Setup {
     pub source: &'static str,
     /// The parameters of the first round's auctions.
@@ -291,12 +292,7 @@ impl Exchange {
         party: Party,
         lies: Vec<Flood>,
     ) -> Client {
-        let mut backends = machine.boot().backends().clone();
-        for lie in lies {
-            let network = backends.network.clone();
-            backends.network = Arc::new(Lying { network, lie });
-        }
-        Client::start(Host::new(backends), self.config(party))
+        Client::start(boot_lied_to(machine, lies), self.config(party))
             .await
             .unwrap()
     }
@@ -325,6 +321,15 @@ impl Exchange {
             .map(|result| (result.auction, show(&result.ending)))
             .collect()
     }
+}
+
+pub fn boot_lied_to(machine: &Machine, lies: Vec<Flood>) -> Host {
+    let mut backends = machine.boot().backends().clone();
+    for lie in lies {
+        let network = backends.network.clone();
+        backends.network = Arc::new(Lying { network, lie });
+    }
+    Host::new(backends)
 }
 
 fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) {

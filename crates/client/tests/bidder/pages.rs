@@ -1,6 +1,6 @@
 //! However much a bidder is owed, it comes in frames of a bounded size.
 
-use crate::{exchange::*, test_with};
+use crate::{exchange::*, test_with, test_with_four_shards_too};
 use bulkhead_client::{Client, Fate, Focus, Order};
 use bulkhead_primitives::{Committee, OperatorId, codec};
 use bulkhead_protocol::{
@@ -80,7 +80,7 @@ async fn notices(exchange: &Exchange, client: &Client) -> Vec<usize> {
 
 #[test]
 fn a_rival_that_fills_many_auctions_does_not_cut_a_bidder_off() {
-    test_with(notice_board(), |exchange| async move {
+    test_with_four_shards_too(notice_board(), async |exchange| {
         let rival = exchange.client(CARRIER).await;
         for auction in 0..8 {
             pin_up(&rival, auction, 56).await;
@@ -92,7 +92,7 @@ fn a_rival_that_fills_many_auctions_does_not_cut_a_bidder_off() {
 
 #[test]
 fn one_huge_auction_comes_in_pieces_though_two_operators_spoil_theirs() {
-    test_with(notice_board(), |exchange| async move {
+    test_with_four_shards_too(notice_board(), async |exchange| {
         pin_up(&exchange.client(CARRIER).await, 1, 256).await;
         let spoilt = Arc::new(AtomicUsize::new(0));
         let counted = spoilt.clone();
@@ -191,6 +191,29 @@ fn two_liars_cost_an_excerpt_of_two_megabytes_no_round_trip() {
             waited < Duration::from_millis(100) && pages == 0,
             "{waited:?}, {pages} pages"
         );
+    });
+}
+
+/// A long excerpt is sent only once, so the answer to a repeated question has none.
+#[test]
+fn an_answer_that_is_close_behind_does_not_push_out_the_one_with_the_excerpt() {
+    test_with(notice_board(), |exchange| async move {
+        pin_up(&exchange.client(CARRIER).await, 1, 1).await;
+        let excerpts = Arc::new(AtomicUsize::new(0));
+        let counted = excerpts.clone();
+        let with_repetitions: Flood = Arc::new(move |_, reply| match &reply {
+            Reply::Results(answer) if answer.parts[0].1.excerpt.is_some() => {
+                counted.fetch_add(1, Relaxed);
+                let mut repeated = answer.clone();
+                repeated.parts[0].1.excerpt = None;
+                vec![reply, Reply::Results(repeated)]
+            }
+            _ => vec![reply],
+        });
+        let shipper = exchange.client_flooded(SHIPPER, with_repetitions).await;
+        assert_eq!(notices(&exchange, &shipper).await, [0, 1, 0, 0, 0, 0, 0, 0]);
+        assert!((1..=3).contains(&excerpts.load(Relaxed)));
+        assert_eq!(exchange.world.paths().get("pages-asked-for"), None);
     });
 }
 

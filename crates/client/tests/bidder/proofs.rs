@@ -30,12 +30,12 @@ fn keys(exchange: &Exchange) -> Vec<PublicKey> {
     exchange.admin.cluster().keys()
 }
 
-fn proves(exchange: &Exchange, proof: &Proof) -> Json {
+pub fn proves(exchange: &Exchange, proof: &Proof) -> Json {
     verify_file(&proof.to_file().unwrap(), &keys(exchange)).unwrap()
 }
 
 /// The carrier wins auctions 0 and 1 at 500.
-async fn win(exchange: &Exchange) -> Client {
+pub async fn win(exchange: &Exchange) -> Client {
     set_reserves(exchange, 500).await;
     let carrier = exchange.client(CARRIER).await;
     for auction in [0, 1] {
@@ -160,6 +160,15 @@ fn a_party_two_cheaters_and_a_retired_key_cannot_prove_a_false_award() {
             verify_file(&edited, &keys(&exchange)),
             Err(Unproven::Misstated)
         );
+        // The release is named only to explain a failure, so a sound proof needs no true one.
+        let of_another_release = file.replace(&bulkhead_deployment::release(), "0.0.1");
+        assert_eq!(
+            verify_file(&of_another_release, &keys(&exchange)),
+            Ok(proved)
+        );
+        let unreadable = of_another_release.replace("bulkhead proof 1", "bulkhead proof 0");
+        let refused = verify_file(&unreadable, &keys(&exchange)).unwrap_err();
+        assert!(refused.to_string().contains(r#"try release "0.0.1""#));
         let mut strangers = keys(&exchange);
         strangers[6] = party_key(CARRIER).public().clone();
         assert_eq!(verify_file(&file, &strangers), Err(Unproven::OtherCluster));
@@ -273,6 +282,17 @@ fn only_a_saved_bid_can_be_proved() {
         assert_eq!(refusal(&forgers_sign_for_five), Unproven::Receipts);
         let as_the_shipper = |proof: &mut Proof| proof.subject.party = SHIPPER;
         assert_eq!(refusal(&as_the_shipper), Unproven::Sheet);
+
+        // No voucher covers the rule's text yet, so only what its hash covers may be shown.
+        assert!(proved["rule"]["name"].is_null() && proved["rule"]["source"].is_null());
+        assert!(proved["limits"].as_str().unwrap().contains("later"));
+        for (name, other) in [("offers", "gifts"), ("Carrier", "Broker")] {
+            let renamed = |proof: &mut Proof| {
+                let source = &mut proof.subject.program.source;
+                *source = source.replace(name, other);
+            };
+            assert!(matches!(refusal(&renamed), Unproven::Program(_)));
+        }
 
         // The journal still takes sheets, and outlasts the reading of the round's results.
         assert_eq!(send(&carrier, offer(1, 390)).await, Fate::Saved);

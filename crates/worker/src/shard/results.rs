@@ -297,6 +297,32 @@ pub fn piece_range(page_bytes: usize, number: u64, pieces: u64) -> Option<Range<
 mod tests {
     use super::*;
 
+    impl ResultIndex {
+        /// Operator 0's, in a deployment of one shard.
+        pub fn of_one_long_result() -> Self {
+            let result = AuctionResult {
+                auction: 0,
+                parameters: Vec::new(),
+                outcome: Outcome::Result {
+                    public: vec![0; 2 * page::SMALL_EXCERPT_BYTES as usize],
+                    private: Vec::new(),
+                },
+                openings_bytes: 0,
+                blamed: Vec::new(),
+            };
+            let results = Results::new(vec![result], Carry(Vec::new()), Participation::default());
+            Self {
+                results: Arc::new(results),
+                audience: Audience::default(),
+                me: OperatorId(0),
+                committee: Committee::Seven,
+                shards: 1,
+                served: Mutex::default(),
+                drafting: Drafting::default(),
+            }
+        }
+    }
+
     #[test]
     fn a_recipient_takes_a_few_bytes_of_the_index_however_many_auctions_there_are() {
         const AUCTIONS: u32 = 30_000;

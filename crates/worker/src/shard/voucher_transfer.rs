@@ -17,6 +17,7 @@ use bulkhead_protocol::{
     timing,
     voucher::{self, PAGE_RECIPIENTS, VoucherExcerpt, VoucherPage},
 };
+use futures::FutureExt;
 use rand::RngExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -82,13 +83,18 @@ pub async fn fetch_missing(server: Arc<ShardServer>) -> Result<(), Error> {
 /// Goes on until the voucher is stored or set aside.
 async fn fetch(server: &Arc<ShardServer>, window: Window) -> Result<(), DiskError> {
     let host = &server.worker.host;
-    // A sibling's disk may be slow or hang, so it has only a head start.
-    let from_sibling = host.timeout(timing::STEP_TIMEOUT, inherit(server, window));
+    let from_sibling = inherit(server, window).shared();
+    // A sibling's disk may be slow or hang, so it has only a head start, and the last word.
     let fetching = async {
-        match from_sibling.await.flatten() {
-            Some(pages) => Some(pages),
-            None => from_peers(server, window).await,
+        let early = host.timeout(timing::HEDGE, from_sibling.clone()).await;
+        if let Some(pages) = early.flatten() {
+            return Some(pages);
         }
+        if let Some(pages) = from_peers(server, window).await {
+            return Some(pages);
+        }
+        let late = host.timeout(timing::STEP_TIMEOUT, from_sibling.clone());
+        late.await.flatten()
     };
     let pages = tokio::select! {
         biased;

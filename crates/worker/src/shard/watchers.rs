@@ -45,7 +45,8 @@ impl Watchers {
                 let watches = watches.clone();
                 let work = move || {
                     let share = watches.iter().skip(task).step_by(tasks_a_gateway);
-                    report(&attested, &subscriber, share.collect(), |_, _| {});
+                    let send = |report| subscriber.tell(SiblingMessage::Report(report));
+                    report(&attested, share.collect(), |_, _| {}, send);
                 };
                 host.compute(work).detach();
             }
@@ -101,14 +102,15 @@ pub fn report_now(attested: &Attested, subscriber: &Subscriber, mut watches: Vec
     let account = |watch: &Watch| subscriber.account(deployment, watch.party);
     watches.retain(|watch| account(watch).debt().is_zero());
     let charge = |watch: &Watch, part: &Part| account(watch).charge(part.size_bytes() as usize);
-    report(attested, subscriber, watches.iter().collect(), charge);
+    let send = |report| subscriber.tell(SiblingMessage::Report(report));
+    report(attested, watches.iter().collect(), charge, send);
 }
 
 fn report(
     attested: &Attested,
-    subscriber: &Subscriber,
     mut watches: Vec<&Watch>,
     charge: impl Fn(&Watch, &Part),
+    send: impl Fn(ShardReport),
 ) {
     let attestation = &attested.attestation;
     let empty = || ShardReport {
@@ -138,14 +140,14 @@ fn report(
         }
         if size_bytes >= REPORT_BYTES {
             let full = std::mem::replace(&mut report, empty());
-            subscriber.tell(SiblingMessage::Report(full));
+            send(full);
             index.drafting.release(&answered);
             answered.clear();
             size_bytes = 0;
         }
     }
     if !report.answered.is_empty() {
-        subscriber.tell(SiblingMessage::Report(report));
+        send(report);
         index.drafting.release(&answered);
     }
 }
@@ -153,7 +155,34 @@ fn report(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bulkhead_protocol::bidder::Interest;
+    use crate::shard::results::ResultIndex;
+    use bulkhead_primitives::golden::sample;
+    use bulkhead_protocol::{bidder::Interest, results::Attestation};
+
+    /// On a real machine another thread takes the repetition, while this one encodes the excerpt.
+    #[test]
+    fn the_answer_to_a_repetition_never_overtakes_the_report_with_the_excerpt() {
+        let mut attestation = sample::<Attestation>();
+        attestation.cleared.shard.index = 0;
+        let attested = Attested {
+            result_index: Arc::new(ResultIndex::of_one_long_result()),
+            attestation,
+        };
+        let watch = Watch {
+            ticket: 1,
+            party: Party { number: 0, role: 0 },
+            also: Interest::All,
+        };
+        let has_excerpt = Mutex::new(Vec::new());
+        let send = |report: ShardReport| {
+            has_excerpt.lock().push(report.parts[0].1.excerpt.is_some());
+        };
+        let repeat = || report(&attested, vec![&watch], |_, _| {}, send);
+        report(&attested, vec![&watch], |_, _| repeat(), send);
+        assert_eq!(*has_excerpt.lock(), [true]);
+        repeat();
+        assert_eq!(*has_excerpt.lock(), [true, false]);
+    }
 
     #[test]
     fn a_repeated_watch_is_answered_only_after_its_first_report_has_left() {
