@@ -29,7 +29,11 @@ impl Question {
 
 enum Verdict {
     Back(Bill),
-    Refuse(&'static str),
+    /// No honest operator will ever back it.
+    Invalid(&'static str),
+    /// Our own accounts do not allow it yet. Simplex takes a `false` for final, and gives up the
+    /// view at once, so its question stays open until they do or the view is over.
+    NotNow(&'static str),
     /// We cannot tell without this ancestor.
     Lacking(BlockRef),
 }
@@ -55,7 +59,12 @@ impl Node {
                         self.allowances.back(block_ref, block.weight(), bill, now);
                         answer.send(true).ok();
                     }
-                    Verdict::Refuse(reason) => {
+                    Verdict::NotNow(reason) => {
+                        tracing::info!(path = "block-refused", view = block.view, reason);
+                        let question = Question::Verify { parent, answer };
+                        return self.deferred.push((block_ref, question));
+                    }
+                    Verdict::Invalid(reason) => {
                         tracing::info!(path = "block-refused", view = block.view, reason);
                         answer.send(false).ok();
                         return;
@@ -81,9 +90,9 @@ impl Node {
     /// A child of an epoch's last block is as good as any. That block may be notarized in a view
     /// that was given up, and can then become final only through a child.
     fn verdict(&self, block_ref: BlockRef, block: &Block, parent: BlockRef) -> Verdict {
-        const UNPAID: Verdict = Verdict::Refuse("its leader has used up its allowance");
+        const UNPAID: Verdict = Verdict::NotNow("its leader has used up its allowance");
         if block.parent != parent {
-            return Verdict::Refuse("it names another parent");
+            return Verdict::Invalid("it names another parent");
         }
         if self.allowances.has_backed(&block_ref) {
             return Verdict::Back(Bill::default());
@@ -100,12 +109,12 @@ impl Node {
             };
         }
         if !self.allowances.has_room(leader) {
-            return Verdict::Refuse("too much waits to become final");
+            return Verdict::NotNow("too much waits to become final");
         }
         let mut trial = match self.chain.ancestors(parent) {
             Ancestors::Known(ancestors) => self.judge.try_after(&ancestors),
             Ancestors::Missing(ancestor) => return Verdict::Lacking(ancestor),
-            Ancestors::PassedOver => return Verdict::Refuse("it leaves out a final block"),
+            Ancestors::PassedOver => return Verdict::Invalid("it leaves out a final block"),
         };
         let mut bill = Bill::default();
         for entry in &block.entries {

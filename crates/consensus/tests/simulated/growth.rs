@@ -4,6 +4,7 @@
 use crate::{
     ALL, all_but,
     cluster::{Cluster, SIZE, Start},
+    epochs::finalizes,
     millis, simulate,
 };
 use bulkhead_consensus::{BLOCK_BYTES_MAX, Channel, ENTRY_BYTES_MAX, Final, Message};
@@ -80,6 +81,69 @@ fn what_waits_to_become_final_is_bounded_and_the_rest_follows() {
         }
         cluster.order(&all_but(&[LAGGARD])).await;
         assert!(round_trips_to_catch_up(&cluster).await < 60);
+    });
+}
+
+/// The laggard hears of no finalization until it has no room for the next block, and then at once.
+/// With two operators down, that block's view needs its vote.
+#[test]
+fn a_voter_that_lacks_room_for_a_moment_costs_no_view() {
+    #[derive(Default)]
+    struct Seen {
+        last_block: u64,
+        withheld: Option<Message>,
+        is_released: bool,
+        finalized: BTreeSet<u64>,
+    }
+    simulate(3, async |cluster| {
+        cluster.machine(0).crash();
+        cluster.machine(1).crash();
+        let seen = Arc::new(Mutex::new(Seen::default()));
+        let shared = seen.clone();
+        cluster.rewrite(move |from, to, sent| {
+            let mut seen = shared.lock();
+            if from == LAGGARD {
+                seen.finalized.extend(finalizes(&sent));
+            }
+            if to != LAGGARD {
+                return vec![sent];
+            }
+            if seen.is_released {
+                return seen.withheld.take().into_iter().chain([sent]).collect();
+            }
+            match &sent {
+                Message::Block(block) => seen.last_block = block.view,
+                Message::Finals(_) => return Vec::new(),
+                Message::Engine(_, Channel::Votes, vote) if vote[0] == FINALIZE => {
+                    return Vec::new();
+                }
+                Message::Engine(_, Channel::Certificates, proof) if proof[0] == FINALIZE => {
+                    seen.withheld = Some(sent);
+                    return Vec::new();
+                }
+                _ => {}
+            }
+            vec![sent]
+        });
+        let lacks_room = || cluster.world.paths().contains_key("block-refused");
+        for number in 0.. {
+            let entry = megabyte(number);
+            cluster.submit(2, entry.clone());
+            cluster
+                .until(|| cluster.has(2, &entry) || lacks_room())
+                .await;
+            if lacks_room() {
+                break;
+            }
+        }
+        seen.lock().is_released = true;
+        cluster.order(&all_but(&[0, 1])).await;
+        let Seen {
+            last_block,
+            finalized,
+            ..
+        } = &*seen.lock();
+        assert!(finalized.contains(last_block), "view {last_block} was lost");
     });
 }
 
