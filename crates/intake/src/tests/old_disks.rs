@@ -113,6 +113,40 @@ fn six_operators_go_on_after_a_power_cut_at_their_administrators_word() {
     assert!(agreed_without(&mut bench, 4..SIGNERS).contains(&bench.id(&sheet)));
 }
 
+/// All seven are back with their disks, and the cheater keeps its book to itself. To the others that
+/// is a slow signer, whose disk may be the only one that has a saved sheet.
+#[test]
+fn after_a_power_cut_one_cheater_makes_the_others_ask_for_their_administrators_word() {
+    const CHEATER: usize = 4;
+    let mut bench = Bench::new(0);
+    let sheet = bench.sheet(0, 1);
+    bench.submit(&sheet, 0..SIGNERS);
+    for operator in 0..7 {
+        bench.restart(operator, usize::MAX, RESTARTED);
+    }
+    for _ in 0..200 {
+        for operator in 0..7 {
+            bench.nodes[operator].intake.tick(&bench.ledger);
+            bench.drive(operator);
+        }
+        while let Some((from, to, message)) = bench.in_flight.pop() {
+            if from.index() != CHEATER || !matches!(message, Message::Report(_)) {
+                let intake = &mut bench.nodes[to.index()].intake;
+                intake.receive(from, message, &bench.ledger, &mut bench.random);
+                bench.drive(to.index());
+            }
+        }
+    }
+    connect(&mut bench, CHEATER..SIGNERS, false);
+    for operator in [0, 1, 2, 3, 5, 6] {
+        let intake = &mut bench.nodes[operator].intake;
+        assert_eq!(intake.awaited_word(&bench.ledger), Some(Word::Current));
+        intake.vouch(Word::Current, &bench.ledger);
+        bench.drive(operator);
+    }
+    assert!(agreed_without(&mut bench, CHEATER..SIGNERS).contains(&bench.id(&sheet)));
+}
+
 /// Lets a few ticks pass on a network that delivers only the messages that `passes`.
 fn wait_losing(bench: &mut Bench, passes: impl Fn(usize, usize, &Message) -> bool) {
     for _ in 0..20 {
