@@ -209,6 +209,7 @@ pub mod tests {
             serials: Default::default(),
             motions_in_force: 0,
             is_closed_by_hand: false,
+            shards_without_quorum: Vec::new(),
         };
         let worker = WorkerStatus {
             address: "a:7001".into(),
@@ -262,6 +263,20 @@ pub mod tests {
             .iter()
             .filter_map(Outlook::warning)
             .collect()
+    }
+
+    pub fn waiting_for_a_person() -> Status {
+        use bulkhead_protocol::admin::{Hindrance, Phase, StartCode, Waiting, Word};
+        let mut status = with_one_poor_link();
+        status.phase = Phase::Ready;
+        status.hindrance = Some(Hindrance::LogCannotMove);
+        status.deployments[0].shards_without_quorum = vec![0];
+        status.waiting = vec![Waiting {
+            address: "a:7001".into(),
+            start: StartCode(77),
+            word: Word::Lost,
+        }];
+        status
     }
 
     #[test]

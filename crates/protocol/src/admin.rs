@@ -76,19 +76,27 @@ impl StartCode {
         Self(u32::from_le_bytes([a, b, c, d]))
     }
 
+    /// What gives this word to that process.
+    pub fn command(self, word: Word) -> String {
+        match word {
+            Word::Current => format!("bulkhead vouch {}", self.0),
+            Word::Lost => format!("bulkhead vouch --lost {}", self.0),
+        }
+    }
+
     /// What a process that waits for this word asks of its administrator.
     pub fn plea(self, word: Word) -> String {
-        let Self(code) = self;
+        let command = self.command(word);
         match word {
             Word::Current => format!(
                 "waits for more operators, since nothing shows that its disk is current. If that \
                  disk is the one on which it last ran, and neither it nor that of a worker whose \
-                 shards it took over has been restored from a backup, type: bulkhead vouch {code}"
+                 shards it took over has been restored from a backup, type: {command}"
             ),
             Word::Lost => format!(
                 "waits, since too many operators' workers are on empty or old disks. First bring back \
                  every disk that can be had. To go on then, without any bids that only the missing \
-                 disks have, type: bulkhead vouch --lost {code}"
+                 disks have, type: {command}"
             ),
         }
     }
@@ -187,6 +195,8 @@ pub enum Hindrance {
     DiskHangs,
     /// It hears or reaches too few peers to make a quorum with them.
     NoQuorum,
+    /// Enough peers answer, but too few vote, or entries wait and none becomes final.
+    LogCannotMove,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -255,6 +265,8 @@ pub struct DeploymentStatus {
     pub motions_in_force: u64,
     /// Whether this operator's administrator has closed `open`. The others may not have.
     pub is_closed_by_hand: bool,
+    /// Those that fewer than a quorum of operators say they serve. Rounds wait for them.
+    pub shards_without_quorum: Vec<u16>,
 }
 
 impl DeploymentStatus {

@@ -101,6 +101,9 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
     }
     for program in &status.deployments {
         line("program", deployment(program, now));
+        if !program.shards_without_quorum.is_empty() {
+            line("STOPPED", stopped(program));
+        }
         line(
             "circuits",
             format!("{}: {}", program.name, describe_circuits(&program.circuits)),
@@ -163,6 +166,9 @@ fn phase(status: &Status) -> String {
             None => "ready".into(),
             Some(Hindrance::DiskHangs) => "its disk hangs".into(),
             Some(Hindrance::NoQuorum) => "hears or reaches too few peers for a quorum".into(),
+            Some(Hindrance::LogCannotMove) => {
+                "the log cannot move, since too few operators vote; `status` at the others shows what they wait for".into()
+            }
         },
     }
 }
@@ -259,6 +265,15 @@ fn deployment(status: &DeploymentStatus, now: Time) -> String {
     )
 }
 
+fn stopped(status: &DeploymentStatus) -> String {
+    format!(
+        "{}: rounds wait, since too few operators serve shard {}. If that lasts, each should run \
+         `bulkhead status`, start what is down, and do as any WAITING line says",
+        status.name,
+        list(&status.shards_without_quorum)
+    )
+}
+
 pub fn describe_circuits(
     Circuits {
         serial,
@@ -331,6 +346,17 @@ fn worker(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn it_says_that_rounds_wait_and_what_to_type() {
+        let text = describe(&links::tests::waiting_for_a_person(), Time::default()).join("\n");
+        assert!(text.starts_with("the log cannot move"), "{text}");
+        assert!(text.contains("type: bulkhead vouch --lost 77"), "{text}");
+        assert!(
+            text.contains("STOPPED   lane: rounds wait, since too few operators serve shard 0."),
+            "{text}"
+        );
+    }
 
     #[test]
     fn it_says_whether_the_grace_period_is_on_and_who_used_it_when() {

@@ -318,6 +318,21 @@ pub fn of_control(status: &Status) -> Reading {
         "deployment",
         published,
     );
+    page.each(
+        "shards_without_quorum",
+        "Shards that too few operators serve. Rounds wait for them.",
+        "deployment",
+        deployments(|it| it.shards_without_quorum.len() as u64),
+    );
+    let help = "A process waits for its administrator. Read `bulkhead status` before you type the command.";
+    let family = page.family("awaits_administrator", help);
+    for waiting in &status.waiting {
+        let command = waiting.start.command(waiting.word);
+        family.sample(
+            &[("process", &waiting.address), ("command", &command)],
+            1_u8,
+        );
+    }
 
     let workers = || {
         status
@@ -412,6 +427,18 @@ pub fn of_worker(ready: bool, counters: &Counters) -> Reading {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rounds_that_wait_for_a_person_show_in_the_metrics_with_what_to_type() {
+        let Reading { ready, metrics } = of_control(&links::tests::waiting_for_a_person());
+        assert!(!ready);
+        for sample in [
+            r#"bulkhead_awaits_administrator{process="a:7001",command="bulkhead vouch --lost 77"} 1"#,
+            r#"bulkhead_shards_without_quorum{deployment="lane"} 1"#,
+        ] {
+            assert!(metrics.contains(sample), "{sample} is not in {metrics}");
+        }
+    }
 
     #[test]
     fn a_poor_link_and_one_that_stayed_on_tcp_show_in_the_metrics() {

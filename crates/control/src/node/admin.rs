@@ -7,6 +7,7 @@ use bulkhead_primitives::{Time, Window, codec};
 use bulkhead_protocol::{
     admin::{DeploymentStatus, Hindrance, PeerStatus, Reply, Request, Status},
     ledger::Deployment,
+    timing,
 };
 
 /// How many rounds that are not open yet can be closed in advance.
@@ -86,6 +87,8 @@ impl Node {
             Some(Hindrance::DiskHangs)
         } else if self.is_cut_off() || self.is_unheard() {
             Some(Hindrance::NoQuorum)
+        } else if self.log_watch.is_stuck(self.context.host.now()) {
+            Some(Hindrance::LogCannotMove)
         } else {
             None
         }
@@ -170,7 +173,31 @@ impl Node {
             serials: deployment.serials(),
             motions_in_force: self.motions_in_force(deployment),
             is_closed_by_hand: self.vault.contents.closed.iter().any(closes_it),
+            shards_without_quorum: self.shards_without_quorum(deployment),
         }
+    }
+
+    fn shards_without_quorum(&self, deployment: &Deployment) -> Vec<u16> {
+        if self.is_finished(deployment) {
+            return Vec::new();
+        }
+        let now = self.context.host.now();
+        let mut standings = vec![&self.announced];
+        for (heard, theirs) in self.standings.values() {
+            if now.since(*heard) < timing::GIVE_UP_AFTER {
+                standings.push(theirs);
+            }
+        }
+        let lacks_quorum = |index: &u16| {
+            let progress = standings
+                .iter()
+                .filter_map(|it| it.get(deployment.id as usize));
+            let serving = progress.filter(|it| it.serving.get(usize::from(*index)) == Some(&true));
+            serving.count() < self.context.committee.quorum()
+        };
+        (0..deployment.program.shards)
+            .filter(lacks_quorum)
+            .collect()
     }
 
     /// No worker goes back to an older ledger, so what a peer has said stays true however long ago.

@@ -8,7 +8,7 @@ use bulkhead_control::{
 };
 use bulkhead_host::Task;
 use bulkhead_primitives::{OperatorId, codec};
-use bulkhead_protocol::admin::{Hindrance, Phase};
+use bulkhead_protocol::admin::{Hindrance, Phase, Request, Waiting};
 use bulkhead_protocol::fixtures::operator_key;
 use bulkhead_simulator::{LinkConditions, Machine};
 use rand::{RngExt, seq::SliceRandom};
@@ -285,6 +285,65 @@ fn a_node_is_ready_only_while_it_hears_a_quorum() {
             assert_eq!(cluster.status(0).is_ready(), is_ready);
         }
         cluster.control(4).resume();
+        cluster.until(|| cluster.status(0).is_ready()).await;
+    });
+}
+
+/// They answer, so the others hear a quorum. But none of the three may vote until five have.
+#[test]
+fn nobody_is_ready_while_three_operators_are_on_empty_disks() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.clear(&ALL, 0).await;
+        let disk = cluster.control(3).image();
+        for operator in 1..=3 {
+            cluster.control(operator).crash();
+            cluster.control(operator).wipe();
+        }
+        (1..=3).for_each(|operator| cluster.boot(operator));
+        cluster.pass(30).await;
+        for operator in ALL {
+            assert!(
+                !cluster.status(operator).is_ready(),
+                "{operator} says that it is ready"
+            );
+        }
+        assert_eq!(cluster.status(0).hindrance, Some(Hindrance::LogCannotMove));
+        assert_eq!(
+            cluster.status(0).deployments[0].shards_without_quorum,
+            [0, 1]
+        );
+
+        // The runbook's way out.
+        cluster.control(3).crash();
+        cluster.control(3).restore(&disk);
+        cluster.boot(3);
+        cluster
+            .until(|| ALL.iter().all(|it| cluster.status(*it).is_ready()))
+            .await;
+        cluster.clear(&ALL, 1).await;
+        assert!(
+            cluster.status(0).deployments[0]
+                .shards_without_quorum
+                .is_empty()
+        );
+    });
+}
+
+/// It says that it votes, and its votes do not count.
+#[test]
+fn nor_while_the_fifth_operator_waits_for_its_administrators_word() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.clear(&ALL, 0).await;
+        cluster.control(5).crash();
+        cluster.control(6).crash();
+        cluster.control(4).crash();
+        cluster.boot(4);
+        cluster.pass(30).await;
+        assert_eq!(cluster.status(0).hindrance, Some(Hindrance::LogCannotMove));
+        let Waiting { start, word, .. } = cluster.status(4).waiting[0].clone();
+        cluster.ask(4, Request::Vouch { start, word }).await;
         cluster.until(|| cluster.status(0).is_ready()).await;
     });
 }

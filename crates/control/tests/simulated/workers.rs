@@ -1,6 +1,7 @@
 use crate::{
     cluster::{ALL, Cluster, deploy, program, worker_address},
     simulate,
+    stand_in::Conduct,
 };
 use bulkhead_control::message::{DeploymentProgress, Greeting, LIMITS, Message};
 use bulkhead_primitives::{OperatorId, Window, codec};
@@ -275,6 +276,59 @@ fn nor_does_one_that_was_away_while_a_sibling_caught_up_with_them() {
         cluster.pass(10).await;
         cluster.worker(3, 1).resume();
         cluster.pass(30).await;
+        assert_eq!(loads(cluster, 3), [2, 0]);
+    });
+}
+
+/// Operator 3 has two workers with a shard each, and round 0 is agreed and never cleared.
+async fn keep_clearing(cluster: &Cluster) {
+    cluster.start().await;
+    cluster.boot_worker(3, 1);
+    cluster.until(|| loads(cluster, 3) == [1, 1]).await;
+    cluster.pass(5).await;
+    cluster.set_conduct(&ALL, Conduct::Nothing);
+    for operator in ALL {
+        cluster
+            .ask(operator, Request::Close(Window::first(0)))
+            .await;
+    }
+    cluster
+        .until(|| cluster.status(3).deployments[0].open.round == 1)
+        .await;
+}
+
+#[test]
+fn a_lost_workers_shard_spares_a_sibling_that_is_clearing_but_not_for_ever() {
+    simulate(2, async |cluster| {
+        keep_clearing(&cluster).await;
+        cluster.worker(3, 1).crash();
+        let start = cluster.world.elapsed();
+        cluster.until(|| loads(cluster, 3)[0] == 2).await;
+        let times =
+            (cluster.world.elapsed() - start).as_millis() as u64 / Policy::default().worker_lost_ms;
+        assert!((5..=6).contains(&times), "{times}");
+    });
+}
+
+#[test]
+fn a_drain_does_not_wait_for_the_clearing() {
+    simulate(2, async |cluster| {
+        keep_clearing(&cluster).await;
+        cluster.set_unreached(3, 1);
+        let worker = worker_address(3, 1);
+        cluster
+            .ask(
+                3,
+                Request::Drain {
+                    worker,
+                    drain: true,
+                },
+            )
+            .await;
+        cluster
+            .world
+            .sleep(Duration::from_millis(Policy::default().worker_lost_ms))
+            .await;
         assert_eq!(loads(cluster, 3), [2, 0]);
     });
 }
