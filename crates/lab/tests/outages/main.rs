@@ -6,6 +6,8 @@
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+mod one_close;
+
 use bulkhead_devnet::local::Node;
 use bulkhead_intake::{Message as Intake, OutageStatus};
 use bulkhead_lab::{
@@ -27,7 +29,7 @@ use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
+const LANE: &str = include_str!("../../../../examples/lane.bh");
 const PERIOD: Duration = Duration::from_secs(20);
 
 fn scenario(rounds: u64) -> Scenario {
@@ -424,48 +426,6 @@ fn one_power_cut_does_not_use_up_the_moves_of_a_shard_that_comes_back_last() {
     assert_every_bid_got_in(&stage(0, scenario, script).unwrap());
 }
 
-/// Shard 0 has no outage, and closes on time. The simulator checks that nobody is told otherwise.
-#[test]
-fn an_outage_of_one_shard_moves_the_close_of_that_shard_alone() {
-    let workload = Arbitrary {
-        rounds: 2,
-        auctions: 4,
-        members: 2,
-        ..Arbitrary::default()
-    };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    scenario.workers = 2;
-    scenario.policy.worker_lost_ms = 60_000;
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
-    exchange.period = PERIOD;
-    exchange.program.shards = 2;
-    let script = async |cluster: &Cluster| {
-        let clock = Clock::of(cluster).await;
-        let worker = |operator| {
-            Member::Node(Node {
-                operator: OperatorId(operator),
-                worker: Some(1),
-            })
-        };
-        let workers = [0, 1, 2].map(|operator| cluster.machine(&worker(operator)));
-        clock.at(-4.0).await;
-        workers.iter().for_each(Machine::pause);
-        // By now the other shard has sealed the next round too.
-        clock.at(23.0).await;
-        workers.iter().for_each(Machine::resume);
-    };
-    let staged = stage(0, scenario, script).unwrap();
-    let shards: BTreeSet<u16> = moves(&staged)
-        .iter()
-        .filter(|moved| moved.shard.window.round < 2)
-        .map(|moved| moved.shard.index)
-        .collect();
-    assert_eq!(shards.len(), 1);
-    assert!(staged.took("told-of-moved-close") > 0);
-}
-
 /// Operators 5 and 6 say that they saw no outage, and that their clocks show this, if anything.
 struct Deny(Option<Time>);
 
@@ -607,7 +567,7 @@ fn one_wrong_clock_and_two_cheaters_do_not_choose_the_new_close() {
 /// One round of two stages. The second closes 100 s after the first, and its bids are sent half way
 /// there.
 fn two_stages() -> Scenario {
-    let source = include_str!("../../../examples/best_and_final.bh");
+    let source = include_str!("../../../../examples/best_and_final.bh");
     let workload = Arbitrary {
         rounds: 1,
         auctions: 2,
@@ -764,7 +724,8 @@ impl Meddler for SlowClearing {
             Message::Note(Note::Intake(_, Intake::Sealed(seal))) => {
                 let shard = seal.statement.shard;
                 if state.sealed.insert(shard) {
-                    let close = insider.ledger.as_ref().unwrap().deployments()[0].close_of(shard.window);
+                    let close =
+                        insider.ledger.as_ref().unwrap().deployments()[0].close_of(shard.window);
                     state.overrun = state.overrun.max(now.since(close));
                 }
             }
