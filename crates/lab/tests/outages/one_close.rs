@@ -14,7 +14,7 @@ const FIRST: Window = Window {
     stage: 0,
 };
 
-fn two_shards(rounds: u64) -> Scenario {
+fn two_shards(source: &str, rounds: u64) -> Scenario {
     let workload = Arbitrary {
         rounds,
         auctions: 4,
@@ -22,7 +22,7 @@ fn two_shards(rounds: u64) -> Scenario {
         ..Arbitrary::default()
     };
     let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
+        .deploying(source, |interface| workload.generate(interface))
         .unwrap();
     scenario.workers = 2;
     scenario.policy.worker_lost_ms = 60_000;
@@ -86,7 +86,7 @@ impl Meddler for ToldCloses {
 
 #[test]
 fn after_three_workers_of_one_shard_were_down_for_six_seconds_all_parties_have_one_close() {
-    let mut scenario = two_shards(1);
+    let mut scenario = two_shards(LANE, 1);
     let parties = scenario.exchanges[0].keys.len();
     let told = ToldCloses::default();
     let listener = told.clone();
@@ -113,7 +113,8 @@ fn after_three_workers_of_one_shard_were_down_for_six_seconds_all_parties_have_o
     };
     let closes: Vec<Time> = told.0.lock().values().copied().collect();
     assert_eq!(closes, vec![moved.new_close(); parties]);
-    assert_eq!(staged.took("told-of-moved-close"), parties as u64);
+    // The next round is put off too.
+    assert_eq!(staged.took("told-of-moved-close"), 2 * parties as u64);
 }
 
 /// Half of the bidders are away from before their bids until after the move.
@@ -143,7 +144,7 @@ fn a_sheet_that_is_saved_after_the_move_in_the_shard_that_was_full_is_in_the_res
             }
         }
     };
-    let staged = stage(0, two_shards(1), script).unwrap();
+    let staged = stage(0, two_shards(LANE, 1), script).unwrap();
     assert_every_bid_got_in(&staged);
     let [was_full] = reopened(&staged)[..] else {
         panic!("no shard was full");
@@ -165,7 +166,9 @@ fn a_long_outage_of_one_shard_opens_the_other_again_in_both_rounds() {
         clock.at(23.0).await;
         workers.iter().for_each(Machine::resume);
     };
-    let staged = stage(0, two_shards(2), script).unwrap();
+    // Nobody posts auctions under this rule, so its second round does not wait for the first.
+    let source = include_str!("../../../../examples/tender.bh");
+    let staged = stage(0, two_shards(source, 2), script).unwrap();
     assert_every_bid_got_in(&staged);
     let were_full = reopened(&staged);
     assert_eq!(were_full.len(), 2);

@@ -18,7 +18,7 @@ mod rules;
 
 use model::*;
 use rules::*;
-use stateright::{Checker, HasDiscoveries, Model};
+use stateright::{Checker, HasDiscoveries};
 
 const RESTART: Size = Size {
     restart: true,
@@ -45,7 +45,7 @@ fn assert_holds(rules: Rules, size: Size) {
 
 /// Searches for a breach of one promise, so that an easier breach of another does not hide it.
 fn assert_breaks(rules: Rules, size: Size, promise: &'static str) {
-    let search = OneClose { rules, size }.checker();
+    let search = search(OneClose { rules, size });
     let search = search.finish_when(HasDiscoveries::AnyOf([promise].into()));
     let run = search.spawn_dfs().join().assert_any_discovery(promise);
     println!("{:?}", run.into_actions());

@@ -1,7 +1,7 @@
 //! The states of the model, its steps and its promises.
 
 use crate::rules::{Rules, Size, When};
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model, Property};
 
 pub const SAVED_COUNTS: &str = "a saved sheet is in the agreed set";
 pub const REFUSED_DOES_NOT: &str = "a refused sheet is not";
@@ -549,15 +549,20 @@ fn sorted<const FIRST: usize>(state: &State) -> State {
     sorted
 }
 
-/// Searches every state, and gives their number. It panics if a promise is broken in any.
-pub fn assert_sound(model: OneClose, threads: usize) -> usize {
+/// A search that visits only one of the states that differ in the order of the operators.
+pub fn search(model: OneClose) -> CheckerBuilder<OneClose> {
     // Only operator 0 restarts.
     let symmetry = if model.size.restart {
         sorted::<1>
     } else {
         sorted::<0>
     };
-    let search = model.checker().threads(threads).symmetry_fn(symmetry);
+    model.checker().symmetry_fn(symmetry)
+}
+
+/// Searches every state, and gives their number. It panics if a promise is broken in any.
+pub fn assert_sound(model: OneClose, threads: usize) -> usize {
+    let search = search(model).threads(threads);
     let checker = search.finish_when(HasDiscoveries::Any).spawn_dfs().join();
     let broken: Vec<_> = checker.discoveries().into_keys().collect();
     assert!(broken.is_empty(), "{broken:?}");
