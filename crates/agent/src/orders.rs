@@ -48,7 +48,7 @@ fn at_most(most: usize, count: usize, what: &str) -> Result<(), Problem> {
 /// Comes before any parsing.
 pub fn check_size(text: &[u8]) -> Result<(), Problem> {
     // A value follows each of these, so their number bounds what the parser will allocate.
-    let values = text.iter().filter(|byte| b",;\t[{".contains(byte)).count();
+    let values = text.iter().filter(|byte| b",;\t|[{".contains(byte)).count();
     at_most(VALUES_MAX, values, "values")
 }
 
@@ -244,7 +244,7 @@ mod tests {
             {"row": 5, "error": "this round has no auction 10"},
             {"row": 6, "error": "row 2 is for the same auction and slot"},
             {"row": 7, "error": "it has 2 cells, and the first line has 4"},
-            {"row": 8, "error": "in `auction`: expected an auction's number"},
+            {"row": 8, "error": "in `auction`: expected an auction's number, found x"},
         ]);
         assert_eq!(csv(&lines.join("\n"))["rows"], expected);
         assert_eq!(csv(&lines.join("\r\n"))["rows"], expected);

@@ -1,0 +1,403 @@
+//! The one reader of CSV files. It passes over nothing in silence: what it does not read is empty, or
+//! a comment, or refused, or told of in a note.
+
+use super::{
+    headings::{self, Found, OWN_COLUMN_ADVICE, Presence, Wanted},
+    value,
+};
+use crate::spreadsheet::{DateOrder, Dialect};
+use csv::StringRecord;
+use serde_json::Value as Json;
+
+/// The first of equals wins.
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// How many lines are looked at for the names of the columns, besides comments and empty ones.
+const TITLE_LINES_MAX: usize = 20;
+/// Each heading is compared with each name. No spreadsheet has more.
+const COLUMNS_MAX: usize = 16_384;
+/// How many lines or columns a note names.
+const NAMED_MAX: usize = 10;
+
+/// A file's records, each with its line.
+struct Records<'a> {
+    text: &'a str,
+    delimiter: u8,
+    reader: csv::Reader<&'a [u8]>,
+    record: StringRecord,
+    /// An offset in the text, and the line that it is in.
+    counted: (usize, usize),
+}
+
+/// A CSV file that is read row by row. Its columns are asked for by their index among those wanted.
+pub struct Table<'a> {
+    records: Records<'a>,
+    wanted: &'a [Wanted],
+    found: Vec<Option<Found>>,
+    headings: Vec<String>,
+    header_line: usize,
+    /// The indexes of the file's own columns.
+    others: Vec<usize>,
+    /// Which of those have had anything in them.
+    is_used: Vec<bool>,
+    skipped_lines: Vec<usize>,
+}
+
+/// A line ends with LF, CRLF or CR.
+fn line_breaks(bytes: &[u8]) -> usize {
+    let ends_line = |index: usize| match bytes[index] {
+        b'\n' => true,
+        b'\r' => bytes.get(index + 1) != Some(&b'\n'),
+        _ => false,
+    };
+    (0..bytes.len()).filter(|index| ends_line(*index)).count()
+}
+
+fn decode(bytes: &[u8]) -> Result<&str, String> {
+    let flaw_at = match str::from_utf8(bytes) {
+        Ok(text) => match text.find('\0') {
+            None => return Ok(text.trim_start_matches('\u{feff}')),
+            Some(offset) => offset,
+        },
+        Err(error) => error.valid_up_to(),
+    };
+    let line = 1 + line_breaks(&bytes[..flaw_at]);
+    Err(format!(
+        "line {line} is not UTF-8 text; save the file as \"CSV UTF-8\""
+    ))
+}
+
+impl<'a> Records<'a> {
+    fn new(text: &'a str, delimiter: u8) -> Self {
+        let mut builder = csv::ReaderBuilder::new();
+        builder
+            .delimiter(delimiter)
+            .has_headers(false)
+            .flexible(true);
+        Self {
+            text,
+            delimiter,
+            reader: builder.from_reader(text.as_bytes()),
+            record: StringRecord::new(),
+            counted: (0, 1),
+        }
+    }
+
+    /// Reads the next record that has anything in it, and gives its line.
+    fn advance(&mut self) -> Option<usize> {
+        loop {
+            // The reader stands before any blank lines, and in the middle of a CRLF.
+            let bytes = self.text.as_bytes();
+            let mut start = self.reader.position().byte() as usize;
+            start += bytes[start..]
+                .iter()
+                .take_while(|it| b"\r\n".contains(it))
+                .count();
+            let (offset, line) = self.counted;
+            self.counted = (start, line + line_breaks(&bytes[offset..start]));
+            let is_read = self.reader.read_record(&mut self.record);
+            if !is_read.expect("text in memory can be read, and rows may have any length") {
+                return None;
+            }
+            if self.record.iter().any(|cell| !cell.trim().is_empty()) {
+                return Some(self.counted.1);
+            }
+        }
+    }
+
+    fn cell(&self, index: usize) -> &str {
+        self.record.get(index).unwrap_or_default().trim()
+    }
+
+    fn cells(&self) -> Vec<String> {
+        let cells = self.record.iter().take(COLUMNS_MAX + 1);
+        cells.map(|cell| cell.trim().into()).collect()
+    }
+
+    fn is_comment(&self) -> bool {
+        let first = self
+            .record
+            .iter()
+            .map(str::trim)
+            .find(|cell| !cell.is_empty());
+        first.is_some_and(|cell| cell.starts_with('#') || cell.starts_with("sep="))
+    }
+
+    /// A quote that is not closed makes one cell of the rows that follow it. A note of several lines
+    /// looks the same, so it goes by whether a cell has as many delimiters as a row needs.
+    fn check_quotes(&self, row_cells_min: usize) -> Result<(), String> {
+        let has_rows = |cell: &str| {
+            cell.trim().contains(['\r', '\n'])
+                && cell.split(char::from(self.delimiter)).count() >= row_cells_min.max(2)
+                && serde_json::from_str::<Json>(cell).is_err()
+        };
+        let has_break = self
+            .record
+            .as_slice()
+            .bytes()
+            .any(|it| it == b'\r' || it == b'\n');
+        if has_break && self.record.iter().any(has_rows) {
+            return Err("a quote (\") opens a cell that takes in the next lines, which look like rows; close or remove the quote".into());
+        }
+        Ok(())
+    }
+}
+
+/// The delimiter and the line that name the most columns. Of equals, a comment loses, and then the later.
+fn find_header(text: &str, wanted: &[Wanted]) -> Option<(u8, usize)> {
+    let mut best = None;
+    for delimiter in DELIMITERS {
+        let mut records = Records::new(text, delimiter);
+        let mut titles = 0;
+        while titles < TITLE_LINES_MAX
+            && let Some(line) = records.advance()
+        {
+            let is_comment = records.is_comment();
+            titles += usize::from(!is_comment);
+            let named = headings::find(&records.cells(), wanted)
+                .iter()
+                .flatten()
+                .count();
+            let merit = (named, !is_comment);
+            if best.is_none_or(|(best, _)| merit > best) {
+                best = Some((merit, (delimiter, line)));
+            }
+        }
+    }
+    best.map(|(_, header)| header)
+}
+
+/// As in `lines 1, 2 and 40 more`.
+fn listed(noun: &str, items: impl ExactSizeIterator<Item = String>) -> String {
+    let count = items.len();
+    let named = Vec::from_iter(items.take(NAMED_MAX)).join(", ");
+    match count {
+        1 => format!("{noun} {named}"),
+        ..=NAMED_MAX => format!("{noun}s {named}"),
+        _ => format!("{noun}s {named} and {} more", count - NAMED_MAX),
+    }
+}
+
+/// Whether a cell is a number, perhaps with a currency's sign or a unit.
+fn is_amount(cell: &str) -> bool {
+    let number = cell.trim_start_matches(|it: char| !it.is_alphanumeric());
+    let unit = number.trim_start_matches(|it: char| it.is_ascii_digit() || ",. ".contains(it));
+    number.starts_with(|it: char| it.is_ascii_digit())
+        && !unit.contains(|it: char| it.is_ascii_digit())
+}
+
+impl<'a> Table<'a> {
+    pub fn open(bytes: &'a [u8], wanted: &'a [Wanted]) -> Result<Self, String> {
+        let text = decode(bytes)?;
+        let (delimiter, header_line) = find_header(text, wanted).unwrap_or((DELIMITERS[0], 1));
+        let mut records = Records::new(text, delimiter);
+        while records.advance().is_some_and(|line| line < header_line) {}
+        let headings = records.cells();
+        let found = headings::find(&headings, wanted);
+        let is_other = |index: &usize| found.iter().flatten().all(|it| it.index != *index);
+        let others = (0..headings.len()).filter(is_other).collect();
+        let mut table = Self {
+            records,
+            wanted,
+            is_used: vec![false; headings.len()],
+            found,
+            headings,
+            header_line,
+            others,
+            skipped_lines: Vec::new(),
+        };
+        table.check_header()?;
+        table.pass_titles()?;
+        table.settle_date_orders();
+        Ok(table)
+    }
+
+    /// What messages call the line of the headings.
+    fn header_name(&self) -> String {
+        match self.header_line {
+            1 => "the first line".into(),
+            line => format!("line {line}"),
+        }
+    }
+
+    fn row_cells_min(&self) -> usize {
+        self.wanted
+            .iter()
+            .filter(|it| it.presence == Presence::Required)
+            .count()
+    }
+
+    fn check_header(&self) -> Result<(), String> {
+        let name = self.header_name();
+        if self.headings.len() > COLUMNS_MAX {
+            return Err(format!("{name} has over {COLUMNS_MAX} columns"));
+        }
+        let quotes = self.records.check_quotes(self.row_cells_min());
+        quotes.map_err(|flaw| format!("in {name}, {flaw}"))?;
+        let others: Vec<_> = self
+            .others
+            .iter()
+            .map(|it| self.headings[*it].as_str())
+            .collect();
+        headings::check(&name, &others, self.wanted, &self.found)
+    }
+
+    /// Sorting a sheet can bring rows above the names of the columns, and those are no titles.
+    fn pass_titles(&mut self) -> Result<(), String> {
+        let mut above = Records::new(self.records.text, self.records.delimiter);
+        while let Some(line) = above.advance().filter(|line| *line < self.header_line) {
+            if above.is_comment() {
+                continue;
+            }
+            let cells: Vec<_> = self
+                .found
+                .iter()
+                .flatten()
+                .map(|it| above.cell(it.index))
+                .collect();
+            let is_keyed = cells.first().is_some_and(|key| key.parse::<u64>().is_ok());
+            if is_keyed || (cells.len() > 1 && cells.iter().all(|cell| !cell.is_empty())) {
+                return Err(format!(
+                    "line {line} looks like a row, but the names of the columns come after it, in line {}; move them to the top, or begin line {line} with #",
+                    self.header_line
+                ));
+            }
+            self.skipped_lines.push(line);
+        }
+        Ok(())
+    }
+
+    fn settle_date_orders(&mut self) {
+        for (found, wanted) in self.found.iter_mut().zip(self.wanted) {
+            if let Some(found) = found
+                && found.date_order.is_none()
+                && headings::is_date(&wanted.field.shape)
+            {
+                let mut records = Records::new(self.records.text, self.records.delimiter);
+                let mut cells = Vec::new();
+                while let Some(line) = records.advance() {
+                    if line > self.header_line {
+                        cells.push(records.cell(found.index).to_owned());
+                    }
+                }
+                found.date_order = DateOrder::of_column(cells.iter().map(String::as_str));
+            }
+        }
+    }
+
+    /// Moves to the next row, and gives its line and any flaw in its form.
+    pub fn next_row(&mut self) -> Option<(usize, Result<(), String>)> {
+        loop {
+            let line = self.records.advance()?;
+            if let Err(flaw) = self.records.check_quotes(self.row_cells_min()) {
+                return Some((line, Err(flaw)));
+            }
+            let is_whole = self.records.record.len() == self.headings.len();
+            if is_whole && (0..self.wanted.len()).all(|column| self.text(column).is_empty()) {
+                self.skipped_lines.push(line);
+                continue;
+            }
+            return Some((
+                line,
+                self.check_width().and_then(|()| self.pass_own_cells()),
+            ));
+        }
+    }
+
+    /// A cell too few or too many shifts the others, as the comma of an unquoted `1,500` does.
+    fn check_width(&self) -> Result<(), String> {
+        let (cells, columns) = (self.records.record.len(), self.headings.len());
+        // If a row may end with an empty cell, one more of those may be the sign of a shift.
+        let ends_filled = || {
+            let mut ours = self.found.iter().zip(self.wanted);
+            ours.any(|(found, wanted)| {
+                found.is_some_and(|it| it.index + 1 == columns) && wanted.must_be_filled()
+            })
+        };
+        let is_padded = || (columns..cells).all(|index| self.records.cell(index).is_empty());
+        if cells == columns || (cells > columns && is_padded() && ends_filled()) {
+            return Ok(());
+        }
+        Err(format!(
+            "it has {cells} cells, and {} has {columns}",
+            self.header_name()
+        ))
+    }
+
+    fn pass_own_cells(&mut self) -> Result<(), String> {
+        for &index in &self.others {
+            let (heading, cell) = (&self.headings[index], self.records.cell(index));
+            if cell.is_empty() || headings::is_marked_as_own(heading) {
+                continue;
+            }
+            self.is_used[index] = true;
+            // Some programs number their rows in a first column that has no name.
+            if heading.is_empty() {
+                if index == 0 {
+                    continue;
+                }
+                return Err(format!(
+                    "`{cell}` is in a column that has no name; remove it, or name the column"
+                ));
+            }
+            if headings::says_to_withdraw(cell) {
+                return Err(format!(
+                    "the unknown column `{heading}` says `{cell}`; remove the row, withdraw it by the column `withdraw`, or {OWN_COLUMN_ADVICE}"
+                ));
+            }
+            let mut missing = self.wanted.iter().zip(&self.found);
+            let missing = missing
+                .find(|(it, found)| it.presence == Presence::OptionalValue && found.is_none());
+            if let Some((missing, _)) = missing
+                && is_amount(cell)
+            {
+                return Err(format!(
+                    "the unknown column `{heading}` has {cell}, and the file has no `{}`; rename the column, or {OWN_COLUMN_ADVICE}",
+                    missing.field.name
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// A cell of this row as it is written. It is empty if the file lacks the column.
+    pub fn text(&self, column: usize) -> &str {
+        self.found[column].map_or("", |found| self.records.cell(found.index))
+    }
+
+    /// What a cell of this row holds, which is not yet checked against its type. `None` if it is empty.
+    pub fn value(&self, column: usize) -> Result<Option<Json>, String> {
+        let cell = self.text(column);
+        let Some(found) = self.found[column].filter(|_| !cell.is_empty()) else {
+            return Ok(None);
+        };
+        let field = &self.wanted[column].field;
+        let dialect = Dialect {
+            date_order: found.date_order,
+            delimiter: self.records.delimiter,
+        };
+        match dialect.restore(cell, &field.shape) {
+            Ok(cell) => Ok(Some(value(&cell, &field.shape))),
+            Err(flaw) => Err(format!("in `{}`: {flaw}", field.name)),
+        }
+    }
+
+    /// What has been passed over so far.
+    pub fn notes(&self) -> Vec<String> {
+        let mut notes = Vec::new();
+        let used = self.others.iter().filter(|index| self.is_used[**index]);
+        let used: Vec<_> = used
+            .map(|index| format!("`{}`", self.headings[*index]))
+            .collect();
+        if !used.is_empty() {
+            notes.push(format!(
+                "passed over {}",
+                listed("the column", used.into_iter())
+            ));
+        }
+        if !self.skipped_lines.is_empty() {
+            let lines = listed("line", self.skipped_lines.iter().map(usize::to_string));
+            notes.push(format!("passed over {lines}, as a title or a remark"));
+        }
+        notes
+    }
+}
