@@ -70,6 +70,12 @@ FAULTS: list[list[tuple[float, str, list[str], float]]] = [
 LAST_ROUND = len(FAULTS) + 1
 
 
+def node_options(name: str) -> list[str]:
+    operator, node = name.split(".")
+    index = [] if node == "control" else ["--index", node]
+    return ["--config", f"operator-{operator}/operator.toml", *index]
+
+
 class Site:
     """The operators' nodes and the parties' agents, in one folder, with the record of what the parties were told."""
 
@@ -93,9 +99,7 @@ class Site:
     def start(self, name: str) -> None:
         words = ["agent", name, "--port", "0"]
         if "." in name:
-            operator, node = name.split(".")
-            words = ["control"] if node == "control" else ["worker", "--index", node]
-            words += ["--config", f"operator-{operator}/operator.toml"]
+            words = ["control" if name.endswith("control") else "worker", *node_options(name)]
         with open(self.folder / f"{name}.log", "a") as log:
             command = [self.options.bin / "bulkhead", *words]
             self.processes[name] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
@@ -104,6 +108,7 @@ class Site:
         hosts = ["--operator=127.0.0.1"] * len(OPERATORS)
         self.bulkhead("configure", ".", "--port", self.options.port, "--workers-per-host", WORKERS, *hosts)
         for name in nodes(*OPERATORS):
+            self.bulkhead("folder", *node_options(name))
             self.start(name)
         self.bulkhead("admin", "deploy", ROOT / "examples/lane.bh", "--shards", WORKERS, "--period", PERIOD_S)
         init = ["init", "--cluster", "cluster.toml", "--deployment", "lane"]
@@ -133,6 +138,7 @@ class Site:
             if kind == "wipe":
                 operator, node = name.split(".")
                 shutil.rmtree(self.folder / f"operator-{operator}" / (node if node == "control" else f"worker-{node}"))
+                self.bulkhead("folder", *node_options(name))
             self.start(name)
 
     def note(self, event: str, **fields: Json) -> None:

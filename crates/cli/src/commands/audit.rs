@@ -58,14 +58,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     report(found, json)
 }
 
-fn describe(
-    Unvouched {
-        round,
-        stage,
-        shard,
-    }: Unvouched,
-) -> String {
-    format!("the log has no voucher for shard {shard} of round {round}, stage {stage}")
+fn describe(unvouched: &[Unvouched]) -> Option<String> {
+    let Unvouched { round, stage, .. } = unvouched.first()?;
+    Some(format!(
+        "{} not in the log so far, the first of round {round}, stage {stage}",
+        unvouched.len()
+    ))
 }
 
 fn report(found: Findings, json: bool) -> Result<()> {
@@ -97,8 +95,8 @@ fn report(found: Findings, json: bool) -> Result<()> {
     } else {
         writeln!(out, "named    {}", blamed.join(", "))?;
     }
-    for unvouched in &found.unvouched {
-        writeln!(out, "note: {}", describe(*unvouched))?;
+    if let Some(lack) = describe(&found.unvouched) {
+        writeln!(out, "vouchers {lack}")?;
     }
     if !found.thinly_held.is_empty() {
         writeln!(

@@ -6,7 +6,7 @@ use crate::{
     tables,
     values::seconds,
 };
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bulkhead_devnet::{
     local::{self, Launcher, QUIC_ADDRESS},
     run::{Director, Finished, Run, Venue},
@@ -135,6 +135,10 @@ impl Options {
         out: &Path,
         launcher: Launcher,
     ) -> Result<Run> {
+        ensure!(
+            !self.posted || rule.interface().poster.is_some(),
+            "`--posted` needs a rule that says who posts its auctions, with `posted by`"
+        );
         let mut name = rule.interface().name.clone();
         let staff = self.staff(&workload);
         let (venue, workers) = match &self.cluster {

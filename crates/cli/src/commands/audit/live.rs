@@ -123,8 +123,8 @@ fn show(window: Window, before: &Findings, after: &Findings, json: bool) -> Resu
     if !thinly_held.is_empty() {
         line += &format!("; {} sheets are in few books", thinly_held.len());
     }
-    for shard in unvouched {
-        line += &format!("; {}", super::describe(shard));
+    if let Some(lack) = super::describe(&unvouched) {
+        line += &format!("; vouchers: {lack}");
     }
     print_line(line)
 }
