@@ -138,3 +138,101 @@ fn price(program: &Program, engine: &Engine, traffic: TrafficPrice) -> LinearPri
             .saturating_add(posting_bytes),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_mpc_core::TripleLayout;
+    use bulkhead_primitives::{Digest, Party, codec::encoded_bytes};
+    use bulkhead_protocol::{
+        posting::Posting,
+        sheet::Bid,
+        shuffle::{Fragment, Participation, Row},
+        terms::{PostingId, Terms},
+    };
+    use std::sync::Arc;
+
+    const DISK_BYTES: u64 = 1 << 40;
+
+    /// Adds up a full round's longest encodings, where the price adds up constants.
+    fn held_and_sent_bytes(program: &Program, engine: &Engine, capacity: Capacity) -> u64 {
+        let party = Party {
+            role: u8::MAX,
+            number: Party::NUMBER_MAX,
+        };
+        let bid = Bid {
+            auction: u32::MAX,
+            input: u8::MAX,
+            slot: u8::MAX,
+            version: u64::MAX,
+            withdrawn: false,
+        };
+        let parameters = vec![u64::MAX; program.form.parameters];
+        let terms = Terms {
+            posting: PostingId::new(u64::MAX, u64::MAX, &parameters),
+            input: u8::MAX,
+        };
+        let posting = Posting {
+            reference: u64::MAX,
+            version: u64::MAX,
+            parameters: Some(parameters),
+        };
+        let inputs = program.form.inputs.iter();
+        let field_bytes = inputs
+            .map(|it| it.ciphertext_bytes + it.plaintext_bytes)
+            .max()
+            .unwrap();
+        let fragment = Fragment {
+            sheet: u32::MAX,
+            party,
+            header: Digest::ZERO,
+            rows: vec![Row {
+                bid,
+                offset: u32::MAX,
+            }],
+            plaintext: Vec::new(),
+            ciphertext: vec![0; field_bytes],
+        };
+        let in_sheet = (encoded_bytes(&bid).max(encoded_bytes(&terms)) + field_bytes) as u64;
+        let in_stream = encoded_bytes(&fragment) as u64;
+        let participation = encoded_bytes(&Participation(vec![(party, vec![u32::MAX])])) as u64;
+        assert!(participation + size_of::<Digest>() as u64 <= PARTICIPATION_AND_LEAF_BYTES);
+
+        let skew = program.intake_skew_max();
+        let taken = skew * capacity.bids * (COPIES * in_sheet + in_stream);
+        let posted = skew * capacity.auctions * COPIES * encoded_bytes(&posting) as u64;
+        let held = taken + posted + 2 * capacity.bids * in_stream;
+        let traffic = engine.traffic_price(bids_max(program)).auctions;
+        let sent = match program.form.group_key {
+            Some(_) => 2 * capacity.bids.max(capacity.auctions) * traffic.bytes_a_bid,
+            None => {
+                capacity.bids * traffic.bytes_a_bid
+                    + 2 * capacity.auctions * traffic.bytes_an_auction
+            }
+        };
+        LIVE_ROUNDS * QUOTAS_HELD * held + BACKLOG_ROUNDS * sent
+    }
+
+    #[test]
+    fn full_rounds_that_are_posted_and_shuffled_fit_the_disk() {
+        let cheap = "committee 7 tolerating 2; family Carrier; family Shipper;
+            program haul(shipper: Shipper, miles: u64, pounds: u64) posted by shipper {
+                input offers: [u8] from Carrier {read: sender, trust: sender};
+            }";
+        let lane = include_str!("../../../examples/lane.bh");
+        for source in [cheap, lane, include_str!("../../../examples/freight.bh")] {
+            let compiled = bulkhead_compiler::compile(source, Default::default()).unwrap();
+            let engine = Engine::new(Arc::new(compiled));
+            for shards in [1, 4, 128] {
+                let program = crate::describe("rule", source, &engine, shards, TripleLayout::SMALL);
+                let capacity = within(DISK_BYTES, Capacity::UNLIMITED, &program, &engine);
+                assert!(capacity.bids > 0 && capacity.auctions > 0);
+                let bytes = held_and_sent_bytes(&program, &engine, capacity);
+                assert!(
+                    bytes <= DISK_BYTES,
+                    "{bytes} with {shards} shards: {source}"
+                );
+            }
+        }
+    }
+}

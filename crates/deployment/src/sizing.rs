@@ -181,7 +181,7 @@ fn auctions_with_room_for_results(engine: &Engine, most: u64, memory_bytes: u64)
 ///
 /// The roles that give inputs have equal shares of the capacity, and a role's members equal parts
 /// of its share: of the bids with all members, and of the sheets with those of one intake shard.
-/// Posters share half of the auctions, which leaves the rest to the administrators' listings and to
+/// Posters share three quarters of the auctions, which leaves the rest to the administrators' listings and to
 /// quotas that they raise.
 pub fn default_quotas(
     program: &Program,
@@ -195,6 +195,15 @@ pub fn default_quotas(
             .or_insert_with(|| vec![0; program.shards.into()]);
         by_shard[usize::from(program.intake_shard(party).index())] += 1;
     }
+    // Whoever may bid in any auction may have an output in each one that is posted.
+    let open_roles = members
+        .iter()
+        .filter(|(role, _)| program.form.is_open_to(**role));
+    let senders = round_up(open_roles.flat_map(|(_, by_shard)| by_shard).sum()).max(MEMBERS_MIN);
+    let capacity = Capacity {
+        auctions: capacity.auctions.min(capacity.sender_entries / senders),
+        ..capacity
+    };
     members
         .into_iter()
         .map(|(role, by_shard)| (role, default_quota(program, capacity, role, &by_shard)))
@@ -260,7 +269,7 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: &[u64
         if program.form.state_key.is_some() {
             auctions = auctions.min(capacity.auctions / STATE_KEYS_A_POSTING / planned);
         }
-        postings = (auctions / 2).clamp(1, POSTINGS_MAX);
+        postings = (auctions - auctions.div_ceil(4)).clamp(1, POSTINGS_MAX);
     }
     let roles = giving_roles(&program.form);
     let bids = capacity.bids / (parts * roles);

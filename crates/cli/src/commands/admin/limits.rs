@@ -336,9 +336,13 @@ pub(super) fn check_fit(
             load.state_keys, capacity.auctions
         );
     }
+    let mut afterwards = "";
+    if deployment.postings_quota(round - 1) > load.postings {
+        afterwards = "\nThe open rounds keep their higher quotas of postings, which count until they have closed.";
+    }
     bail!(
         "{reason}: {entries}{} bids of {}, {} sheets of {},{postings} and {} bids in one auction of {}.\n\
-         Give less with --bids, --sheets, --slots or --postings, or make room with `admin limit --memory` or `--disk`.",
+         Give less with --bids, --sheets, --slots or --postings, or make room with `admin limit --memory` or `--disk`.{afterwards}",
         load.bids,
         capacity.bids,
         load.sheets,

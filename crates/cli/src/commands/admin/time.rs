@@ -141,8 +141,9 @@ impl<'a> Windows<'a> {
         let mut forecast_s = forecast(auctions, &bids_per_input);
 
         // Parties may instead post as many auctions as they can, and spread their bids over those.
+        // With groups, the bound on one auction below covers any such round.
         let posted = in_all_shards(load.auctions.saturating_mul(counted.auctions));
-        if load.postings > 0 && posted > auctions {
+        if load.postings > 0 && posted > auctions && program.form.group_key.is_none() {
             let thinned = |bids: u64| bids.saturating_mul(auctions).div_ceil(posted);
             let each = bids_per_input.iter().map(|it| thinned(*it as u64) as usize);
             let posted_s = forecast(posted, &Vec::from_iter(each));
@@ -221,40 +222,50 @@ impl<'a> Windows<'a> {
         let uncut = sizing::default_quotas(&program, capacity, parties.iter().copied());
         // The roles that have the most bids in all are cut first. Time is short, so none is kept for
         // members that have not come.
-        let after_cuts = |cuts: i32| {
-            let role_bids = (capacity.bids as f64 * CUT.powi(cuts)) as u64;
+        let after_cuts = |of_bids: i32, of_postings: i32| {
+            let role_bids = (capacity.bids as f64 * CUT.powi(of_bids)) as u64;
             let mut defaults = uncut.clone();
             for (role, quota) in &mut defaults {
                 let members = parties.iter().filter(|party| party.role == *role).count();
                 quota.bids = quota
                     .bids
                     .min(role_bids.div_ceil(sizing::round_up(members as u64)).max(1));
-                quota.postings = (quota.postings as f64 * CUT.powi(cuts)).ceil() as u64;
+                quota.postings = (quota.postings as f64 * CUT.powi(of_postings)).ceil() as u64;
             }
             defaults
         };
-        let fits = |cuts: i32| {
-            let defaults = after_cuts(cuts);
+        let fits = |of_bids: i32, of_postings: i32| {
+            let defaults = after_cuts(of_bids, of_postings);
             let quotas =
                 Vec::from_iter(parties.iter().map(|party| (*party, defaults[&party.role])));
             self.part_taken(&self.largest_round(self.load(&quotas))) <= 1.0
         };
         // If no cut helps, the refusal is to speak of the usual quotas.
-        if fits(0) || !fits(CUTS_MAX) {
-            return after_cuts(0);
+        if fits(0, 0) || !fits(CUTS_MAX, CUTS_MAX) {
+            return after_cuts(0, 0);
         }
-        let mut too_few = 0;
-        let mut enough = CUTS_MAX;
-        while enough - too_few > 1 {
-            let cuts = too_few.midpoint(enough);
-            if fits(cuts) {
-                enough = cuts;
-            } else {
-                too_few = cuts;
-            }
-        }
-        after_cuts(enough)
+        // Postings may take what the bids leave of a window.
+        let of_bids = fewest_cuts(|cuts| fits(cuts, CUTS_MAX));
+        after_cuts(of_bids, fewest_cuts(|cuts| fits(of_bids, cuts)))
     }
+}
+
+/// [`CUTS_MAX`] must be enough.
+fn fewest_cuts(fits: impl Fn(i32) -> bool) -> i32 {
+    if fits(0) {
+        return 0;
+    }
+    let mut too_few = 0;
+    let mut enough = CUTS_MAX;
+    while enough - too_few > 1 {
+        let cuts = too_few.midpoint(enough);
+        if fits(cuts) {
+            enough = cuts;
+        } else {
+            too_few = cuts;
+        }
+    }
+    enough
 }
 
 /// The change that moves a deployment to these circuits, if its quotas fit their network.

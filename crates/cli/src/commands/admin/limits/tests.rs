@@ -1,6 +1,6 @@
 use super::*;
 use crate::{
-    commands::admin::time,
+    commands::admin::{successor, time},
     cost::{FORECAST_ERROR, most_bids, of_round},
     deployment::Rule,
 };
@@ -633,4 +633,105 @@ fn the_open_rounds_stay_within_their_time_after_a_move_to_a_slower_network() {
         engine.auction_time(bids) <= deployment.program.auction_time,
         "an auction of a round that was open at the move can pass its budget"
     );
+}
+
+fn tidewaters_parties() -> Vec<Party> {
+    let shippers = (0..600).map(|number| Party { role: 1, number });
+    Vec::from_iter(shippers.chain(first_carriers(40)))
+}
+
+#[test]
+fn the_default_quotas_of_postings_leave_room_for_the_outputs_to_every_carrier() {
+    let (mut ledger, _) = deployed("capacity");
+    let shippers = (0..1024).map(|number| Party { role: 1, number });
+    let parties = Vec::from_iter(shippers.chain(first_carriers(640)));
+    admit(&mut ledger, &parties, QuotaOptions::default());
+    let deployment = &ledger.deployments()[1];
+    let load = deployment.load(1, &[]);
+    assert_eq!(load.sender_entries, 640 * load.postings);
+    assert!(load.sender_entries > deployment.capacity().sender_entries / 2);
+}
+
+#[test]
+fn a_round_with_groups_takes_as_long_and_as_much_memory_with_four_shards_as_with_one() {
+    let with_shards = |shards| {
+        let (mut ledger, _) = deployed_on_workers("freight", shards);
+        let options = QuotaOptions {
+            bids: Some(400),
+            sheets: Some(1),
+            postings: Some(100),
+            ..QuotaOptions::default()
+        };
+        admit(&mut ledger, &tidewaters_parties(), options);
+        let period = Duration::from_secs(1);
+        let schedule = Schedule {
+            period,
+            ..Schedule::BY_HAND
+        };
+        enact(
+            &mut ledger,
+            Change::Reschedule {
+                deployment: 1,
+                schedule,
+            },
+        );
+        let memory_bytes = Demand::of(&ledger.deployments()[1]).memory_bytes;
+        (overrun(&ledger).unwrap(), memory_bytes)
+    };
+    assert_eq!(with_shards(4), with_shards(1));
+}
+
+#[test]
+fn auctions_that_may_be_posted_take_time_and_room_without_any_bid() {
+    let (mut ledger, _) = deployed_for(&source_of("capacity"), 60, "60", "20");
+    let with_postings = |postings| QuotaOptions {
+        bids: Some(1),
+        sheets: Some(1),
+        postings: Some(postings),
+        ..QuotaOptions::default()
+    };
+    let parties = [Party { role: 1, number: 0 }, first_carriers(1)[0]];
+    let Err(refusal) = plan(&ledger.deployments()[1], &parties, with_postings(300_000)) else {
+        panic!("300,000 auctions fit a minute at 20 Mbit/s");
+    };
+    assert!(refusal.to_string().contains("600000 auctions"), "{refusal}");
+
+    let demand_with = |postings| {
+        let (mut ledger, _) = deployed("capacity");
+        admit(&mut ledger, &parties, with_postings(postings));
+        Demand::of(&ledger.deployments()[1])
+    };
+    let (few, many) = (demand_with(1), demand_with(300_000));
+    assert!(many.memory_bytes > few.memory_bytes && many.disk_bytes > few.disk_bytes);
+    admit(&mut ledger, &parties, with_postings(100));
+}
+
+#[test]
+fn a_successor_gets_defaults_that_fit_its_window_and_no_chosen_quota_that_does_not() {
+    let source = source_of("capacity");
+    let (mut ledger, _) = deployed_far(&source, 120);
+    let parties = first_carriers(40);
+    admit(&mut ledger, &parties, QuotaOptions::default());
+    let old = &ledger.deployments()[1];
+    let (shorter, _) = deployed_far(&source, 60);
+    let new = &shorter.deployments()[1];
+    let carry_over = |options| {
+        let bidder = |party: &Party| Bidder {
+            party: *party,
+            key: fixtures::bidder_key(*party).public().clone(),
+            quota: old.quotas(0)[party],
+        };
+        let mut bidders = Vec::from_iter(parties.iter().map(bidder));
+        successor::choose_quotas(old, new, &mut bidders, &[0; 40], options)?;
+        anyhow::Ok(bidders[0].quota)
+    };
+    let default = Windows::of(new).unwrap().default_quotas(&parties)[&0];
+    assert_eq!(carry_over(QuotaOptions::default()).unwrap(), default);
+    let as_before = QuotaOptions {
+        bids: Some(old.quotas(0)[&parties[0]].bids),
+        slots: Some(old.quotas(0)[&parties[0]].slots),
+        ..QuotaOptions::default()
+    };
+    let refusal = carry_over(as_before).unwrap_err().to_string();
+    assert!(refusal.contains("may not fit its window"), "{refusal}");
 }
