@@ -303,6 +303,15 @@ impl Bidder {
         self.calendar().delay_of(window, self.client.program())
     }
 
+    /// A revoked party gets no more receipts, so whatever it signed would stay pending until the close.
+    pub fn check_admitted(&self) -> Result<(), Problem> {
+        if self.client.is_revoked() {
+            let reason = "nothing was sent, because the exchange has revoked this party; ask its administrators";
+            return Err(Problem::new(StatusCode::FORBIDDEN, reason));
+        }
+        Ok(())
+    }
+
     /// Refuses a window that is known to be over, or that is too far ahead.
     pub async fn check_open(&self, window: Window) -> Result<(), Problem> {
         let open = || self.calendar().open;

@@ -104,6 +104,39 @@ pub enum BidStatus {
     Refused,
 }
 
+impl BidStatus {
+    /// For one whose window is over.
+    pub fn give_up(&mut self) {
+        if *self == Self::Pending {
+            *self = Self::Unknown;
+        }
+    }
+
+    /// Which of the versions below one of this status may still count: the highest that has its receipts,
+    /// and the undecided ones above that. `lower` goes from the highest down.
+    pub fn leaves_in_play<C, T>(
+        self,
+        lower: impl Iterator<Item = (C, Self)>,
+        describe: impl Fn(C, Self) -> T,
+    ) -> (Option<T>, Vec<T>) {
+        let mut undecided = Vec::new();
+        if matches!(self, Self::Saved | Self::Contested) {
+            return (None, undecided);
+        }
+        for (content, status) in lower {
+            match status {
+                // It has its receipts, so no version before it can count.
+                Self::Saved | Self::Contested => {
+                    return (Some(describe(content, status)), undecided);
+                }
+                Self::Pending | Self::Unknown => undecided.push(describe(content, status)),
+                Self::Refused => {}
+            }
+        }
+        (None, undecided)
+    }
+}
+
 /// What became of the bids or postings of one request. They may travel apart, and then the round's list tells of each.
 #[derive(Serialize, ToSchema)]
 pub struct Sent {
@@ -155,9 +188,7 @@ impl Bid {
     fn give_up(&mut self) {
         let undecided = self.undecided.iter_mut().map(|bid| &mut bid.status);
         for status in undecided.chain([&mut self.status]) {
-            if *status == BidStatus::Pending {
-                *status = BidStatus::Unknown;
-            }
+            status.give_up();
         }
     }
 }
@@ -185,6 +216,7 @@ impl Bidder {
 
     /// The rows as orders, or all that is wrong with them.
     async fn check_bids(&self, round: u64, input: u8, rows: Rows) -> Result<Vec<Order>, Problem> {
+        self.check_admitted()?;
         self.check_open(self.window_of(round, input)).await?;
         let auctions = orders::auctions_of(&rows);
         // A group's first auction may be one that this agent has not seen yet.
@@ -499,23 +531,12 @@ impl Bidder {
             };
             let (status, refusal) = judge(progress.fate);
             let objection = progress.objection.map(|objection| objection.to_string());
-            let mut earlier = None;
-            let mut undecided = Vec::new();
-            if !matches!(status, BidStatus::Saved | BidStatus::Contested) {
-                for (content, progress) in versions.into_iter().rev() {
-                    let (status, _) = judge(progress.fate);
-                    let bid = EarlierBid { content, status };
-                    match status {
-                        // It has its receipts, so no bid before it can count.
-                        BidStatus::Saved | BidStatus::Contested => {
-                            earlier = Some(bid);
-                            break;
-                        }
-                        BidStatus::Pending | BidStatus::Unknown => undecided.push(bid),
-                        BidStatus::Refused => {}
-                    }
-                }
-            }
+            let lower = versions
+                .into_iter()
+                .rev()
+                .map(|(content, it)| (content, judge(it.fate).0));
+            let (earlier, undecided) =
+                status.leaves_in_play(lower, |content, status| EarlierBid { content, status });
             latest.push(Bid {
                 auction,
                 input: input.name.clone(),

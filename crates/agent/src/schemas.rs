@@ -83,7 +83,7 @@ pub fn specialise(openapi: &mut Value, program: &Description) {
         (field("PostingContent", "parameters"), &or_null(&posted)),
         (field("NewPosting", "inputs"), &by_name),
         (field("PostingBody", "inputs"), &by_name),
-        (field("Posting/allOf/1", "inputs"), &held_by_name),
+        (field("PostingContent", "inputs"), &held_by_name),
         (field("StandingTerms", "value"), &bid),
         (field("NewBid", "value"), &bid),
         (field("Content", "value"), &held_bid),

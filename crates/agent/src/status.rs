@@ -46,6 +46,8 @@ enum Reach {
     Unreachable,
     /// The operators know no such deployment, or have not admitted this key to it.
     NotAdmitted,
+    /// The administrators have revoked this party for good. It can send nothing more, and still read its results.
+    Revoked,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -79,6 +81,7 @@ impl AgentContext {
         let bidder = self.bidder.borrow().clone();
         let bidder = bidder.as_deref();
         let cluster = match bidder {
+            Some(bidder) if bidder.client.is_revoked() => Reach::Revoked,
             Some(bidder) if bidder.client.is_in_touch() => Reach::Connected,
             None if self.is_unknown.load(Relaxed) => Reach::NotAdmitted,
             None if self.host.now().since(self.started) < timing::STEP_TIMEOUT => Reach::Connecting,

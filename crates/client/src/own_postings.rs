@@ -15,8 +15,19 @@ pub struct OwnPosting {
     pub inputs: BTreeMap<u8, Option<String>>,
     /// How far the sheet that carries that version has come.
     pub progress: Progress,
-    /// While that is not saved: the highest version that is, which counts unless `latest` does.
-    pub earlier: Option<Posting>,
+    /// Its lower versions, from the highest down.
+    pub earlier: Vec<EarlierPosting>,
+}
+
+/// A version that a later one replaces, if that counts.
+#[derive(Clone)]
+pub struct EarlierPosting {
+    /// What was signed.
+    pub posting: Posting,
+    /// As [`OwnPosting::inputs`].
+    pub inputs: BTreeMap<u8, Option<String>>,
+    /// Of its sheet, once that is known.
+    pub fate: Option<Fate>,
 }
 
 impl Client {
@@ -60,20 +71,22 @@ impl Client {
             let Some((latest, progress)) = versions.pop() else {
                 continue;
             };
-            let mut earlier = None;
-            if progress.fate != Some(Fate::Saved) {
-                let saved = versions
-                    .iter()
-                    .rfind(|(_, it)| it.fate == Some(Fate::Saved));
-                earlier = saved.map(|&(posting, _)| posting.clone());
-            }
-            let parameters = latest.parameters.as_deref().unwrap_or_default();
-            let id = PostingId::new(latest.reference, latest.version, parameters);
+            let inputs_of = |posting: &Posting| {
+                let parameters = posting.parameters.as_deref().unwrap_or_default();
+                let id = PostingId::new(posting.reference, posting.version, parameters);
+                inputs.get(&id).cloned().unwrap_or_default()
+            };
+            let earlier = versions.into_iter().rev();
+            let earlier = earlier.map(|(posting, progress)| EarlierPosting {
+                posting: posting.clone(),
+                inputs: inputs_of(posting),
+                fate: progress.fate,
+            });
             own.push(OwnPosting {
                 latest: latest.clone(),
-                inputs: inputs.remove(&id).unwrap_or_default(),
+                inputs: inputs_of(latest),
                 progress: progress.clone(),
-                earlier,
+                earlier: earlier.collect(),
             });
         }
         Ok(own)

@@ -286,6 +286,8 @@ pub enum Reply {
         auction: AuctionId,
         excerpt: Box<VoucherExcerpt>,
     },
+    /// Comes unasked, after the welcome or as soon as it is so: the party is revoked.
+    Revoked,
 }
 
 /// All honest operators give the same page, however far each has got in the log.

@@ -63,7 +63,7 @@ impl Bidder {
             let mut found = Vec::new();
             match (standing.get(&reference), elsewhere.get(&reference)) {
                 (Some(it), _)
-                    if it.content.parameters == *parameters && it.inputs == read.inputs =>
+                    if it.content.parameters == *parameters && it.content.inputs == read.inputs =>
                 {
                     continue;
                 }

@@ -3,7 +3,6 @@
 use super::{Posting, describe, fetch_listed};
 use crate::{
     bidder::{Bidder, ListSource, TIMEOUT},
-    bids::BidStatus,
     problem::Problem,
 };
 use anyhow::Result;
@@ -175,9 +174,7 @@ impl Bidder {
             return Ok(());
         }
         for posting in &mut postings {
-            if posting.status == BidStatus::Pending {
-                posting.status = BidStatus::Unknown;
-            }
+            posting.give_up();
         }
         self.archive.keep_postings(round, &postings).await
     }

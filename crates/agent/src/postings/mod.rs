@@ -36,13 +36,16 @@ pub struct Posting {
     receipts: usize,
     /// What the operators hold against it.
     reason: Option<String>,
-    /// The inputs that were saved with this version, by name, as far as this folder knows. A value is null if the disk
-    /// that had it was lost.
-    #[serde(default)]
-    #[schema(value_type = Object)]
-    inputs: Map<String, Value>,
-    /// While it is not saved: the earlier version that is, and that counts unless this one does.
-    earlier: Option<PostingContent>,
+    /// While it is neither saved nor contested: the last version that is. That one stands, unless this one or an
+    /// undecided one counts.
+    earlier: Option<EarlierVersion>,
+    /// The versions between `earlier` and this one that are pending or unknown, the latest first. Any of them may count,
+    /// unless a later one does.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    undecided: Vec<EarlierVersion>,
+    /// For a withdrawal: the last version that was posted. To undo the withdrawal, post that again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    cancelled: Option<PostingContent>,
     /// Null until the round's auctions are listed, and if no version counted.
     outcome: Option<Outcome>,
 }
@@ -53,6 +56,17 @@ struct PostingContent {
     withdrawn: bool,
     /// Null for a withdrawal, and if neither this folder nor an open round has them any more.
     parameters: Value,
+    /// The inputs that were saved with this version, by name, as far as this folder knows. A value is null if the disk
+    /// that had it was lost.
+    #[schema(value_type = Object)]
+    inputs: Map<String, Value>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+struct EarlierVersion {
+    #[serde(flatten)]
+    content: PostingContent,
+    status: BidStatus,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -89,7 +103,16 @@ impl Posting {
             return outcome.auction.is_some();
         }
         let may_count = self.status != BidStatus::Refused && !self.content.withdrawn;
-        may_count || self.earlier.as_ref().is_some_and(|it| !it.withdrawn)
+        let mut others = self.earlier.iter().chain(&self.undecided);
+        may_count || others.any(|it| !it.content.withdrawn)
+    }
+
+    /// For a posting whose window is over.
+    fn give_up(&mut self) {
+        let undecided = self.undecided.iter_mut().map(|it| &mut it.status);
+        for status in undecided.chain([&mut self.status]) {
+            status.give_up();
+        }
     }
 }
 
@@ -129,34 +152,49 @@ pub fn describe(
         Some(words) => client.engine().interface().posted_to_json(words),
         None => Value::Null,
     };
-    let content = |posting: &posting::Posting| PostingContent {
-        version: posting.version,
-        withdrawn: posting.parameters.is_none(),
-        parameters: to_json(posting.parameters.as_deref()),
+    let interface = client.engine().interface();
+    let content = |posting: &posting::Posting, inputs: &BTreeMap<u8, Option<String>>| {
+        let input = |(index, text): (&u8, &Option<String>)| {
+            let name = interface.inputs[usize::from(*index)].name.clone();
+            let value = text
+                .as_ref()
+                .and_then(|text| canonical(interface, *index, text));
+            (name, value.unwrap_or_default())
+        };
+        PostingContent {
+            version: posting.version,
+            withdrawn: posting.parameters.is_none(),
+            parameters: to_json(posting.parameters.as_deref()),
+            inputs: inputs.iter().map(input).collect(),
+        }
     };
     let mut postings = BTreeMap::new();
     for posting in own {
         let reference = posting.latest.reference;
         let (status, refusal) = judge(posting.progress.fate);
         let objection = posting.progress.objection.map(|it| it.to_string());
-        let mut inputs = Map::new();
-        for (input, value) in &posting.inputs {
-            let interface = client.engine().interface();
-            let name = &interface.inputs[usize::from(*input)].name;
-            let value = value
-                .as_ref()
-                .and_then(|text| canonical(interface, *input, text));
-            inputs.insert(name.clone(), value.unwrap_or_default());
-        }
+        let lower = posting
+            .earlier
+            .iter()
+            .map(|it| (content(&it.posting, &it.inputs), judge(it.fate).0));
+        let (earlier, undecided) =
+            status.leaves_in_play(lower, |content, status| EarlierVersion { content, status });
+        let mut posted = posting
+            .earlier
+            .iter()
+            .filter(|it| it.posting.parameters.is_some());
+        let last_posted = posted.find(|it| judge(it.fate).0 != BidStatus::Refused);
+        let cancelled = last_posted.filter(|_| posting.latest.parameters.is_none());
         let described = Posting {
             round,
             reference,
-            content: content(&posting.latest),
-            inputs,
+            content: content(&posting.latest, &posting.inputs),
             status,
             receipts: posting.progress.receipts,
             reason: refusal.or(objection),
-            earlier: posting.earlier.as_ref().map(content),
+            earlier,
+            undecided,
+            cancelled: cancelled.map(|it| content(&it.posting, &it.inputs)),
             outcome: None,
         };
         postings.insert(reference, described);
@@ -172,12 +210,14 @@ pub fn describe(
                 version: posted.version,
                 withdrawn: posted.fate == PostingFate::Withdrawn,
                 parameters: to_json(words.map(|words| &words[..])),
+                inputs: Map::new(),
             },
-            inputs: Map::new(),
             status: BidStatus::Saved,
             receipts: client.roster().committee().quorum(),
             reason: None,
             earlier: None,
+            undecided: Vec::new(),
+            cancelled: None,
             outcome: None,
         };
         let posting = postings
@@ -190,6 +230,7 @@ pub fn describe(
             posting.receipts = client.roster().committee().quorum();
             posting.reason = None;
             posting.earlier = None;
+            posting.undecided.clear();
         }
         posting.outcome = Some(outcome);
     }

@@ -128,6 +128,7 @@ impl Bidder {
     }
 
     pub(super) async fn open_posting_window(&self, round: u64) -> Result<Window, Problem> {
+        self.check_admitted()?;
         let conflict = |reason: String| Err(Problem::new(StatusCode::CONFLICT, reason));
         if let Some(last) = self.calendar().retired_before(round) {
             return conflict(format!(

@@ -235,6 +235,9 @@ impl Bidder {
     }
 
     async fn place_in_open_window(&self) -> Result<(), Problem> {
+        if self.client.is_revoked() {
+            return Ok(());
+        }
         let Some((window, close)) = self.client.current_window() else {
             return Ok(());
         };

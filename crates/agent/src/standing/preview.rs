@@ -1,7 +1,7 @@
 //! What a standing bid would bid, shown before it is kept. It will bid when nobody is looking, so its
 //! price is spelled out even if no auction matches yet.
 
-use super::terms::{StandingTerms, bare};
+use super::terms::{StandingTerms, bare, words};
 use crate::{
     bidder::{Bidder, ListSource},
     problem::Problem,
@@ -88,8 +88,8 @@ fn summary(terms: &StandingTerms, interface: &Interface) -> String {
                 .map(|clause| format!("{name} {clause}")),
         );
     }
-    for word in terms.search.split_whitespace() {
-        conditions.push(format!("a parameter contains \"{word}\""));
+    for word in words(&terms.search) {
+        conditions.push(format!("a word begins with \"{word}\""));
     }
     let place = if conditions.is_empty() {
         "In every auction".into()

@@ -116,6 +116,7 @@ fn arrive(context: &AgentContext, position: Position, name: &str) -> Result<Arri
 }
 
 fn read_terms(bidder: &Bidder, body: &[u8]) -> Result<StandingTerms, Problem> {
+    bidder.check_admitted()?;
     orders::check_size(body)?;
     let terms = serde_json::from_slice::<StandingTerms>(body);
     let terms = terms.map_err(|error| Problem::invalid(error.to_string()))?;

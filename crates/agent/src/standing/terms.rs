@@ -28,7 +28,7 @@ pub struct StandingTerms {
     pub times: BTreeMap<String, String>,
     /// By parameter. An auction must meet all of them. To bid in every auction, give `{}`.
     pub limits: BTreeMap<String, Limit>,
-    /// Words that must each be in some parameter that is a string, a variant, a date or a party, in any case.
+    /// Words that must each begin a word of some parameter that is a string, a variant, a date or a party, in any case.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub search: String,
     /// A time such as `2027-01-12T18:00:00Z`. Nothing is bid in a window that is due to close later.
@@ -135,17 +135,16 @@ impl StandingTerms {
     }
 
     pub fn covers(&self, interface: &Interface, parameters: &Value) -> bool {
-        let has = |word: &str| {
+        let has = |wanted: String| {
             let searched = interface
                 .parameters
                 .iter()
                 .filter(|it| is_searched(&it.shape));
-            let mut texts = searched.filter_map(|field| parameters[&field.name].as_str());
-            texts.any(|text| text.to_lowercase().contains(&word.to_lowercase()))
+            let texts = searched.filter_map(|field| parameters[&field.name].as_str());
+            texts.flat_map(words).any(|word| word.starts_with(&wanted))
         };
         let mut limits = self.limits.iter();
-        limits.all(|(name, limit)| limit.admits(&parameters[name]))
-            && self.search.split_whitespace().all(has)
+        limits.all(|(name, limit)| limit.admits(&parameters[name])) && words(&self.search).all(has)
     }
 
     /// The bid for one auction. `None` if a rate comes to more than its field holds.
@@ -223,6 +222,12 @@ impl Limit {
             && self.none_of.as_ref().is_none_or(|all| !all.contains(value))
             && self.contains.as_ref().is_none_or(has)
     }
+}
+
+/// In lower case.
+pub fn words(text: &str) -> impl Iterator<Item = String> {
+    let words = text.split(|it: char| it.is_whitespace() || it == ',');
+    words.filter(|word| !word.is_empty()).map(str::to_lowercase)
 }
 
 /// Numbers have limits instead, though some are written as strings.

@@ -391,7 +391,6 @@ fn the_served_demo_goes_on_with_no_administrator() {
     let words = "demo --serve --rule {} --out demo --auctions 30 --window 3 --as shipper-0";
     let agent = Agent::at(folder.path().join("demo/bidders/shipper-0"));
     let _demo = agent.serve(bulkhead(words, &[&example("lane")]).current_dir(&folder));
-    let demo = folder.path().join("demo");
 
     // On a slow machine the made-up parties may miss a round, but not all of them.
     let mut events = agent.events("/v1/results?from=3", "").take(40);

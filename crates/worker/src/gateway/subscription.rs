@@ -1,12 +1,16 @@
 //! Telling bidders, unasked, of each change to the calendar: a window that has closed, a new
 //! schedule, a close that an outage has moved, a retirement. Nobody then needs to keep asking.
-//! A bidder is told in the same way which worker takes its sheets, so that it can go there.
+//! A bidder is told in the same way which worker takes its sheets, so that it can go there, and
+//! that it is revoked.
 
 use super::{Account, Gateway};
 use crate::view::FeedState;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{DeploymentId, codec};
-use bulkhead_protocol::bidder::{Calendar, Reply};
+use bulkhead_protocol::{
+    bidder::{Calendar, Reply},
+    ledger::Deployment,
+};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Tells a new link how things stand. It must be among the account's outlets already, so that it
@@ -23,6 +27,9 @@ pub(super) fn open(gateway: &Gateway, account: &Account, link: &Sender) {
         && address != gateway.worker.config.address
     {
         news.push(Reply::Home(address.into()));
+    }
+    if is_revoked(&view, account) {
+        news.push(Reply::Revoked);
     }
     for reply in news {
         let frame = codec::encode(&reply);
@@ -52,6 +59,34 @@ fn announce_homes(gateway: &Gateway, before: &FeedState, now: &FeedState) {
     }
 }
 
+fn is_revoked(view: &FeedState, account: &Account) -> bool {
+    let deployment = view.ledger.deployment(account.deployment);
+    let admission = deployment.and_then(|it| it.admission(account.party));
+    admission.is_some_and(|it| it.until_round.is_some())
+}
+
+/// Tells the bidders that have been revoked between two views.
+fn announce_revocations(gateway: &Gateway, before: &FeedState, now: &FeedState) {
+    // Views share their admissions until one changes, which spares a look at every account.
+    let is_unchanged = |new: &Deployment| {
+        let old = before.ledger.deployment(new.id);
+        old.is_some_and(|old| std::ptr::eq(old.admissions(), new.admissions()))
+    };
+    if now
+        .ledger
+        .deployments()
+        .into_iter()
+        .all(|it| is_unchanged(it))
+    {
+        return;
+    }
+    for account in gateway.accounts.lock().values() {
+        if is_revoked(now, account) && !is_revoked(before, account) {
+            account.relay(&codec::encode(&Reply::Revoked));
+        }
+    }
+}
+
 pub(super) async fn announce(gateway: Arc<Gateway>) {
     let mut announced: BTreeMap<DeploymentId, Calendar> = BTreeMap::new();
     let mut view = gateway.worker.view();
@@ -71,6 +106,7 @@ pub(super) async fn announce(gateway: Arc<Gateway>) {
         }
         let next = gateway.worker.view_after(&view).await;
         announce_homes(&gateway, &view, &next);
+        announce_revocations(&gateway, &view, &next);
         view = next;
     }
 }
