@@ -554,8 +554,10 @@ mod tests {
             absent: (0..SHARDS).filter(|other| *other != index).collect(),
             parts: vec![(index, part)],
         };
-        let ledger = fixtures::ledger(SHARDS);
-        let program = &ledger.deployments()[0].program;
+        let program = &Program {
+            shards: SHARDS,
+            ..fixtures::ledger(1).deployments()[0].program.clone()
+        };
         let room_bytes = unchecked_bytes_max(SHARDS);
         add_claims(
             unsettled,

@@ -124,6 +124,11 @@ fn so_it_is_in_a_group_with_four_shards() {
     ";
     let setup = Setup {
         source: POOL,
+        quota: Quota {
+            bids: 10,
+            sheets: 10,
+            ..Quota::UNLIMITED
+        },
         shards: 4,
         ..Setup::default()
     };
@@ -323,14 +328,12 @@ fn a_voucher_that_only_an_old_owner_has_is_handed_over_and_reaches_the_others() 
         let peers: Vec<_> = peers.map(|it| (it, keeper(&exchange, it))).collect();
         for (_, worker) in &peers {
             exchange.world.cut(&old, worker);
-            worker.shut_down();
-            let mut image = worker.image();
-            image.folders.remove(FIRST_VOUCHER).unwrap();
-            worker.restore(&image);
+            assert!(worker.rot("voucher-d0-r0-s0-0"));
         }
-        for (peer, worker) in &peers {
-            exchange.restart_worker(*peer, worker);
+        while exchange.world.paths().get("voucher-damaged") < Some(&6) {
+            exchange.world.sleep(SECOND).await;
         }
+        exchange.world.sleep(5 * SECOND).await;
         // A voucher that nobody gives keeps no worker from serving.
         for (peer, _) in &peers {
             serving(&exchange, *peer, "").await;
@@ -344,8 +347,8 @@ fn a_voucher_that_only_an_old_owner_has_is_handed_over_and_reaches_the_others() 
         serving(&exchange, mover, old.name()).await;
         old.wipe();
         exchange.world.sleep(60 * SECOND).await;
-        for (_, worker) in &peers {
-            assert!(worker.image().folders.contains_key(FIRST_VOUCHER));
+        for worker in workers(&exchange, mover) {
+            worker.crash();
         }
         assert_price_is_proved(&exchange).await;
     });
