@@ -19,7 +19,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -83,6 +83,7 @@ class Site:
         self.folder = folder
         self.options = options
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.folders_lost: Counter[str] = Counter()
         self.events: Events = []
         self.ended = threading.Event()
 
@@ -138,7 +139,8 @@ class Site:
             if kind == "wipe":
                 operator, node = name.split(".")
                 shutil.rmtree(self.folder / f"operator-{operator}" / (node if node == "control" else f"worker-{node}"))
-                self.bulkhead("folder", *node_options(name))
+                self.folders_lost[name] += 1
+                self.bulkhead("folder", *node_options(name), "--replaces", self.folders_lost[name])
             self.start(name)
 
     def note(self, event: str, **fields: Json) -> None:

@@ -781,6 +781,11 @@ def sent_in_time_counts(run):
         return
     for sent in run.events["sent"]:
         round_ = sent["round"]
+        if run.conditions.posted and round_ == 0:
+            # It only takes postings, and is closed by hand once they are all saved.
+            if sent["sheet"] not in run.agreed:
+                yield f"sheet {sent['sheet']} of the round for postings is not agreed"
+            continue
         early_us = run.told_close_us.get(round_, run.close_us[round_]) - sent["at_us"]
         if sent["sheet"] not in run.agreed and early_us >= SECOND_US + run.early_us:
             yield f"sheet {sent['sheet']} left {early_us / SECOND_US:.2f} s before the close of round {round_}, and is not agreed"
