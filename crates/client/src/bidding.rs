@@ -6,11 +6,11 @@
 
 use crate::{
     Client, Error, Listing, RequestName, Verdict,
-    journal::{JournalRecord, Origin, SheetWithValues, Subject},
+    journal::{Origin, SheetWithValues, Subject},
     names::Naming,
     recovery::Patience,
     register::Register,
-    submitter::Command,
+    signing::{Chooser, ChosenOrigin, Manner, Signing, check_given_versions},
 };
 use bulkhead_engine::{Participant, PreparedBid};
 use bulkhead_host::Rng;
@@ -19,13 +19,13 @@ use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
     bidder::Interest,
     sheet::{Bid, Header, SHEET_BYTES_MAX, Sheet, SheetId},
-    versions::{self, VersionRange},
+    versions,
 };
 use futures::future::{join, join_all};
 use rand::RngExt;
 use serde_json::Value as Json;
 use std::{collections::BTreeMap, sync::Arc};
-use tokio::sync::{OwnedMutexGuard, oneshot};
+use tokio::sync::oneshot;
 
 /// More orders than this are signed among the heavy tasks.
 const LIGHT_ORDERS: usize = 256;
@@ -69,20 +69,21 @@ impl Ticket {
     }
 }
 
-/// An order that is ready for a sheet.
-struct Row {
+/// An order as the sender's program has left it. Its version may be still to choose.
+struct Draft {
+    order: usize,
     bid: Bid,
+    needs_version: bool,
     value: Option<String>,
     prepared: Option<PreparedBid>,
-    orders: Vec<usize>,
-    /// That of our range, if we have chosen the version.
-    floor: Option<u64>,
 }
 
-/// A row whose version may be still to choose.
-struct Draft {
-    row: Row,
-    needs_version: bool,
+/// A draft that is ready for a sheet.
+struct Row<'a> {
+    draft: &'a Draft,
+    bid: Bid,
+    /// The indexes of those that it carries.
+    orders: Vec<usize>,
 }
 
 /// What one call of [`Client::submit`] works with.
@@ -92,41 +93,6 @@ struct Setting {
     epoch: SeedEpoch,
     listing: Listing,
     pad_keys: Arc<PadKeys>,
-}
-
-/// The sheets that carry some orders.
-#[derive(Default)]
-pub(crate) struct Signing {
-    /// Those that the register does not have yet.
-    pub fresh: Vec<Arc<SheetWithValues>>,
-    pub orders_by_sheet: BTreeMap<SheetId, Vec<usize>>,
-}
-
-/// Makes the origin of a sheet from the range under which we have chosen its versions.
-pub(crate) type ChosenOrigin = fn(VersionRange) -> Origin;
-
-/// Who chooses the versions of a request.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Chooser {
-    /// It chooses at least one, and so needs a range.
-    ThisProcess,
-    Caller,
-}
-
-/// Fails unless each version that a caller gives is below all that any process chooses.
-pub(crate) fn check_given_versions(given: impl Iterator<Item = Option<u64>>) -> Result<(), Error> {
-    let mut complaints = Vec::new();
-    for (index, version) in given.enumerate() {
-        // While its sheet was on the way or hidden, a later process could not know to go above it.
-        if version > Some(versions::RANGE) {
-            let reason = format!("a given version may be {} at most", versions::RANGE);
-            complaints.push((index, reason));
-        }
-    }
-    if !complaints.is_empty() {
-        return Err(Error::Orders(complaints));
-    }
-    Ok(())
 }
 
 impl Client {
@@ -144,12 +110,13 @@ impl Client {
 
     /// Fetches all that it takes to sign in this window and to choose versions there. After it, a
     /// [`Self::submit`] for auctions that have been seen listed needs no operator, unless
-    /// another process of the party has reserved versions since.
+    /// another process of the party has reserved versions since. Under a strict quota that holds for
+    /// half of the quota, or for less if other processes have taken stock in this window before.
     pub async fn take_stock(&self, window: Window) {
         let shard = self.intake_shard(window);
         // This waits for the round to open.
         self.listing(window.round, &[]).await;
-        let (_, secured) = join(self.get_ready(window.round, &[]), self.secure_range(shard)).await;
+        let (_, secured) = join(self.get_ready(window.round, &[]), self.stock_up(shard)).await;
         // The disk has failed, which the next bid will tell.
         if secured.is_err() {
             return;
@@ -238,29 +205,17 @@ impl Client {
             listing,
             pad_keys: self.keys_and_range(shard, epoch, chooser).await?,
         });
-        let is_light = orders.len() <= LIGHT_ORDERS;
+        let manner = Manner {
+            window,
+            range_in: chooser.range_in(window),
+            naming,
+            is_heavy: orders.len() > LIGHT_ORDERS,
+        };
         // Most of the work needs no register, so calls may overlap in it.
         let drafts = setting.draft_all(orders).await?;
-
-        let strict_quota = self.strict_quota(window.round);
         let origin = self.recover_to_sign(shard, chooser).await;
-        let mut register = self.lock_with_range(shard, chooser).await?;
-        // The first of its name may have been on its way here all this while.
-        if let Some(tickets) = self.repeat_in(&register, window.round, naming)? {
-            return Ok(tickets);
-        }
-        let sign = move || {
-            let signing = setting.sign(drafts, origin, &mut register)?;
-            let spending = &register.spending;
-            spending.check_room(window, &signing, strict_quota)?;
-            let client = &setting.client;
-            Ok(client.dispatch(window.round, naming, signing, &mut register))
-        };
-        if is_light {
-            sign()
-        } else {
-            self.0.host.compute(sign).await
-        }
+        let sign = move |register: &mut Register| setting.sign(&drafts, origin, register);
+        self.sign_and_send(manner, sign).await
     }
 
     /// The round's epoch, and those of its auctions that it takes to check these orders.
@@ -282,110 +237,9 @@ impl Client {
         }
         (epoch, listing)
     }
-
-    /// Fetches the pad keys, and meanwhile reserves versions if we are to choose any.
-    pub(crate) async fn keys_and_range(
-        &self,
-        shard: Shard,
-        epoch: SeedEpoch,
-        chooser: Chooser,
-    ) -> Result<Arc<PadKeys>, Error> {
-        let securing = async {
-            match chooser {
-                Chooser::ThisProcess => self.secure_range(shard).await,
-                Chooser::Caller => Ok(()),
-            }
-        };
-        let (pad_keys, secured) = join(self.pad_keys(epoch, || [shard].into()), securing).await;
-        secured?;
-        pad_keys.ok_or(Error::Expired(shard.window))
-    }
-
-    /// Takes the register at a moment when we have a range, if we need one.
-    pub(crate) async fn lock_with_range(
-        &self,
-        shard: Shard,
-        chooser: Chooser,
-    ) -> Result<OwnedMutexGuard<Register>, Error> {
-        loop {
-            let register = self.0.register.clone().lock_owned().await;
-            // A sheet that was taken back may have cost us the range.
-            if chooser == Chooser::Caller || self.has_reserved(shard.window) {
-                return Ok(register);
-            }
-            drop(register);
-            self.secure_range(shard).await?;
-        }
-    }
-
-    /// Writes the sheets down, and has them sent once they are durable.
-    pub(crate) fn dispatch(
-        &self,
-        round: u64,
-        naming: Option<Naming>,
-        signing: Signing,
-        register: &mut Register,
-    ) -> Vec<Ticket> {
-        if let Some(naming) = naming {
-            let request = Arc::new(naming.carried_by(&signing));
-            register.names.remember(round, &request);
-            self.0.journal.append(round, JournalRecord::Named(request));
-        }
-        let Signing {
-            fresh,
-            orders_by_sheet,
-        } = signing;
-        for sheet in &fresh {
-            self.0.subscription.note_sheet(round);
-            self.0
-                .journal
-                .append(round, JournalRecord::Sheet(sheet.clone()));
-        }
-        let tickets = self.send_after_sync(fresh.clone(), orders_by_sheet);
-        // The disk can work meanwhile. No other sheet is signed before this is done, since we hold
-        // the register.
-        for sheet in &fresh {
-            register.remember(sheet);
-        }
-        tickets
-    }
-
-    /// Sends the fresh sheets once all that has been journaled is durable.
-    pub(crate) fn send_after_sync(
-        &self,
-        fresh: Vec<Arc<SheetWithValues>>,
-        orders_by_sheet: BTreeMap<SheetId, Vec<usize>>,
-    ) -> Vec<Ticket> {
-        let mut commands = vec![Command::Post(fresh)];
-        let mut tickets = Vec::new();
-        for (sheet, orders) in orders_by_sheet {
-            let (waiter, verdict) = oneshot::channel();
-            commands.push(Command::Await(sheet, waiter));
-            tickets.push(Ticket {
-                sheet,
-                orders,
-                is_repeat: false,
-                verdict,
-            });
-        }
-        let submitter = self.0.submitter.clone();
-        let send = move || {
-            for command in commands {
-                submitter.send(command).ok();
-            }
-        };
-        // If a sheet left before it was durable, a crash could make us sign another under the same
-        // version, which is equivocation.
-        self.0.journal.after_sync(send);
-        tickets
-    }
 }
 
 impl Setting {
-    fn shard(&self) -> Shard {
-        self.client.intake_shard(self.window)
-    }
-
     /// Runs the sender's program on each order, on many threads if there are many.
     async fn draft_all(self: &Arc<Self>, orders: Vec<Order>) -> Result<Vec<Draft>, Error> {
         let count = orders.len();
@@ -452,40 +306,35 @@ impl Setting {
         };
         let value = value.and_then(|value| serde_json::to_string(&value).ok());
         Ok(Draft {
-            row: Row {
-                bid,
-                value,
-                prepared,
-                orders: vec![index],
-                floor: None,
-            },
+            order: index,
+            bid,
             needs_version: version.is_none(),
+            value,
+            prepared,
         })
     }
 
-    /// `origin` is that of a sheet whose versions we choose.
+    /// `chosen` gives the origin of a sheet whose versions we choose.
     fn sign(
         &self,
-        mut drafts: Vec<Draft>,
-        origin: ChosenOrigin,
+        drafts: &[Draft],
+        chosen: ChosenOrigin,
         register: &mut Register,
     ) -> Result<Signing, Error> {
         let mut signing = Signing::default();
         // Read while we hold the register, so that nothing in it comes from a later range of ours.
         let floor = self.client.0.ranges.floor(self.window.round);
-        let slot_of = |draft: &Draft| {
-            let bid = &draft.row.bid;
-            (bid.auction, bid.input, bid.slot)
-        };
+        let chosen = chosen(self.client.0.ranges.ours(floor));
+        let slot_of = |draft: &&Draft| (draft.bid.auction, draft.bid.input, draft.bid.slot);
+        let mut drafts = Vec::from_iter(drafts);
         // The sort is stable, so of two orders for one slot the later gets the higher version.
         drafts.sort_by_cached_key(slot_of);
-        let mut drafts = drafts.into_iter().peekable();
 
         let mut piles: BTreeMap<usize, Vec<Row>> = BTreeMap::new();
         // The rows for one slot.
         let mut neighbours = Vec::new();
-        while let Some(slot_id) = drafts.peek().map(slot_of) {
-            while let Some(draft) = drafts.next_if(|draft| slot_of(draft) == slot_id) {
+        for of_slot in drafts.chunk_by(|one, other| slot_of(one) == slot_of(other)) {
+            for draft in of_slot {
                 self.take(draft, floor, &mut neighbours, register, &mut signing)?;
             }
             // Two bids with one slot and version cannot share a sheet, so the second goes on
@@ -505,9 +354,9 @@ impl Setting {
         }
 
         let rows_max = self.rows_max();
-        for mut pile in piles.into_values() {
-            for rows in pile.chunks_mut(rows_max) {
-                let sheet = Arc::new(self.fill(self.shard(), rows, origin, &mut register.random));
+        for pile in piles.into_values() {
+            for rows in pile.chunks(rows_max) {
+                let sheet = Arc::new(self.fill(rows, chosen, &mut register.random));
                 let orders = rows.iter().flat_map(|row| &row.orders);
                 signing
                     .orders_by_sheet
@@ -530,18 +379,19 @@ impl Setting {
 
     /// Adds a row to those for its slot, unless one of them or an earlier sheet says the very
     /// same.
-    fn take(
+    fn take<'a>(
         &self,
-        draft: Draft,
+        draft: &'a Draft,
         floor: u64,
-        neighbours: &mut Vec<Row>,
+        neighbours: &mut Vec<Row<'a>>,
         register: &Register,
         signing: &mut Signing,
     ) -> Result<(), Error> {
-        let Draft {
-            mut row,
-            needs_version,
-        } = draft;
+        let mut row = Row {
+            draft,
+            bid: draft.bid,
+            orders: vec![draft.order],
+        };
         let Bid {
             auction,
             input,
@@ -549,7 +399,7 @@ impl Setting {
             ..
         } = row.bid;
         let earlier = register.versions((self.window, auction, input, slot));
-        if needs_version {
+        if draft.needs_version {
             // The highest version counts, and a second bid under a used one would be equivocation.
             // A value that has not changed gets a new version too, or everybody would see that.
             let mut highest = floor;
@@ -560,24 +410,23 @@ impl Setting {
                 highest = highest.max(other.bid.version);
             }
             let Some(version) = self.client.version_after(highest, floor) else {
-                let complaint = (row.orders[0], "this slot has run out of versions".into());
+                let complaint = (draft.order, "this slot has run out of versions".into());
                 return Err(Error::Orders(vec![complaint]));
             };
             row.bid.version = version;
-            row.floor = Some(floor);
         }
 
         // The same order again must share the first one's sheet. A new sheet would have a new pad,
         // and so look like another bid under the same version.
         for (signed, index) in earlier {
-            if signed.sheet.header.bids[*index] == row.bid && signed.values[*index] == row.value {
+            if signed.sheet.header.bids[*index] == row.bid && signed.values[*index] == draft.value {
                 let orders = signing.orders_by_sheet.entry(signed.id).or_default();
                 orders.extend(row.orders);
                 return Ok(());
             }
         }
         for other in neighbours.iter_mut() {
-            if other.bid == row.bid && other.value == row.value {
+            if other.bid == row.bid && other.draft.value == draft.value {
                 other.orders.extend(row.orders);
                 return Ok(());
             }
@@ -647,23 +496,17 @@ impl Setting {
     }
 
     /// Encrypts and signs the rows as one sheet.
-    fn fill(
-        &self,
-        shard: Shard,
-        rows: &mut [Row],
-        origin: ChosenOrigin,
-        random: &mut Rng,
-    ) -> SheetWithValues {
+    fn fill(&self, rows: &[Row], chosen: Origin, random: &mut Rng) -> SheetWithValues {
         let mut plaintext = Vec::new();
         let mut secret = Vec::new();
-        for prepared in rows.iter().filter_map(|row| row.prepared.as_ref()) {
+        for prepared in rows.iter().filter_map(|row| row.draft.prepared.as_ref()) {
             plaintext.extend_from_slice(&prepared.clear);
             secret.extend_from_slice(&prepared.sealed);
         }
         let header = Header {
             program: self.client.program().hash,
             epoch: self.epoch,
-            shard,
+            shard: self.client.intake_shard(self.window),
             party: self.client.party(),
             salt: random.random(),
             bids: rows.iter().map(|row| row.bid).collect(),
@@ -675,13 +518,12 @@ impl Setting {
         // The pad follows from the header, whose salt is fresh, so no two sheets share a pad.
         self.pad_keys.encrypt(&header.digest(genesis), &mut secret);
         let sheet = Sheet::sign(header, secret.into(), genesis, &self.client.0.key);
-        let floor = rows.iter().find_map(|row| row.floor);
-        let range = floor.map(|floor| self.client.0.ranges.ours(floor));
+        let has_chosen = rows.iter().any(|row| row.draft.needs_version);
         SheetWithValues {
             id: sheet.id(genesis),
             sheet,
-            origin: range.map_or(Origin::Given, origin),
-            values: rows.iter_mut().map(|row| row.value.take()).collect(),
+            origin: if has_chosen { chosen } else { Origin::Given },
+            values: rows.iter().map(|row| row.draft.value.clone()).collect(),
         }
     }
 }

@@ -8,9 +8,9 @@
 
 use crate::{
     Client, Error, Ticket, Verdict,
-    bidding::Signing,
     journal::{JournalRecord, Subject},
     register::Register,
+    signing::Signing,
 };
 use bulkhead_primitives::{Digest, Window};
 use bulkhead_protocol::sheet::SheetId;

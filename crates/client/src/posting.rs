@@ -4,12 +4,12 @@
 
 use crate::{
     Client, Error, RequestName, Ticket,
-    bidding::{Chooser, ChosenOrigin, Signing, check_given_versions},
     journal::{Origin, SheetWithValues, Subject},
     names::Naming,
     quorum_rpc::{Answers, repeated},
     recovery::Patience,
     register::Register,
+    signing::{Chooser, ChosenOrigin, Manner, Signing, check_given_versions},
     terms::{self, PreparedTerms, TermsKeys},
 };
 use bulkhead_primitives::{SeedEpoch, Shard, Window};
@@ -20,6 +20,7 @@ use bulkhead_protocol::{
     terms::PostingId,
 };
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rand::RngExt;
 use serde_json::Value as Json;
 use std::{collections::BTreeMap, sync::Arc};
@@ -80,9 +81,12 @@ impl SignedPostings {
         }
     }
 
-    fn promise(&mut self, window: Window, post: &Post) {
-        let highest = self.promised.entry((window, post.reference)).or_default();
-        *highest = post.version.unwrap_or(0).max(*highest);
+    fn promise(&mut self, window: Window, posting: &Posting) {
+        let highest = self
+            .promised
+            .entry((window, posting.reference))
+            .or_default();
+        *highest = posting.version.max(*highest);
     }
 
     pub fn forget_before(&mut self, window: Window) {
@@ -90,11 +94,22 @@ impl SignedPostings {
         self.promised = self.promised.split_off(&(window, 0));
     }
 
+    /// Whether the reference has any version.
+    pub fn has(&self, window: Window, reference: u64) -> bool {
+        self.signed.contains_key(&(window, reference))
+    }
+
     fn versions(&self, window: Window, reference: u64) -> &[(Posting, SheetId)] {
         self.signed
             .get(&(window, reference))
             .map_or(&[], Vec::as_slice)
     }
+}
+
+/// The posting that each of some posts comes to, and who has chosen their versions.
+struct Versioned {
+    postings: Vec<Posting>,
+    origin: Origin,
 }
 
 /// A posting that is ready for a sheet.
@@ -120,7 +135,7 @@ impl Client {
         &self,
         window: Window,
         name: Option<RequestName>,
-        mut posts: Vec<Post>,
+        posts: Vec<Post>,
     ) -> Result<Vec<Ticket>, Error> {
         check_given_versions(posts.iter().map(|post| post.version))?;
         let subject = |post: &Post| (Subject::Posting(post.reference), post.parameters.is_none());
@@ -138,48 +153,59 @@ impl Client {
         let (epoch, _) = self.listing(window.round, &[]).await;
         // Operators take it that a party with a sheet in a round has that round's pad keys.
         self.keys_and_range(shard, epoch, chooser).await?;
-        let strict_quota = self.strict_quota(window.round);
         let chosen = self.recover_to_sign(shard, chooser).await;
 
-        let origin;
-        let mut register;
+        let mut manner = Manner {
+            window,
+            range_in: chooser.range_in(window),
+            naming,
+            is_heavy: false,
+        };
+        let client = self.clone();
         if terms.iter().all(Vec::is_empty) {
-            register = self.lock_with_range(shard, chooser).await?;
-            origin = self.give_versions(window, &mut posts, chosen, &register)?;
-        } else {
-            let saving = self.save_terms(shard, &mut posts, terms, chooser, chosen);
-            origin = saving.await?;
-            register = self.0.register.clone().lock_owned().await;
+            let sign = move |register: &mut Register| {
+                let versioned = client.give_versions(window, &posts, chosen, register)?;
+                Ok(client.sign_posts(shard, epoch, &versioned, register))
+            };
+            return self.sign_and_send(manner, sign).await;
         }
-        // The first of its name may have been on its way here all this while.
-        if let Some(tickets) = self.repeat_in(&register, window.round, naming)? {
-            return Ok(tickets);
-        }
+        let saving = self.save_terms(window, posts, terms, chooser, chosen);
+        let versioned = saving.await?;
+        manner.range_in = None;
+        let sign = move |register: &mut Register| {
+            Ok(client.sign_posts(shard, epoch, &versioned, register))
+        };
+        self.sign_and_send(manner, sign).await
+    }
+
+    fn sign_posts(
+        &self,
+        shard: Shard,
+        epoch: SeedEpoch,
+        versioned: &Versioned,
+        register: &Register,
+    ) -> Signing {
         let mut signing = Signing::default();
-        let rows = new_rows(shard, posts, &register, &mut signing);
+        let rows = new_rows(shard, &versioned.postings, register, &mut signing);
         for rows in cut_into_sheets(rows) {
-            let sheet = Arc::new(self.sign_postings(shard, epoch, origin, &rows));
+            let sheet = Arc::new(self.sign_postings(shard, epoch, versioned.origin, &rows));
             let posts = rows.into_iter().flat_map(|row| row.posts);
             signing.orders_by_sheet.insert(sheet.id, posts.collect());
             signing.fresh.push(sheet);
         }
-        register
-            .spending
-            .check_room(window, &signing, strict_quota)?;
-        Ok(self.dispatch(window.round, naming, signing, &mut register))
+        signing
     }
 
-    /// Gives the posts their versions, and waits until the terms of each are saved. Returns the origin
-    /// of those versions.
+    /// Gives the posts their versions, and waits until the terms of each are saved.
     async fn save_terms(
         &self,
-        shard: Shard,
-        posts: &mut [Post],
+        window: Window,
+        posts: Vec<Post>,
         terms: Vec<Vec<PreparedTerms>>,
         chooser: Chooser,
         chosen: ChosenOrigin,
-    ) -> Result<Origin, Error> {
-        let running = self.intake_shard(running_window(shard.window));
+    ) -> Result<Versioned, Error> {
+        let running = self.intake_shard(running_window(window));
         // Seeds may be renewed between the two rounds.
         let (epoch, _) = self.listing(running.window.round, &[]).await;
         let pad_keys = self.keys_and_range(running, epoch, Chooser::Caller).await?;
@@ -196,24 +222,33 @@ impl Client {
         }
         let chosen_terms = self.recover_to_sign(running, chooser).await;
 
-        let mut register = self.lock_with_range(shard, chooser).await?;
-        let origin = self.give_versions(shard.window, posts, chosen, &register)?;
-        let mut with_terms = Vec::new();
-        for (index, (post, terms)) in posts.iter().zip(terms).enumerate() {
-            if let (Some(version), Some(parameters)) = (post.version, &post.parameters) {
-                let posting = PostingId::new(post.reference, version, parameters);
-                with_terms.push((index, posting, terms));
+        let last_signed = Arc::new(Mutex::new(None));
+        let signed = last_signed.clone();
+        let client = self.clone();
+        let sign = move |register: &mut Register| {
+            let versioned = client.give_versions(window, &posts, chosen, register)?;
+            let mut with_terms = Vec::new();
+            for (index, (posting, terms)) in versioned.postings.iter().zip(&terms).enumerate() {
+                // Other calls go on while we wait, and must take higher versions than these.
+                register.postings.promise(window, posting);
+                if let Some(parameters) = &posting.parameters {
+                    let id = PostingId::new(posting.reference, posting.version, parameters);
+                    with_terms.push((index, id, &terms[..]));
+                }
             }
-        }
-        let terms_origin = origin.range().map_or(Origin::Given, chosen_terms);
-        let tickets = self.send_terms(&keys, with_terms, terms_origin, &mut register)?;
-        // Other calls go on meanwhile, and must take higher versions than these.
-        for post in posts {
-            register.postings.promise(shard.window, post);
-        }
-        drop(register);
+            let origin = versioned.origin.range().map_or(Origin::Given, chosen_terms);
+            *signed.lock() = Some(versioned);
+            client.sign_all_terms(&keys, with_terms, origin, register)
+        };
+        let manner = Manner {
+            window: running.window,
+            range_in: chooser.range_in(window),
+            naming: None,
+            is_heavy: false,
+        };
+        let tickets = self.sign_and_send(manner, sign).await?;
         terms::await_saved(tickets).await?;
-        Ok(origin)
+        last_signed.lock().take().ok_or(Error::Stopped)
     }
 
     /// Gives each post that has no version one above all that its reference has had. The highest
@@ -221,29 +256,36 @@ impl Client {
     fn give_versions(
         &self,
         window: Window,
-        posts: &mut [Post],
+        posts: &[Post],
         chosen: ChosenOrigin,
         register: &Register,
-    ) -> Result<Origin, Error> {
+    ) -> Result<Versioned, Error> {
         // Read while we hold the register, so that nothing in it comes from a later range of ours.
         let floor = self.0.ranges.floor(window.round);
+        let mut postings = Vec::new();
         let mut origin = Origin::Given;
         let mut highest_by_reference = BTreeMap::new();
-        for (index, post) in posts.iter_mut().enumerate() {
+        for (index, post) in posts.iter().enumerate() {
             let highest = highest_by_reference
                 .entry(post.reference)
                 .or_insert_with(|| floor.max(highest_version(window, post.reference, register)));
-            if post.version.is_none() {
-                post.version = self.version_after(*highest, floor);
+            let mut version = post.version;
+            if version.is_none() {
+                version = self.version_after(*highest, floor);
                 origin = chosen(self.0.ranges.ours(floor));
             }
-            let Some(version) = post.version else {
+            let Some(version) = version else {
                 let complaint = (index, "this reference has run out of versions".into());
                 return Err(Error::Orders(vec![complaint]));
             };
             *highest = version.max(*highest);
+            postings.push(Posting {
+                reference: post.reference,
+                version,
+                parameters: post.parameters.clone(),
+            });
         }
-        Ok(origin)
+        Ok(Versioned { postings, origin })
     }
 
     /// The terms of each post, unless some post is bad.
@@ -413,23 +455,17 @@ fn highest_version(window: Window, reference: u64, register: &Register) -> u64 {
 }
 
 /// The rows that need a new sheet, in order of reference and version. A post that an earlier sheet
-/// has already goes into `signing` under that sheet. Every post has its version by now.
+/// has already goes into `signing` under that sheet.
 fn new_rows(
     shard: Shard,
-    posts: Vec<Post>,
+    postings: &[Posting],
     register: &Register,
     signing: &mut Signing,
 ) -> Vec<Row> {
     let mut rows_by_reference: BTreeMap<u64, Vec<Row>> = BTreeMap::new();
-    for (index, post) in posts.into_iter().enumerate() {
-        let earlier = register.postings.versions(shard.window, post.reference);
-        let rows = rows_by_reference.entry(post.reference).or_default();
-        let posting = Posting {
-            reference: post.reference,
-            version: post.version.unwrap_or(0),
-            parameters: post.parameters,
-        };
-
+    for (index, posting) in postings.iter().cloned().enumerate() {
+        let earlier = register.postings.versions(shard.window, posting.reference);
+        let rows = rows_by_reference.entry(posting.reference).or_default();
         // The same post again must share the first one's sheet, or it would be equivocation too.
         if let Some((_, sheet)) = earlier.iter().find(|(signed, _)| *signed == posting) {
             let posts = signing.orders_by_sheet.entry(*sheet).or_default();

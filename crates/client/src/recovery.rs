@@ -2,10 +2,10 @@
 
 use crate::{
     Client, Error,
-    bidding::{Chooser, ChosenOrigin, Signing},
     journal::{Origin, SheetWithValues, Subject},
     own_sheets::has_opened,
     register::Register,
+    signing::{Chooser, ChosenOrigin, Signing},
 };
 use bulkhead_host::Task;
 use bulkhead_primitives::{Instant, Shard, Window};
@@ -218,6 +218,8 @@ impl Client {
         let held = register.sheet_ids(shard.window);
         // Some may have been signed by this very process, while it was asking.
         fresh.retain(|sheet| !held.contains(&sheet.id));
+        // A posting must be known before its withdrawal, or both would count against the quota.
+        fresh.sort_by_cached_key(|sheet| sheet.versions().map(|(_, version)| version).min());
         for _ in &fresh {
             tracing::info!(path = "sheet-recovered", %shard, "took back a sheet that the disk lacked");
         }

@@ -48,9 +48,9 @@ impl Register {
             .entry(shard.window)
             .or_default()
             .insert(signed.id);
+        self.spending.remember(&signed.sheet.header, &self.postings);
         self.postings.remember(signed);
         self.terms.remember(signed);
-        self.spending.remember(&signed.sheet.header);
         for (row, bid) in bids.iter().enumerate() {
             let slot_id = (shard.window, bid.auction, bid.input, bid.slot);
             self.bids

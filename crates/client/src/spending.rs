@@ -1,59 +1,75 @@
-//! Signing nothing beyond a strict quota: rule Q1 of `docs/protocol.md`.
+//! Signing nothing beyond a strict quota: rules Q1 and Q4 of `docs/protocol.md`.
 //!
 //! Honest operators would refuse the excess, but a cheater could put it into its book. With enough
 //! of that the party would have overdrawn, and its saved bids would not stand either.
+//!
+//! So a process counts the rows that its party is known to have signed. Since cheaters may hide others from
+//! it, it also signs only rows that it has [drawn](bulkhead_protocol::draws). What a process has drawn and
+//! not signed is lost when it ends. It draws ahead only half of what its party can still afford to lose,
+//! so no number of restarts takes anything from the quota itself.
 
-use crate::{Error, bidding::Signing};
+use crate::{Error, posting::SignedPostings, signing::Signing};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
-    limits::Quota,
+    draws::{Draw, Need, Rows},
+    limits::{QUOTAS_MAX, Quota},
     sheet::{Header, Refusal},
 };
 use std::collections::BTreeMap;
 
 /// What this party is known to have signed in each window, whatever became of it.
 #[derive(Default)]
-pub(crate) struct Spending(BTreeMap<Window, Spent>);
+pub(crate) struct Spending(BTreeMap<Window, Rows>);
 
-#[derive(Default, Clone, Copy)]
-struct Spent {
-    bids: u64,
-    postings: u64,
-}
-
-impl Spent {
-    fn add(&mut self, header: &Header) {
-        self.bids += header.bids_and_terms() as u64;
-        self.postings += header.postings.len() as u64;
+/// What a sheet adds to the counts by which a party can overdraw. A withdrawal adds nothing, unless it is
+/// the first row to name its reference.
+fn rows_of(header: &Header, known: &SignedPostings) -> Rows {
+    let bids = header.bids.iter().filter(|bid| !bid.withdrawn).count();
+    let postings = header.postings.iter().filter(|posting| {
+        posting.parameters.is_some() || !known.has(header.shard.window, posting.reference)
+    });
+    Rows {
+        bids: (bids + header.terms.len()) as u64,
+        postings: postings.count() as u64,
     }
 }
 
 impl Spending {
-    pub fn remember(&mut self, header: &Header) {
-        self.0.entry(header.shard.window).or_default().add(header);
+    /// `known` must not have the sheet yet.
+    pub fn remember(&mut self, header: &Header, known: &SignedPostings) {
+        let spent = self.0.entry(header.shard.window).or_default();
+        *spent = spent.saturating_add(rows_of(header, known));
     }
 
     pub fn forget_before(&mut self, window: Window) {
         self.0 = self.0.split_off(&window);
     }
 
+    /// What it takes to sign nothing yet.
+    pub fn nothing(&self, window: Window, quota: Quota) -> Expense {
+        Expense {
+            quota,
+            spent: self.0.get(&window).copied().unwrap_or_default(),
+            rows: Rows::default(),
+        }
+    }
+
     /// Fails if the fresh sheets do not fit. They must then never leave this process.
     pub fn check_room(
         &self,
         window: Window,
+        quota: Quota,
         signing: &Signing,
-        strict_quota: Option<Quota>,
-    ) -> Result<(), Error> {
-        let Some(quota) = strict_quota else {
-            return Ok(());
-        };
-        let mut spent = self.0.get(&window).copied().unwrap_or_default();
+        known: &SignedPostings,
+    ) -> Result<Expense, Error> {
+        let mut expense = self.nothing(window, quota);
         for fresh in &signing.fresh {
-            let header = &fresh.sheet.header;
-            spent.add(header);
-            let refusal = if header.bids_and_terms() > 0 && spent.bids > quota.bids {
+            let rows = rows_of(&fresh.sheet.header, known);
+            expense.rows = expense.rows.saturating_add(rows);
+            let total = expense.spent.saturating_add(expense.rows);
+            let refusal = if rows.bids > 0 && total.bids > quota.bids {
                 Refusal::OverBidQuota(quota.bids)
-            } else if !header.postings.is_empty() && spent.postings > quota.postings {
+            } else if rows.postings > 0 && total.postings > quota.postings {
                 Refusal::OverPostingQuota(quota.postings)
             } else {
                 continue;
@@ -62,6 +78,100 @@ impl Spending {
             let complaints = orders.map(|order| (*order, refusal.to_string()));
             return Err(Error::Orders(complaints.collect()));
         }
-        Ok(())
+        expense.rows = expense.if_limited(expense.rows);
+        Ok(expense)
+    }
+}
+
+/// Rows that are about to be signed, and that fit the quota as far as we know.
+#[derive(Clone, Copy)]
+pub(crate) struct Expense {
+    quota: Quota,
+    /// What the party is known to have signed before them.
+    spent: Rows,
+    /// Only of the kinds that the quota limits.
+    rows: Rows,
+}
+
+impl Expense {
+    fn if_limited(&self, rows: Rows) -> Rows {
+        let if_limited = |rows, quota| if quota == u64::MAX { 0 } else { rows };
+        Rows {
+            bids: if_limited(rows.bids, self.quota.bids),
+            postings: if_limited(rows.postings, self.quota.postings),
+        }
+    }
+}
+
+/// Whether a draw is for more than is about to be signed.
+#[derive(Clone, Copy)]
+pub(crate) enum Margin {
+    Affordable,
+    None,
+}
+
+/// What this process has drawn in one window.
+#[derive(Default, Clone, Copy)]
+pub(crate) struct Drawn {
+    /// Where its last draw ends.
+    until: Rows,
+    total: Rows,
+    unsigned: Rows,
+    /// A process that [takes stock](crate::Client::take_stock) means to go on signing, even when no operator
+    /// answers. Any other may end after this request, so it draws ahead only as much as it has drawn before.
+    pub is_stocked: bool,
+}
+
+impl Drawn {
+    pub fn covers(&self, expense: &Expense) -> bool {
+        expense.rows.saturating_sub(self.unsigned) == Rows::default()
+    }
+
+    /// False, and takes nothing, unless it [covers](Self::covers) them.
+    pub fn take(&mut self, expense: &Expense) -> bool {
+        let is_covered = self.covers(expense);
+        if is_covered {
+            self.unsigned = self.unsigned.saturating_sub(expense.rows);
+        }
+        is_covered
+    }
+
+    pub fn add(&mut self, draw: Draw) {
+        self.until = self.until.max(draw.until);
+        self.total = self.total.saturating_add(draw.rows());
+        self.unsigned = self.unsigned.saturating_add(draw.rows());
+    }
+
+    /// What to draw, if other processes have drawn up to `taken`.
+    pub fn need(&self, window: Window, expense: &Expense, margin: Margin, taken: Rows) -> Need {
+        let from = self.until.max(taken);
+        let rows_of_kind = |of: fn(Rows) -> u64, quota: u64| {
+            let wanted = of(expense.rows);
+            let spent = of(expense.spent);
+            let lost = of(from).saturating_sub(spent + of(self.unsigned));
+            let affordable = quota.saturating_mul(QUOTAS_MAX - 1).saturating_sub(lost);
+            let ahead = match margin {
+                Margin::Affordable if self.is_stocked => affordable / 2,
+                Margin::Affordable => of(self.total).min(affordable / 2),
+                Margin::None => 0,
+            };
+            let ahead = ahead.min(quota.saturating_sub(spent + wanted));
+            (wanted + ahead).saturating_sub(of(self.unsigned))
+        };
+        let Quota { bids, postings, .. } = expense.quota;
+        let rows = expense.if_limited(Rows {
+            bids: rows_of_kind(|rows| rows.bids, bids),
+            postings: rows_of_kind(|rows| rows.postings, postings),
+        });
+        Need {
+            round: window.round,
+            stage: window.stage,
+            from,
+            rows,
+            ceiling: Rows {
+                bids: bids.saturating_mul(QUOTAS_MAX),
+                postings: postings.saturating_mul(QUOTAS_MAX),
+            },
+        }
     }
 }

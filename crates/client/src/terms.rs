@@ -6,9 +6,9 @@
 
 use crate::{
     Client, Error, Fate, Post, Ticket,
-    bidding::Signing,
     journal::{Origin, SheetWithValues},
     register::Register,
+    signing::Signing,
 };
 use bulkhead_engine::{Participant, PreparedBid};
 use bulkhead_mpc_core::PadKeys;
@@ -66,8 +66,8 @@ pub(crate) struct PreparedTerms {
 }
 
 /// Terms that are ready for a sheet.
-struct Row {
-    terms: PreparedTerms,
+struct Row<'a> {
+    terms: &'a PreparedTerms,
     /// The indexes of the posts that they belong to.
     posts: Vec<usize>,
 }
@@ -140,14 +140,14 @@ impl Client {
         Ok(all)
     }
 
-    /// Signs the terms of each post that has any, and sends them. `posts` has each post's index.
-    pub(crate) fn send_terms(
+    /// Signs the terms of each post that has any. `posts` has each post's index.
+    pub(crate) fn sign_all_terms(
         &self,
         keys: &TermsKeys,
-        posts: Vec<(usize, PostingId, Vec<PreparedTerms>)>,
+        posts: Vec<(usize, PostingId, &[PreparedTerms])>,
         origin: Origin,
-        register: &mut Register,
-    ) -> Result<Vec<Ticket>, Error> {
+        register: &Register,
+    ) -> Result<Signing, Error> {
         let mut signing = Signing::default();
         let mut rows: BTreeMap<Terms, Row> = BTreeMap::new();
         for (index, posting, all) in posts {
@@ -195,11 +195,7 @@ impl Client {
                 .insert(sheet.id, posts.copied().collect());
             signing.fresh.push(sheet);
         }
-        let strict_quota = self.strict_quota(keys.window.round);
-        register
-            .spending
-            .check_room(keys.window, &signing, strict_quota)?;
-        Ok(self.dispatch(keys.window.round, None, signing, register))
+        Ok(signing)
     }
 
     fn sign_terms(

@@ -1,4 +1,4 @@
-//! Reserving the versions that this process may choose: rules V1, V3, V4 and A1 of `docs/protocol.md`.
+//! Reserving the versions that this process may choose: rules V1, V3, V4, A1 and Q4 of `docs/protocol.md`.
 //! [`bulkhead_protocol::versions`] says why they are above those of every earlier reservation.
 //!
 //! Another process of the party may reserve a higher range at any time. A worker sends each grant on
@@ -6,11 +6,17 @@
 //! case it was out of reach just then, it also reserves anew for each window, and `rivals` checks
 //! each sheet.
 
-use crate::{Client, Error, quorum_rpc::Inquiry, submitter::show_to_its_signer};
+use crate::{
+    Client, Error,
+    quorum_rpc::Inquiry,
+    spending::{Drawn, Expense, Margin},
+    submitter::show_to_its_signer,
+};
 use bulkhead_primitives::{Instant, OperatorId, PublicKey, Roster, Shard, Window};
 use bulkhead_protocol::{
     appeal::{Appeal, Ruling},
     bidder::{Reply, Request},
+    draws::{Draw, Rows},
     incarnation::Scope,
     timing,
     versions::{self, Mark, Reservation, Reserved, Reserving, VersionRange},
@@ -41,6 +47,7 @@ struct State {
     floors: BTreeMap<u64, u64>,
     /// The windows for which we have reserved.
     windows: BTreeSet<Window>,
+    drawn: BTreeMap<Window, Drawn>,
     /// The last grant to another process that each operator has told of. It may be made up.
     overheard: BTreeMap<OperatorId, Reservation>,
     /// Held alone while we reserve, since two attempts at once would outbid each other.
@@ -142,12 +149,25 @@ impl Ranges {
     pub fn forget_before(&self, window: Window) {
         let mut state = self.state.lock();
         state.windows = state.windows.split_off(&window);
+        state.drawn = state.drawn.split_off(&window);
         state.attempts = state.attempts.split_off(&window);
         state.floors = state.floors.split_off(&window.round);
     }
 
-    fn note_reserved(&self, window: Window, floor: u64) {
+    /// Counts these rows as signed. False, and counts nothing, unless this process has drawn them.
+    pub fn take_drawn(&self, window: Window, expense: &Expense) -> bool {
+        self.with_drawn(window, |drawn| drawn.take(expense))
+    }
+
+    fn with_drawn<T>(&self, window: Window, action: impl FnOnce(&mut Drawn) -> T) -> T {
+        action(self.state.lock().drawn.entry(window).or_default())
+    }
+
+    fn note_reserved(&self, window: Window, Granted { floor, draw }: Granted) {
         let mut state = self.state.lock();
+        if let Some(draw) = draw {
+            state.drawn.entry(window).or_default().add(draw);
+        }
         let last = state.floors.entry(window.round).or_default();
         *last = floor.max(*last);
         state.windows.insert(window);
@@ -162,8 +182,45 @@ impl Client {
     /// Sees to it that we have a range to use in this shard. If we have one, it asks no operator.
     /// The round must be known to have opened, or the wait for that would hold up earlier ones.
     pub(crate) async fn secure_range(&self, shard: Shard) -> Result<(), Error> {
-        if self.has_range(shard) {
-            return Ok(());
+        self.secure(shard, None, || self.has_range(shard)).await?;
+        Ok(())
+    }
+
+    /// The same, and under a strict quota it draws rows ahead.
+    pub(crate) async fn stock_up(&self, shard: Shard) -> Result<(), Error> {
+        let window = shard.window;
+        let Some(quota) = self.strict_quota(window.round) else {
+            return self.secure_range(shard).await;
+        };
+        let expense = self.0.register.lock().await.spending.nothing(window, quota);
+        let wants_rows = |drawn: &mut Drawn| {
+            let was_stocked = std::mem::replace(&mut drawn.is_stocked, true);
+            let need = drawn.need(window, &expense, Margin::Affordable, Rows::default());
+            !was_stocked && need.rows != Rows::default()
+        };
+        if !self.0.ranges.with_drawn(window, wants_rows) {
+            return self.secure_range(shard).await;
+        }
+        self.secure(shard, Some(expense), || false).await?;
+        Ok(())
+    }
+
+    /// Draws what we lack of these rows. False if the party's processes have drawn too much for that.
+    pub(crate) async fn draw(&self, shard: Shard, expense: Expense) -> Result<bool, Error> {
+        let ranges = &self.0.ranges;
+        let is_done = || ranges.with_drawn(shard.window, |drawn| drawn.covers(&expense));
+        self.secure(shard, Some(expense), is_done).await
+    }
+
+    /// Reserves, unless that `is_done` by the time that it is our turn. False if the expense cannot be drawn.
+    async fn secure(
+        &self,
+        shard: Shard,
+        expense: Option<Expense>,
+        is_done: impl Fn() -> bool,
+    ) -> Result<bool, Error> {
+        if is_done() {
+            return Ok(true);
         }
         let ranges = &self.0.ranges;
         let (attempt, turn) = ranges.with(|state| {
@@ -171,20 +228,17 @@ impl Client {
             (attempt.clone(), state.turn.clone())
         });
         let _attempt = attempt.lock().await;
-        if self.has_range(shard) {
-            return Ok(());
+        if is_done() {
+            return Ok(true);
         }
         // We stay in line for the turn while we appeal, so `hold_back` and `finish_reserving` see us.
         let _turn = tokio::select! {
             biased;
             turn = turn.write() => turn,
-            floor = self.appeal_out_of_turn(shard) => {
-                ranges.note_reserved(shard.window, floor);
-                return Ok(());
-            }
+            is_granted = self.appeal_out_of_turn(shard, expense) => return Ok(is_granted),
         };
-        if self.has_range(shard) {
-            return Ok(());
+        if is_done() {
+            return Ok(true);
         }
         // Or the next process on this folder would take us for a rival to an earlier one's sheets.
         if ranges.with(|state| state.needs_sync) {
@@ -193,19 +247,17 @@ impl Client {
         }
         let asking = Arc::new(());
         ranges.with(|state| state.asking = Arc::downgrade(&asking));
-        let floor = self.reserve(shard, Means::Any).await;
-        ranges.note_reserved(shard.window, floor);
-        Ok(())
+        Ok(self.reserve(shard, expense, Means::Any).await)
     }
 
     /// The attempt that has the turn may never end, and its appeal moves no close but its own window's.
-    async fn appeal_out_of_turn(&self, shard: Shard) -> u64 {
+    async fn appeal_out_of_turn(&self, shard: Shard, expense: Option<Expense>) -> bool {
         // Until somebody asks, we may be waiting for `hold_back`, which must not be passed.
         let is_asking = |state: &mut State| state.asking.strong_count() > 0;
         loop {
             self.0.host.sleep(self.0.rpc.timeout(timing::HEDGE)).await;
             if self.0.ranges.with(is_asking) {
-                return self.reserve(shard, Means::AppealOnly).await;
+                return self.reserve(shard, expense, Means::AppealOnly).await;
             }
         }
     }
@@ -243,7 +295,45 @@ impl Client {
         )
     }
 
-    async fn reserve(&self, shard: Shard, means: Means) -> u64 {
+    /// False if the expense cannot be drawn.
+    async fn reserve(&self, shard: Shard, expense: Option<Expense>, means: Means) -> bool {
+        // Another process may draw at the same time, and leave less room than the margin was cut for.
+        for margin in [Margin::Affordable, Margin::None] {
+            if let Some(granted) = self.ask_for_range(shard, expense, margin, means).await {
+                self.0.ranges.note_reserved(shard.window, granted);
+                return true;
+            }
+        }
+        false
+    }
+
+    /// How far other processes have drawn in the shard's window, by one operator's answer.
+    fn drawn_by_others(&self, shard: Shard, answer: &Reserved, mut taken: Rows) -> Rows {
+        let Window { round, stage, .. } = shard.window;
+        for grant in &answer.drawn {
+            if let Some(draw) = grant.draw()
+                && (draw.round, draw.stage) == (round, stage)
+                && grant.mark() != self.0.ranges.mark
+                && taken.max(draw.until) != taken
+            {
+                // Otherwise a cheater could use up the party's quota.
+                if !grant.verify(self.roster(), Scope::of(shard), self.0.key.public()) {
+                    break;
+                }
+                taken = taken.max(draw.until);
+            }
+        }
+        taken
+    }
+
+    /// `None` if there is no room for what it would draw.
+    async fn ask_for_range(
+        &self,
+        shard: Shard,
+        mut expense: Option<Expense>,
+        margin: Margin,
+        means: Means,
+    ) -> Option<Granted> {
         let round = shard.window.round;
         let scope = Scope::of(shard);
         let ranges = &self.0.ranges;
@@ -270,6 +360,7 @@ impl Client {
         let host = &self.0.host;
         let mut appeal_due = Instant::NEVER;
         let mut is_overdue = false;
+        let mut taken = Rows::default();
         let mut appealing: Option<Appealing> = None;
         loop {
             let heard = tokio::select! {
@@ -284,6 +375,9 @@ impl Client {
             {
                 None => is_overdue = true,
                 Some((operator, Reply::Reserved(answer))) => {
+                    if expense.is_some() {
+                        taken = self.drawn_by_others(shard, answer, taken);
+                    }
                     reserving.hear(operator, answer);
                     let end = reserving
                         .incarnations()
@@ -295,23 +389,37 @@ impl Client {
                     if let Some(Appealing { appeal, .. }) = &appealing
                         && appeal.is_won_by(grants, self.roster())
                     {
-                        return appeal.wanted.floor();
+                        return Some(Granted {
+                            floor: appeal.wanted.floor(),
+                            draw: appeal.wanted.draw(),
+                        });
                     }
                 }
                 Some(_) => {}
             }
             if let Some(floor) = reserving.floor() {
-                return floor;
+                let draw = reserving.draw();
+                return Some(Granted { floor, draw });
+            }
+            // The margin follows what others have drawn until we first ask, and is fixed from then on.
+            if let Some(expense) = &expense {
+                let need = |drawn: &mut Drawn| drawn.need(shard.window, expense, margin, taken);
+                reserving = reserving.drawing(ranges.with_drawn(shard.window, need));
+            }
+            if reserving.is_overdrawn() {
+                return None;
             }
             if means == Means::Any
                 && let Some(wanted) = reserving.ask_anew()
             {
+                expense = None;
                 inquiry.ask_instead(&request(Some(wanted)));
             }
             if reserving.is_heard() {
                 appeal_due = appeal_due.min(host.now() + self.0.rpc.timeout(timing::HEDGE));
             }
             if is_overdue && let Some(wanted) = reserving.appeal_anew() {
+                expense = None;
                 appealing = Some(self.appeal(shard, wanted));
             }
         }
@@ -328,7 +436,13 @@ impl Client {
     }
 }
 
-#[derive(PartialEq)]
+/// What a quorum has granted.
+struct Granted {
+    floor: u64,
+    draw: Option<Draw>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
 enum Means {
     Any,
     /// This needs no turn, since no attempt of the same process outbids an appeal.
