@@ -186,9 +186,12 @@ impl Exchange {
                 .unwrap()
                 .into(),
         );
-        let program =
-            bulkhead_deployment::describe("lane", source, &engine, shards, TripleLayout::SMALL)
-                .into();
+        let mut program =
+            bulkhead_deployment::describe("lane", source, &engine, shards, TripleLayout::SMALL);
+        // A round with groups is cleared as one, which no budget pays for without a limit.
+        if program.form.group_key.is_some() {
+            program.capacity.auctions = 100;
+        }
         let bidder = |party| Bidder {
             party,
             key: party_key(party).public().clone(),
@@ -196,7 +199,7 @@ impl Exchange {
         };
         admin
             .change(Change::Deploy {
-                program,
+                program: program.into(),
                 schedule: Schedule::BY_HAND,
             })
             .await

@@ -2,6 +2,7 @@
 
 use crate::{exchange::*, test_with};
 use bulkhead_client::{Error, Fate, Order};
+use bulkhead_protocol::limits::Quota;
 use serde_json::json;
 
 pub const BY_DAY: &str = "
@@ -32,6 +33,7 @@ pub fn trucks(auction: u32) -> Order {
 fn a_process_that_has_seen_no_listing_still_knows_which_auction_is_the_first() {
     let setup = Setup {
         source: BY_DAY,
+        quota: Quota { bids: 10, postings: 0, ..Quota::UNLIMITED },
         auctions: [1, 2, 1, 2].map(|day| vec![SHIPPER.to_word(), day]).into(),
         ..Setup::default()
     };

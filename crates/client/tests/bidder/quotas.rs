@@ -1,0 +1,200 @@
+//! A party at its quota can withdraw, and an honest one never overdraws.
+
+use crate::{
+    A_WHILE,
+    exchange::*,
+    groups::{BY_DAY, trucks},
+    set_reserves, test_with,
+    withheld::withholding,
+};
+use bulkhead_client::{Client, Error, Fate, Order, Post, PostingFate};
+use bulkhead_protocol::{bidder::Reply, limits::Quota};
+use serde_json::json;
+use std::{ops::Range, sync::Arc, time::Duration};
+
+const QUOTA: Quota = Quota {
+    bids: 12,
+    sheets: 100,
+    slots: 256,
+    postings: 12,
+};
+
+fn lane(quota: Quota) -> Setup {
+    Setup {
+        quota,
+        ..Setup::default()
+    }
+}
+
+/// Bids are under a strict quota only where there are groups.
+fn with_groups() -> Setup {
+    Setup {
+        source: BY_DAY,
+        ..lane(QUOTA)
+    }
+}
+
+fn in_slots(slots: Range<u8>) -> Vec<Order> {
+    slots.map(|slot| Order { slot, ..trucks(0) }).collect()
+}
+
+fn loads(references: Range<u64>) -> Vec<Post> {
+    references.map(|it| load(it, 100, None)).collect()
+}
+
+/// No operator shows a sheet, as if the cheaters alone had it.
+async fn after_a_lost_disk(exchange: &Exchange, party: bulkhead_primitives::Party) -> Client {
+    exchange.machine(party).wipe();
+    let lie: Lie = Arc::new(|_, mut reply| {
+        if let Reply::MySheets { sheets, .. } = &mut reply {
+            sheets.clear();
+        }
+        Some(reply)
+    });
+    exchange.client_hearing(party, lie).await
+}
+
+fn is_over_quota<T>(outcome: Result<T, Error>) -> bool {
+    matches!(outcome, Err(Error::Orders(complaints)) if complaints[0].1.contains("its quota"))
+}
+
+#[test]
+fn a_party_that_has_used_all_its_bids_and_sheets_withdraws_each_bid_alone() {
+    let quota = Quota {
+        bids: 3,
+        sheets: 3,
+        ..QUOTA
+    };
+    test_with(lane(quota), async |exchange| {
+        set_reserves(&exchange, 500).await;
+        let carrier = exchange.client(CARRIER).await;
+        let offers = (0..3).map(|auction| offer(auction, 400));
+        for order in offers.chain((0..3).map(withdrawal)) {
+            assert_eq!(send(&carrier, order).await, Fate::Saved);
+        }
+        let unsold = |auction| (auction, json!([{"winner": null}, null]));
+        assert_eq!(exchange.results(&carrier).await, [0, 1, 2].map(unsold));
+    });
+}
+
+#[test]
+fn under_a_strict_quota_too() {
+    test_with(with_groups(), async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        carrier.submit(WINDOW, in_slots(0..12)).await.unwrap();
+        assert!(is_over_quota(carrier.submit(WINDOW, in_slots(0..1)).await));
+        for order in in_slots(0..12) {
+            let value = None;
+            assert_eq!(send(&carrier, Order { value, ..order }).await, Fate::Saved);
+        }
+        let results = exchange.results(&carrier).await;
+        assert_eq!(results[0].1[0], json!({"has_trucks": false}));
+    });
+}
+
+#[test]
+fn a_poster_at_its_quota_withdraws_after_a_lost_disk() {
+    test_with(lane(QUOTA), async |exchange| {
+        let shipper = exchange.client(SHIPPER).await;
+        for post_ in loads(0..12) {
+            assert_eq!(post(&shipper, post_).await, Fate::Saved);
+        }
+        exchange.machine(SHIPPER).wipe();
+        let shipper = exchange.client(SHIPPER).await;
+        for reference in 0..12 {
+            let fate = post(&shipper, Post::withdrawal(reference)).await;
+            assert_eq!(fate, Fate::Saved);
+        }
+        // It would be one more reference in the round.
+        let unknown = shipper.post(WINDOW, vec![Post::withdrawal(12)]);
+        assert!(is_over_quota(unknown.await));
+        exchange.admin.close(WINDOW).await;
+        let postings = shipper.postings(NEXT.round).await.unwrap();
+        let fates = Vec::from_iter(postings.iter().map(|it| it.fate));
+        assert_eq!(fates, [PostingFate::Withdrawn; 12]);
+    });
+}
+
+#[test]
+fn however_many_disks_a_party_loses_it_signs_two_quotas_at_most() {
+    test_with(with_groups(), async |exchange| {
+        for loss in 0..5 {
+            let carrier = after_a_lost_disk(&exchange, CARRIER).await;
+            let outcome = carrier.submit(WINDOW, in_slots(0..12)).await;
+            assert_eq!(is_over_quota(outcome), loss >= 2, "after {loss} losses");
+            exchange.world.sleep(Duration::from_secs(1)).await;
+        }
+        let carrier = exchange.client(CARRIER).await;
+        let results = exchange.results(&carrier).await;
+        assert_eq!(results[0].1[0], json!({"has_trucks": true}));
+    });
+}
+
+/// Workers forget nothing of it when they restart, and postings count apart from bids.
+#[test]
+fn nor_more_than_two_quotas_of_postings() {
+    test_with(lane(QUOTA), async |mut exchange| {
+        for loss in 0..4 {
+            let shipper = after_a_lost_disk(&exchange, SHIPPER).await;
+            let outcome = shipper.post(WINDOW, loads(0..10)).await;
+            assert_eq!(is_over_quota(outcome), loss >= 2, "after {loss} losses");
+            exchange.world.sleep(Duration::from_secs(1)).await;
+            exchange.restart();
+        }
+        let shipper = after_a_lost_disk(&exchange, SHIPPER).await;
+        assert!(is_over_quota(shipper.post(WINDOW, loads(0..5)).await));
+        shipper.post(WINDOW, loads(0..4)).await.unwrap();
+        assert_eq!(send(&shipper, terms(0, 500)).await, Fate::Saved);
+    });
+}
+
+/// Each process draws by an appeal, and signs without its earlier sheets.
+#[test]
+fn nor_while_two_operators_withhold_and_one_is_away() {
+    test_with(with_groups(), async |exchange| {
+        for loss in 0..4 {
+            exchange.machine(CARRIER).wipe();
+            let carrier = exchange.client_hearing(CARRIER, withholding(Some)).await;
+            let submitting = carrier.submit(WINDOW, in_slots(0..12));
+            let outcome = exchange.world.host().timeout(A_WHILE, submitting).await;
+            assert_eq!(is_over_quota(outcome.unwrap()), loss >= 2, "after {loss} losses");
+        }
+        assert!(exchange.world.paths().contains_key("range-appealed"));
+    });
+}
+
+#[test]
+fn no_number_of_restarts_costs_any_of_the_quota() {
+    for takes_stock in [false, true] {
+        test_with(with_groups(), async |exchange| {
+            for start in 0..40 {
+                exchange.machine(CARRIER).crash();
+                let carrier = exchange.client(CARRIER).await;
+                if takes_stock {
+                    carrier.take_stock(WINDOW).await;
+                }
+                for _ in 0..if start % 10 == 9 { 3 } else { 0 } {
+                    assert_eq!(send(&carrier, trucks(0)).await, Fate::Saved);
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_process_that_has_taken_stock_signs_half_its_quota_with_no_operator_in_reach() {
+    test_with(with_groups(), async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        carrier.get_ready(0, &[0]).await;
+        carrier.take_stock(WINDOW).await;
+        for operator in 0..7 {
+            (0..3).for_each(|number| exchange.node(operator, number).pause());
+        }
+        let host = exchange.world.host();
+        for (slots, is_signed) in [(0..6, true), (6..7, false)] {
+            let submitting = carrier.submit(WINDOW, in_slots(slots));
+            let outcome = host.timeout(A_WHILE, submitting).await;
+            assert_eq!(outcome.map(|it| it.is_ok()), is_signed.then_some(true));
+        }
+    });
+}
