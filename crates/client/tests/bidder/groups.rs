@@ -33,7 +33,11 @@ pub fn trucks(auction: u32) -> Order {
 fn a_process_that_has_seen_no_listing_still_knows_which_auction_is_the_first() {
     let setup = Setup {
         source: BY_DAY,
-        quota: Quota { bids: 10, postings: 0, ..Quota::UNLIMITED },
+        quota: Quota {
+            bids: 10,
+            postings: 0,
+            ..Quota::UNLIMITED
+        },
         auctions: [1, 2, 1, 2].map(|day| vec![SHIPPER.to_word(), day]).into(),
         ..Setup::default()
     };

@@ -34,8 +34,9 @@ fn with_groups() -> Setup {
     }
 }
 
-fn in_slots(slots: Range<u8>) -> Vec<Order> {
-    slots.map(|slot| Order { slot, ..trucks(0) }).collect()
+/// Each amends the one before.
+fn bids(count: usize) -> Vec<Order> {
+    vec![trucks(0); count]
 }
 
 fn loads(references: Range<u64>) -> Vec<Post> {
@@ -54,8 +55,13 @@ async fn after_a_lost_disk(exchange: &Exchange, party: bulkhead_primitives::Part
     exchange.client_hearing(party, lie).await
 }
 
+/// Panics on any other error.
 fn is_over_quota<T>(outcome: Result<T, Error>) -> bool {
-    matches!(outcome, Err(Error::Orders(complaints)) if complaints[0].1.contains("its quota"))
+    let Err(error) = outcome else {
+        return false;
+    };
+    assert!(error.to_string().contains("its quota"), "{error}");
+    true
 }
 
 #[test]
@@ -81,9 +87,9 @@ fn a_party_that_has_used_all_its_bids_and_sheets_withdraws_each_bid_alone() {
 fn under_a_strict_quota_too() {
     test_with(with_groups(), async |exchange| {
         let carrier = exchange.client(CARRIER).await;
-        carrier.submit(WINDOW, in_slots(0..12)).await.unwrap();
-        assert!(is_over_quota(carrier.submit(WINDOW, in_slots(0..1)).await));
-        for order in in_slots(0..12) {
+        carrier.submit(WINDOW, bids(12)).await.unwrap();
+        assert!(is_over_quota(carrier.submit(WINDOW, bids(1)).await));
+        for order in bids(12) {
             let value = None;
             assert_eq!(send(&carrier, Order { value, ..order }).await, Fate::Saved);
         }
@@ -120,7 +126,7 @@ fn however_many_disks_a_party_loses_it_signs_two_quotas_at_most() {
     test_with(with_groups(), async |exchange| {
         for loss in 0..5 {
             let carrier = after_a_lost_disk(&exchange, CARRIER).await;
-            let outcome = carrier.submit(WINDOW, in_slots(0..12)).await;
+            let outcome = carrier.submit(WINDOW, bids(12)).await;
             assert_eq!(is_over_quota(outcome), loss >= 2, "after {loss} losses");
             exchange.world.sleep(Duration::from_secs(1)).await;
         }
@@ -155,9 +161,13 @@ fn nor_while_two_operators_withhold_and_one_is_away() {
         for loss in 0..4 {
             exchange.machine(CARRIER).wipe();
             let carrier = exchange.client_hearing(CARRIER, withholding(Some)).await;
-            let submitting = carrier.submit(WINDOW, in_slots(0..12));
+            let submitting = carrier.submit(WINDOW, bids(12));
             let outcome = exchange.world.host().timeout(A_WHILE, submitting).await;
-            assert_eq!(is_over_quota(outcome.unwrap()), loss >= 2, "after {loss} losses");
+            assert_eq!(
+                is_over_quota(outcome.unwrap()),
+                loss >= 2,
+                "after {loss} losses"
+            );
         }
         assert!(exchange.world.paths().contains_key("range-appealed"));
     });
@@ -191,8 +201,8 @@ fn a_process_that_has_taken_stock_signs_half_its_quota_with_no_operator_in_reach
             (0..3).for_each(|number| exchange.node(operator, number).pause());
         }
         let host = exchange.world.host();
-        for (slots, is_signed) in [(0..6, true), (6..7, false)] {
-            let submitting = carrier.submit(WINDOW, in_slots(slots));
+        for (count, is_signed) in [(6, true), (1, false)] {
+            let submitting = carrier.submit(WINDOW, bids(count));
             let outcome = host.timeout(A_WHILE, submitting).await;
             assert_eq!(outcome.map(|it| it.is_ok()), is_signed.then_some(true));
         }
