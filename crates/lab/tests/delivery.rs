@@ -49,6 +49,8 @@ struct Observations {
     pages: usize,
     /// Subscriptions, reports and certificates.
     sibling_frames: usize,
+    /// The watches in those subscriptions that were sent before any head was signed.
+    early_subscribed: usize,
     /// Requests to watch that gateways have taken, with their repetitions.
     watches: usize,
     /// Those of them that came after the agreement, when the shards may have reported already.
@@ -82,7 +84,14 @@ impl Meddler for Observer {
                 Ok(SiblingMessage::Relayed(_)) | Err(_) => {}
                 // A manifest of the shuffle starts with a random id, and so can decode as this.
                 Ok(SiblingMessage::Subscribe(shard, _)) if shard.window != Window::first(0) => {}
-                Ok(_) => seen.sibling_frames += 1,
+                Ok(message) => {
+                    seen.sibling_frames += 1;
+                    if let SiblingMessage::Subscribe(_, watches) = message
+                        && seen.first_head.is_none()
+                    {
+                        seen.early_subscribed += watches.len();
+                    }
+                }
             },
             _ => {}
         }
@@ -240,6 +249,52 @@ fn repeated_watches_are_few_and_only_late_ones_cost_the_siblings_frames() {
     );
     let frames_max = 3 * OPERATORS * SHARDS * (SHARDS - 1) + 2 * seen.late_watches;
     assert!(seen.sibling_frames <= frames_max, "{}", seen.sibling_frames);
+}
+
+/// Loses all that the operators compute with, for some seconds after the first window is agreed.
+#[derive(Default)]
+struct SlowToCompute {
+    agreed: Option<Time>,
+}
+
+impl Meddler for SlowToCompute {
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        let now = insider.host.wall_clock();
+        let deployment = insider.ledger.as_ref().and_then(|it| it.deployment(0));
+        if deployment.is_some_and(|it| it.first_open().round > 0) {
+            let agreed = *self.agreed.get_or_insert(now);
+            if matches!(message, Message::Mpc(..)) && now.since(agreed) < Duration::from_secs(8) {
+                return Vec::new();
+            }
+        }
+        vec![message]
+    }
+}
+
+/// Bidders repeat their watches every second meanwhile.
+#[test]
+fn while_the_shards_compute_a_repeated_watch_goes_to_one_sibling_and_not_to_all() {
+    const SHARDS: usize = 4;
+    let mut scenario = market(SHARDS as u16, 8, 1);
+    scenario
+        .meddlers
+        .push(Box::new(|| Box::<SlowToCompute>::default()));
+    let links = OPERATORS * scenario.exchanges[0].keys.len();
+    let seen = deliver(scenario, |_, _| Vec::new());
+    assert!(seen.late_watches >= 4 * links, "{}", seen.late_watches);
+    let first_subscriptions = links * (SHARDS - 1);
+    assert!(seen.early_subscribed > first_subscriptions);
+    assert!(
+        seen.early_subscribed <= first_subscriptions + seen.late_watches,
+        "{} repetitions became {} watches",
+        seen.late_watches,
+        seen.early_subscribed - first_subscriptions
+    );
 }
 
 #[test]

@@ -262,6 +262,23 @@ fn a_voucher_of_three_pages_is_made_by_five_and_fetched_by_the_sixth() {
     });
 }
 
+#[test]
+fn a_power_cut_at_all_seven_while_a_voucher_is_made_costs_only_time() {
+    // The making starts a second after the record is stored.
+    for millis in [500, 1_005, 1_010, 1_015, 1_020, 1_030, 1_050] {
+        test_with(Setup::default(), |mut exchange| async move {
+            let carrier = win(&exchange).await;
+            exchange.results(&carrier).await;
+            exchange.world.sleep(Duration::from_millis(millis)).await;
+            for operator in 0..7 {
+                (0..3).for_each(|number| exchange.node(operator, number).crash());
+            }
+            exchange.restart();
+            assert_price_is_proved(&exchange).await;
+        });
+    }
+}
+
 /// It is not the latest, which is checked at each start.
 #[test]
 fn a_voucher_that_is_torn_or_rots_on_every_disk_in_turn_is_not_lost() {
@@ -345,6 +362,7 @@ fn a_voucher_that_only_an_old_owner_has_is_handed_over_and_reaches_the_others() 
         };
         exchange.admin.survey(&drain, 7, 5 * SECOND).await;
         serving(&exchange, mover, old.name()).await;
+        exchange.world.sleep(15 * SECOND).await;
         old.wipe();
         exchange.world.sleep(60 * SECOND).await;
         for worker in workers(&exchange, mover) {

@@ -14,6 +14,7 @@ use super::{
     record::EncodedRecord,
     state_sync,
     voucher_store::voucher_journal,
+    voucher_transfer::inherited_pages,
 };
 use crate::{
     Error,
@@ -22,7 +23,7 @@ use crate::{
 };
 use bulkhead_host::{DiskError, Link, Sender};
 use bulkhead_primitives::{DeploymentId, Shard, Window, codec};
-use bulkhead_protocol::timing;
+use bulkhead_protocol::{timing, voucher::VoucherPage};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -208,16 +209,37 @@ pub(super) async fn receive<T: DeserializeOwned>(worker: &Worker, link: &mut Lin
 impl ShardServer {
     /// Answers [`offer`].
     pub async fn take_offer_of_records(&self, mut link: Link) {
+        link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
         if self.has_caught_up() {
+            // A voucher that the peers lack does not keep us from serving, and this disk may have it.
+            if self.take_missing_vouchers(&mut link).await.is_none() {
+                return;
+            }
             link.sender.send(codec::encode(&Want::Nothing));
             // Closing the link first could cut that short.
             receive::<Answer>(&self.worker, &mut link).await;
             return;
         }
-        link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
         let mut idle = self.record_offers.idle.lock();
         idle.retain(|link| !link.sender.is_closed());
         idle.push_back(link);
+    }
+
+    /// `None` if the link fails, and its sibling will call again.
+    async fn take_missing_vouchers(&self, link: &mut Link) -> Option<()> {
+        for window in self.vouchers.missing() {
+            let want = Want::Voucher(window);
+            let mut patience = Patience(Patience::MAX);
+            let downloading =
+                download(&self.worker, self.shard(window), &want, link, &mut patience);
+            if let Some(pages) = inherited_pages(self, downloading.await?).await
+                && let Err(error) = self.vouchers.store(window, &pages).await
+            {
+                self.worker.failures.send(error.into()).ok();
+                return None;
+            }
+        }
+        Some(())
     }
 }
 
@@ -229,15 +251,10 @@ pub async fn fetch(server: &Arc<ShardServer>, window: Window) -> Option<EncodedR
     Some(record)
 }
 
-/// The same for its voucher, which `check` makes out of the journal's records.
-pub async fn fetch_voucher<T, Checking: Future<Output = Option<T>>>(
-    server: &ShardServer,
-    window: Window,
-    check: impl Fn(EncodedRecord) -> Checking,
-) -> Option<T> {
-    let voucher = take(server, window, Want::Voucher(window), check).await?;
-    tracing::info!(path = "voucher-inherited", %window, "took a voucher from a sibling");
-    Some(voucher)
+/// The window's verified voucher, if a sibling offers it now.
+pub async fn fetch_voucher(server: &ShardServer, window: Window) -> Option<Vec<VoucherPage>> {
+    let check = |journal| inherited_pages(server, journal);
+    take(server, window, Want::Voucher(window), check).await
 }
 
 /// Asks one sibling after another, until `check` accepts what one gives.

@@ -123,6 +123,11 @@ impl VoucherStore {
         self.state.find(latest).await
     }
 
+    pub fn missing(&self) -> Vec<Window> {
+        self.state
+            .read(|state| state.missing.keys().copied().collect())
+    }
+
     pub fn missing_in_turn(&self, rota: &mut Rota) -> Option<Window> {
         self.state
             .read(|state| rota.next(&state.missing.keys().copied().collect()))

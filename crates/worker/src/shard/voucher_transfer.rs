@@ -83,7 +83,7 @@ pub async fn fetch_missing(server: Arc<ShardServer>) -> Result<(), Error> {
 /// Goes on until the voucher is stored or set aside.
 async fn fetch(server: &Arc<ShardServer>, window: Window) -> Result<(), DiskError> {
     let host = &server.worker.host;
-    let from_sibling = inherit(server, window).shared();
+    let from_sibling = record_handover::fetch_voucher(server, window).shared();
     // A sibling's disk may be slow or hang, so it has only a head start, and the last word.
     let fetching = async {
         let early = host.timeout(timing::HEDGE, from_sibling.clone()).await;
@@ -108,17 +108,22 @@ async fn fetch(server: &Arc<ShardServer>, window: Window) -> Result<(), DiskErro
     Ok(())
 }
 
-/// The voucher, if a sibling offers it now.
-async fn inherit(server: &Arc<ShardServer>, window: Window) -> Option<Vec<VoucherPage>> {
-    let check = |journal: EncodedRecord| async move {
-        let mut pages = Vec::new();
-        for (number, record) in (0..).zip(&journal.pieces) {
-            let page = page_in(&record.read().ok()?)?;
-            pages.push(verified(server, window, number, page).await?);
-        }
-        (pages.len() == pages.first()?.pages() as usize).then_some(pages)
-    };
-    record_handover::fetch_voucher(server, window, check).await
+/// The voucher in the records of a sibling's journal, if it is whole and verifies.
+pub async fn inherited_pages(
+    server: &ShardServer,
+    journal: EncodedRecord,
+) -> Option<Vec<VoucherPage>> {
+    let window = journal.shard.window;
+    let mut pages = Vec::new();
+    for (number, record) in (0..).zip(&journal.pieces) {
+        let page = page_in(&record.read().ok()?)?;
+        pages.push(verified(server, window, number, page).await?);
+    }
+    if pages.len() != pages.first()?.pages() as usize {
+        return None;
+    }
+    tracing::info!(path = "voucher-inherited", %window, "took a voucher from a sibling");
+    Some(pages)
 }
 
 /// `None` if so many peers lack it that the others could all be cheaters.

@@ -77,8 +77,11 @@ impl ShardServer {
     pub(super) fn take_vouching(&self, from: OperatorId, window: Window, message: Message) {
         let kind = match &message {
             Message::Want { .. } => Kind::Want,
-            Message::Column { holders, .. } => {
-                if !self.seeds_lacked(from, self.worker.me).contains(holders) {
+            Message::Column {
+                holders, column, ..
+            } => {
+                let is_lacked = self.seeds_lacked(from, self.worker.me).contains(holders);
+                if !is_lacked || column.len() > voucher::PAGE_RECIPIENTS {
                     return;
                 }
                 Kind::Column(*holders)
