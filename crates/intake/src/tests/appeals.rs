@@ -1,7 +1,7 @@
 //! Bidders that appeal for versions, honestly or in order to move the close. Operators 5 and 6 cheat.
 
 use super::{
-    slow_clock::{CLOSE, LEAD, close_has_moved, scheduled_bench},
+    slow_clock::{CLOSE, LEAD, close_has_moved, scheduled_bench_of},
     *,
 };
 use bulkhead_mpc_core::Seeds;
@@ -39,7 +39,10 @@ impl Rush {
     }
 
     fn beginning(before_close: Duration, cheat: Cheat) -> Self {
-        let bench = scheduled_bench();
+        Self::on(scheduled_bench_of(1), before_close, cheat)
+    }
+
+    fn on(bench: Bench, before_close: Duration, cheat: Cheat) -> Self {
         let grants = |it| Grants::new(Scope::of(SHARD), OperatorId(it), 0, &bench.ledger);
         let mut rush = Self {
             workers: (0..7).map(|it| (grants(it), Default::default())).collect(),
@@ -178,7 +181,7 @@ fn silent(_: &Ledger, _: OperatorId, _: Answer) -> Option<Answer> {
 
 fn forged(mark: u8, number: u64) -> Reservation {
     let signature = bidder_key(party(0)).sign(&Digest::ZERO);
-    codec::decode(&codec::encode(&(number, [mark; 16], signature))).unwrap()
+    codec::decode(&codec::encode(&(number, [mark; 16], None::<()>, signature))).unwrap()
 }
 
 /// Whether a bidder has its range by the close, and whether the close moves, while operator 0 is away.
@@ -327,6 +330,55 @@ fn an_early_appeal_that_is_repeated_in_the_rush_moves_the_close() {
         }
     });
     assert!(close_has_moved(&rush.bench));
+}
+
+/// Party 0's sheets go to our shard, and party 1's to the other. Only five grants could end an appeal.
+#[test]
+fn an_appeal_outside_the_intake_shard_is_not_passed_on_and_moves_no_close() {
+    for bidder in [0, 1] {
+        for is_for_facts in [false, true] {
+            let mut rush = Rush::on(scheduled_bench_of(2), Duration::from_secs(10), silent);
+            rush.bench.nodes[0].is_up = false;
+            let appeal = rush.appeal(bidder, 0, 5);
+            let for_facts = facts_appeal(bidder, 0);
+            rush.run(|rush| {
+                if is_for_facts {
+                    rush.send_for_facts(for_facts);
+                } else {
+                    rush.send(&appeal);
+                }
+            });
+            assert_eq!(close_has_moved(&rush.bench), bidder == 0);
+        }
+    }
+}
+
+/// A posting's terms belong to the next round. Its close is a period away, as ours is here.
+#[test]
+fn an_appeal_for_terms_gets_a_range_only_if_five_grant() {
+    let cheats: [(Cheat, bool); 2] = [(|_, _, answer| Some(answer), true), (silent, false)];
+    for (cheat, is_granted) in cheats {
+        let mut rush = Rush::beginning(LEAD, cheat);
+        rush.bench.nodes[0].is_up = false;
+        let schedule = Schedule {
+            close: CLOSE + Duration::from_secs(600),
+            ..rush.bench.ledger.deployments()[0].schedule
+        };
+        let change = Change::Reschedule {
+            deployment: 0,
+            schedule,
+        };
+        let motion = fixtures::motion(&rush.bench.ledger, change);
+        rush.bench.log(&motion);
+        let appeal = rush.appeal(0, 0, 5);
+        while rush.elapsed < LEAD {
+            rush.send(&appeal);
+            rush.tick();
+        }
+        assert_eq!(rush.has_won(&appeal), is_granted);
+        let close = rush.bench.ledger.deployments()[0].close_of(SHARD.window);
+        assert_eq!(close, schedule.close);
+    }
 }
 
 /// Finding 264. Operator 0 is away.

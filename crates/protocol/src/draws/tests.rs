@@ -3,7 +3,7 @@
 use super::*;
 use crate::{
     appeal::{Answer, Appeal},
-    fixtures::{bidder_key, ledger, operator_key, party},
+    fixtures::{bidder_key, ledger, operator_key, party, reservation},
     incarnation::Scope,
     ledger::Ledger,
     versions::{Grants, HighestGrants, Reservation, Reserving},
@@ -128,11 +128,19 @@ fn a_third_process_on_an_empty_disk_cannot_draw_a_third_quota() {
 #[test]
 fn no_order_of_exchanges_gives_two_processes_the_same_row() {
     let committee = Committee::new();
+    let overheard = [10, 20, 30].map(|count| {
+        let number = committee.ledger.height() << 16 | count;
+        reservation(&committee.ledger, shard(), party(0), 9, number)
+    });
     let mut runs_with_three_draws = 0;
     // The first turn may as well be the first process's.
     for schedule in 0..3_usize.pow(7) {
         let mut workers = committee.workers();
         let mut processes = [1, 2, 3].map(|mark| committee.process(mark, 0, bids(mark.into())));
+        // Each has overheard another number, so a later one may ask before it is shown any draw.
+        for (process, number) in processes.iter_mut().zip(&overheard) {
+            process.outbid(number);
+        }
         for turn in 0..8 {
             let who = 3 * schedule / 3_usize.pow(turn) % 3;
             if processes[who].draw().is_none() {
