@@ -3,11 +3,13 @@
 use crate::{files, values::seconds};
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
-use bulkhead_host::{Runtime, Threads};
-use bulkhead_primitives::{OperatorId, SecretKey};
+use bulkhead_host::{Host, Runtime, Threads};
+use bulkhead_primitives::{DeploymentId, OperatorId, SecretKey};
 use bulkhead_protocol::{
     admin::{Phase, Request, Status},
     genesis::Cluster,
+    motion::{Change, Schedule},
+    timing,
 };
 use std::{
     collections::BTreeMap,
@@ -146,6 +148,39 @@ pub async fn until_ready(admin: &Admin) {
         _ => None,
     };
     admin.until(quorum, if_ready).await;
+}
+
+/// Has the earliest open round close a period from now.
+///
+/// The cluster may have been stopped while a window was being sealed. No schedule can put that close
+/// off, and the window is agreed only if the nodes stay up, so a refusal must not end this command.
+pub async fn start_clock(host: &Host, admin: &Admin, deployment: DeploymentId, period: Duration) {
+    let mut has_explained = false;
+    loop {
+        let schedule = Schedule {
+            round: open_round(admin, deployment).await,
+            close: host.wall_clock() + period,
+            period,
+        };
+        let change = Change::Reschedule {
+            deployment,
+            schedule,
+        };
+        let Err(refusal) = admin.change(change).await else {
+            return;
+        };
+        if !has_explained {
+            eprintln!("Waiting to set the schedule, since {refusal}.");
+            has_explained = true;
+        }
+        host.sleep(timing::RETRY).await;
+    }
+}
+
+pub async fn open_round(admin: &Admin, deployment: DeploymentId) -> u64 {
+    admin
+        .agreed(|status: &Status| Some(status.deployments.get(deployment as usize)?.open.round))
+        .await
 }
 
 pub fn most_workers(cluster: &Cluster) -> usize {

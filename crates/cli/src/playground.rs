@@ -3,20 +3,23 @@
 //!
 //! If the program is `posted by` somebody, the made-up parties post its auctions. Round 0 then only
 //! takes the postings for round 1, and once the clock is set no administrator does anything more.
+//!
+//! On a folder that it has used before it goes on where it stopped, so every step can be repeated.
 
 use crate::{
-    access::ADMIN_KEY,
+    access::{self, ADMIN_KEY},
     deployment::{Rule, first_bidders},
     files, home,
     supervisor::keep_running,
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_agent::{Agent, NAMES_FILE, Remote};
-use bulkhead_client::{Admin, Client, Config, Focus, Order, Post};
+use bulkhead_client::{Admin, Client, Config, Focus, Order, Post, Progress};
 use bulkhead_devnet::local::{self, Layout, LocalCluster, Size};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::{AuctionId, DeploymentId, Party, Window};
 use bulkhead_protocol::{
+    admin::Status,
     bidder::Interest,
     motion::{Change, Program, Schedule},
     operator::Policy,
@@ -74,11 +77,6 @@ impl Playground {
     pub fn run(self) -> Result<()> {
         let layout = Layout(std::path::absolute(&self.folder)?);
         let interface = self.rule.interface();
-        ensure!(
-            !layout.cluster_file().exists(),
-            "{} has a cluster in it already; give --out a new folder",
-            self.folder.display()
-        );
         let parties: Vec<_> = self.draw(0).parties().collect();
         ensure!(
             parties.contains(&self.party),
@@ -86,6 +84,7 @@ impl Playground {
             MEMBERS - 1
         );
         let key = files::read_or_create_key(&self.folder.join(ADMIN_KEY))?;
+        let _lock = files::lock(&self.folder).context("is this demo running already?")?;
         let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
         let host = runtime.host_without_disk();
         runtime.block_on(async {
@@ -100,8 +99,12 @@ impl Playground {
                 size.committee.size(),
                 self.folder.display()
             );
-            let local =
-                LocalCluster::found(layout, size, Policy::default(), key.public(), launcher)?;
+            let local = if layout.cluster_file().exists() {
+                let cluster = files::read_toml(&layout.cluster_file())?;
+                LocalCluster::reopen(layout, cluster, launcher)?
+            } else {
+                LocalCluster::found(layout, size, Policy::default(), key.public(), launcher)?
+            };
             let admin = Admin::of_all(&host, local.cluster(), &key)?;
             tokio::select! {
                 biased;
@@ -118,7 +121,13 @@ impl Playground {
         admin: &Admin,
         parties: &[Party],
     ) -> Result<Infallible> {
-        let deployment = self.deploy(admin, parties).await?;
+        let deployment = self.deploy(admin, parties).await.with_context(|| {
+            let folder = self.folder.display();
+            format!(
+                "cannot set the demo up; if {folder} was first used with another --rule, \
+                 --auctions or --workers, give those again, or give --out a new folder"
+            )
+        })?;
         let start = async |party| {
             let (config, _) = home::open(&self.home(party))?;
             let config = Config {
@@ -134,11 +143,11 @@ impl Playground {
         let host = runtime.host_without_disk();
         let home = self.home(self.party);
         let (config, _lock) = home::open(&home)?;
-        if let Some(board) = self.load_board(0) {
-            std::fs::write(
-                home.join(NAMES_FILE),
-                serde_json::to_vec_pretty(&board.names())?,
-            )?;
+        let names = home.join(NAMES_FILE);
+        if let Some(board) = self.load_board(0)
+            && !names.exists()
+        {
+            std::fs::write(names, serde_json::to_vec_pretty(&board.names())?)?;
         }
         let mut agent = Agent::open(runtime.host(&home), config, &home, self.port).await?;
         if let Some(listen) = self.listen {
@@ -156,6 +165,10 @@ impl Playground {
             let cast = Cast { rivals, user };
             let first = self.open(&host, admin, deployment, &cast).await?;
             self.announce(cast.rivals.len(), &address)?;
+            let Some(first) = first else {
+                eprintln!("The others bid no more: the rule is retired, or you have left it.");
+                return std::future::pending().await;
+            };
             self.play(admin, first, &cast).await
         };
         tokio::select! {
@@ -170,7 +183,7 @@ impl Playground {
     }
 
     async fn deploy(&self, admin: &Admin, parties: &[Party]) -> Result<DeploymentId> {
-        crate::access::until_ready(admin).await;
+        access::until_ready(admin).await;
         admin
             .change(Change::Deploy {
                 program: self.program.clone().into(),
@@ -180,7 +193,11 @@ impl Playground {
         let deployment = admin.deployment(&self.program.name).await;
         let mut keys = Vec::new();
         for &party in parties {
-            let key = home::create(&self.home(party), admin.cluster(), &self.program.name)?;
+            // The user's folder may have moved on to a new version of the rule.
+            let key = match home::read(&self.home(party)) {
+                Ok(config) => config.key.public().clone(),
+                Err(_) => home::create(&self.home(party), admin.cluster(), &self.program.name)?,
+            };
             keys.push((party, key));
         }
         let mut bidders = first_bidders(&self.program, keys);
@@ -205,40 +222,42 @@ impl Playground {
     }
 
     /// Has the rivals bid in the first window that has auctions, and only then starts the clock.
-    /// Gives that window.
+    /// Gives that window, unless the game is over.
     async fn open(
         &self,
         host: &Host,
         admin: &Admin,
         deployment: DeploymentId,
         cast: &Cast,
-    ) -> Result<Window> {
-        let mut window = Window::first(deployment);
-        if self.is_posted() {
+    ) -> Result<Option<Window>> {
+        let of_deployment = |status: &Status| {
+            let status = status.deployments.get(deployment as usize)?;
+            Some((status.open, status.closes.is_some(), status.is_over()))
+        };
+        let (_, is_scheduled, is_over) = admin.agreed(of_deployment).await;
+        if is_over || cast.user.welcome().deployment != deployment {
+            return Ok(None);
+        }
+        if is_scheduled {
+            // Or the rounds that were due while the demo was stopped would all close now.
+            access::start_clock(host, admin, deployment, self.period).await;
+        }
+        let (mut window, ..) = admin.agreed(of_deployment).await;
+        if !self.is_posted() {
+            for round in window.round..window.round + ROUNDS_LISTED - 1 {
+                self.list(admin, deployment, round).await;
+            }
+        } else if window.round == 0 {
             self.post(1, cast).await?;
             while window.round == 0 {
                 admin.close(window).await;
                 try_join_all(cast.rivals.iter().map(|rival| read_results(rival, window))).await?;
                 window = window.next(self.program.form.stages);
             }
-        } else {
-            for round in 0..ROUNDS_LISTED - 1 {
-                self.list(admin, deployment, round).await;
-            }
         }
         self.fill(admin, window, cast).await?;
-        let schedule = Schedule {
-            round: window.round,
-            close: host.wall_clock() + self.period,
-            period: self.period,
-        };
-        admin
-            .change(Change::Reschedule {
-                deployment,
-                schedule,
-            })
-            .await?;
-        Ok(window)
+        access::start_clock(host, admin, deployment, self.period).await;
+        Ok(Some(window))
     }
 
     /// Fills each window after the first as it opens.
@@ -314,6 +333,10 @@ impl Playground {
                     let reference = FIRST_REFERENCE + u64::from(listing.auction);
                     posts.push(Post::new(reference, listing.parameters.clone()));
                 }
+            }
+            // It has posted these before the demo was stopped.
+            for earlier in client.own_postings(round).await? {
+                posts.retain(|post| post.reference != earlier.latest.reference);
             }
             let Some(window) = client.posting_window(round).filter(|_| !posts.is_empty()) else {
                 return Ok(());
@@ -428,6 +451,14 @@ impl Playground {
 
 /// Sends a rival's part of a workload, and waits for its fate.
 async fn bid(rival: &Client, window: Window, workload: &Workload) -> Result<()> {
+    let has_bids = |it: &Progress| {
+        let header = &it.sheet.sheet.header;
+        header.shard.window == window && !header.bids.is_empty()
+    };
+    // After a restart it must not sign other values as the same versions.
+    if rival.sheets(window.round).await?.iter().any(has_bids) {
+        return Ok(());
+    }
     let is_due = |row: &&Row| row.party == rival.party() && workload.stage(row) == window.stage;
     let order = |row: &Row| Order {
         auction: row.auction,

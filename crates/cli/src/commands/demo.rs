@@ -61,7 +61,7 @@ pub struct Arguments {
 #[command(next_help_heading = "Bidding yourself")]
 struct Serving {
     /// Keep running until Ctrl-C, and serve a page to bid on. --out then keeps the cluster's and
-    /// bidders' folders
+    /// bidders' folders, and the same command goes on from there
     #[arg(long, conflicts_with_all = ["cluster", "singly", "cold"])]
     serve: bool,
     /// Serve this program instead of freight

@@ -1,5 +1,5 @@
 use crate::{
-    access::ADMIN_KEY,
+    access::{ADMIN_KEY, open_round, start_clock},
     deployment::{Compilation, Rule, first_bidders},
     files, home, print_line,
     supervisor::keep_running,
@@ -12,7 +12,6 @@ use bulkhead_devnet::local::{self, Layout, LocalCluster, Size};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::{Committee, DeploymentId, Party};
 use bulkhead_protocol::{
-    admin::Status,
     motion::{Change, Schedule},
     operator::Policy,
     timing,
@@ -196,39 +195,6 @@ impl Arguments {
         }
         Ok(deployment)
     }
-}
-
-/// Has the earliest open round close a period from now.
-///
-/// The cluster may have been stopped while a window was being sealed. No schedule can put that close
-/// off, and the window is agreed only if the nodes stay up, so a refusal must not end this command.
-async fn start_clock(host: &Host, admin: &Admin, deployment: DeploymentId, period: Duration) {
-    let mut has_explained = false;
-    loop {
-        let schedule = Schedule {
-            round: open_round(admin, deployment).await,
-            close: host.wall_clock() + period,
-            period,
-        };
-        let change = Change::Reschedule {
-            deployment,
-            schedule,
-        };
-        let Err(refusal) = admin.change(change).await else {
-            return;
-        };
-        if !has_explained {
-            eprintln!("Waiting to set the schedule, since {refusal}.");
-            has_explained = true;
-        }
-        host.sleep(timing::RETRY).await;
-    }
-}
-
-async fn open_round(admin: &Admin, deployment: DeploymentId) -> u64 {
-    admin
-        .agreed(|status: &Status| Some(status.deployments.get(deployment as usize)?.open.round))
-        .await
 }
 
 /// Lists the rounds that are open or nearly so, from `from` on. Gives the first that is still to be
