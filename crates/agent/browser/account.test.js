@@ -1,38 +1,24 @@
 // Awards, colleagues, a generated client and a rule's new version, against one cluster of real processes.
-// It is run as page.test.js is.
 
 import assert from "node:assert/strict";
-import { execFile, execSync, spawn } from "node:child_process";
+import { execFile } from "node:child_process";
 import { X509Certificate } from "node:crypto";
 import { once } from "node:events";
-import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { request } from "node:https";
 import { connect as connectTcp } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { text } from "node:stream/consumers";
+import { json, text } from "node:stream/consumers";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
-import { chromium } from "playwright-core";
+import { PATIENCE_MS, PHONE, agentOf, askAgent, handsOn, launch, openPage, overSocket, run, start, tabTo } from "./visit.js";
 
 const here = fileURLToPath(new URL(".", import.meta.url));
-const bulkhead = process.env.BULKHEAD ?? join(here, "../../../target/debug/bulkhead");
-const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium", { encoding: "utf8" }).trim();
-const run = promisify(execFile);
-const PATIENCE_MS = 180_000;
 const MILES = Array.from({ length: 16 }, (_, auction) => 101 + auction);
 const WIDE = 2n ** 63n;
-
-// Gives the process, once it has printed its first line.
-async function start(...words) {
-  const child = spawn(bulkhead, words, { stdio: ["ignore", "pipe", "inherit"] });
-  const ended = once(child, "exit");
-  const [line] = await Promise.race([once(createInterface(child.stdout), "line"), ended]);
-  assert.equal(typeof line, "string", `${words} has ended`);
-  return { line, stop: (signal) => child.kill(signal) && ended };
-}
 
 // The data of a stream's next so many events.
 async function events(stream, count) {
@@ -44,14 +30,15 @@ async function events(stream, count) {
   return found;
 }
 
-test("a party's account", { timeout: 4 * PATIENCE_MS }, async (context) => {
+test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
   const folder = mkdtempSync(join(tmpdir(), "bulkhead-account-"));
   const home = join(folder, "bidders/carrier-0");
   const listing = join(folder, "auctions.csv");
   writeFileSync(listing, ["miles", ...MILES].join("\n"));
-  const browser = await chromium.launch({ executablePath });
+  const browser = await launch();
   const mistakes = [];
-  let cluster, agent;
+  let cluster = null;
+  let agent;
   context.after(async () => {
     await browser.close();
     await agent?.stop("SIGINT");
@@ -59,43 +46,33 @@ test("a party's account", { timeout: 4 * PATIENCE_MS }, async (context) => {
     rmSync(folder, { recursive: true });
     assert.deepEqual(mistakes, []);
   });
-  cluster = await start("up", folder, join(here, "haul.bh"), "--auctions", listing);
-  const admin = (...words) => run(bulkhead, ["admin", "--cluster", join(folder, "cluster.toml"), ...words]);
+  cluster = await start(["up", folder, join(here, "haul.bh"), "--auctions", listing]);
+  const admin = (...words) => run(["admin", "--cluster", join(folder, "cluster.toml"), ...words]);
 
-  async function open(address, options) {
-    const page = await browser.newPage(options);
-    page.setDefaultTimeout(PATIENCE_MS);
-    page.on("pageerror", (error) => mistakes.push(error.stack));
-    await page.goto(address);
-    return page;
-  }
-  const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
-  const picture = (page, name) =>
-    process.env.SCREENSHOTS && page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
-  // Reaches a control by the Tab key alone.
-  async function tabTo(page, control) {
-    await control.waitFor();
-    for (let presses = 0; !(await control.evaluate((it) => it === document.activeElement)); presses++) {
-      assert.ok(presses < 80, `the keyboard does not reach ${control}`);
-      await page.keyboard.press("Tab");
-    }
-  }
+  const see = (page, ...what) => handsOn(page).see(...what);
+  const picture = (page, name) => handsOn(page).picture(name);
   async function press(page, name) {
     await tabTo(page, page.getByRole("button", { name, exact: true }));
     await page.keyboard.press("Enter");
   }
 
-  let desk, url, token, site;
+  let desk, site;
   async function restart() {
     await agent?.stop("SIGKILL");
     await desk?.close();
-    agent = await start("agent", home, "--listen", site ? new URL(site).host : "127.0.0.1:0");
-    [url, token] = agent.line.replace("Open ", "").split("/#");
-    desk = await open(`${url}/#${token}`, { viewport: { width: 1280, height: 840 } });
+    agent = await start(["agent", home, "--listen", site ? new URL(site).host : "127.0.0.1:0"]);
+    desk = await openPage(browser, agent.address, mistakes);
     await desk.locator("nav").waitFor();
   }
-  const asOwner = (path, { headers, ...options } = {}) =>
-    fetch(`${url}/v1/${path}`, { ...options, headers: { Authorization: `Bearer ${token}`, ...headers } });
+  const asOwner = (...request) => askAgent(home, ...request);
+  const ownerGets = async (method, path, options) => (await overSocket(home, method, `/v1/${path}`, options)).destroy().statusCode;
+  // For the generated client.
+  async function fetchOverSocket(request) {
+    const { pathname, search } = new URL(request.url);
+    const options = { body: await request.text(), headers: Object.fromEntries(request.headers) };
+    const response = await overSocket(home, request.method, pathname + search, options);
+    return new Response(await text(response), { status: response.statusCode });
+  }
   // It trusts the certificate in the agent's folder, and no other.
   async function overTls(token, method, path, { body, headers } = {}) {
     const ca = new X509Certificate(readFileSync(join(home, "agent.pem"))).toString();
@@ -108,7 +85,7 @@ test("a party's account", { timeout: 4 * PATIENCE_MS }, async (context) => {
 
   let client;
   await context.test("a client that is generated from the OpenAPI file loses no digit", async () => {
-    const description = await (await fetch(`${url}/openapi.json`)).text();
+    const description = await text(await overSocket(home, "GET", "/openapi.json"));
     JSON.parse(description, (key, value) => {
       assert.ok(typeof value !== "number" || Number.isSafeInteger(value), key);
       assert.ok(!/^(min|max)imum$/.test(key) || typeof value === "number", key);
@@ -116,16 +93,17 @@ test("a party's account", { timeout: 4 * PATIENCE_MS }, async (context) => {
     });
     mkdirSync(join(here, "generated"), { recursive: true });
     writeFileSync(join(here, "generated/openapi.json"), description);
-    await run("npm", ["run", "generate"], { cwd: here }).catch(({ stdout, stderr }) => assert.fail(stdout + stderr));
+    const generating = promisify(execFile)("npm", ["run", "generate"], { cwd: here });
+    await generating.catch(({ stdout, stderr }) => assert.fail(stdout + stderr));
     client = await import("./generated/client.mjs");
 
-    const bids = await client.connect(url, token).bid(0, WIDE);
+    const bids = await client.connect(fetchOverSocket).bid(0, WIDE);
     const prices = MILES.map((miles) => WIDE + BigInt(miles));
     assert.deepEqual(bids.map((bid) => [bid.status, BigInt(bid.value.price)]), prices.map((it) => ["saved", it]));
     assert.ok(bids.every((bid) => typeof bid.version === "string"));
     await admin("close", "haul");
     await desk.locator("#news").waitFor();
-    assert.deepEqual(await client.connect(url, token).prices(0), prices);
+    assert.deepEqual(await client.connect(fetchOverSocket).prices(0), prices);
   });
 
   await context.test("awards are listed, searched and exported by keyboard", async () => {
@@ -141,7 +119,7 @@ test("a party's account", { timeout: 4 * PATIENCE_MS }, async (context) => {
     await press(desk, "Export to CSV");
     const file = readFileSync(await (await download).path(), "utf8");
     assert.match(file, /outputs.price\n1,20\d\d-\S+Z,haul,0,0,0,101,carrier-0,9223372036854775909\n$/);
-    assert.deepEqual(await (await asOwner("awards?to=2020-01-01")).json(), []);
+    assert.deepEqual(await asOwner("awards?to=2020-01-01"), []);
   });
 
   let reader, trader, phone;
@@ -152,14 +130,15 @@ test("a party's account", { timeout: 4 * PATIENCE_MS }, async (context) => {
     [site, reader] = (await desk.getByLabel("The link").inputValue()).split("/#");
     await see(desk, "#colleagues .held", "can only look");
     await picture(desk, "colleagues");
-    const body = JSON.stringify({ name: "dispatch", read_only: false });
-    trader = (await (await asOwner("tokens", { method: "POST", body })).json()).token;
-    assert.ok(!readFileSync(join(home, "tokens.json"), "utf8").includes(trader));
+    trader = (await asOwner("tokens", "POST", { name: "dispatch", read_only: false })).token;
+    const file = readdirSync(home, { recursive: true }).find((name) => name.endsWith("tokens.json"));
+    assert.ok(!readFileSync(join(home, file), "utf8").includes(trader));
+    const { token, origin } = agentOf(agent.address);
 
     // A caller that never begins its handshake holds up nobody.
     const silent = connectTcp(new URL(site).port, "127.0.0.1");
     await once(silent, "connect");
-    const { paths } = JSON.parse(await text(await overTls(reader, "GET", "/openapi.json")));
+    const { paths } = await json(await overTls(reader, "GET", "/openapi.json"));
     silent.destroy();
     for (const [template, methods] of Object.entries(paths)) {
       const path = template.replace(/[{}]/g, "");
@@ -171,15 +150,15 @@ test("a party's account", { timeout: 4 * PATIENCE_MS }, async (context) => {
     }
     assert.equal(await statusOf("", "GET", "/openapi.json"), 401);
     assert.equal(await statusOf(trader, "GET", "/v1/status", { headers: { Origin: "https://other.example" } }), 403);
-    assert.equal((await asOwner("status", { headers: { Authorization: `Bearer ${trader}` } })).status, 401);
+    const headers = { Origin: "null", Authorization: `Bearer ${trader}` };
+    assert.equal((await fetch(origin, { method: "POST", headers })).status, 401);
     assert.equal(await statusOf(trader, "PUT", "/v1/rounds/1/bids/offers/3/0", { body: '{"price": 7}' }), 200);
 
-    const viewport = { width: 390, height: 780 };
-    phone = await open(`${site}/#${reader}`, { viewport, isMobile: true, hasTouch: true, ignoreHTTPSErrors: true });
+    phone = await openPage(browser, `${site}/#${reader}`, mistakes, { viewport: PHONE, isMobile: true, hasTouch: true });
     await see(phone, "#identity", "You can only look.");
     await phone.getByRole("button", { name: "Awards" }).tap();
     await see(phone, "#awards td", "116");
-    assert.equal(await phone.evaluate(() => document.documentElement.scrollWidth), viewport.width);
+    assert.equal(await phone.evaluate(() => document.documentElement.scrollWidth), PHONE.width);
     await picture(phone, "awards-phone");
   });
 
@@ -190,7 +169,7 @@ test("a party's account", { timeout: 4 * PATIENCE_MS }, async (context) => {
     const resumed = await overTls(reader, "GET", "/v1/awards/stream", { headers: { "Last-Event-ID": "15" } });
     const prices = (await events(resumed, 2)).map((award) => [award.id, award.outputs.price]);
     assert.deepEqual(prices, [[16, "9223372036854775924"], [17, 7]]);
-    assert.equal((await asOwner("awards/stream?after=18")).status, 422);
+    assert.equal(await ownerGets("GET", "awards/stream?after=18"), 422);
     await see(phone, "#awards td", "round 1");
 
     const stream = await overTls(reader, "GET", "/v1/awards/stream");
@@ -213,26 +192,26 @@ test("a party's account", { timeout: 4 * PATIENCE_MS }, async (context) => {
 
     await press(desk, "See what changes");
     await see(desk, "#successor .card:first-child li", /everyone may learn price/i);
-    const offer = await (await asOwner("successor")).json();
+    const offer = await asOwner("successor");
     // The price is opened and then sent. What is said of the winner has only moved down a line.
     assert.deepEqual([offer.new_releases.length, offer.dropped_releases.length], [2, 2]);
     await picture(desk, "successor");
-    await desk.setViewportSize({ width: 390, height: 780 });
-    assert.equal(await desk.evaluate(() => document.documentElement.scrollWidth), 390);
+    await desk.setViewportSize(PHONE);
+    assert.equal(await desk.evaluate(() => document.documentElement.scrollWidth), PHONE.width);
     await picture(desk, "successor-phone");
 
     const bid = (round, deployment) => {
       const headers = { "If-Deployment": deployment };
-      return asOwner(`rounds/${round}/bids/offers/5/0`, { method: "PUT", body: '{"price": 9}', headers });
+      return ownerGets("PUT", `rounds/${round}/bids/offers/5/0`, { body: '{"price": 9}', headers });
     };
-    assert.deepEqual([(await bid(0, "haul-2")).status, (await bid(2, "haul")).status], [412, 200]);
+    assert.deepEqual([await bid(0, "haul-2"), await bid(2, "haul")], [412, 200]);
     await press(desk, "Accept haul-2");
     await desk.locator("#offer").waitFor({ state: "hidden" });
-    assert.deepEqual([(await bid(0, "haul")).status, (await bid(0, "haul-2")).status], [412, 200]);
+    assert.deepEqual([await bid(0, "haul"), await bid(0, "haul-2")], [412, 200]);
 
     // Both versions' awards come in the one stream, also after a crash.
     await restart();
-    assert.equal((await (await asOwner("status")).json()).deployment, "haul-2");
+    assert.equal((await asOwner("status")).deployment, "haul-2");
     for (const [deployment, after] of [["haul-2", 17], ["haul", 18]]) {
       await admin("close", deployment);
       const [award] = await events(await overTls(trader, "GET", `/v1/awards/stream?after=${after}`), 1);
@@ -242,7 +221,7 @@ test("a party's account", { timeout: 4 * PATIENCE_MS }, async (context) => {
     const download = desk.waitForEvent("download");
     await press(desk, "Save the proof of award 16");
     const verify = ["verify", await (await download).path(), "--cluster", join(folder, "cluster.toml")];
-    assert.match((await run(bulkhead, verify)).stdout, /9223372036854775924/);
+    assert.match((await run(verify)).stdout, /9223372036854775924/);
     await picture(desk, "awards-of-two-versions");
     const headers = { "Last-Event-ID": "1-0@0" };
     const [results] = await events(await overTls(trader, "GET", "/v1/results", { headers }), 1);

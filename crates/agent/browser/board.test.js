@@ -1,27 +1,14 @@
 // A carrier's day and a shipper's day under the freight rule, as docs/board.md tells them.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { doubts, firstPrices } from "../page/outliers.js";
-import { bulkhead, root, visitAnew } from "./visit.js";
+import { PHONE, handsOn, isInSight, openPage, root, tabTo, visitAnew } from "./visit.js";
 
-const PHONE = { width: 390, height: 844 };
 const LOADS = process.env.LOADS ?? "60";
 
-const ask = (page, path) => page.evaluate(async (path) => (await import("/api.js")).call(path), path);
 const column = (page, label) => page.locator(`section:visible td[data-label^="${label}"]`).allTextContents();
-
-// Presses Tab until the target has the focus, so a control that no keyboard can reach fails the test.
-async function tabTo(page, target) {
-  await target.waitFor();
-  for (let presses = 0; presses < 300; presses += 1) {
-    if (await target.evaluate((element) => element === document.activeElement)) return;
-    await page.keyboard.press("Tab");
-  }
-  assert.fail(`Tab never reaches ${target}`);
-}
 
 // The page by keyboard alone.
 function keyboard(page) {
@@ -52,7 +39,7 @@ const TRUCK = { fuel: "0.40", transit: "12", trailer: "Reefer", payload: "45,000
 
 test("a carrier's day, by keyboard alone", async (context) => {
   const visit = await visitAnew(context, "--auctions", LOADS);
-  const { page, see, close, picture } = visit;
+  const { page, see, close, picture, ask } = visit;
   const { press, type } = keyboard(page);
   const tallies = (hasText) => page.locator("#tally", { hasText }).waitFor({ state: "attached" });
   await see("#identity", "Gullwing Haulage");
@@ -60,7 +47,7 @@ test("a carrier's day, by keyboard alone", async (context) => {
 
   // It finds its loads, and keeps the search.
   const isWanted = ({ parameters: it }) => it.distance >= 400 && it.distance <= 1200 && it.equipment === "Van";
-  const all = await ask(page, "rounds/1/auctions");
+  const all = await ask("rounds/1/auctions");
   const wanted = all.filter(isWanted).sort((one, other) => other.parameters.distance - one.parameters.distance);
   await type("#bidding", { "distance from": "400", "distance to": "1,200" });
   await tabTo(page, page.locator("#bidding [aria-label=equipment] summary"));
@@ -74,6 +61,7 @@ test("a carrier's day, by keyboard alone", async (context) => {
   await type("#bidding", { "Name this search": "Mid-range vans\n" });
   await see(".chip", "Mid-range vans");
   await page.reload();
+  await press(/^Clear$/);
   await see("#bidding h2", /^[\d,]+ open auctions/);
   await press(/^Mid-range vans/);
   const distances = wanted.slice(0, 14).map((it) => it.parameters.distance.toLocaleString("en"));
@@ -85,23 +73,24 @@ test("a carrier's day, by keyboard alone", async (context) => {
   await page.keyboard.press("Enter");
   await see("dialog", /Who bids in which auction is public.*sham posting can learn a standing price/);
   await picture("notice");
-  assert.deepEqual(await ask(page, "rounds/1/bids"), []);
+  assert.deepEqual(await ask("rounds/1/bids"), []);
   await press("I understand");
   // Nor before a first price has been read back.
   await see("dialog", "Your linehaul is $2,400.00.");
   await picture("first-price");
-  assert.deepEqual(await ask(page, "rounds/1/bids"), []);
+  assert.deepEqual(await ask("rounds/1/bids"), []);
   await press("Yes, send it");
   await see("#panel .held", /linehaul \$2,400\.00.*saved/);
 
-  // The truck is remembered, and a slipped digit is asked about.
+  // The truck is copied, and a slipped digit is asked about.
   await press(new RegExp(`^Auction ${wanted[1].auction}$`));
+  await press("As my last bid, but the price");
   await page.keyboard.type("24\n");
-  await see("dialog", /Your linehaul is \$24\.00\. Your other bids come to about \$2,400/);
+  await see("dialog", /Your linehaul is \$24\.00\. Your others come to about \$2,400/);
   await picture("far");
   await page.keyboard.press("Enter");
   await page.locator("dialog").waitFor({ state: "detached" });
-  assert.equal((await ask(page, "rounds/1/bids")).length, 1);
+  assert.equal((await ask("rounds/1/bids")).length, 1);
   await page.keyboard.type("00\n");
   await see("#panel .held", /linehaul \$2,400\.00.*trailer Reefer.*saved/);
 
@@ -123,7 +112,7 @@ test("a carrier's day, by keyboard alone", async (context) => {
   await picture("standing-question");
   await press("Keep it");
   await see("#standing .held", /Vans.*distance from 400 miles up to 1,200 miles.*Won 0 of 4 · 4 open bids/);
-  await tallies("5 saved");
+  await tallies("4 saved");
   await page.evaluate(() => scrollTo(0, 0));
   await fitsAPhone(visit, "standing");
 
@@ -134,7 +123,7 @@ test("a carrier's day, by keyboard alone", async (context) => {
   await visit.rivalsHaveBid(2);
   await close();
   await see("#standing .held", /Cap reached.*Won 4 of 4/);
-  assert.deepEqual(await ask(page, "rounds/3/bids"), []);
+  assert.deepEqual(await ask("rounds/3/bids"), []);
   await press(/^Results/);
   await see("#results tr.marked", /you\$[\d,]+\.\d\d/);
   await fitsAPhone(visit, "carrier-results");
@@ -146,7 +135,7 @@ test("a shipper's day, from the form to the backup", async (context) => {
   const { press, type } = keyboard(page);
   const lane = { origin: "Norfolk, VA", destination: "Columbus, OH", distance: "571" };
   await see("#posting-form", "Post for round 2");
-  await type("#posting-form", { ...lane, pickup: "03012027", equipment: "Van", weight: "42,000" });
+  await type("#posting-form", { ...lane, pickup: "03012099", equipment: "Van", weight: "42,000" });
   await press("Post for round 2");
   await see("dialog", "Post without terms?");
   await press("Go back");
@@ -157,19 +146,20 @@ test("a shipper's day, from the form to the backup", async (context) => {
 
   await upload([
     "\ufeffReference,Customer,Origin,Destination,Distance,Pickup,Equipment,Weight,Terms Reserve,Terms Max Transit",
-    '2,Acme,"Savannah, GA","Atlanta, GA",248,3/14/2027,REEFER,"30,000","$1,100.00",24',
+    '2,Acme,"Savannah, GA","Atlanta, GA",248,3/14/2099,REEFER,"30,000","$1,100.00",24',
     ",,,,,,,,,",
-    '3,Acme,"Dallas, TX","Laredo, TX",430,3/2/2027,flatbed,18000,$1.00,24',
+    '3,Acme,"Dallas, TX","Laredo, TX",430,3/2/2099,flatbed,18000,$1.00,24',
   ]);
   await see("#posting h2", "3 postings");
   // The form no longer suggests a reference that the file has used.
   await page.waitForFunction(() => document.querySelector("[name=reference]").value === "4");
   await press("Cancel 2");
+  await press("Cancel the posting");
   await see("#posting tbody", "Cancelled");
   await press("Change 1");
   assert.equal(await page.inputValue("#posting-form [name=max_transit]"), "36");
   await type("#posting-form", { reserve: "$2,400\n" });
-  await see("dialog", "Your reserve is $2,400.00. Your other bids come to about");
+  await see("dialog", "Your reserve is $2,400.00. Your others come to about");
   await press("Send it anyway");
   await see("#posting tbody tr", /Norfolk, VA.*\$2,400\.00.*saved/);
   await fitsAPhone(visit, "postings");
@@ -177,7 +167,7 @@ test("a shipper's day, from the form to the backup", async (context) => {
   // A change that is too late does not become a second load.
   await press("Change 3");
   await close();
-  await see("#posting .outcome", "Posting 3 has been listed, and your change was not sent.");
+  await see("#posting .outcome", "Posting 3 has been listed, and can no longer be changed.");
   await see("#posting tbody", "Open as auction");
   await visit.rivalsHaveBid(2);
   await close();
@@ -185,96 +175,109 @@ test("a shipper's day, from the form to the backup", async (context) => {
   await see("#posting tbody tr", new RegExp(`Norfolk.*winner ${carrier}price \\$1,[\\d.]+.*backup carrier ${carrier}`));
   await see("#posting tbody tr", /Dallas.*winner none/);
   await fitsAPhone(visit, "awards");
-  const file = await page.evaluate(async () => (await (await import("/api.js")).call("awards.csv", { isFile: true })).text());
+  await press("Awards");
+  await see("#awards tbody tr", /Norfolk/);
+  await fitsAPhone(visit, "shipper-awards");
+  const downloading = page.waitForEvent("download");
+  await press("Export to CSV");
+  const file = readFileSync(await (await downloading).path(), "utf8");
   assert.match(file, /parameters.distance \(miles\),.*outputs.price \(dollars\),.*outputs.backup.transit \(hours\)\n/);
   assert.match(file, new RegExp(`,shipper-0,Alderwick Paper,.*,carrier-\\d,${carrier},`));
+  await press("My postings");
   await press("Post again 3");
-  await page.keyboard.press("Enter");
-  await press("Send it anyway");
+  await type("#posting-form", { reserve: "1500\n" });
+  await see("dialog", "You have posted this before");
+  await press(/^Post again$/);
   await see("#posting .outcome", "Posting 3 is saved, and runs in round 4.");
 });
 
 test("a carrier bids on a phone", async (context) => {
-  const { page, see, picture } = await visitAnew(context, "--auctions", "20");
+  const { page, see, picture, enter, answer, button } = await visitAnew(context, "--auctions", "20");
   await page.setViewportSize(PHONE);
   await page.reload();
   await see("#bidding h2", "20 open auctions");
   await picture("phone-board");
+  assert.ok(await isInSight(page.locator("tr.choice").first()), "no load is on the first screen");
   await page.locator("tr.choice").nth(1).click();
   await picture("phone-form");
-  const { trailer, ...boxes } = { ...TRUCK, linehaul: "$2,400", available: "2020-01-01" };
-  for (const [name, text] of Object.entries(boxes)) await page.fill(`#panel [name=${name}]`, text);
-  await page.selectOption("#panel [name=trailer]", trailer);
-  await page.locator("#panel").getByText("Seal and send").click();
+  assert.ok(await isInSight(page.locator("#panel [name=linehaul]")), "the form is out of sight");
+  await enter("#panel", { ...TRUCK, linehaul: "$2,400", available: "2020-01-01" });
+  await button("Seal and send").click();
   await see("dialog", "Before your first bid");
   await picture("phone-notice");
-  await page.getByText("I understand").click();
-  await page.getByText("Yes, send it").click();
-  await page.getByText("Back to the list").click();
+  assert.ok(await isInSight(page.locator("dialog")));
+  await answer("I understand");
+  await answer("Yes, send it");
+  await see("#panel .held", "saved");
+  await picture("phone-saved");
+  assert.ok(await isInSight(page.locator("#panel .held .status")), "the receipts are out of sight");
+  await button("Back to the list").click();
   await see("tr.marked", "$2,400.00saved");
+  assert.ok(await isInSight(page.locator("tr.marked")));
+});
+
+test("a shipper with many loads posts on a phone", async (context) => {
+  const { page, see, picture, enter, answer, button, upload } = await visitAnew(context, "--auctions", "1", "--as", "shipper-0");
+  await page.setViewportSize(PHONE);
+  await see("#posting-form", "Post for round 2");
+  const header = "reference,origin,destination,distance,pickup,equipment,weight,terms.reserve,terms.max_transit";
+  await upload([header, ...Array.from({ length: 30 }, (_, it) => `${it + 1},Dallas,Laredo,430,2099-03-02,Van,18000,1500,24`)]);
+  await see("#posting h2", "30 postings");
+  await page.reload();
+  await see("#posting h2", "30 postings");
+  await page.evaluate(() => scrollTo(0, 0));
+  await picture("phone-posting");
+  assert.ok(await isInSight(page.locator("#posting-form [name=origin]")), "the form is not on the first screen");
+  const load = { origin: "Norfolk, VA", destination: "Columbus, OH", distance: 571, pickup: "2099-03-01", equipment: "Van" };
+  await enter("#posting-form", { ...load, weight: 42_000, reserve: "$1,900", max_transit: 36 });
+  await button("Post for round 2").click();
+  await see("#posting-form .outcome", "Posting 31 is saved");
+  assert.ok(await isInSight(page.locator("#posting-form .outcome")));
+  await button("Cancel 14").click();
+  await picture("phone-cancel");
+  await answer("Cancel the posting");
+  await see("#posting tbody tr", /^14round.*Cancelled/);
+  await button("Change 13").click();
+  assert.ok(await isInSight(page.locator("#posting-form [name=origin]")));
+  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
 });
 
 test("on the demo's whole board a load can be won, and a read-only colleague is shown no form", async (context) => {
-  const { page, browser, see, tab, upload, close, folder } = await visitAnew(context, "--listen", "127.0.0.1:0");
+  const visit = await visitAnew(context, "--listen", "127.0.0.1:0");
+  const { page, browser, mistakes, see, tab, offerFile, answer, close, ask, admin } = visit;
   await see("#bidding h2", "2,000 open auctions");
-  const [{ parameters }] = await ask(page, "rounds/1/auctions");
-  await upload([
+  const [{ parameters }] = await ask("rounds/1/auctions");
+  await offerFile([
     "auction,linehaul,fuel,transit,trailer,payload,available",
     `0,100,0,1,${parameters.equipment},45000,2020-01-01`,
   ]);
-  await page.getByText("I understand").click();
+  await answer("I understand");
+  await answer("Send the file");
   await see("#tally", "1 saved");
 
   await tab("Colleagues");
   await page.fill("[name=colleague]", "Accounts");
   await page.keyboard.press("Enter");
-  const phone = await browser.newPage({ viewport: PHONE, ignoreHTTPSErrors: true });
-  await phone.goto(await page.getByLabel("The link").inputValue());
+  const phone = await openPage(browser, await page.getByLabel("The link").inputValue(), mistakes, { viewport: PHONE });
   await phone.locator("tr.choice").first().click();
   await phone.locator("#panel .held").waitFor();
   assert.equal(await phone.locator(".card :is(.fields, [type=file], .held button):visible").count(), 0);
-  await phone.getByRole("button", { name: "Standing bids" }).click();
+  await handsOn(phone).tab("Standing bids");
   assert.equal(await phone.locator("form:visible").count(), 0);
 
   // Without its shipper's terms no load is awarded, and the shippers have more loads than a default quota.
   await close();
   await tab("Results");
   await see("#results h2", "Round 1");
-  const [results] = await ask(page, "rounds/1/results");
+  const [results] = await ask("rounds/1/results");
   assert.equal(results.auctions[0].public.winner, "carrier-0");
 
   // The award keeps its names and units under a new version of the rule.
-  const admin = (...words) => execFileSync(bulkhead, ["admin", "--cluster", join(folder, "cluster.toml"), ...words]);
-  admin("deploy", join(root, "examples/freight.bh"), "--name", "freight-2");
-  admin("succeed", "freight", "freight-2");
+  await admin("deploy", join(root, "examples/freight.bh"), "--name", "freight-2");
+  await admin("succeed", "freight", "freight-2");
   await page.getByText("See what changes").click();
   await page.getByText("Accept freight-2").click();
   await see("#window", "Round 0");
   await tab("Awards");
   await see("#awards tbody tr", /freight, round 1.*\d miles.*Gullwing Haulage[\d,.]+ dollars/);
-});
-
-test("a first price is read back in full", () => {
-  const price = { format: "decimal", "x-unit": "dollars", "x-currency-sign": "$", "x-maximum": "99999.99" };
-  const readBack = (value, others = []) => firstPrices({ schema: price }, { value }, others).join();
-  assert.equal(readBack("2400"), "Your value is $2,400.00.");
-  assert.equal(readBack("$2,400.5"), "Your value is $2,400.50.");
-  assert.equal(readBack("24,00"), "Your value is 24,00.");
-  assert.equal(readBack("2400", [{ value: "2000.00" }]), "");
-});
-
-test("a price is judged against the parameter that the other bids follow", () => {
-  const whole = { type: "integer" };
-  const program = { parameters: { properties: { weight: whole, distance: whole } } };
-  const price = { format: "decimal", "x-unit": "dollars", "x-currency-sign": "$" };
-  const input = { schema: { properties: { price } } };
-  const bid = (price, distance, weight) => ({ value: { price }, parameters: { distance, weight } });
-  const others = [bid("250.00", 110, 40_000), bid("1300.00", 650, 9_000), bid("5000.00", 2_600, 30_000)];
-  const judge = (...words) => doubts(program, input, bid(...words), others);
-  assert.deepEqual(judge("$2,400", 1_200, 20_000), []);
-  assert.deepEqual(judge("260", 100, 20_000), []);
-  assert.deepEqual(judge("260", 1_200, 20_000), [
-    "Your price is $260. Your other bids come to about $2,400 for this distance.",
-  ]);
-  assert.equal(judge("2400", 120, 20_000).length, 1);
 });

@@ -6,14 +6,15 @@ import type { components, paths } from "./generated/agent.js";
 type Schemas = components["schemas"];
 
 // @ts-expect-error The rule's offers have no such field.
-const misspelt: Schemas["NewBid"]["value"] = { cost: 1 };
+export const misspelt: Schemas["NewBid"]["value"] = { cost: 1 };
 // @ts-expect-error It has no such input.
-const unknown: paths["/v1/rounds/{round}/bids/{input}"]["post"]["parameters"]["path"]["input"] = "bids";
+export const unknown: paths["/v1/rounds/{round}/bids/{input}"]["post"]["parameters"]["path"]["input"] = "bids";
 // @ts-expect-error A price may not fit a number.
-const rounded: number = ({} as Schemas["Input.offers"]).price;
+export const rounded: number = ({} as Schemas["Input.offers"]).price;
 
-export function connect(baseUrl: string, token: string) {
-  const agent = createClient<paths>({ baseUrl, headers: { Authorization: `Bearer ${token}` } });
+// `fetch` must reach the agent's socket.
+export function connect(fetch: (request: Request) => Promise<Response>) {
+  const agent = createClient<paths>({ baseUrl: "http://agent", fetch });
   return {
     // Bids in every auction of a round, and gives the bids as the agent then lists them.
     async bid(round: number, price: bigint) {

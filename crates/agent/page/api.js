@@ -1,9 +1,15 @@
 // Talking to the agent.
 
+// A colleague's page comes over TLS. The owner's is a file.
+export const isRemote = location.protocol === "https:";
+
 // The secrets come in the address's fragment. They move out of sight, to where no other page can read them.
+// The owner's die with the agent. A colleague's token lasts, so a phone keeps it when the tab is closed.
 function takeFragment() {
-  if (location.hash.length > 1) history.replaceState(location.hash.slice(1), "", location.href.split("#")[0]);
-  return history.state ?? "";
+  const given = location.hash.slice(1);
+  if (given) history.replaceState({ fragment: given }, "", location.href.split("#")[0]);
+  if (given && isRemote) localStorage.setItem("token", given);
+  return (isRemote ? localStorage.getItem("token") : history.state?.fragment) ?? "";
 }
 
 // All that the page shows came from one agent, so it speaks to no other.
@@ -14,20 +20,32 @@ addEventListener("hashchange", () => {
   if (takeFragment() !== fragment) location.reload();
 });
 
-const [, agent, token, secret] = /^(127\.0\.0\.1:\d+)\/(\w+)\/([\da-f]{64})$/.exec(fragment) ?? [];
+const [, port, ownToken, secret] = /^(127\.0\.0\.1:\d+)\/(\w+)\/([\da-f]{64})$/.exec(fragment) ?? [];
+const [agent, token] = isRemote ? [location.origin, /^\w+$/.exec(fragment)?.[0]] : [`http://${port}`, ownToken];
+const headers = { Authorization: `Bearer ${token}` };
 
 // Anybody may hold the agent's port by now. So all that goes through it is encrypted: see `src/channel.rs`.
 const NONCE_BYTES = 12;
 const PADDING_BYTES = 4096;
 const BODY_BYTES_MAX = 16 << 20;
 const REQUEST = new TextEncoder().encode("request");
-const key = secret && importKey(Uint8Array.from(secret.match(/../g), (digits) => parseInt(digits, 16)));
 
-function importKey(bytes) {
+// One run of the agent: its key, and the highest serial that it has answered with. A colleague's page outlives
+// a run, and fetches the key of each.
+let currentRun = { key: secret && importKey(secret), heard: 0 };
+
+async function fetchKey(signal) {
+  const response = await fetch(`${agent}/channel-key`, { headers, signal });
+  if (!response.ok) throw { status: response.status === 401 ? 401 : 0 };
+  return importKey((await response.json()).key);
+}
+
+function importKey(hex) {
+  const bytes = Uint8Array.from(hex.match(/../g), (digits) => parseInt(digits, 16));
   return crypto.subtle.importKey("raw", bytes, "AES-GCM", false, ["encrypt", "decrypt"]);
 }
 
-async function encrypt(nonce, head, body) {
+async function encrypt(key, nonce, head, body) {
   const line = JSON.stringify(head);
   const bytes = new Blob([line, "\n", body]).size;
   const padding = " ".repeat(Math.ceil(bytes / PADDING_BYTES) * PADDING_BYTES - bytes);
@@ -41,7 +59,7 @@ async function encrypt(nonce, head, body) {
 }
 
 // Fails unless the agent has made this message for the request with this nonce.
-async function decrypt(nonce, message) {
+async function decrypt(key, nonce, message) {
   const cipher = { name: "AES-GCM", iv: message.slice(0, NONCE_BYTES), additionalData: nonce };
   const plaintext = await crypto.subtle.decrypt(cipher, await key, message.slice(NONCE_BYTES));
   const text = new TextDecoder().decode(plaintext);
@@ -69,28 +87,40 @@ export function stringify(value) {
 
 // What the agent needs to put a change in its place: see `src/arrivals.rs`.
 const [page] = crypto.getRandomValues(new Uint32Array(1));
-let heard = 0;
 let lastQuestion = Promise.resolve();
 const QUESTION_PATIENCE_MS = 5_000;
 const QUESTION_TRIES = 18;
 
+// The version of the rule that this page shows. What it sends is meant for no other.
+let deployment;
+export const keepTo = (name) => (deployment = name);
+
 // Throws the agent's problem with its `status`, which is 0 if nobody answered, and 401 if a stranger did.
+// A change takes its place in the order here, so nothing may wait for the agent between a click and this call.
 export async function call(path, request = {}) {
-  const click = request.method && { page, heard };
+  const run = currentRun;
+  const click = request.method && { page, heard: run.heard };
+  const ask = () => hearAgent(run);
   // One question at a time, so that the serials rise in the order of the clicks.
-  const after = click ? await (lastQuestion = lastQuestion.then(hearAgent, hearAgent)) : heard;
-  const { status, text } = await exchange(path, { ...request, after, click });
-  const answer = parse(text);
-  if (status >= 300) throw { status, ...answer };
-  return answer;
+  const after = click ? await (lastQuestion = lastQuestion.then(ask, ask)) : run.heard;
+  const { status, text } = await exchange(run, path, { ...request, after, click });
+  if (status >= 300) throw { status, ...parse(text) };
+  return request.isFile ? text : parse(text);
+}
+
+// Saves the agent's answer byte for byte.
+export async function download(path, name) {
+  const href = URL.createObjectURL(new Blob([await call(path, { isFile: true })]));
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
 // The agent takes a change only with a higher serial than the last one had, so nobody can bring it again or late.
 // Every later click waits for this, so a question that stalls is soon given up and asked anew.
-async function hearAgent() {
+async function hearAgent(run) {
   for (let tries = 1; ; tries++) {
     try {
-      return (await exchange("status", { after: 0, patienceMs: QUESTION_PATIENCE_MS })).serial;
+      return (await exchange(run, "status", { after: 0, patienceMs: QUESTION_PATIENCE_MS })).serial;
     } catch ({ status, hasStalled }) {
       if (hasStalled && tries < QUESTION_TRIES) continue;
       throw { status, error: "nothing was sent, because the agent that opened this page does not answer" };
@@ -98,26 +128,34 @@ async function hearAgent() {
   }
 }
 
-async function exchange(path, { method = "GET", body = "", type = "application/json", patienceMs = 90_000, after, click }) {
-  if (agent === undefined) throw { status: 401, error: "this page has not been told where the agent is" };
+async function exchange(run, path, { method = "GET", body = "", type = "application/json", patienceMs = 90_000, after, click }) {
+  if (token === undefined) throw { status: 401, error: "this page has not been told where the agent is" };
   if (new Blob([body]).size > BODY_BYTES_MAX) throw { status: 413, error: "nothing was sent, because that is over 16 MiB" };
+  run.key ??= await fetchKey(AbortSignal.timeout(patienceMs)).catch(({ status = 0 }) => {
+    throw { status, error: "nothing was sent, because the agent does not let this page in" };
+  });
   const nonce = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
-  const message = await encrypt(nonce, { method, path: `/v1/${path}`, content_type: type, after, click }, body).catch(() => {
+  const head = { method, path: `/v1/${path}`, content_type: type, deployment: click && deployment, after, click };
+  const message = await encrypt(run.key, nonce, head, body).catch(() => {
     throw { status: 400, error: "nothing was sent, because it cannot be read" };
   });
   const error = "the agent did not answer, so it is not known whether anything was sent";
   const signal = AbortSignal.timeout(patienceMs);
-  let answer;
+  let response, answer;
   try {
-    const headers = { Authorization: `Bearer ${token}` };
-    const response = await fetch(`http://${agent}/`, { method: "POST", body: message, headers, signal });
+    response = await fetch(`${agent}/`, { method: "POST", body: message, headers, signal });
     answer = await response.arrayBuffer();
   } catch {
     throw { status: 0, error, hasStalled: signal.aborted };
   }
-  const plain = await decrypt(nonce, answer).catch(() => {
+  if (isRemote && !response.ok) {
+    // The agent has started again, and has another key. What was clicked before goes to no later run.
+    if (response.status === 400 && run === currentRun) currentRun = { heard: 0 };
+    throw { status: response.status === 401 ? 401 : 0, error };
+  }
+  const plain = await decrypt(run.key, nonce, answer).catch(() => {
     throw { status: 401, error };
   });
-  heard = Math.max(heard, plain.serial);
+  run.heard = Math.max(run.heard, plain.serial);
   return plain;
 }

@@ -1,8 +1,17 @@
 // The open auctions, a form for one bid, and the upload of many.
 
-import { call, parse, stringify } from "./api.js";
+import { call } from "./api.js";
+import { BidForm, exposure } from "./bid-form.js";
+import { announceSetbacks } from "./failures.js";
+import { fieldsOf, inWords } from "./fields.js";
+import { covers } from "./limits.js";
+import { doubtsOfRows } from "./outliers.js";
 import {
+  BRIEF_FIELDS_MAX,
   Listing,
+  brief,
+  cellsOf,
+  columnsOf,
   count,
   fill,
   make,
@@ -12,77 +21,22 @@ import {
   show,
   showBid,
   summary,
-  withCode,
+  withSchemas,
+  withUnits,
 } from "./parts.js";
+import { recall, remember } from "./preferences.js";
+import { giveNotice } from "./questions.js";
+import { Search } from "./search.js";
+import { Upload } from "./upload.js";
 
 // A round may gain auctions while it is open.
 const RELIST_MS = 15_000;
 const RELIST_EMPTY_MS = 1_000;
 // Another folder of the party may bid without the agent hearing of it.
 const RECHECK_MS = 15_000;
-const COMPLAINTS_SHOWN = 200;
-const WRONG_BID = 422;
-
-// An input that is not a record has the one field `value`, as in a CSV file.
-const fieldsOf = (input) => Object.entries(input.schema.properties ?? { value: input.schema });
-
-const exposure = ({ readers }) => readers && make("p.wait", withCode(`Not secret: ${readers} may read it.`));
-
-// A value of this type, to show how one is written.
-function example(schema) {
-  if (schema.anyOf) return example(schema.anyOf[0]);
-  if (schema.properties)
-    return Object.fromEntries(Object.entries(schema.properties).map(([name, it]) => [name, example(it)]));
-  if (schema.type === "array")
-    return (schema.prefixItems ?? Array(schema.minItems).fill(schema.items)).map(example);
-  return { boolean: true, integer: 0, string: schema.examples?.[0] }[schema.type];
-}
-
-function hint(schema) {
-  if (schema.anyOf) return `${hint(schema.anyOf[0])} (or empty)`;
-  if (schema.type === "integer") return `${show(schema.minimum)} to ${show(schema.maximum)}`;
-  return schema.type === "boolean" ? "true or false" : write(example(schema));
-}
-
-// What was typed, as a value. The agent is the judge of whether it fits.
-function read(text) {
-  if (/^-?\d+$/.test(text)) return BigInt(text);
-  try {
-    return text === "" ? null : parse(text);
-  } catch {
-    return text;
-  }
-}
-
-const write = (value) => (value == null ? "" : typeof value === "string" ? value : stringify(value));
-
-// Stays at the top of the page until it is dismissed.
-function announce(failure) {
-  const notice = make("p", failure, " ", make("button", { onclick: () => notice.remove() }, "Dismiss"));
-  document.getElementById("failures").append(notice);
-}
-
-// Makes a request. What went wrong is said in `outcome`, and at the top of the page under the name `what`.
-async function send(what, outcome, button, path, request, isFile = false) {
-  button.disabled = true;
-  fill(outcome);
-  try {
-    const sent = await call(`${path}?wait_ms=0`, request);
-    if (isFile) fill(outcome, `${count(sent.bids, "bid")} signed. The table shows their receipts.`);
-  } catch ({ status, error, rows = [] }) {
-    const lines = rows
-      .slice(0, COMPLAINTS_SHOWN)
-      .map((it) => make("li", make("b", `Line ${it.row}: `), withCode(it.error)));
-    const more = rows.length > lines.length && make("li", `… and ${show(rows.length - lines.length)} more`);
-    const heading = make("p.bad", withCode(sentence(isFile ? error : (rows[0]?.error ?? error))));
-    fill(outcome, heading, isFile && rows.length > 0 && make("ul", lines, more));
-    // The form may be hidden, or go at any moment. It is enough only for a mistake in what was just typed there.
-    const isSeenMistake = status === WRONG_BID && outcome.checkVisibility();
-    if (!isSeenMistake) announce(`${what}: ${heading.textContent}`);
-  } finally {
-    button.disabled = false;
-  }
-}
+// How far back it looks for prices to compare a bid with, and how many are enough.
+const ROUNDS_RECALLED = 6;
+const EARLIER_BIDS_WANTED = 50;
 
 export class Bidding {
   #element;
@@ -104,20 +58,87 @@ export class Bidding {
   #isChecking = false;
   #hasCheckFailed = false;
   #isConnected = true;
+  #earlierBids = [];
+  // By this machine's clock, a time before which the open round had not begun. It is 0 if none is known.
+  #openedAt = 0;
   #chosen = null;
+  // The auction to choose once it is listed.
+  #awaited = null;
   // The chosen auction's forms, by input.
   #forms = new Map();
-  #heading = make("div.grow");
-  #listing = new Listing(this.#heading, "Only with my bids");
+  #heading = make("div");
+  #reminders = make("div.row");
+  #listing = new Listing(make("div.grow", this.#heading, this.#reminders), "Only with my bids");
   #panel = make("div.card.stack", { id: "panel" });
   #held = make("div.stack.holdings");
-  #uploads = make("div.stack");
+  // By input. They outlast a window, and so do their complaints.
+  #uploads;
+  #search;
+  // By input: the last bid that was sent by form.
+  #lastSent = new Map();
+  // For each input that is given once for a group: its card, and how to bring that up to date.
+  #groups = make("div.stack");
+  #groupDrawers = [];
 
-  constructor(element, program, needed) {
+  // `onStanding` begins a standing bid with the scope of the search, if this party can have one.
+  constructor(element, program, needed, onStanding) {
     this.#element = element;
     this.#program = program;
     this.#needed = needed;
-    fill(element, make("div.card", this.#listing.element), make("div.stack", this.#panel, this.#uploads));
+    this.#search = new Search({
+      program,
+      listing: this.#listing,
+      auctions: () => this.#openToUs(),
+      onChange: () => this.#draw(),
+      onStanding,
+    });
+    const mine = program.inputs.filter((input) => input.mine && !input.of_group);
+    this.#uploads = new Map(mine.map((input) => [input, this.#upload(input)]));
+    fill(this.#listing.tools, this.#search.element);
+    this.#panel.onkeydown = ({ key }) => {
+      if (key === "Escape") this.#backToRow();
+    };
+    const side = make("div.stack", this.#panel, this.#groups, [...this.#uploads.values()].map((it) => it.element));
+    fill(element, make("div.card", this.#listing.element), side);
+  }
+
+  // All of the open round's.
+  get auctions() {
+    return this.#auctions ?? [];
+  }
+
+  hasBidIn({ auction }) {
+    return this.#bidsIn(auction)?.some((bid) => !bid.withdrawn) ?? false;
+  }
+
+  // Recent bids of the party for an input, each with its auction's parameters. It asks the agent nothing, since a
+  // click that waited for an answer could be overtaken by the next.
+  otherBids(input) {
+    return [...this.#pricedBids(), ...this.#earlierBids].filter((bid) => bid.input === input.name);
+  }
+
+  #pricedBids(bids = [...this.#bids.values()].flat(), auctions = this.auctions) {
+    const parameters = new Map(auctions.map((it) => [it.auction, it.parameters]));
+    const known = bids.filter((bid) => bid.value !== null && parameters.has(bid.auction));
+    return known.map(({ input, value, auction }) => ({ input, value, parameters: parameters.get(auction) }));
+  }
+
+  // Fetches the bids from before the page was loaded.
+  async #recall(open) {
+    const first = Math.max(0, open - ROUNDS_RECALLED);
+    for (let round = open - 1; round >= first && this.#earlierBids.length < EARLIER_BIDS_WANTED; round -= 1) {
+      const get = (what) => call(`rounds/${round}/${what}`).catch(() => []);
+      const bids = await get("bids");
+      const [results] = bids.length > 0 ? await get("results") : [];
+      this.#earlierBids = this.#earlierBids.concat(this.#pricedBids(bids, results?.auctions ?? []));
+    }
+  }
+
+  // Opens the forms of one of the open round's auctions, once it is listed.
+  turnTo({ round, auction }) {
+    const listed = round === this.#window.round && this.auctions.find((it) => it.auction === auction);
+    this.#awaited = listed ? null : { round, auction };
+    if (listed) this.#choose(listed);
   }
 
   async follow({ cluster, window, last_round: lastRound, bids_revision: revision }) {
@@ -137,7 +158,8 @@ export class Bidding {
     const checkedAt = this.#checkedAt;
     if (revision !== this.#revision || checkedAt !== this.#shownCheckedAt) {
       const bids = await call(`rounds/${window.round}/bids?unchecked=true`);
-      this.#bids = Map.groupBy(bids, (bid) => bid.auction);
+      announceSetbacks("bid", window.round, bids);
+      this.#bids = Map.groupBy(withSchemas(this.#program, bids), (bid) => bid.auction);
       this.#revision = revision;
       this.#shownCheckedAt = checkedAt;
       this.#draw();
@@ -181,77 +203,151 @@ export class Bidding {
     if (auctions.length > 0 && this.#isConnected) this.#relistAt = performance.now() + RELIST_MS;
     if (auctions.length === this.#auctions?.length) return;
     this.#auctions = auctions;
+    this.#search.limits.offer(auctions);
+    this.#openGroups();
     this.#draw();
+    if (this.#awaited) this.turnTo(this.#awaited);
   }
 
   // The same number is another auction in the next round, so nothing that was chosen or typed carries over.
   #open(window) {
     const lost = this.#chosen && make("p.wait", `Bidding in auction ${this.#chosen.auction} has closed.`);
+    if (this.#window.round === undefined) this.#recall(window.round);
+    else this.#earlierBids = [...this.#pricedBids(), ...this.#earlierBids].slice(0, EARLIER_BIDS_WANTED);
+    const seen = recall("opening");
+    this.#openedAt = seen?.round === window.round ? seen.time : seen ? Date.now() : 0;
+    remember("opening", { round: window.round, time: this.#openedAt });
     this.#window = window;
     this.#inputs = this.#program.inputs.filter((input) => input.mine && input.stage === window.stage);
     this.#auctions = this.#chosen = this.#revision = null;
+    this.#forms = new Map();
     this.#bids = new Map();
     this.#checkedAt = this.#shownCheckedAt = null;
     this.#relistAt = 0;
-    const advice = this.#inputs.length
-      ? "Choose an auction in the table."
-      : "You have nothing to give at this stage.";
-    fill(this.#panel, make("h2", "Make a bid"), lost, make("p.faint", advice));
-    fill(
-      this.#uploads,
-      this.#inputs.map((input) => this.#upload(input)),
-    );
+    const advice = this.#inputs.length ? "Choose an auction in the table." : "You have nothing to give at this stage.";
+    fill(this.#panel, make("h2.writes", "Make a bid"), lost, make("p.faint", advice));
+    for (const [input, upload] of this.#uploads) upload.open(this.#inputs.includes(input) ? window.round : null);
+    this.#openGroups();
     this.#draw();
   }
 
   #inputsOf(auction) {
-    return this.#inputs.filter((input) => auction.inputs.includes(input.name));
+    return this.#inputs.filter((input) => !input.of_group && auction.inputs.includes(input.name));
+  }
+
+  // What is for the whole group travels in its first auction, and is not shown as a bid there.
+  #bidsIn(auction) {
+    const isOfGroup = (bid) => this.#program.inputs.find((input) => input.name === bid.input).of_group;
+    const bids = this.#bids.get(auction)?.filter((bid) => !isOfGroup(bid));
+    return bids?.length > 0 ? bids : undefined;
+  }
+
+  #openGroups() {
+    this.#groupDrawers = [];
+    fill(this.#reminders);
+    const cards = [];
+    for (const input of this.#inputs.filter((it) => it.of_group)) {
+      const firsts = this.auctions.filter((auction) => auction.inputs.includes(input.name));
+      if (firsts.length > 0) cards.push(this.#groupCard(input, firsts));
+    }
+    fill(this.#groups, cards).hidden = cards.length === 0;
+  }
+
+  #groupCard(input, firsts) {
+    const key = this.#program.group_parameters;
+    const option = (auction) => {
+      const parameters = this.#parametersOf(auction);
+      return make("option", show(Object.fromEntries(key.map((name) => [name, parameters[name]]))));
+    };
+    const group = make("select", { ariaLabel: "Group", hidden: key.length === 0 }, firsts.map(option));
+    const held = make("div.stack");
+    const place = make("div");
+    let form;
+    const draw = () => {
+      const bids = this.#bids.get(firsts[group.selectedIndex].auction) ?? [];
+      const own = bids.filter((bid) => bid.input === input.name);
+      form.follow(own);
+      refill(
+        held,
+        own.map((bid) => this.#heldBid(bid, form)),
+      );
+      held.hidden = own.length === 0;
+    };
+    group.onchange = () => {
+      form = this.#form(firsts[group.selectedIndex], input);
+      fill(place, form.element);
+      fill(held);
+      draw();
+    };
+    group.onchange();
+    // The card may be far down the page, and a limit that is forgotten is no limit.
+    const reminder = make("button.link", { onclick: () => place.querySelector("input, select").focus() });
+    const remind = () => {
+      const own = [...this.#bids.values()].flat().filter((bid) => bid.input === input.name && !bid.withdrawn);
+      const stated = own.map((bid) => (bid.status === "saved" ? showBid(bid) : bid.status)).join(", ");
+      fill(reminder, `Your ${inWords(input.name)}: ${stated || "not stated"}`);
+    };
+    this.#reminders.append(reminder);
+    this.#groupDrawers.push(draw, remind);
+    const heading = key.length === 0 ? `For all of round ${this.#window.round}` : "For a group of auctions";
+    return make("div.card.stack.group", make("h2", heading), group, held, place);
+  }
+
+  #openToUs() {
+    return this.auctions.filter((it) => this.#inputsOf(it).length > 0 || this.#bidsIn(it.auction));
   }
 
   #draw() {
-    const auctions = (this.#auctions ?? []).filter(
-      (it) => this.#inputsOf(it).length > 0 || this.#bids.has(it.auction),
-    );
-    const tally = Map.groupBy([...this.#bids.values()].flat(), (bid) =>
-      bid.status === "saved" && bid.withdrawn ? "withdrawn" : bid.status,
-    );
+    const open = this.#openToUs();
+    const limits = this.#search.limits.value;
+    const auctions = open.filter((it) => covers(this.#program, { limits }, it.parameters));
+    const bids = [...this.#bids.keys()].flatMap((auction) => this.#bidsIn(auction) ?? []);
+    const tally = Map.groupBy(bids, (bid) => (bid.status === "saved" && bid.withdrawn ? "withdrawn" : bid.status));
     const tallies = [...tally.keys()]
       .sort()
       .map((status) => `${show(tally.get(status).length)} ${status}`)
       .join(", ");
+    const found = auctions.length < open.length ? `${show(auctions.length)} of ` : "";
     fill(
       this.#heading,
-      make("h2", this.#auctions ? count(auctions.length, "open auction") : "Open auctions"),
+      make("h2", this.#auctions ? `${found}${count(open.length, "open auction")}` : "Open auctions"),
       make("p.faint", { id: "tally" }, tallies ? `Your bids: ${tallies}` : "You have not bid in this round"),
       this.#age(),
     );
-    const parameters = Object.keys(this.#program.parameters.properties);
-    const fields =
-      this.#inputs.length === 1 &&
-      fieldsOf(this.#inputs[0])
-        .map(([name]) => name)
-        .join(" · ");
+    const { headings, keys } = columnsOf(this.#program.parameters);
+    const inputs = this.#inputs.filter((input) => !input.of_group);
+    const fields = inputs.length === 1 ? fieldsOf(inputs[0]).map(([name]) => name) : [];
+    const shown = fields.length > BRIEF_FIELDS_MAX ? fields[0] : fields.join(" · ");
+    const none = open.length > 0 ? "No auction matches." : "No auction is open to you yet.";
     this.#listing.show({
-      headings: ["Auction", ...parameters, ["Your bid ", fields && make("small", fields)], "Receipts"],
+      headings: ["Auction", ...headings, ["Your bid ", make("small", shown)]],
+      keys: [({ auction }) => auction, ...keys],
       items: auctions,
       row: (auction) => this.#row(auction),
       words: ({ auction, parameters }) => [auction, ...Object.values(parameters)],
-      isChosen: ({ auction }) => this.#bids.has(auction),
-      none: this.#auctions ? "No auction is open to you yet." : "Asking the operators…",
+      isChosen: ({ auction }) => !!this.#bidsIn(auction),
+      none: this.#auctions ? none : "Asking the operators…",
     });
-    if (this.#chosen)
-      refill(
-        this.#held,
-        (this.#bids.get(this.#chosen.auction) ?? []).map((bid) => this.#heldBid(bid)),
-      );
-    this.#held.hidden = !this.#held.firstChild;
+    const held = (this.#chosen && this.#bidsIn(this.#chosen.auction)) ?? [];
+    refill(
+      this.#held,
+      held.map((bid) => this.#heldBid(bid, this.#forms.get(bid.input))),
+    );
+    this.#held.hidden = held.length === 0;
+    for (const [name, form] of this.#forms) form.follow(held.filter((bid) => bid.input === name));
+    for (const draw of this.#groupDrawers) draw();
+  }
+
+  #parametersOf(auction) {
+    return withUnits(auction.parameters, this.#program.parameters);
   }
 
   #row(auction) {
+    const bids = this.#bidsIn(auction.auction);
     const cells = [
       make("button.link", { ariaLabel: `Auction ${auction.auction}` }, String(auction.auction)),
-      ...Object.values(auction.parameters).map((value) => show(value)),
-      ...summary(this.#bids.get(auction.auction), this.#needed),
+      ...cellsOf(auction.parameters, this.#program.parameters),
+      bids && summary(bids, this.#needed).map((part) => make("div", part)),
     ];
     const kind = auction.auction === this.#chosen?.auction ? "tr.choice.marked" : "tr.choice";
     return make(
@@ -261,73 +357,38 @@ export class Bidding {
     );
   }
 
+  #backToRow() {
+    this.#element.querySelector("tr.marked button")?.focus();
+  }
+
   #choose(auction) {
     this.#chosen = auction;
     this.#forms = new Map(this.#inputsOf(auction).map((input) => [input.name, this.#form(auction, input)]));
-    const parameters =
-      Object.keys(auction.parameters).length > 0 && make("p.faint", show(auction.parameters));
+    const fact = ([name, value]) => make("div", make("dt", inWords(name)), make("dd", show(value)));
+    const parameters = make("dl.facts", Object.entries(this.#parametersOf(auction)).map(fact));
     const forms = [...this.#forms.values()].map((form) => form.element);
     fill(this.#held);
-    fill(this.#panel, make("div", make("h2", `Auction ${auction.auction}`), parameters), this.#held, forms);
+    const back = make("button.link.back", { onclick: () => this.#backToRow() }, "Back to the list");
+    const reference = auction.reference != null && make("span.faint", `, your reference ${auction.reference}`);
+    const title = make("div.row", make("h2.grow", `Auction ${auction.auction}`, reference), back);
+    fill(this.#panel, make("div", title, parameters), this.#held, forms);
     this.#draw();
-    this.#panel.querySelector("input")?.focus();
+    [...this.#forms.values()][0]?.focus();
+    this.#panel.scrollIntoView({ block: "nearest" });
   }
 
-  #form({ auction }, input) {
+  #form(auction, input) {
+    const others = () => this.otherBids(input);
     const { round } = this.#window;
-    const path = (slot) => `rounds/${round}/bids/${input.name}/${auction}/${slot}`;
-    const place = (slot) => `round ${round}, auction ${auction} (${input.name}, slot ${slot})`;
-    const box = ([name, schema]) =>
-      make("input", {
-        name,
-        placeholder: hint(schema),
-        title: hint(schema),
-        required: !schema.anyOf,
-        autocomplete: "off",
-      });
-    const boxes = fieldsOf(input).map(box);
-    const slot = make("input", { type: "number", min: 0, max: input.slots - 1, value: 0, required: true });
-    slot.title = "You hold one bid in each slot. A new bid replaces the one in its slot.";
-    const [button, outcome] = [
-      make("button.primary", input.readers ? "Sign and send" : "Seal and send"),
-      make("div.outcome", { role: "status" }),
-    ];
-    const onsubmit = (event) => {
-      event.preventDefault();
-      const record = Object.fromEntries(boxes.map((box) => [box.name, read(box.value.trim())]));
-      const body = stringify(input.schema.properties ? record : record.value);
-      send(`Your bid in ${place(slot.value)}`, outcome, button, path(slot.valueAsNumber), { method: "PUT", body });
-    };
-    const label = (box) => make(/^[[{]/.test(box.placeholder) ? "label.wide" : "label", box.name, box);
-    const labels = [boxes.map(label), input.slots > 1 && make("label", "slot", slot)];
-    return {
-      element: make(
-        "form.stack",
-        { onsubmit },
-        make("h3", input.name),
-        make("div.fields", labels),
-        exposure(input),
-        button,
-        outcome,
-      ),
-      amend(bid) {
-        boxes.forEach(
-          (box) => (box.value = write(input.schema.properties ? bid.value?.[box.name] : bid.value)),
-        );
-        slot.value = bid.slot;
-        boxes[0]?.select();
-      },
-      withdraw: (bid) =>
-        send(`Your withdrawal in ${place(bid.slot)}`, outcome, button, path(bid.slot), { method: "DELETE" }),
-    };
+    return new BidForm({ program: this.#program, input, round, auction, others, lastSent: this.#lastSent });
   }
 
-  #heldBid(bid) {
-    const form = this.#forms.get(bid.input);
+  #heldBid(bid, form) {
     const mayCount = !bid.withdrawn || bid.status === "refused" || bid.status === "contested";
+    const showEarlier = (earlier) => showBid({ ...bid, ...earlier });
     const actions = form && [
-      make("button.link", { onclick: () => form.amend(bid) }, "Amend"),
-      mayCount && make("button.link", { onclick: () => form.withdraw(bid) }, "Withdraw"),
+      make("button.link.writes", { onclick: () => form.amend(bid) }, "Amend"),
+      mayCount && make("button.link.writes", { onclick: () => form.withdraw(bid) }, "Withdraw"),
     ];
     return make(
       "div.held",
@@ -335,52 +396,54 @@ export class Bidding {
       make("p", showBid(bid)),
       make("div.row", make("span.grow", receipts(bid, this.#needed)), actions),
       bid.reason && make("p.bad", sentence(bid.reason)),
-      ...(bid.undecided ?? []).map((it) => make("p.wait", `An earlier one may count: ${showBid(it)}`)),
+      ...(bid.undecided ?? []).map((it) => make("p.wait", `An earlier one may count: ${showEarlier(it)}`)),
       bid.earlier?.status === "contested"
-        ? make("p.wait", `Unless this counts, your earlier, contested one may: ${showBid(bid.earlier)}`)
+        ? make("p.wait", `Unless this counts, your earlier, contested one may: ${showEarlier(bid.earlier)}`)
         : bid.earlier?.withdrawn === false &&
-          make("p.faint", `Unless this counts, your earlier bid does: ${showBid(bid.earlier)}`),
+          make("p.faint", `Unless this counts, your earlier bid does: ${showEarlier(bid.earlier)}`),
     );
   }
 
   #upload(input) {
-    const { round } = this.#window;
-    const file = make("input", {
-      type: "file",
-      accept: ".csv,text/csv",
-      required: true,
-      ariaLabel: "CSV file",
+    const columns = ["auction", ...(input.slots > 1 ? ["slot"] : []), ...fieldsOf(input).map(([name]) => name)];
+    return new Upload({
+      heading: `Upload ${inWords(input.name)}`,
+      advice: [
+        "A CSV file with the columns ",
+        make("code", columns.join(", ")),
+        ". A row with only its auction withdraws.",
+      ],
+      warning: exposure(input),
+      template: input.csv_template,
+      fileName: `${input.name}.csv`,
+      noun: "bid",
+      pathOf: (round) => `rounds/${round}/bids/${input.name}`,
+      review: (rows, file) => this.#review(input, rows, file),
+      mayGo: giveNotice,
     });
-    const [button, outcome] = [
-      make("button", `Send to round ${round}`),
-      make("div.outcome", { role: "status" }),
-    ];
-    const onsubmit = async (event) => {
-      event.preventDefault();
-      const request = { method: "POST", body: file.files[0], type: "text/csv" };
-      await send(`Your upload to round ${round}`, outcome, button, `rounds/${round}/bids/${input.name}`, request, true);
-      // A browser will not send a file that was mended after it was chosen.
-      file.value = "";
+  }
+
+  // What the user should know of a file's rows before they are sent.
+  #review(input, rows, file) {
+    const listed = new Map(this.auctions.map((it) => [it.auction, it.parameters]));
+    const bids = rows.filter((it) => it.value !== null).map((it) => ({ ...it, parameters: listed.get(it.auction) }));
+    const isHeld = ({ auction, slot }) =>
+      this.#bids.get(auction)?.some((it) => it.input === input.name && it.slot === slot && !it.withdrawn);
+    const replaced = bids.filter(isHeld).length;
+    const withdrawn = rows.length - bids.length;
+    return {
+      samples: bids,
+      describe: (bid) => [
+        `Auction ${bid.auction}: ${brief(bid.parameters, this.#program.parameters)}`,
+        show(withUnits(bid.value, input.schema)),
+      ],
+      warnings: [
+        file.lastModified < this.#openedAt &&
+          `This file is older than round ${this.#window.round}. Auctions are numbered anew in each round.`,
+        replaced > 0 && `It replaces ${count(replaced, "bid")} that you have made.`,
+        withdrawn > 0 && `It withdraws ${count(withdrawn, "bid")}.`,
+        ...doubtsOfRows(this.#program, input, bids.filter((it) => it.parameters), this.otherBids(input)),
+      ],
     };
-    const columns = [
-      "auction",
-      ...(input.slots > 1 ? ["slot"] : []),
-      ...fieldsOf(input).map(([name]) => name),
-    ];
-    const advice = make(
-      "p.faint",
-      "A CSV file with the columns ",
-      make("code", columns.join(",")),
-      ". A row with empty fields withdraws.",
-    );
-    return make(
-      "form.card.stack",
-      { onsubmit },
-      make("div", make("h2", `Upload ${input.name}`), advice),
-      exposure(input),
-      file,
-      button,
-      outcome,
-    );
   }
 }

@@ -1,11 +1,15 @@
 // The owner's view of who else has a token.
 
+/** @import { Colleague, Status } from "./types.js" */
+
 import { call } from "./api.js";
-import { fill, make, sentence } from "./parts.js";
+import { fill, make } from "./parts.js";
 import { card } from "./rule.js";
+import { send } from "./sending.js";
 
 export class Colleagues {
   #element;
+  #tab;
   #list = make("div.stack", { tabIndex: -1 });
   #reach = make("div.stack");
   #outcome = make("div.outcome.stack", { role: "status" });
@@ -13,11 +17,16 @@ export class Colleagues {
   #mayBid = make("input", { type: "checkbox" });
   #isDrawn = false;
 
-  constructor(element) {
+  /**
+   * @param {HTMLElement} element
+   * @param {HTMLElement} tab
+   */
+  constructor(element, tab) {
     this.#element = element;
-    const onsubmit = (event) => {
+    this.#tab = tab;
+    const onsubmit = (/** @type {Event} */ event) => {
       event.preventDefault();
-      this.#attempt(() => this.#issue());
+      this.#issue();
     };
     const form = make(
       "form.stack",
@@ -34,17 +43,20 @@ export class Colleagues {
     );
   }
 
+  /** @param {Status} status */
   async follow({ colleague }) {
-    document.querySelector("[data-view=colleagues]").hidden = colleague !== null;
+    this.#tab.hidden = colleague !== null;
     if (this.#element.hidden) this.#isDrawn = false;
     else if (!this.#isDrawn) await this.#draw();
   }
 
   async #draw() {
+    /** @type {{url: string | null, fingerprint: string | null, colleagues: Colleague[]}} */
     const { url, fingerprint, colleagues } = await call("tokens");
     this.#isDrawn = true;
+    /** @param {Colleague} colleague */
     const row = ({ name, read_only: isReadOnly }) => {
-      const onclick = () => this.#attempt(() => this.#revoke(name));
+      const onclick = () => this.#revoke(name);
       return make(
         "div.held.row",
         make("strong", name),
@@ -56,7 +68,7 @@ export class Colleagues {
     const open = [
       make("p", "Tokens work at ", make("code", url), "."),
       make("p", "If a browser warns of the certificate, go on only if it shows this SHA-256 fingerprint:"),
-      make("code", fingerprint?.toUpperCase().match(/../g).join(" ")),
+      make("code", fingerprint?.toUpperCase().match(/../g)?.join(" ")),
     ];
     const closed = [
       "The agent is closed to other machines, and no token works. To open it, start it with ",
@@ -66,19 +78,14 @@ export class Colleagues {
     fill(this.#reach, url ? open : make("p", closed));
   }
 
-  async #attempt(change) {
-    try {
-      await change();
-    } catch ({ error }) {
-      fill(this.#outcome, make("p.bad", sentence(error)));
-    }
-    this.#isDrawn = false;
-  }
-
   async #issue() {
     const name = this.#name.value.trim();
     const body = JSON.stringify({ name, read_only: !this.#mayBid.checked });
-    const { token, address } = await call("tokens", { method: "POST", body });
+    const what = `The token for ${name}`;
+    const issued = await send({ what, outcome: this.#outcome, method: "POST", path: "tokens", body });
+    this.#isDrawn = false;
+    if (!issued) return;
+    const { token, address } = issued;
     const kind = address ? "link" : "token";
     const secret = make("input.secret", { readOnly: true, value: address ?? token, ariaLabel: `The ${kind}` });
     fill(this.#outcome, make("p.good", `Give this ${kind} to ${name} alone. It is not shown again.`), secret);
@@ -87,8 +94,12 @@ export class Colleagues {
     secret.select();
   }
 
+  /** @param {string} name */
   async #revoke(name) {
-    await call(`tokens/${encodeURIComponent(name)}`, { method: "DELETE" });
+    const path = `tokens/${encodeURIComponent(name)}`;
+    const revoked = await send({ what: `The revocation of ${name}`, outcome: this.#outcome, method: "DELETE", path });
+    this.#isDrawn = false;
+    if (revoked === undefined) return;
     fill(this.#outcome, make("p.good", `The token of ${name} is revoked.`));
     this.#list.focus();
   }

@@ -6,10 +6,11 @@ import { Bidding } from "./bidding.js";
 import { Colleagues } from "./colleagues.js";
 import { fill, make, names, pips, roundName } from "./parts.js";
 import { Posting } from "./posting.js";
-import { loadPreferences } from "./preferences.js";
+import { loadPreferences, recall, remember } from "./preferences.js";
 import { Results } from "./results.js";
 import { showRule } from "./rule.js";
-import { Standing, standingInputs } from "./standing.js";
+import { standingInputs } from "./standing-form.js";
+import { Standing } from "./standing.js";
 import { Successor } from "./successor.js";
 
 const PAUSE_MS = 250;
@@ -17,6 +18,7 @@ const STATUS_PATIENCE_MS = 5_000;
 const URGENT_SECONDS = 10;
 
 const byId = (id) => document.getElementById(id);
+const tabOf = (view) => document.querySelector(`[data-view=${view}]`);
 let program, views, starting;
 // On the page's own clock. Null if there is no set time, and undefined if nothing is known.
 let closesAt;
@@ -26,47 +28,51 @@ function showView(name) {
     button.ariaCurrent = button.dataset.view === name ? "true" : null;
     byId(button.dataset.view).hidden = button.dataset.view !== name;
   }
+  remember("tab", name);
   if (name === "results") byId("news").hidden = true;
 }
 
 async function start(needed, colleague) {
   program = await call("program");
   keepTo(program.deployment);
-  await loadPreferences();
+  await loadPreferences(program.deployment);
   document.title = `${program.name} · ${program.party} · Bulkhead`;
   fill(byId("title"), program.name);
   fill(byId("identity"), identity(colleague));
-  document.body.classList.toggle("read-only", colleague?.read_only === true);
   showRule(byId("rule"), program);
   const onNews = () => (byId("news").hidden = !byId("results").hidden);
   views = [
     ...tradingViews(needed),
     new Results(byId("results"), program, needed, onNews),
     new Awards(byId("awards"), program),
-    new Colleagues(byId("colleagues")),
-    new Successor(byId("successor"), byId("offer"), program),
+    new Colleagues(byId("colleagues"), tabOf("colleagues")),
+    new Successor(byId("successor"), tabOf("successor"), byId("offer"), program),
   ];
   document.querySelector("nav").hidden = false;
   document.querySelector("nav").onclick = ({ target }) => {
     const name = target.closest("button")?.dataset.view;
     if (name) showView(name);
   };
-  showView(program.posted_parameters ? "posting" : "bidding");
+  showView(recall("tab") ?? (program.posted_parameters ? "posting" : "bidding"));
 }
 
 // The board, and those of its neighbours that this party has a use for.
 function tradingViews(needed) {
   let standing;
-  const beginStanding = (limits) => {
+  const beginStanding = (scope) => {
     showView("standing");
-    standing.begin(limits);
+    standing.begin(scope);
   };
   const mayStand = standingInputs(program).length > 0;
   const board = new Bidding(byId("bidding"), program, needed, mayStand && beginStanding);
   standing = mayStand && new Standing(byId("standing"), program, board);
-  const posting = program.posted_parameters && new Posting(byId("posting"), program, needed);
-  document.querySelector("[data-view=standing]").hidden = !standing;
-  document.querySelector("[data-view=posting]").hidden = !posting;
+  const showAuction = (auction) => {
+    showView("bidding");
+    board.turnTo(auction);
+  };
+  const posting = program.posted_parameters && new Posting(byId("posting"), program, needed, showAuction);
+  tabOf("standing").hidden = !standing;
+  tabOf("posting").hidden = !posting;
   return [board, standing, posting].filter(Boolean);
 }
 
@@ -81,7 +87,8 @@ function showTrouble(heading, advice) {
   fill(byId("trouble"), make("strong", heading), " ", advice).hidden = !heading;
 }
 
-function showStatus({ cluster, operators: { total, connected, needed }, window, last_round: lastRound }) {
+function showStatus({ cluster, operators: { total, connected, needed }, window, last_round: lastRound, colleague }) {
+  document.body.classList.toggle("read-only", cluster === "revoked" || colleague?.read_only === true);
   const troubles = {
     unreachable: [
       "The cluster is unreachable.",
@@ -92,12 +99,13 @@ function showStatus({ cluster, operators: { total, connected, needed }, window, 
       "The operators do not know this bidder.",
       "Check the deployment's name in bidder.toml, and ask them to admit your key. The agent keeps trying.",
     ],
+    revoked: ["The operators have revoked this party.", "It can no longer bid or post. Ask the exchange why."],
   };
   showTrouble(...(troubles[cluster] ?? []));
   const words = { connected: `${connected} of ${total} operators`, connecting: "Connecting…" }[cluster];
   const lit = cluster === "connected" ? connected : 0;
   const tone = lit === total ? "good" : words ? "wait" : "bad";
-  fill(byId("operators"), make(`span.${tone}`, pips(lit, total)), words ?? "Not connected");
+  fill(byId("operators"), make(`span.${tone}`, pips(lit, total)), words ?? (cluster === "revoked" ? "Revoked" : "Not connected"));
   if (window && program) {
     closesAt = window.closes_in_ms === null ? null : performance.now() + window.closes_in_ms;
     const moved = window.close_moved_ms > 0 ? ", extended after an outage," : "";
@@ -137,13 +145,13 @@ async function look() {
     if (problem.status === 401) {
       showTrouble(
         "This page is not signed in.",
-        isRemote()
+        isRemote
           ? "Ask the agent's owner for a new link."
           : "Open the address that the agent printed when it last started.",
       );
     } else {
       showTrouble(
-        `The agent ${isRemote() ? "" : "on this machine "}does not answer.`,
+        `The agent ${isRemote ? "" : "on this machine "}does not answer.`,
         "Saved bids stay saved. Start it again to go on.",
       );
     }
@@ -156,5 +164,10 @@ async function look() {
 function report(problem) {
   if (problem instanceof Error) reportError(problem);
 }
+
+// What is scrolled into view must not end up under the alerts.
+new ResizeObserver(([{ contentRect }]) =>
+  document.documentElement.style.setProperty("--alerts-height", `${contentRect.height}px`),
+).observe(byId("alerts"));
 
 look();

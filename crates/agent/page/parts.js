@@ -21,13 +21,20 @@ export function fill(element, ...children) {
 }
 
 // As `fill`, but a child that looks the same stays, so that a click or the focus on it is not lost.
+// It may stand for another thing by now, so it takes over what the new one does when it is clicked.
 export function refill(element, children) {
   const old = [...element.children];
   children.forEach((child, place) => {
     if (!old[place]) element.append(child);
-    else if (!old[place].isEqualNode(child)) old[place].replaceWith(child);
+    else if (old[place].isEqualNode(child)) takeClicks(old[place], child);
+    else old[place].replaceWith(child);
   });
   old.slice(children.length).forEach((child) => child.remove());
+}
+
+function takeClicks(kept, fresh) {
+  kept.onclick = fresh.onclick;
+  [...kept.children].forEach((part, place) => takeClicks(part, fresh.children[place]));
 }
 
 export const count = (number, noun) => `${digits.format(number)} ${noun}${number === 1 ? "" : "s"}`;
@@ -115,6 +122,9 @@ export function cellsOf(parameters, { properties }) {
   });
 }
 
+// A record in a line, without its fields' names.
+export const brief = (record, schema) => show(Object.values(withUnits(record, schema) ?? {}));
+
 // A bid, with or without its fields' names.
 export function showBid({ withdrawn, value: raw, schema }, isBrief = false) {
   const value = withUnits(raw, schema);
@@ -144,13 +154,25 @@ export function summary(bids, needed) {
   const bid = bids.find((bid) => bid.status !== "saved") ?? bids.find((bid) => !bid.withdrawn) ?? bids[0];
   const others = bids.length > 1 && make("span.faint", ` and ${bids.length - 1} more`);
   const earlier = [...(bid.undecided ?? []), bid.earlier].find((it) => it?.withdrawn === false);
-  const instead = earlier && make("span.faint", ` (earlier, ${earlier.status}: ${showBid(earlier, true)})`);
+  const instead = earlier && make("span.faint", ` (earlier, ${earlier.status}: ${showBid({ ...bid, ...earlier }, true)})`);
   return [[showBid(bid, true), instead, others], receipts(bid, needed)];
 }
 
 function compare(one, other) {
   if (typeof one === "string" && typeof other === "string") return collator.compare(one, other);
   return (one > other) - (one < other);
+}
+
+const splitWords = (text) =>
+  text
+    .toLowerCase()
+    .split(/[\s,]+/)
+    .filter(Boolean);
+
+// Whether each word of `search` begins a word of some of the `texts`.
+export function hasWords(texts, search) {
+  const own = splitWords(texts.join(" "));
+  return splitWords(search).every((word) => own.some((it) => it.startsWith(word)));
 }
 
 // A table that can be searched and sorted, and that draws one page however many rows it has.
@@ -169,9 +191,13 @@ export class Listing {
   #content;
   // Room between the heading and the table.
   tools = make("div");
+  // The items that pass the search, on all pages.
+  found = [];
+  // Called when the user has changed `view`.
+  onView = () => {};
 
   constructor(heading, only) {
-    this.#search.oninput = this.#only.onchange = () => this.#turn(0);
+    this.#search.oninput = this.#only.onchange = () => this.#changeView();
     this.element = make(
       "div.listing",
       make("div.row", heading, make("label.row", this.#only, only), this.#search),
@@ -201,11 +227,16 @@ export class Listing {
     this.#page = 0;
   }
 
+  #changeView() {
+    this.#turn(0);
+    this.onView();
+  }
+
   #heading(heading, column) {
     if (!this.#content.keys?.[column]) return make("th", heading);
     const onclick = () => {
       this.#order = { column, isFalling: this.#order?.column === column && !this.#order.isFalling };
-      this.#turn(0);
+      this.#changeView();
     };
     return make("th", make("button.sort", { onclick }, heading));
   }
@@ -221,22 +252,10 @@ export class Listing {
   #turn(page) {
     if (!this.#content) return;
     const { headings, items, row, words, isChosen, none } = this.#content;
-    const split = (text) =>
-      text
-        .toLowerCase()
-        .split(/[\s,]+/)
-        .filter(Boolean);
-    const wanted = split(this.#search.value);
-    const matches = (item) => {
-      const own = split(
-        words(item)
-          .flatMap((it) => [it, nameOf(it)])
-          .join(" "),
-      );
-      return wanted.every((word) => own.some((it) => it.startsWith(word)));
-    };
-    const isFound = (item) => (!this.#only.checked || isChosen(item)) && (wanted.length === 0 || matches(item));
-    const found = this.#sort(items.filter(isFound));
+    const search = this.#search.value;
+    const matches = (item) => !search || hasWords(words(item).flatMap((it) => [it, nameOf(it)]), search);
+    const isFound = (item) => (!this.#only.checked || isChosen(item)) && matches(item);
+    const found = (this.found = this.#sort(items.filter(isFound)));
     const last = Math.max(0, Math.ceil(found.length / ROWS_IN_A_PAGE) - 1);
     this.#page = Math.min(page, last);
     const first = this.#page * ROWS_IN_A_PAGE;

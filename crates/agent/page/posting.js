@@ -1,12 +1,21 @@
 // A poster's own auctions, from the form to the award.
 
-import { call, stringify } from "./api.js";
-import { Fields, captionOf, fieldsOf, inWords } from "./fields.js";
-import { Listing, cellsOf, columnsOf, count, fill, make, receipts, sentence, show, withUnits } from "./parts.js";
-import { ask, checkPrices, outcomeBox, send, uploadForm } from "./sending.js";
+/** @import * as api from "./types.js" */
 
-// Older ones are among the results.
+import { call, stringify } from "./api.js";
+import { announceSetbacks } from "./failures.js";
+import { inWords } from "./fields.js";
+import { doubtsOfRows } from "./outliers.js";
+import { Listing, brief, cellsOf, columnsOf, count, fill, make, receipts, sentence, show, withUnits } from "./parts.js";
+import { PostingForm } from "./posting-form.js";
+import { ask } from "./questions.js";
+import { outcomeBox, send } from "./sending.js";
+import { Upload } from "./upload.js";
+
+// Older ones are among the awards.
 const ROUNDS_SHOWN = 6;
+
+/** @type {Record<string, string>} */
 const FATES = {
   withdrawn: "Cancelled",
   key_taken: "Not listed: another auction has its key",
@@ -15,270 +24,246 @@ const FATES = {
   overdrawn: "Not listed: more than twice your quota was signed",
 };
 
+/**
+ * A posting, with what has become of it. `parameters` and `inputs` are those that a withdrawal took back, if it is one.
+ * @typedef {api.Posting & {outputs: api.Values, guilty?: string | null, isCleared: boolean}} Row
+ */
+
 export class Posting {
   #program;
+  #schema;
   #needed;
-  // Those that are saved with a posting.
+  #showAuction;
+  /** Those that are saved with a posting. */
   #inputs;
-  // The first round that takes postings, or null if none does.
+  /**
+   * The first round that takes postings, or null if none does.
+   * @type {number | null | undefined}
+   */
   #round;
-  #revision;
-  // By round. Each posting has its `outputs` once there are some.
-  #postings = new Map();
+  #revision = "";
+  /** @type {Map<number, Row[]>} */
+  #byRound = new Map();
+  /** @type {Set<number>} */
   #finishedRounds = new Set();
   #heading = make("div.grow");
   #listing = new Listing(this.#heading, "Only those not yet cleared");
-  #panel = make("form.card.stack.writes", { id: "posting-form" });
-  #title = make("h2");
-  #reference = make("input", {
-    name: "reference",
-    required: true,
-    pattern: "[0-9]+",
-    inputMode: "numeric",
-    autocomplete: "off",
-  });
-  #parameters;
-  #terms;
-  #button = make("button.primary");
   #outcome = outcomeBox();
-  #upload = make("div");
-  // The posting that the form is changing.
-  #changing = null;
+  #form;
+  #upload;
 
-  constructor(element, program, needed) {
+  /**
+   * @param {HTMLElement} element
+   * @param {api.Program & {posted_parameters: api.RecordSchema}} program
+   * @param {number} needed How many receipts save a posting.
+   * @param {(place: {round: number, auction: number}) => void} showAuction
+   */
+  constructor(element, program, needed, showAuction) {
     this.#program = program;
+    this.#schema = program.posted_parameters;
     this.#needed = needed;
+    this.#showAuction = showAuction;
     this.#inputs = program.inputs.filter((input) => input.with_posting);
-    this.#parameters = new Fields(program.posted_parameters);
-    this.#terms = new Map(this.#inputs.map((input) => [input.name, new Fields(input.schema, false)]));
-    this.#panel.onsubmit = (event) => {
-      event.preventDefault();
-      this.#post();
-    };
-    const section = (input) => [
-      make(
-        "h3",
-        inWords(input.name),
-        make("small.faint", input.readers ? ` (${input.readers} may read this)` : " (sealed)"),
-      ),
-      input.description && make("p.faint", input.description),
-      make("div.fields", this.#terms.get(input.name).labels),
-    ];
-    const reference = make("label", "reference", this.#reference, make("small", "Any number of your own."));
-    fill(
-      this.#panel,
-      this.#title,
-      make("h3", "details", make("small.faint", " (public)")),
-      make("div.fields", this.#parameters.labels, reference),
-      this.#inputs.map(section),
-      make("div.row", this.#button, make("button", { type: "button", onclick: () => this.#edit(null) }, "Clear")),
-      this.#outcome,
-    );
-    fill(element, make("div.card", this.#listing.element), make("div.stack", this.#panel, this.#upload));
+    this.#form = new PostingForm(program, this.#inputs, (input) => priced(this.#rows(), input));
+    this.#upload = new Upload({
+      heading: "Upload postings",
+      advice: "A CSV file with a row for each auction.",
+      template: program.posting_csv_template ?? "",
+      fileName: "postings.csv",
+      noun: "posting",
+      pathOf: (round) => `rounds/${round}/postings`,
+      review: (rows) => this.#review(rows),
+    });
+    const list = make("div.card", this.#listing.element);
+    fill(this.#listing.tools, this.#outcome);
+    // On a narrow screen the forms come first.
+    const skip = make("button.link.narrow.writes", { onclick: () => list.scrollIntoView() }, "Skip to your postings");
+    fill(element, list, make("div.stack.first", skip, this.#form.element, this.#upload.element));
   }
 
-  async follow({ window, posting_round: round, bids_revision: bids, latest_results: latest }) {
-    if (round !== this.#round) this.#open(round);
-    const revision = stringify([round, bids, latest]);
+  /** @param {api.Status} status */
+  async follow({ cluster, window, posting_round: round, bids_revision: bids, latest_results: latest }) {
+    if (round !== this.#round) {
+      this.#round = round;
+      this.#form.open(round);
+      this.#upload.open(round);
+    }
+    const revision = stringify([cluster, round, bids, latest]);
     if (revision === this.#revision) return;
     const last = round ?? window?.round ?? latest?.round ?? 0;
     const first = Math.max(1, last - ROUNDS_SHOWN + 1);
-    for (const old of this.#postings.keys()) if (old < first) this.#postings.delete(old);
+    for (const old of this.#byRound.keys()) if (old < first) this.#byRound.delete(old);
     for (let number = last; number >= first; number -= 1) {
-      if (!this.#finishedRounds.has(number)) await this.#fetch(number, latest);
+      if (this.#finishedRounds.has(number)) continue;
+      await this.#fetch(number, latest, cluster === "connected");
       this.#draw();
     }
+    this.#draw();
     this.#revision = revision;
-    // A file or a colleague may have used the number that the empty form suggests.
-    const isStale = !this.#changing && this.#parameters.isEmpty && this.#isTaken(this.#reference.value);
-    if (this.#reference.value === "" || isStale) this.#reference.value = this.#freshReference();
+    this.#form.noteTaken(this.#rows().map((it) => BigInt(it.reference)));
   }
 
-  #isTaken(reference) {
-    return this.#postings.get(this.#round)?.some((it) => String(it.reference) === String(reference) && !it.withdrawn);
+  /** The latest round's first. */
+  #rows() {
+    return [...this.#byRound].sort(([one], [other]) => other - one).flatMap(([, rows]) => rows);
   }
 
-  async #fetch(round, latest) {
-    const postings = await call(`rounds/${round}/postings`);
-    const stages = latest?.round >= round ? await call(`rounds/${round}/results`) : [];
-    const results = Map.groupBy(
-      stages.flatMap((stage) => stage.auctions),
-      (result) => result.auction,
-    );
+  /**
+   * @param {number} round
+   * @param {api.Window | null} latest
+   * @param {boolean} isChecked Whether the agent is to ask the operators what other folders have sent.
+   */
+  async #fetch(round, latest, isChecked) {
+    /** @type {api.Posting[]} */
+    const postings = await call(`rounds/${round}/postings?unchecked=${!isChecked}`);
+    announceSetbacks("posting", round, postings);
+    /** @type {{auctions: api.AuctionResult[]}[]} */
+    const stages = latest && latest.round >= round ? await call(`rounds/${round}/results`) : [];
+    const allResults = stages.flatMap((stage) => stage.auctions);
+    const results = Map.groupBy(allResults, (result) => result.auction);
     const isCleared = stages.length === this.#program.stages.length;
     // What was amended or withdrawn after the listing is among the bids.
-    const bids = postings.some((it) => it.outcome) ? await call(`rounds/${round}/bids`) : [];
-    const amendments = Map.groupBy(
-      bids.filter((bid) => bid.status === "saved" && bid.slot === 0),
-      (bid) => bid.auction,
-    );
-    for (const posting of postings) {
-      const own = results.get(posting.outcome?.auction) ?? [];
-      posting.outputs = Object.assign({}, ...own.flatMap((result) => [result.public, result.private]));
-      posting.trouble = own.map((it) => (it.guilty ? `aborted: ${it.guilty} is to blame` : it.error)).find(Boolean);
-      posting.isCleared = isCleared;
-      for (const bid of amendments.get(posting.outcome?.auction) ?? []) {
-        if (bid.withdrawn) delete posting.inputs[bid.input];
-        else posting.inputs[bid.input] = bid.value;
+    /** @type {(api.Bid & {earlier: api.Bid | null})[]} */
+    const bids = postings.some((it) => it.outcome) ? await call(`rounds/${round}/bids?unchecked=${!isChecked}`) : [];
+    const amendments = Map.groupBy(bids, (bid) => bid.auction);
+    const rows = postings.map((posting) => {
+      const auction = posting.outcome?.auction ?? -1;
+      const own = results.get(auction) ?? [];
+      const { parameters, inputs } = (posting.withdrawn && posting.cancelled) || posting;
+      for (const bid of amendments.get(auction) ?? []) {
+        const counting = bid.status === "saved" || bid.status === "contested" ? bid : bid.earlier;
+        if (!counting || bid.slot > 0) continue;
+        if (counting.withdrawn) delete inputs[bid.input];
+        else inputs[bid.input] = counting.value;
       }
-    }
-    this.#postings.set(round, postings);
+      const outputs = Object.assign({}, ...own.flatMap((result) => [result.public, result.private]));
+      return { ...posting, parameters, inputs, outputs, guilty: own.find((it) => it.guilty)?.guilty, isCleared };
+    });
+    this.#byRound.set(round, rows);
     if (isCleared) this.#finishedRounds.add(round);
   }
 
-  #open(round) {
-    this.#round = round;
-    this.#panel.hidden = round === null;
-    // A change must not become a second auction in the next round.
-    if (this.#changing) {
-      const words = `Posting ${this.#changing.reference} has been listed, and your change was not sent.`;
-      this.#edit(null);
-      fill(this.#outcome, make("p.wait", words));
-    }
-    this.#label();
-    fill(this.#upload, round !== null && this.#uploadForm(round));
-  }
-
-  #label() {
-    fill(this.#title, this.#changing ? `Change posting ${this.#changing.reference}` : "Post an auction");
-    fill(this.#button, this.#changing ? "Send the change" : `Post for round ${this.#round}`);
-    this.#reference.readOnly = !!this.#changing;
-  }
-
-  #freshReference() {
-    const references = [...this.#postings.values()].flat().map((it) => BigInt(it.reference));
-    return references.reduce((highest, it) => (it > highest ? it : highest), 0n) + 1n;
-  }
-
-  // Fills the form from a posting, or empties it.
-  #edit(posting) {
-    this.#changing = posting?.round === this.#round ? posting : null;
-    this.#reference.value = posting?.reference ?? this.#freshReference();
-    this.#parameters.value = posting?.parameters;
-    for (const [name, fields] of this.#terms) fields.value = posting?.inputs[name];
-    fill(this.#outcome);
-    this.#label();
-    if (posting) this.#parameters.boxes[0]?.focus();
-  }
-
-  async #post() {
-    const round = this.#round;
-    const reference = BigInt(this.#reference.value);
-    const given = [...this.#terms].filter(([, fields]) => !fields.isEmpty);
-    const inputs = Object.fromEntries(given.map(([name, fields]) => [name, fields.value]));
-    const parameters = this.#parameters.value;
-    const body = stringify({ parameters, inputs });
-    if (this.#isTaken(reference) && !this.#changing) {
-      const advice = `You have a posting ${reference} for round ${round} already.`;
-      if (!(await ask("Replace it?", [advice], "Replace it"))) return;
-    }
-    for (const { name, description } of this.#inputs.filter((input) => !(input.name in inputs))) {
-      const advice = [description, "You can still give them while the auction is open."].filter(Boolean);
-      if (!(await ask(`Post without ${inWords(name)}?`, advice, "Post it"))) return;
-    }
-    for (const input of this.#inputs.filter(({ name }) => name in inputs)) {
-      const earlier = [...this.#postings.values()].flat().filter((it) => it.parameters && it.inputs[input.name] != null);
-      const others = earlier.map((it) => ({ value: it.inputs[input.name], parameters: it.parameters }));
-      if (!(await checkPrices(this.#program, input, { value: inputs[input.name], parameters }, others))) return;
-    }
-    const sent = await send(this.#outcome, this.#button, `rounds/${round}/postings/${reference}`, {
-      method: "PUT",
-      body,
+  /**
+   * What the user should know of a file's rows before they are sent.
+   * @param {(api.PostingContent & {row: number, reference: number})[]} rows
+   */
+  #review(rows) {
+    const posts = rows.filter((it) => it.parameters);
+    const cancelled = rows.length - posts.length;
+    const ofInputs = this.#inputs.flatMap((input) => {
+      const without = posts.filter((it) => !(input.name in it.inputs));
+      const lack = `It has ${count(without.length, "posting")} without ${inWords(input.name)}`;
+      return [
+        without.length > 0 && `${lack}, the first on line ${without[0].row}.`,
+        ...doubtsOfRows(this.#program, input, priced(posts, input), priced(this.#rows(), input)),
+      ];
     });
-    if (!sent) return;
-    this.#edit(null);
-    if (BigInt(this.#reference.value) <= reference) this.#reference.value = reference + 1n;
-    const saved = make("p.good", `Posting ${reference} is saved, and runs in round ${round}. You may go offline.`);
-    const pending = make("p.wait", `Posting ${reference} is not saved yet. Keep your agent running until it is.`);
-    fill(this.#outcome, sent.status === "saved" ? saved : pending);
-  }
-
-  #uploadForm(round) {
-    const columns = [
-      "reference",
-      ...fieldsOf({ schema: this.#program.posted_parameters }).map((it) => captionOf(...it)),
-    ];
-    for (const input of this.#inputs)
-      columns.push(...fieldsOf(input).map(([name, schema]) => captionOf(`${input.name}.${name}`, schema)));
-    return uploadForm({
-      heading: "Upload postings",
-      advice: "A CSV file with a row for each auction. Columns of your own are passed over.",
-      template: `${columns.join(",")},withdraw\n`,
-      fileName: "postings.csv",
-      round,
-      path: `rounds/${round}/postings`,
-      noun: "posting",
-    });
+    return {
+      samples: posts,
+      describe: (/** @type {typeof posts[0]} */ it) => [
+        `Posting ${it.reference}: ${brief(it.parameters, this.#schema)}`,
+        this.#inputs.map(({ name, schema }) => show(withUnits(it.inputs[name], schema))).join(" · "),
+      ],
+      warnings: [cancelled > 0 && `It cancels ${count(cancelled, "posting")}.`, ...ofInputs],
+    };
   }
 
   #draw() {
-    const rounds = [...this.#postings.keys()].sort((one, other) => other - one);
-    const postings = rounds.flatMap((round) => this.#postings.get(round));
+    const rows = this.#rows();
     const advice =
-      this.#round === null
-        ? "This rule takes no more."
-        : `You can change those for round ${this.#round} until it opens.`;
-    fill(this.#heading, make("h2", count(postings.length, "posting")), make("p.faint", advice));
-    const { headings, keys } = columnsOf(this.#program.posted_parameters);
+      this.#round === null ? "This rule takes no more." : `You can change those for round ${this.#round} until it opens.`;
+    fill(this.#heading, make("h2", count(rows.length, "posting")), make("p.faint", advice));
+    const { headings, keys } = columnsOf(this.#schema);
     this.#listing.show({
       headings: ["Ref.", ...headings, ...this.#inputs.map((input) => inWords(input.name)), "Status"],
-      keys: [(it) => BigInt(it.reference), ...keys],
-      items: postings,
-      row: (posting) => this.#row(posting),
-      words: (it) => [it.reference, ...Object.values(it.parameters ?? {})],
-      isChosen: (posting) => !posting.isCleared,
+      keys: [(/** @type {Row} */ it) => BigInt(it.reference), ...keys],
+      items: rows,
+      row: (/** @type {Row} */ it) => this.#row(it),
+      words: (/** @type {Row} */ it) => [it.reference, ...Object.values(it.parameters ?? {})],
+      isChosen: (/** @type {Row} */ it) => !it.isCleared,
       none: "You have posted nothing lately.",
     });
   }
 
+  /** @param {Row} posting */
   #row(posting) {
-    const { reference, round, parameters, inputs } = posting;
-    const lines = (value) =>
-      Object.values(typeof value === "object" ? value : [value]).map((it) => make("div", show(it)));
+    const { reference, round, parameters, inputs, withdrawn, status } = posting;
+    /** @param {api.Input} input */
     const terms = ({ name, schema }) => {
-      if (!(name in inputs)) return !posting.withdrawn && make("span.wait", "none");
-      return inputs[name] === null ? "not on this disk" : lines(withUnits(inputs[name], schema));
+      if (!(name in inputs)) return !withdrawn && make("span.wait", "none");
+      if (inputs[name] === null) return "not on this disk";
+      const value = withUnits(inputs[name], schema);
+      return Object.values(typeof value === "object" ? value : [value]).map((it) => make("div", show(it)));
     };
     const cells = [
       [make("b", String(reference)), make("div.faint", `round\u00a0${round}`)],
-      ...cellsOf(parameters, this.#program.posted_parameters),
+      ...cellsOf(parameters, this.#schema),
       ...this.#inputs.map(terms),
     ];
     return make(
-      "tr",
+      withdrawn && status === "saved" ? "tr.faint" : "tr",
       cells.map((cell) => make("td", cell)),
-      make("td.fate", this.#fate(posting), this.#actions(posting)),
+      make("td.fate", this.#fate(posting), make("div.row", this.#actions(posting))),
     );
   }
 
+  /** @param {Row} posting */
   #fate(posting) {
-    const { outcome, outputs, trouble, status, reason, earlier } = posting;
-    if (trouble) return make("div.bad", sentence(trouble));
-    if (outcome && outcome.fate !== "listed") return make("div.faint", FATES[outcome.fate]);
+    const { outcome, outputs, guilty, status, reason, earlier, withdrawn } = posting;
+    if (guilty) return make("div.bad", `Aborted: ${guilty} is to blame.`);
+    if (outcome && outcome.fate !== "listed") return make("div", FATES[outcome.fate] ?? `Not listed: ${outcome.fate}`);
     const unsaved = status !== "saved" && [
-      make("div", receipts(posting, this.#needed)),
+      make("div", withdrawn && "To be cancelled: ", receipts(posting, this.#needed)),
       reason && make("div.bad", sentence(reason)),
       earlier && make("div.faint", "Unless this counts, its earlier version does."),
     ];
-    if (!outcome)
-      return unsaved || (posting.withdrawn ? make("div.faint", "Cancelled") : receipts(posting, this.#needed));
+    if (!outcome) return unsaved || (withdrawn ? make("div", "Cancelled") : receipts(posting, this.#needed));
     if (!posting.isCleared) return [unsaved, make("div.good", `Open as auction ${outcome.auction}`)];
-    const line = ({ name, schema }) =>
-      make("div", make("span.faint", `${inWords(name)} `), show(withUnits(outputs[name], schema)));
-    return [unsaved, this.#program.outputs.filter(({ name }) => name in outputs).map(line)];
+    const given = this.#program.outputs.filter(({ name }) => name in outputs);
+    const lines = given.map(({ name, schema }) =>
+      make("div", make("span.faint", `${inWords(name)} `), show(withUnits(outputs[name], schema))),
+    );
+    return [unsaved, lines];
   }
 
+  /** @param {Row} posting */
   #actions(posting) {
-    const { round, reference } = posting;
-    const action = (words, onclick) =>
-      make("button.link.writes", { ariaLabel: `${words} ${reference}`, onclick }, words);
-    const edit = () => this.#edit(posting);
-    if (round !== this.#round)
-      return posting.isCleared && posting.parameters && this.#round !== null && action("Post again", edit);
-    if (posting.withdrawn && posting.status !== "refused") return null;
-    const cancel = action("Cancel", () =>
-      send(this.#outcome, cancel, `rounds/${round}/postings/${reference}?wait_ms=0`, { method: "DELETE" }),
-    );
-    return make("div.row", action("Change", edit), cancel);
+    const { round, reference, parameters, outcome, withdrawn, status, isCleared } = posting;
+    /**
+     * @param {string} words
+     * @param {() => void} onclick
+     */
+    const action = (words, onclick) => make("button.link.writes", { ariaLabel: `${words} ${reference}`, onclick }, words);
+    const again = parameters && this.#round !== null && action("Post again", () => this.#form.copy(posting));
+    if (round === this.#round) {
+      const cancel = action("Cancel", () => this.#cancel(posting));
+      if (!withdrawn) return [action("Change", () => this.#form.change(posting)), cancel];
+      return status === "saved" || status === "pending" ? again : cancel;
+    }
+    const auction = outcome?.auction;
+    if (isCleared || (outcome && auction == null)) return again;
+    const inputs = this.#inputs.map((it) => inWords(it.name)).join(" and ");
+    return auction != null && inputs !== "" && action(`Amend ${inputs}`, () => this.#showAuction({ round, auction }));
   }
+
+  /** @param {Row} posting */
+  async #cancel({ round, reference, parameters }) {
+    if (!(await ask(`Cancel posting ${reference}?`, [brief(parameters, this.#schema)], "Cancel the posting"))) return;
+    this.#form.forget(reference);
+    const what = `The cancellation of your posting ${reference} for round ${round}`;
+    const path = `rounds/${round}/postings/${reference}`;
+    send({ what, outcome: this.#outcome, method: "DELETE", path, query: { wait_ms: 0 } });
+  }
+}
+
+/**
+ * The postings that give an input, each with its value.
+ * @template {api.PostingContent} T
+ * @param {T[]} postings
+ * @param {api.Input} input
+ */
+function priced(postings, { name }) {
+  return postings.flatMap((it) =>
+    it.parameters && it.inputs[name] != null ? [{ ...it, parameters: it.parameters, value: it.inputs[name] }] : [],
+  );
 }

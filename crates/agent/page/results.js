@@ -1,11 +1,30 @@
 // Results that the agent has verified, and what they give this party.
 
 import { call } from "./api.js";
-import { Listing, count, fill, make, roundName, show, summary } from "./parts.js";
+import { announceSetbacks } from "./failures.js";
+import { inWords } from "./fields.js";
+import {
+  Listing,
+  cellsOf,
+  columnsOf,
+  count,
+  described,
+  fill,
+  make,
+  required,
+  roundName,
+  show,
+  summary,
+  withSchemas,
+  withUnits,
+} from "./parts.js";
+import { saveFile } from "./sending.js";
 
 // The page knows no rule, so it takes zero, no and none to mean that nothing was won.
-const isSomething = (value) =>
-  value && typeof value === "object" ? Object.values(value).some(isSomething) : !!value;
+function isSomething(value) {
+  if (value && typeof value === "object") return Object.values(value).some(isSomething);
+  return !!value && !/^0(\.0+)?$/.test(value);
+}
 const counts = (bid) =>
   bid.status === "saved" || bid.status === "contested" ? !bid.withdrawn : bid.earlier?.withdrawn === false;
 const isDecided = (bid) => bid.status !== "pending" && bid.status !== "unknown" && !bid.undecided;
@@ -33,18 +52,21 @@ export class Results {
 
   async follow({ latest_results: latest, bids_revision: revision }) {
     if (!latest) return;
-    if (this.#latest?.round !== latest.round || this.#latest.stage !== latest.stage) this.#onNews();
+    const isNews = this.#latest?.round !== latest.round || this.#latest.stage !== latest.stage;
+    if (isNews) this.#onNews();
+    if (isNews || this.#element.hidden) this.#wanted = null;
     this.#latest = latest;
     const round = this.#wanted ?? latest.round;
     const key = [round, latest.round, latest.stage].join();
     const isFresh = key === this.#shown?.key && (this.#shown.isSettled || revision === this.#shown.revision);
     if (isFresh) return;
     const [stages, bids] = await Promise.all([call(`rounds/${round}/results`), call(`rounds/${round}/bids`)]);
+    announceSetbacks("bid", round, bids);
     const over = bids.filter(
       (bid) => this.#program.inputs.find((it) => it.name === bid.input).stage < stages.length,
     );
     this.#shown = { key, revision, isSettled: over.every(isDecided) };
-    this.#draw(round, stages, over);
+    this.#draw(round, stages, withSchemas(this.#program, over));
   }
 
   #isMine(result) {
@@ -67,10 +89,11 @@ export class Results {
 
     const results = merge(stages);
     const outputs = this.#program.outputs.filter((output) => output.stage <= last.stage);
-    const byAuction = Map.groupBy(bids, (bid) => bid.auction);
+    const isOfGroup = (bid) => this.#program.inputs.find((it) => it.name === bid.input).of_group;
+    const byAuction = Map.groupBy(bids.filter((bid) => !isOfGroup(bid)), (bid) => bid.auction);
     const lost = bids.filter((bid) => bid.status !== "saved");
     fill(this.#heading, make("h2", count(results.length, "result")));
-    this.#list(results, outputs, byAuction);
+    this.#list(results, outputs, byAuction, bids.filter(isOfGroup));
     const warning =
       lost.length > 0 &&
       `${count(lost.length, "bid")} of yours not saved, the first in auction ${lost[0].auction}.`;
@@ -96,7 +119,7 @@ export class Results {
 
   #tiles(results, outputs, bids) {
     const { party } = this.#program;
-    const namesParty = ({ schema }) => (schema.anyOf?.[0] ?? schema).type === "string";
+    const namesParty = ({ schema }) => required(schema).format === "party";
     const naming = ({ name }) =>
       tile(
         results.filter((it) => (it.public?.[name] ?? it.private?.[name]) === party).length,
@@ -113,7 +136,22 @@ export class Results {
     );
   }
 
-  #list(results, outputs, bids) {
+  // Files for `bulkhead verify`. An award has one for each stage with private outputs, or else for the last.
+  #downloads({ round, stage, privateStages, auction }, bids) {
+    const { stages } = this.#program;
+    const button = (words, kind, query = "") => {
+      const onclick = () =>
+        saveFile(`rounds/${round}/proofs/${auction}/${kind}${query}`, `${kind}-round-${round}-auction-${auction}.json`);
+      return make("button.link", { onclick }, words);
+    };
+    const award = (it) => button(stages.length > 1 ? `Result of ${stages[it]}` : "Result", "award", `?stage=${it}`);
+    return [
+      (privateStages.length > 0 ? privateStages : [stage]).map(award),
+      bids.some((bid) => bid.status === "saved") && button("Receipts", "bids"),
+    ];
+  }
+
+  #list(results, outputs, bids, ofGroups) {
     const { party, parameters } = this.#program;
     // A column for each output that is public, or that this party got somewhere.
     const columns = outputs.filter(
@@ -121,28 +159,36 @@ export class Results {
     );
     const cell = (result, output) => {
       const value = (output.public ? result.public : result.private)?.[output.name];
-      return make("td", value === party ? make("span.badge", "you") : show(value));
+      return make("td", value === party ? make("span.badge", "you") : show(withUnits(value, output.schema)));
+    };
+    // What is given for a whole group travels in its first auction, and so brings that one's result.
+    const own = ({ auction }) => {
+      const carried = !bids.has(auction) && ofGroups.find((it) => it.auction === auction);
+      if (carried) return [make("span.faint", `none; it only carried your ${inWords(carried.input)}`), ""];
+      return summary(bids.get(auction), this.#needed);
     };
     const row = (result) =>
       make(
         this.#isMine(result) ? "tr.marked" : "tr",
-        [String(result.auction), ...Object.values(result.parameters).map((value) => show(value))].map((it) =>
-          make("td", it),
-        ),
+        make("td", String(result.auction)),
+        cellsOf(result.parameters, parameters).map((it) => make("td", it)),
         result.guilty
           ? make("td.bad", { colSpan: columns.length }, `Aborted: ${result.guilty} is to blame`)
           : columns.map((output) => cell(result, output)),
-        summary(bids.get(result.auction), this.#needed).map((it) => make("td", it)),
+        own(result).map((it) => make("td", it)),
+        make("td.proofs", this.#downloads(result, bids.get(result.auction) ?? [])),
       );
-    const heading = (output) => [output.name, !output.public && make("small", " private")];
+    const heading = (output) => [described(output.name, output), !output.public && make("small", " private")];
     this.#listing.show({
       headings: [
         "Auction",
-        ...Object.keys(parameters.properties),
+        ...columnsOf(parameters).headings,
         ...columns.map(heading),
         "Your bid",
         "Receipts",
+        "Proof",
       ],
+      keys: [(result) => result.auction, ...columnsOf(parameters).keys],
       items: results,
       row,
       words: (it) => [it.auction, ...Object.values(it.parameters), ...Object.values(it.public ?? {})],
@@ -156,11 +202,13 @@ export class Results {
 function merge(stages) {
   const both = (earlier, later) => (earlier || later) && { ...earlier, ...later };
   const merged = new Map();
-  for (const result of stages.flatMap((stage) => stage.auctions)) {
+  const all = stages.flatMap(({ round, stage, auctions }) => auctions.map((it) => ({ ...it, round, stage })));
+  for (const result of all) {
     const earlier = merged.get(result.auction);
     const outputs = {
       public: both(earlier?.public, result.public),
       private: both(earlier?.private, result.private),
+      privateStages: [...(earlier?.privateStages ?? []), ...(result.private ? [result.stage] : [])],
     };
     merged.set(result.auction, { ...result, ...outputs, guilty: earlier?.guilty ?? result.guilty });
   }

@@ -1,97 +1,123 @@
-// Sending something to the agent, and the questions that may come first.
+// Every request that a click makes, and what the user is told if it fails.
 
-import { call } from "./api.js";
-import { doubts, firstPrices } from "./outliers.js";
-import { count, fill, make, sentence, show, withCode } from "./parts.js";
-import { preferences, prefer } from "./preferences.js";
+/** @import { Problem, Value } from "./types.js" */
+
+import { call, download } from "./api.js";
+import { announce } from "./failures.js";
+import { fill, make, sentence, show, withCode } from "./parts.js";
+import { ask } from "./questions.js";
 
 const COMPLAINTS_SHOWN = 200;
+const WRONG_VALUE = 422;
 
+/**
+ * For each flag that the agent may want confirmed: the question, and the answer that gives it.
+ * @type {Record<string, [string, string]>}
+ */
+const QUESTIONS = {
+  repost: ["You have posted this before. Post it again?", "Post again"],
+  replace: ["Replace what you have posted?", "Replace"],
+};
+
+/**
+ * @typedef {object} Change
+ * @property {string} what Its name at the top of the page, such as "Your bid in round 3, auction 7".
+ * @property {HTMLElement} outcome Where its form says what came of it.
+ * @property {string} method
+ * @property {string} path
+ * @property {Record<string, string | number | boolean>} [query]
+ * @property {string | File} [body] JSON, or a spreadsheet.
+ */
+
+/**
+ * The last change, until it is answered.
+ * @type {Change | null}
+ */
+let underWay = null;
+
+/** @returns {HTMLElement} */
 export const outcomeBox = () => make("div.outcome", { role: "status" });
 
-// Gives the agent's answer, or else says in `outcome` what went wrong and gives nothing.
-export async function send(outcome, button, path, request) {
-  // A button that is `disabled` would lose the keyboard's focus.
-  if (button.ariaDisabled) return;
-  button.ariaDisabled = "true";
-  fill(outcome);
-  const isFile = request.type === "text/csv";
+/**
+ * Gives the agent's answer, or nothing if there is none. The user has then been told why, or has gone back.
+ * @param {Change} change
+ * @returns {Promise<Value>}
+ */
+export async function send(change) {
+  const { method, path, query = {}, body } = change;
+  // A double click is one click. Any other is sent, however much is under way.
+  if (underWay?.method === method && underWay.path === path && underWay.body === body) return;
+  const search = new URLSearchParams(Object.entries(query).map(([name, value]) => [name, String(value)])).toString();
+  const type = body instanceof File ? "text/csv" : "application/json";
+  const waiting = make("p.faint", "Sending…");
+  underWay = change;
+  fill(change.outcome, waiting);
+  /** @type {Problem} */
+  let problem;
   try {
-    return await call(path, request);
-  } catch ({ error, rows = [] }) {
-    const lines = rows
-      .slice(0, COMPLAINTS_SHOWN)
-      .map((it) => make("li", make("b", `Line ${it.row}: `), withCode(it.error)));
-    const more = rows.length > lines.length && make("li", `… and ${show(rows.length - lines.length)} more`);
-    const heading = make("p.bad", withCode(sentence(isFile ? error : (rows[0]?.error ?? error))));
-    fill(outcome, heading, isFile && rows.length > 0 && make("ul", lines, more));
+    return await call(search ? `${path}?${search}` : path, { method, body, type });
+  } catch (thrown) {
+    problem = /** @type {Problem} */ (thrown);
   } finally {
-    button.ariaDisabled = null;
+    waiting.remove();
+    if (underWay === change) underWay = null;
   }
+  return problem.confirm ? confirm(change, problem, problem.confirm) : report(change, problem);
 }
 
-// A form that sends a CSV file of `noun`s to `path`, if `mayGo` agrees.
-export function uploadForm({ heading, advice, warning, template, fileName, round, path, noun, mayGo }) {
-  const file = make("input", { type: "file", accept: ".csv,.tsv,.txt", required: true, ariaLabel: "CSV file" });
-  const button = make("button", `Send to round ${round}`);
-  const outcome = outcomeBox();
-  const onsubmit = async (event) => {
-    event.preventDefault();
-    if (mayGo && !(await mayGo())) return;
-    const request = { method: "POST", body: file.files[0], type: "text/csv" };
-    const sent = await send(outcome, button, `${path}?wait_ms=0`, request);
-    if (sent) fill(outcome, `${count(sent[`${noun}s`], noun)} signed. The table shows their receipts.`);
-    // A browser will not send a file that was mended after it was chosen.
-    file.value = "";
-  };
-  const href = `data:text/csv;charset=utf-8,${encodeURIComponent(template)}`;
-  const link = make("a", { href, download: fileName }, "Download an empty one");
-  const words = make("div", make("h2", heading), make("p.faint", advice, " ", link, "."));
-  return make("form.card.stack.writes", { onsubmit }, words, warning, file, button, outcome);
+/**
+ * The agent has sent nothing, since it doubts that the change is meant.
+ * @param {Change} change
+ * @param {Problem} problem
+ * @param {string[]} flags
+ */
+async function confirm(change, problem, flags) {
+  const only = flags.length === 1 ? QUESTIONS[flags[0]] : undefined;
+  const [question, yes] = only ?? ["Is this what you mean?", "Send it anyway"];
+  const doubts = problem.rows?.length ? complaints(change, problem) : withCode(sentence(problem.error));
+  if (await ask(question, [make("b", `${change.what} has not been sent yet.`), doubts], yes)) {
+    const given = Object.fromEntries(flags.map((flag) => [flag, true]));
+    return send({ ...change, query: { ...change.query, ...given } });
+  }
+  fill(change.outcome, make("p.wait", "Nothing was sent."));
 }
 
-// Whether the user says yes. The focus starts on no, so that a second Enter sends nothing.
-export function ask(heading, paragraphs, yes) {
-  const buttons = make(
-    "form.row",
-    { method: "dialog" },
-    make("button", { autofocus: true }, "Go back"),
-    make("button.primary", { value: "yes" }, yes),
+/**
+ * @param {Change} change
+ * @param {Problem} problem
+ */
+function complaints({ body }, { rows = [] }) {
+  const shown = rows.slice(0, COMPLAINTS_SHOWN);
+  const lines = shown.map((it) =>
+    body instanceof File
+      ? make("li", make("b", `Line ${it.row}: `), withCode(it.error))
+      : make("li", withCode(sentence(it.error))),
   );
-  const texts = paragraphs.map((it) => make("p", it));
-  const dialog = make("dialog.card", { ariaLabel: heading }, make("div.stack", make("h2", heading), texts, buttons));
-  document.body.append(dialog);
-  dialog.showModal();
-  return new Promise((resolve) => {
-    dialog.onclose = () => {
-      dialog.remove();
-      resolve(dialog.returnValue === "yes");
-    };
-  });
+  const more = rows.length > lines.length && make("li", `… and ${show(rows.length - lines.length)} more`);
+  return lines.length > 0 && make("ul.complaints", lines, more);
 }
 
-// Whether to go on with a bid. Each price in it is either near those in `others`, or is read back to the user.
-export async function checkPrices(program, input, bid, others) {
-  const far = doubts(program, input, bid, others);
-  const first = firstPrices(input, bid, others);
-  if (far.length > 0) return ask("This is far from your other bids", [...far, ...first], "Send it anyway");
-  if (first.length === 0) return true;
-  const reason = "You have no recent price to compare it with.";
-  return ask("Is this the price that you mean?", [...first.map((it) => make("b", it)), reason], "Yes, send it");
+/**
+ * @param {Change} change
+ * @param {Problem} problem
+ */
+function report(change, problem) {
+  const { what, outcome, body } = change;
+  const ofForm = body instanceof File ? undefined : problem.rows?.[0];
+  const words = ofForm ? `Nothing was sent. ${sentence(ofForm.error)}` : sentence(problem.error);
+  const heading = make("p.bad", withCode(words));
+  fill(outcome, heading, !ofForm && complaints(change, problem));
+  // The form is enough only for a mistake in what was just typed there, and only if it is on the screen.
+  if (problem.status === WRONG_VALUE && outcome.checkVisibility()) outcome.scrollIntoView({ block: "nearest" });
+  else announce(`${what}: ${heading.textContent}`);
 }
 
-const PUBLIC_PRESENCE =
-  "Who bids in which auction is public, so others can see which ones you go for. Only what you bid is sealed.";
-export const SHAM_POSTINGS =
-  "A sham posting can learn a standing price: whoever puts up an auction within your limits gets your bid, " +
-  "and may read your price from its result.";
-
-// Before the first bid. Whether to go on.
-export async function giveNotice() {
-  if (preferences.hasReadNotice) return true;
-  const paragraphs = [PUBLIC_PRESENCE, SHAM_POSTINGS, "The tab “Who learns what” has the whole account."];
-  if (!(await ask("Before your first bid", paragraphs, "I understand"))) return false;
-  // If this cannot be kept, the notice only comes again.
-  await prefer({ hasReadNotice: true }).catch(() => {});
-  return true;
+/**
+ * @param {string} path
+ * @param {string} name
+ */
+export function saveFile(path, name) {
+  download(path, name).catch((/** @type {Problem} */ { status, error }) =>
+    announce(`${name} was not saved: ${status ? error : "the agent did not answer"}.`),
+  );
 }

@@ -1,16 +1,27 @@
 // The offer of a rule's new version: what it releases differently, and the owner's acceptance.
 
-import { call } from "./api.js";
-import { fill, make, sentence, withCode } from "./parts.js";
-import { card, item, release } from "./rule.js";
+/** @import { Program, Release, Status, SuccessorOffer } from "./types.js" */
 
+import { call } from "./api.js";
+import { fill, make, withCode } from "./parts.js";
+import { card, item, release } from "./rule.js";
+import { outcomeBox, send } from "./sending.js";
+
+/**
+ * By the first character of a line of changes.
+ * @type {Record<string, string>}
+ */
+const TONES = { "+": "span.good", "-": "span.bad", "@": "span.faint" };
 const CONSEQUENCES = [
   "You need not be admitted again. Nothing is bid under the new version until you accept, and you cannot go back.",
   "What you have saved under the present version stands, and its awards still come. You can no longer change or withdraw it here.",
   "Standing bids stop, and are not carried over. Neither is anything that the rule remembers from round to round.",
 ];
 
-// Who learns what, with the rest folded away.
+/**
+ * Who learns what, with the rest folded away.
+ * @param {Release} it
+ */
 const brief = (it) =>
   make("li", withCode(it.text), make("details", make("summary.faint", "In full"), make("ul", release(it))));
 
@@ -18,14 +29,22 @@ export class Successor {
   #element;
   #banner;
   #program;
-  #tab = document.querySelector("[data-view=successor]");
+  #tab;
 
-  constructor(element, banner, program) {
+  /**
+   * @param {HTMLElement} element
+   * @param {HTMLElement} tab
+   * @param {HTMLElement} banner
+   * @param {Program} program
+   */
+  constructor(element, tab, banner, program) {
+    this.#tab = tab;
     this.#element = element;
     this.#banner = banner;
     this.#program = program;
   }
 
+  /** @param {Status} status */
   async follow({ successor, colleague }) {
     if (!successor || !this.#tab.hidden) return;
     this.#draw(await call("successor"), colleague === null);
@@ -42,15 +61,19 @@ export class Successor {
     this.#banner.hidden = this.#tab.hidden = false;
   }
 
+  /**
+   * @param {SuccessorOffer} offer
+   * @param {boolean} isOwner
+   */
   #draw(offer, isOwner) {
     const { deployment, new_releases: added, dropped_releases: dropped, new_terms: terms } = offer;
     const same = "Every release is described as before.";
     const caution =
       "Your agent worked this out from the two programs. A value that is described alike may still be " +
       "worked out differently, so have the changes to the program read too.";
-    const tone = (line) => ({ "+": "span.good", "-": "span.bad", "@": "span.faint" })[line[0]] ?? "span";
     const lines = offer.source_changes.trimEnd().split("\n");
-    const changes = make("pre.changes", lines.map((line) => make(tone(line), line)));
+    const marked = lines.map((line) => make(TONES[line[0]] ?? "span", line));
+    const changes = make("pre.changes", marked);
     fill(
       this.#element,
       make(
@@ -73,13 +96,15 @@ export class Successor {
     );
   }
 
-  // The page loads itself anew once the agent has moved.
+  /**
+   * The page loads itself anew once the agent has moved.
+   * @param {string} deployment
+   */
   #acceptance(deployment) {
-    const outcome = make("p.outcome.bad", { role: "alert" });
-    const onclick = () =>
-      call("successor/accept", { method: "POST", body: JSON.stringify({ deployment }) }).catch(({ error }) =>
-        fill(outcome, sentence(error)),
-      );
+    const outcome = outcomeBox();
+    const what = `Your acceptance of ${deployment}`;
+    const body = JSON.stringify({ deployment });
+    const onclick = () => send({ what, outcome, method: "POST", path: "successor/accept", body });
     return [make("button.primary", { onclick }, `Accept ${deployment}`), outcome];
   }
 }

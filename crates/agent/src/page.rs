@@ -30,20 +30,27 @@ const RESOURCES: [((&str, &str), &str); 3] = [
 const MODULES: &[(&str, &str)] = &[
     page_file!("api.js"),
     page_file!("awards.js"),
+    page_file!("bid-form.js"),
     page_file!("bidding.js"),
     page_file!("colleagues.js"),
+    page_file!("failures.js"),
     page_file!("fields.js"),
+    page_file!("limits.js"),
     page_file!("main.js"),
     page_file!("outliers.js"),
     page_file!("parts.js"),
+    page_file!("posting-form.js"),
     page_file!("posting.js"),
     page_file!("preferences.js"),
+    page_file!("questions.js"),
     page_file!("results.js"),
     page_file!("rule.js"),
     page_file!("search.js"),
     page_file!("sending.js"),
+    page_file!("standing-form.js"),
     page_file!("standing.js"),
     page_file!("successor.js"),
+    page_file!("upload.js"),
 ];
 
 /// The owner's page, for the bidder's folder.

@@ -1,0 +1,46 @@
+// What has gone wrong stays at the top of the screen until it is dismissed. A form may be hidden, or go at any moment.
+
+/** @import { Bid, Posting } from "./types.js" */
+
+import { count, make, sentence } from "./parts.js";
+
+const SETBACKS = new Map([
+  ["refused", "is refused"],
+  ["contested", "may not count"],
+  ["unknown", "may not have counted"],
+]);
+
+/**
+ * For each kind of thing and round, the setbacks that need no more telling.
+ * @type {Map<string, Set<string>>}
+ */
+const told = new Map();
+
+/** @param {string} failure */
+export function announce(failure) {
+  const notice = make("p", make("span", failure), make("button", { onclick: () => notice.remove() }, "Dismiss"));
+  document.getElementById("failures")?.prepend(notice);
+}
+
+/**
+ * Tells of what the agent signed and the operators then did not save. Its request has long been answered, and its row
+ * may be on another page. What had happened before the page first looked is only in the list.
+ * @param {"bid" | "posting"} noun
+ * @param {number} round
+ * @param {(Bid | Posting)[]} list
+ */
+export function announceSetbacks(noun, round, list) {
+  /** @param {Bid | Posting} it */
+  const nameOf = (it) => ("slot" in it ? `in auction ${it.auction} (${it.input}, slot ${it.slot})` : `${it.reference}`);
+  /** @param {Bid | Posting} it */
+  const keyOf = (it) => `${nameOf(it)} ${it.version} ${it.status}`;
+  const setbacks = list.filter((it) => SETBACKS.has(it.status));
+  const known = told.get(`${noun} ${round}`);
+  told.set(`${noun} ${round}`, new Set([...(known ?? []), ...setbacks.map(keyOf)]));
+  const [first, ...others] = known ? setbacks.filter((it) => !known.has(keyOf(it))) : [];
+  if (!first) return;
+  const what = `${first.withdrawn ? "The withdrawal of your" : "Your"} ${noun} ${nameOf(first)} of round ${round}`;
+  const reason = first.reason ? ` ${sentence(first.reason)}` : "";
+  const more = others.length > 0 ? ` Look at ${count(others.length, `more ${noun}`)} too.` : "";
+  announce(`${what} ${SETBACKS.get(first.status)}.${reason}${more}`);
+}

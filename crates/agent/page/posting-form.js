@@ -1,0 +1,170 @@
+// The form for one posting. The agent asks before it replaces another, or posts a reference a second time.
+
+/** @import { Input, Posting, Priced, Program, RecordSchema } from "./types.js" */
+
+import { stringify } from "./api.js";
+import { Fields, inWords } from "./fields.js";
+import { fill, make } from "./parts.js";
+import { ask, checkPrices } from "./questions.js";
+import { outcomeBox, send } from "./sending.js";
+
+export class PostingForm {
+  #program;
+  #others;
+  /** @type {number | null} */
+  #round = null;
+  /**
+   * The reference of the posting that the form is changing.
+   * @type {string | null}
+   */
+  #changing = null;
+  /** The highest reference that is known to be used. */
+  #highest = 0n;
+  #title = make("h2");
+  #reference = make("input", { name: "reference", required: true, pattern: "[0-9]+", inputMode: "numeric" });
+  /** The reference that the form put into its box, unless the user has typed another. */
+  #suggested = "";
+  #parameters;
+  #terms;
+  #button = make("button.primary");
+  #outcome = outcomeBox();
+
+  /**
+   * @param {Program & {posted_parameters: RecordSchema}} program
+   * @param {Input[]} inputs Those that are saved with a posting.
+   * @param {(input: Input) => Priced[]} others The values to compare a price with.
+   */
+  constructor(program, inputs, others) {
+    this.#program = program;
+    this.#others = others;
+    this.#parameters = new Fields(program.posted_parameters);
+    this.#terms = inputs.map((input) => ({ input, fields: new Fields(input.schema, { isOptional: true }) }));
+    const sections = this.#terms.map(({ input: { name, readers, description }, fields }) => [
+      make("h3", inWords(name), make("small.faint", readers ? ` (${readers} may read this)` : " (sealed)")),
+      description && make("p.faint", description),
+      make("div.fields", fields.labels),
+    ]);
+    const reference = make("label", "reference", this.#reference, make("small", "Any number of your own."));
+    const onsubmit = (/** @type {Event} */ event) => {
+      event.preventDefault();
+      this.#post();
+    };
+    /** @type {HTMLElement} */
+    this.element = make(
+      "form.card.stack.writes",
+      { id: "posting-form", autocomplete: "off", onsubmit },
+      this.#title,
+      make("h3", "details", make("small.faint", " (public)")),
+      make("div.fields", this.#parameters.labels, reference),
+      sections,
+      make("div.row", this.#button, make("button", { type: "button", onclick: () => this.#reset() }, "Clear")),
+      this.#outcome,
+    );
+  }
+
+  /** @param {number | null} round The first that takes postings, or null if none does. */
+  open(round) {
+    const lost = this.#changing;
+    this.#round = round;
+    this.element.hidden = round === null;
+    this.#label();
+    if (lost === null) return;
+    // A change must not become a second auction in the next round.
+    this.#reset();
+    fill(this.#outcome, make("p.wait", `Posting ${lost} has been listed, and can no longer be changed.`));
+  }
+
+  /**
+   * A file or a colleague may have used the number that the empty form suggests. A filled form keeps its own, so that
+   * sending it again never posts a second auction.
+   * @param {bigint[]} references
+   */
+  noteTaken(references) {
+    this.#highest = references.reduce((highest, it) => (it > highest ? it : highest), this.#highest);
+    const isFree = this.#reference.value === "" || (this.#reference.value === this.#suggested && this.#parameters.isEmpty);
+    if (isFree && this.#changing === null) this.#suggest();
+  }
+
+  /** @param {Posting} posting One for the round that takes postings. */
+  change(posting) {
+    this.copy(posting);
+    // The row may have been drawn before the close.
+    if (posting.round === this.#round) this.#changing = String(posting.reference);
+    this.#label();
+  }
+
+  /** @param {Posting} posting */
+  copy(posting) {
+    this.#reset(posting);
+    this.#parameters.focus();
+  }
+
+  /** @param {Posting["reference"]} reference Of one that is being cancelled, and that a change must not bring back. */
+  forget(reference) {
+    if (this.#changing === String(reference)) this.#reset();
+  }
+
+  /** @param {Posting} [posting] What to fill the form with. */
+  #reset(posting) {
+    this.#changing = null;
+    this.#suggest();
+    if (posting) this.#reference.value = posting.reference;
+    this.#parameters.value = posting?.parameters;
+    for (const { input, fields } of this.#terms) fields.value = posting?.inputs[input.name];
+    fill(this.#outcome);
+    this.#label();
+  }
+
+  #suggest() {
+    this.#reference.value = this.#suggested = String(this.#highest + 1n);
+  }
+
+  #label() {
+    const isChange = this.#changing !== null;
+    fill(this.#title, isChange ? `Change posting ${this.#changing}` : "Post an auction");
+    fill(this.#button, isChange ? "Send the change" : `Post for round ${this.#round}`);
+    this.#reference.readOnly = isChange;
+  }
+
+  #content() {
+    const given = this.#terms.filter(({ fields }) => !fields.isEmpty);
+    const inputs = Object.fromEntries(given.map(({ input, fields }) => [input.name, fields.value]));
+    return { parameters: this.#parameters.value, inputs };
+  }
+
+  /**
+   * Whether to go on.
+   * @param {{parameters: Priced["parameters"], inputs: Record<string, unknown>}} content
+   */
+  async #checkTerms({ parameters, inputs }) {
+    for (const { input } of this.#terms) {
+      const advice = [input.description, "You can still give them while the auction is open."];
+      const isMeant =
+        input.name in inputs
+          ? await checkPrices(this.#program, input, { value: inputs[input.name], parameters }, this.#others(input))
+          : await ask(`Post without ${inWords(input.name)}?`, advice, "Post it");
+      if (!isMeant) return false;
+    }
+    return true;
+  }
+
+  async #post() {
+    const round = this.#round;
+    const reference = BigInt(this.#reference.value);
+    const content = this.#content();
+    const body = stringify(content);
+    const query = { replace: this.#changing !== null };
+    if (!(await this.#checkTerms(content))) return;
+    const what = `Your posting ${reference} for round ${round}`;
+    const path = `rounds/${round}/postings/${reference}`;
+    const sent = await send({ what, outcome: this.#outcome, method: "PUT", path, query, body });
+    if (!sent) return;
+    if (reference > this.#highest) this.#highest = reference;
+    // The user may have begun the next one.
+    if (stringify(this.#content()) === body) this.#reset();
+    const saved = make("p.good", `Posting ${reference} is saved, and runs in round ${round}. You may go offline.`);
+    const pending = make("p.wait", `Posting ${reference} is not saved yet. Keep your agent running until it is.`);
+    fill(this.#outcome, sent.status === "saved" ? saved : pending);
+    this.#outcome.scrollIntoView({ block: "nearest" });
+  }
+}

@@ -1,0 +1,217 @@
+// What the page uses of the agent's API. `/openapi.json` describes all of it.
+
+/** A value of one of the program's types. Only its schema says what it is. */
+// eslint-disable-next-line @typescript-eslint/no-explicit-any
+export type Value = any;
+export type Values = Record<string, Value>;
+
+/** What `make` takes as a child. */
+export type Child = Node | string | false | null | undefined | Child[];
+
+export interface Schema {
+  type?: string | string[];
+  format?: string;
+  description?: string;
+  properties?: Record<string, Schema>;
+  anyOf?: Schema[];
+  oneOf?: Schema[];
+  const?: string;
+  enum?: string[];
+  items?: Schema;
+  prefixItems?: Schema[];
+  minItems?: number;
+  minimum?: number;
+  maximum?: number;
+  examples?: string[];
+  "x-unit"?: string;
+  "x-currency-sign"?: string;
+  "x-minimum"?: string;
+  "x-maximum"?: string;
+  "x-max-bytes"?: number;
+}
+
+export type RecordSchema = Schema & { properties: Record<string, Schema> };
+
+export interface Input {
+  name: string;
+  description: string | null;
+  stage: number;
+  slots: number;
+  of_group: boolean;
+  mine: boolean;
+  with_posting: boolean;
+  readers: string | null;
+  schema: Schema;
+}
+
+export interface Program {
+  deployment: string;
+  hash: string;
+  party: string;
+  stages: string[];
+  parameters: RecordSchema;
+  posted_parameters: RecordSchema | null;
+  posting_csv_template: string | null;
+  inputs: Input[];
+  outputs: { name: string; public: boolean; schema: Schema }[];
+}
+
+export interface Window {
+  round: number;
+  stage: number;
+}
+
+export interface Status {
+  cluster: string;
+  window: Window | null;
+  posting_round: number | null;
+  latest_results: Window | null;
+  bids_revision: number;
+  latest_award: number;
+  successor: string | null;
+  colleague: Colleague | null;
+}
+
+export interface Colleague {
+  name: string;
+  read_only: boolean;
+}
+
+/** What `call` throws. */
+export interface Problem {
+  status: number;
+  error: string;
+  rows?: { row: number; error: string }[];
+  /** The flags with which the agent would carry the request out. */
+  confirm?: string[];
+}
+
+export interface Auction {
+  auction: number;
+  parameters: Values;
+}
+
+/** A bid or a posting. */
+export interface Signed {
+  version: number | string;
+  withdrawn: boolean;
+  status: "saved" | "pending" | "contested" | "unknown" | "refused";
+  reason: string | null;
+}
+
+export interface Bid extends Signed {
+  auction: number;
+  input: string;
+  slot: number;
+  value: Value;
+}
+
+/** A bid's value, with the parameters of its auction. */
+export interface Priced {
+  value: Value;
+  parameters: Values;
+}
+
+/** The view of the open auctions. */
+export interface Board {
+  auctions: Auction[];
+  hasBidIn(auction: Auction): boolean;
+  otherBids(input: Input): Priced[];
+}
+
+export interface PostingContent {
+  parameters: Values | null;
+  inputs: Values;
+}
+
+export interface Posting extends Signed, PostingContent {
+  round: number;
+  reference: number | string;
+  earlier: (PostingContent & { withdrawn: boolean }) | null;
+  /** What a withdrawal took back. */
+  cancelled?: PostingContent | null;
+  outcome: { fate: string; auction: number | null } | null;
+}
+
+export interface AuctionResult extends Auction {
+  public: Values | null;
+  private: Values | null;
+  guilty: string | null;
+}
+
+export interface Award extends Auction {
+  id: number;
+  time: string;
+  deployment: string;
+  round: number;
+  reference: number | string | null;
+  outputs: Values;
+  units: Record<string, string>;
+}
+
+export interface Limit {
+  min?: Value;
+  max?: Value;
+  contains?: string;
+  one_of?: Value[];
+  none_of?: Value[];
+}
+
+export type Limits = Record<string, Limit>;
+
+/** Where a standing bid bids. */
+export interface Scope {
+  limits: Limits;
+  search?: string | null;
+}
+
+export interface StandingTerms extends Scope {
+  input: string;
+  value: Value;
+  times: Record<string, string>;
+  expires: string;
+  wins_max: number;
+  won_by: string | null;
+}
+
+export interface StandingBid {
+  name: string;
+  terms: StandingTerms;
+  won: number;
+  state: "bidding" | "awaiting_results" | "full" | "expired";
+}
+
+/** What a standing bid would do. */
+export interface StandingTrial {
+  terms: StandingTerms;
+  matches: number;
+  examples: (Auction & Priced)[];
+}
+
+export interface Release {
+  line: number;
+  text: string;
+  content: string;
+  sway_heading: string | null;
+  swayed_by: string[];
+}
+
+export interface SuccessorOffer {
+  deployment: string;
+  program: Program;
+  new_releases: Release[];
+  dropped_releases: Release[];
+  new_terms: string[];
+  source_changes: string;
+}
+
+export interface KeptSearch {
+  name: string;
+  limits: Limits;
+  view?: object;
+}
+
+export interface Preferences {
+  hasReadNotice?: boolean;
+  searches?: KeptSearch[];
+}

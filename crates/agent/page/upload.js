@@ -1,0 +1,102 @@
+// The form for a spreadsheet. The agent reads the file first, and the user sees what it says before it is sent.
+
+/** @import { Child, Value } from "./types.js" */
+
+import { count, fill, make, show, withCode } from "./parts.js";
+import { ask } from "./questions.js";
+import { outcomeBox, send } from "./sending.js";
+
+const SAMPLES_SHOWN = 3;
+
+/**
+ * @typedef {object} Review
+ * @property {Value[]} samples The rows that can be read back.
+ * @property {(row: Value) => string[]} describe A row's subject, and what it says of that.
+ * @property {(string | false)[]} warnings
+ */
+
+/**
+ * @typedef {object} UploadOptions
+ * @property {string} heading
+ * @property {Child} advice
+ * @property {Child} [warning]
+ * @property {string} template An empty file.
+ * @property {string} fileName The template's.
+ * @property {"bid" | "posting"} noun
+ * @property {(round: number) => string} pathOf
+ * @property {(rows: Value[], file: File) => Review} review
+ * @property {() => Promise<boolean>} [mayGo] Asked first.
+ */
+
+export class Upload {
+  #options;
+  /** @type {number | null} */
+  #round = null;
+  /** @type {HTMLInputElement} */
+  #file = make("input", { type: "file", accept: ".csv,.tsv,.txt", required: true, ariaLabel: "CSV file" });
+  #button = make("button");
+  #outcome = outcomeBox();
+
+  /** @param {UploadOptions} options */
+  constructor(options) {
+    const { heading, advice, warning, template, fileName } = options;
+    this.#options = options;
+    const onsubmit = (/** @type {Event} */ event) => {
+      event.preventDefault();
+      this.#submit();
+    };
+    const href = `data:text/csv;charset=utf-8,${encodeURIComponent(template)}`;
+    const link = make("a", { href, download: fileName }, "Download an empty one");
+    const words = make("div", make("h2", heading), make("p.faint", advice, " ", link, "."));
+    /** @type {HTMLElement} */
+    this.element = make("form.card.stack.writes", { onsubmit }, words, warning, this.#file, this.#button, this.#outcome);
+  }
+
+  /**
+   * A file that was chosen for one round is not sent to the next. Complaints stay, since they are still to be mended.
+   * @param {number | null} round Null if none takes such a file now.
+   */
+  open(round) {
+    const chosen = this.#file.files?.[0];
+    if (chosen) fill(this.#outcome, make("p.wait", `${chosen.name} was not sent before the close.`));
+    this.#file.value = "";
+    this.#round = round;
+    fill(this.#button, `Send to round ${round}`);
+    this.#file.hidden = this.#button.hidden = round === null;
+    this.element.hidden = round === null && !this.#outcome.hasChildNodes();
+  }
+
+  async #submit() {
+    const { noun, pathOf, mayGo } = this.#options;
+    const round = this.#round;
+    const file = this.#file.files?.[0];
+    if (round === null || !file || (mayGo && !(await mayGo()))) return;
+    // A browser will not send a file that was mended after it was chosen.
+    this.#file.value = "";
+    const outcome = this.#outcome;
+    const change = { what: `Your upload to round ${round}`, outcome, method: "POST", path: pathOf(round), body: file };
+    const reading = await send({ ...change, query: { dry_run: true } });
+    if (!reading) return;
+    if (round !== this.#round) return fill(outcome, make("p.wait", `${file.name} was not sent before the close.`));
+    if (!(await this.#confirm(round, file, reading))) return fill(outcome, make("p.wait", "Nothing was sent."));
+    if (await send({ ...change, query: { wait_ms: 0 } }))
+      fill(outcome, `${count(reading.rows.length, noun)} signed for round ${round}. The table shows what is saved.`);
+  }
+
+  /**
+   * @param {number} round
+   * @param {File} file
+   * @param {{rows: Value[], notes?: string[]}} reading
+   */
+  #confirm(round, file, { rows, notes = [] }) {
+    const { samples, describe, warnings } = this.#options.review(rows, file);
+    const shown = samples.slice(0, SAMPLES_SHOWN).map(describe);
+    const paragraphs = [
+      ...warnings.map((it) => it && make("b.wait", it)),
+      ...shown.map(([subject, words]) => make("div.held", make("p.faint", subject), make("p", words))),
+      samples.length > shown.length && `… and ${show(samples.length - shown.length)} more.`,
+      ...notes.map((it) => make("span.faint", withCode(it))),
+    ];
+    return ask(`Send ${count(rows.length, this.#options.noun)} to round ${round}?`, paragraphs, "Send the file");
+  }
+}
