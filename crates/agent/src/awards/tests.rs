@@ -44,6 +44,17 @@ fn a_spreadsheet_gets_no_formula_from_another_party() {
 }
 
 #[test]
+fn nor_where_it_parts_cells_at_semicolons_or_tabs() {
+    let names = [("shipper-3".into(), " @SUM(A1)".into())].into();
+    let file = export::to_csv(&[award("A;=1+1\t\"-2"), award("shipper-3")], &names).unwrap();
+    let file = String::from_utf8(file).unwrap();
+    assert!(
+        file.contains(",\"A;'=1+1\t'\"\"-2\",") && file.contains(",' @SUM(A1)\n"),
+        "{file}"
+    );
+}
+
+#[test]
 fn a_spreadsheet_has_names_and_never_two_units_in_one_column() {
     let priced_in = |unit: &str| Award {
         units: [("outputs.deal.price".into(), unit.into())].into(),

@@ -214,3 +214,40 @@ fn terms_that_do_not_fit_the_program_are_refused() {
         assert!(terms(changes).err().unwrap().contains(words), "{words}");
     }
 }
+
+#[test]
+fn it_keeps_to_the_words_of_a_search() {
+    let with = |search: &str| chosen(&[standing(json!({"search": search}))], &[]);
+    assert_eq!(with("gary, in"), [8, 9]);
+    assert_eq!(with("Gar shipper-1"), [9]);
+    // Neither the middle of a word nor a number is searched.
+    assert!(with("folk").is_empty() && with("900").is_empty());
+}
+
+#[test]
+fn a_contested_bid_or_withdrawal_is_held_and_may_be_won() {
+    let capped = [standing(json!({"wins_max": 3}))];
+    let held = [bid(0, false, "contested"), bid(1, true, "contested")];
+    assert_eq!(chosen(&capped, &held), [2]);
+}
+
+#[test]
+fn a_preview_tells_a_rate_from_a_price() {
+    let summary = |changes| {
+        preview::Preview::of(terms(changes).unwrap(), &FREIGHT, ROUND, Vec::new()).summary
+    };
+    let flat = summary(json!({}));
+    assert!(
+        flat.starts_with(
+            "In every auction, it bids linehaul 1.85 dollars, fuel 0.000 dollars per mile,"
+        ),
+        "{flat}"
+    );
+    let rate = summary(json!({"times": {"linehaul": "distance"}, "search": "Gary"}));
+    assert!(
+        rate.starts_with(
+            "Where a word begins with \"gary\", it bids linehaul 1.85 dollars times distance,"
+        ),
+        "{rate}"
+    );
+}

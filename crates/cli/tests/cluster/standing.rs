@@ -3,10 +3,10 @@
 use crate::{
     Expect, Running, Turn,
     agent::{Agent, close},
-    bulkhead,
+    bulkhead, files_in,
 };
 use serde_json::{Value as Json, json};
-use std::{fs, process::Command};
+use std::{fs, path::Path, process::Command};
 use tempfile::TempDir;
 
 const RULE: &str = "
@@ -18,14 +18,17 @@ program lots(size: u16) {
     output buyer to all = declassify bids.max_by(|bid| bid.price).map(|bid| bid.sender) to {read: all};
 }";
 
-fn stand(agent: &Agent, name: &str, size: Json, wins_max: u32) -> u16 {
+fn terms(size: Json, wins_max: u32) -> String {
     let terms = json!({
         "input": "bids", "value": {"price": 7}, "times": {"price": "size"}, "limits": {"size": size},
         "expires": "2100-01-01T00:00:00Z", "wins_max": wins_max,
     });
-    agent
-        .ask(&format!("PUT /v1/standing-bids/{name}"), &terms.to_string())
-        .0
+    terms.to_string()
+}
+
+fn stand(agent: &Agent, name: &str, size: Json, wins_max: u32) -> u16 {
+    let request = format!("PUT /v1/standing-bids/{name}");
+    agent.ask(&request, &terms(size, wins_max)).0
 }
 
 /// The auctions in which it has bid, once it has in this one and all its bids are saved.
@@ -38,20 +41,25 @@ fn bids_including(agent: &Agent, round: u64, auction: u32) -> Vec<Json> {
     bids.as_array().unwrap().clone()
 }
 
+/// Every round has fifty small lots, and then a large and a huge one.
+fn up(folder: &Path) -> Running {
+    let path = |name: &str| folder.join(name);
+    let lots = format!("size\n{}100\n1000\n", "2\n".repeat(50));
+    fs::write(path("lots.csv"), lots).unwrap();
+    fs::write(path("lots.bh"), RULE).unwrap();
+    Running::up(bulkhead(
+        "up {} {} --auctions {}",
+        &[&path("cluster"), &path("lots.bh"), &path("lots.csv")],
+    ))
+}
+
 #[test]
 fn a_cap_on_wins_outlasts_crashes_and_an_old_disk() {
     let _turn = Turn::take();
     let folder = TempDir::new().unwrap();
     let path = |name: &str| folder.path().join(name);
-    // Every round has fifty small lots, and then a large and a huge one.
-    let lots = format!("size\n{}100\n1000\n", "2\n".repeat(50));
-    fs::write(path("lots.csv"), lots).unwrap();
-    fs::write(path("lots.bh"), RULE).unwrap();
     let cluster = path("cluster");
-    let _operators = Running::up(bulkhead(
-        "up {} {} --auctions {}",
-        &[&cluster, &path("lots.bh"), &path("lots.csv")],
-    ));
+    let _operators = up(folder.path());
     let agent = Agent::at(cluster.join("bidders/buyer-0"));
     let start = || agent.start();
 
@@ -96,5 +104,98 @@ fn a_cap_on_wins_outlasts_crashes_and_an_old_disk() {
     assert_eq!(
         agent.ask("DELETE /v1/standing-bids/small", "").1[0]["name"],
         "large"
+    );
+}
+
+#[test]
+fn an_old_disk_overwrites_no_bid_that_was_made_by_hand() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let path = |name: &str| folder.path().join(name);
+    let _operators = up(folder.path());
+    let agent = Agent::at(path("cluster/bidders/buyer-0"));
+    let running = agent.start();
+    assert_eq!(stand(&agent, "big", json!({"min": 100}), 9), 200);
+    bids_including(&agent, 0, 51);
+    drop(running);
+
+    // While the agent is away, another folder bids in the next round.
+    Command::new("cp")
+        .arg("-a")
+        .args([&agent.home, &path("other")])
+        .succeeds();
+    close(&path("cluster"), "lots");
+    bulkhead(
+        r#"bidder {} --round 1 bid bids 50 {"price":1}"#,
+        &[&path("other")],
+    )
+    .succeeds();
+
+    let _running = agent.start();
+    let bids = bids_including(&agent, 1, 51);
+    let values: Vec<_> = bids.iter().map(|bid| &bid["value"]).collect();
+    assert_eq!(values, [&Json::Null, &json!({"price": 7_000})]);
+}
+
+#[test]
+fn a_standing_bid_is_kept_only_as_it_was_last_meant() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let _operators = up(folder.path());
+    let agent = Agent::at(folder.path().join("cluster/bidders/buyer-0"));
+    let running = agent.start();
+    let kept = || {
+        agent
+            .ask("GET /v1/standing-bids", "")
+            .1
+            .as_array()
+            .unwrap()
+            .len()
+    };
+
+    let none = terms(json!({"min": 2000}), 1);
+    let summary = "Where size is at least 2000, it bids price 7 times size. It stops after 1 win, or at 2100-01-01T00:00:00Z.";
+    let (_, preview) = agent.ask("PUT /v1/standing-bids/rare?dry_run=true", &none);
+    assert_eq!(
+        (&preview["summary"], &preview["matches"]),
+        (&json!(summary), &json!(0))
+    );
+    let example =
+        json!({"auction": 0, "parameters": {"size": 2}, "value": {"price": 14}, "matches": false});
+    assert_eq!(preview["examples"][0], example);
+    let (status, problem) = agent.ask("PUT /v1/standing-bids/rare", &none);
+    assert_eq!((status, &problem["confirm"]), (409, &json!(["unmatched"])));
+    assert!(problem["error"].as_str().unwrap().starts_with(summary));
+    let everywhere = none.replace(r#""limits":{"size":{"min":2000}},"#, "");
+    assert_eq!(agent.ask("PUT /v1/standing-bids/rare", &everywhere).0, 422);
+
+    // One that is read late does not undo the removal that followed it.
+    let finish = agent.hold_back("PUT /v1/standing-bids/rare?unmatched=true", &none);
+    assert_eq!(agent.ask("DELETE /v1/standing-bids/rare", "").0, 200);
+    assert_eq!(finish().0, 409);
+    assert_eq!(kept(), 0);
+
+    let anew = || {
+        agent
+            .ask("PUT /v1/standing-bids/rare?unmatched=true&new=true", &none)
+            .0
+    };
+    assert_eq!([anew(), anew()], [200, 409]);
+    assert_eq!(kept(), 1);
+
+    // Nothing is bid at a price that the disk has changed.
+    drop(running);
+    let file = files_in(&agent.home)
+        .into_iter()
+        .find(|it| it.ends_with("standing-bids.json"));
+    let file = file.unwrap();
+    let changed = fs::read_to_string(&file)
+        .unwrap()
+        .replace(r#""price":7"#, r#""price":6"#);
+    fs::write(&file, changed).unwrap();
+    let refusal = bulkhead("agent {}", &[&agent.home]).fails();
+    assert!(
+        refusal.contains("standing-bids.json is damaged"),
+        "{refusal}"
     );
 }
