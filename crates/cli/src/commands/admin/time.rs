@@ -13,7 +13,7 @@ use bulkhead_protocol::{
     limits::{Capacity, Quota},
     motion::{Change, Program},
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 
 /// Default quotas are cut in steps of this factor, so that few admissions change them.
 const CUT: f64 = 0.9;
@@ -26,6 +26,8 @@ pub(super) struct Windows<'a> {
     period: Duration,
     /// `None` if the windows are closed by hand, and so have no length, or if no capacity is stated.
     engine: Option<Engine>,
+    /// By the auctions and the bids of each. One can take a second, and a search meets many again.
+    forecasts_s: RefCell<BTreeMap<(u64, Vec<usize>), f64>>,
 }
 
 #[derive(Default)]
@@ -65,6 +67,7 @@ impl<'a> Windows<'a> {
             deployment,
             period,
             engine,
+            forecasts_s: RefCell::default(),
         })
     }
 
@@ -132,9 +135,13 @@ impl<'a> Windows<'a> {
                 .min(u32::MAX.into())
         };
         let forecast = |auctions: u64, bids_per_input: &[usize]| {
-            cost::of_round(engine, auctions as usize, bids_per_input)
-                .wait
-                .total_s
+            let mut known = self.forecasts_s.borrow_mut();
+            let forecast_s = known.entry((auctions, bids_per_input.to_vec()));
+            *forecast_s.or_insert_with(|| {
+                cost::of_round(engine, auctions as usize, bids_per_input)
+                    .wait
+                    .total_s
+            })
         };
         let all_bids = load.bids.saturating_mul(counted.bids);
         let mut auctions = in_all_shards(all_bids.div_ceil(bids));
