@@ -210,10 +210,10 @@ fn a_rounds_time_to_bid_counts_from_when_its_postings_are_listed() {
     assert!(seen.sealed_at[&1].since(seen.listed_at.unwrap()) >= period / 2);
 }
 
-/// Notes when operator 0 submits each entry about postings, and passes on none for a while.
+/// Loses one kind of entry for [`STALL`] from the first, and notes those of operator 0.
 struct StalledLog {
-    times: Arc<Mutex<Vec<Time>>>,
     loses: fn(&Entry) -> bool,
+    lost: Arc<Mutex<Vec<Entry>>>,
     first_seen: Option<Time>,
 }
 
@@ -227,7 +227,7 @@ impl Meddler for StalledLog {
             && now.since(*self.first_seen.get_or_insert(now)) < STALL
         {
             if insider.me == OperatorId(0) {
-                self.times.lock().push(now);
+                self.lost.lock().push(entry.clone());
             }
             return Vec::new();
         }
@@ -235,28 +235,74 @@ impl Meddler for StalledLog {
     }
 }
 
+/// Also gives what operator 0 submitted during the stall.
+fn with_a_stalled_log(mut scenario: Scenario, loses: fn(&Entry) -> bool) -> (Staged, Vec<Entry>) {
+    let lost = Arc::<Mutex<Vec<Entry>>>::default();
+    let shared = lost.clone();
+    scenario.meddlers.push(Box::new(move || {
+        Box::new(StalledLog {
+            loses,
+            lost: shared.clone(),
+            first_seen: None,
+        })
+    }));
+    let staged = stage(0, scenario, async |_| {}).unwrap();
+    let lost = lost.lock().clone();
+    (staged, lost)
+}
+
+fn is_page(entry: &Entry) -> bool {
+    matches!(entry, Entry::PostingsPage(_))
+}
+
 /// Each copy that a worker submits takes the line of a log that is slow already.
 #[test]
 fn votes_and_pages_are_repeated_ever_more_seldom_while_the_log_takes_none() {
-    let kinds: [fn(&Entry) -> bool; 2] = [
-        |entry| matches!(entry, Entry::PostingsVote(_)),
-        |entry| matches!(entry, Entry::PostingsPage(_)),
-    ];
-    for loses in kinds {
-        let mut scenario = market(LANE, 1);
-        let times = Arc::<Mutex<Vec<Time>>>::default();
-        let shared = times.clone();
-        scenario.meddlers.push(Box::new(move || {
-            Box::new(StalledLog {
-                times: shared.clone(),
-                loses,
-                first_seen: None,
-            })
-        }));
-        assert_traded(&stage(0, scenario, async |_| {}).unwrap());
-        let copies = times.lock().len();
+    let is_vote = |entry: &Entry| matches!(entry, Entry::PostingsVote(_));
+    for loses in [is_vote, is_page] {
+        let (staged, lost) = with_a_stalled_log(market(LANE, 1), loses);
+        assert_traded(&staged);
+        let copies = lost.len();
         assert!((2..=10).contains(&copies), "{copies} copies in {STALL:?}");
     }
+}
+
+/// Two of its postings fill a page.
+const BULKY: &str = "
+committee 7 tolerating 2;
+family Shipper;
+
+program bulky(shipper: Shipper, manifest: [[u64; 1000]; 4]) posted by shipper {
+    input weight: u8? from shipper {read: all, trust: shipper};
+    output shown to all = (endorse weight to {trust: all}).or(0);
+}";
+
+/// The link to the control node also carries seals and results, and drops them once it is full.
+#[test]
+fn a_long_list_of_postings_goes_to_the_log_a_few_pages_at_a_time() {
+    let plan = Arbitrary {
+        rounds: 2,
+        auctions: 2,
+        members: 30,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(BULKY, |interface| plan.generate(interface))
+        .unwrap();
+    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    exchange.is_posted_to = true;
+    exchange.quota.postings = 5;
+    let (staged, lost) = with_a_stalled_log(scenario, is_page);
+
+    let number = |entry| match entry {
+        Entry::PostingsPage(page) => Some(page.number),
+        _ => None,
+    };
+    assert_eq!(lost.into_iter().filter_map(number).max(), Some(7));
+    let log = staged.audits[0].0.log.iter();
+    let entries = log.flat_map(|next| next.entries());
+    let logged = entries.filter_map(|bytes| number(codec::decode(bytes).ok()?));
+    assert!(logged.max() > Some(8));
 }
 
 fn with_false_listers(count: u8) -> Scenario {

@@ -25,6 +25,11 @@ fn lines(command: &mut Command) -> Vec<Json> {
     lines.collect::<Result<_, _>>().unwrap()
 }
 
+/// Lists the present round's auctions. From then on the party's postings are for the round after it.
+fn look_at_the_round(cluster: &Path, party: &str) {
+    bidder(cluster, party, "auctions").succeeds();
+}
+
 /// Each posting's reference, fate and parameters.
 fn fates(postings: &[Json]) -> Json {
     let fate = |it: &Json| json!([it["reference"], it["outcome"]["fate"], it["parameters"]]);
@@ -64,6 +69,8 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
         shipper(r#"post 1 {"miles":5,"shipper":"shipper-0"}"#),
         "nothing was sent",
     );
+    assert_fails(shipper(r#"post 1 {"miles":5}"#), "name the round");
+    look_at_the_round(&cluster, "shipper-1");
     assert_fails(shipper("unpost 1"), "1 is not posted for round 1");
     assert_fails(
         shipper(r#"post 1 {"miles":5} --round 0"#),
@@ -95,12 +102,13 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
         json!([1, 4, "saved"])
     );
     post_file("reference,withdraw,miles\n10,true,\n").succeeds();
-    bidder(&cluster, "shipper-0", r#"post 7 {"miles":999}"#).succeeds();
+    bidder(&cluster, "shipper-0", r#"post 7 {"miles":999} --round 1"#).succeeds();
 
     // What is saved outlives the operators' processes, and can be changed without the old disk.
     drop(operators);
     let _operators = up();
     lose_disk(&cluster.join("bidders/shipper-1"));
+    look_at_the_round(&cluster, "shipper-1");
     shipper("unpost 8").succeeds();
     shipper(r#"post 9 {"miles":500}"#).succeeds();
     let expected = |stands: Json, gone: Json| json!([[7, stands, {"miles": 100}], [8, gone, null], [9, stands, {"miles": 500}], [10, gone, null]]);
@@ -126,6 +134,8 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
     );
 
     // A late change must not become a second load, nor a late withdrawal seem to work.
+    assert_fails(shipper("unpost 9"), "round 1 takes no more postings");
+    look_at_the_round(&cluster, "shipper-1");
     assert_fails(shipper(r#"post 9 {"miles":600}"#), "takes no more changes");
     assert_fails(shipper("unpost 9"), "takes no more changes");
     assert_fails(shipper("unpost 9 --round 1"), "takes no more postings");
@@ -140,6 +150,7 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
     ))
     .succeeds();
     let rival = format!(r#"bid offers {auction} {{"linehaul":10,"fuel":3,"transit":3}}"#);
+    look_at_the_round(&cluster, "carrier-1");
     bidder(&cluster, "carrier-1", &rival).succeeds();
     close(&cluster, "lane");
     let results = lines(&mut carrier("results"));
@@ -163,6 +174,7 @@ fn a_shipper_that_has_posted_with_its_terms_need_not_be_there_for_the_auction() 
             r#"post {reference} {{"miles":100}} --inputs {inputs}"#
         ))
     };
+    look_at_the_round(&cluster, "shipper-1");
     assert_fails(post(1, -1), "in `terms`");
     let offer = r#"post 1 {"miles":100} --inputs {"offers":{"linehaul":1,"fuel":1,"transit":1}}"#;
     assert_fails(shipper(offer), "`offers` is not an input of this party's");
@@ -177,6 +189,7 @@ fn a_shipper_that_has_posted_with_its_terms_need_not_be_there_for_the_auction() 
     lose_disk(&cluster.join("bidders/shipper-1"));
     let shown = lines(&mut shipper("postings"));
     assert_eq!(shown[3]["inputs"], json!({"terms": null}));
+    look_at_the_round(&cluster, "shipper-1");
     // New terms for one, none for the next, and the last is taken back.
     post(2, 2222).succeeds();
     shipper(r#"post 3 {"miles":100}"#).succeeds();
@@ -233,6 +246,7 @@ fn a_shipper_that_has_posted_with_its_terms_need_not_be_there_for_the_auction() 
     let file = cluster.join("cluster.toml");
     bulkhead("admin --cluster {} limit lane shipper-1 --bids 1", &[&file]).succeeds();
     close(&cluster, "lane");
+    look_at_the_round(&cluster, "shipper-1");
     post(7, 7000).succeeds();
     let said = post(8, 8000).arg("--patience=5").fails();
     assert!(
@@ -267,10 +281,11 @@ fn administrators_set_the_quotas_of_postings() {
     close(&cluster, "capacity");
     close(&cluster, "capacity");
     let shipper = |words: &str| bidder(&cluster, "shipper-0", words);
+    look_at_the_round(&cluster, "shipper-0");
     shipper("post 1").succeeds();
     shipper("post 2").succeeds();
     assert_fails(shipper("post 3 --patience 5"), "postings");
-    bidder(&cluster, "shipper-1", "post 3").succeeds();
+    bidder(&cluster, "shipper-1", "post 3 --round 3").succeeds();
 
     // The administrators can still list auctions of their own, which come first.
     let listing = folder.path().join("auctions.csv");
@@ -286,10 +301,10 @@ fn administrators_set_the_quotas_of_postings() {
         shippers,
         json!(["shipper-2", "shipper-0", "shipper-0", "shipper-1"])
     );
-    let postings = lines(&mut shipper("postings"));
+    // The third was never signed.
     assert_eq!(
-        json!([postings[2]["status"], postings[2]["outcome"]]),
-        json!(["refused", null])
+        fates(&lines(&mut shipper("postings"))),
+        json!([[1, "listed", {}], [2, "listed", {}]])
     );
 }
 
@@ -345,7 +360,7 @@ fn an_agent_tells_the_fate_of_each_posting_and_keeps_it() {
             .0,
         200
     );
-    bidder(&cluster, "shipper-0", r#"post 1 {"dock":3}"#).succeeds();
+    bidder(&cluster, "shipper-0", r#"post 1 {"dock":3} --round 1"#).succeeds();
 
     // The round closes while the agent is away.
     drop(running);
@@ -368,7 +383,7 @@ fn an_agent_tells_the_fate_of_each_posting_and_keeps_it() {
     assert_eq!(put("1/postings/1", 12).0, 409);
 
     // The state that one poster left goes to the next.
-    assert_eq!(put("2/postings/1", 3).0, 200);
+    assert_eq!(put("2/postings/4", 3).0, 200);
     for _ in 0..7 {
         close(&cluster, "docks");
     }

@@ -52,15 +52,22 @@ fn a_crash_of_all_inside_the_removal_of_their_sheets_loses_no_record() {
 
 #[test]
 fn a_worker_keeps_a_damaged_journal_aside_and_rebuilds() {
+    const HEADER_BYTES: usize = 4096;
     for journal in ["intake-d0-r0-s0-0", "mark-d0-0", "grants-d0-0-a"] {
         let findings = Trial::default().run(2, async |site| {
             site.at(0, -500).await;
-            let worker = site.worker(3, 0);
-            let has_records = worker.flip_a_bit(journal, &mut site.world.rng());
-            assert!(has_records, "{journal} is empty");
+            // Five operators suffice for a grant, so any two may have given none.
+            let has_records = |operator: &u8| {
+                let mut image = site.worker(*operator, 0).image();
+                let files = image.folders.remove(&format!("journal-{journal}"));
+                files.is_some_and(|files| files.values().any(|file| file.len() > HEADER_BYTES))
+            };
+            let operator = (3..6).find(has_records).unwrap();
+            let worker = site.worker(operator, 0);
+            assert!(worker.flip_a_bit(journal, &mut site.world.rng()));
             let mut damaged = worker.image().folders[&format!("journal-{journal}")].clone();
-            site.start_worker(3, 0);
-            site.serving(3).await;
+            site.start_worker(operator, 0);
+            site.serving(operator).await;
             let aside = worker.image().folders.remove(&format!("damaged-{journal}"));
             let aside = aside.expect("the damaged journal has been cut");
             assert!(aside["0"] == damaged.pop_first().unwrap().1);
