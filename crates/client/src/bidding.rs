@@ -213,7 +213,7 @@ impl Client {
         };
         // Most of the work needs no register, so calls may overlap in it.
         let drafts = setting.draft_all(orders).await?;
-        let origin = self.recover_to_sign(shard, chooser).await;
+        let origin = self.recover_to_sign(shard, chooser, |it| it.bids).await;
         let sign = move |register: &mut Register| setting.sign(&drafts, origin, register);
         self.sign_and_send(manner, sign).await
     }

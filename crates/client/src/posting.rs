@@ -153,7 +153,7 @@ impl Client {
         let (epoch, _) = self.listing(window.round, &[]).await;
         // Operators take it that a party with a sheet in a round has that round's pad keys.
         self.keys_and_range(shard, epoch, chooser).await?;
-        let chosen = self.recover_to_sign(shard, chooser).await;
+        let chosen = self.recover_to_sign(shard, chooser, |it| it.postings).await;
 
         let mut manner = Manner {
             window,
@@ -220,7 +220,7 @@ impl Client {
         if posts.iter().any(is_given) {
             self.recover(running, Patience::Endless).await;
         }
-        let chosen_terms = self.recover_to_sign(running, chooser).await;
+        let chosen_terms = self.recover_to_sign(running, chooser, |it| it.bids).await;
 
         let last_signed = Arc::new(Mutex::new(None));
         let signed = last_signed.clone();

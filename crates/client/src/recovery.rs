@@ -9,7 +9,7 @@ use crate::{
 };
 use bulkhead_host::Task;
 use bulkhead_primitives::{Instant, Shard, Window};
-use bulkhead_protocol::{sheet::SheetId, timing, versions};
+use bulkhead_protocol::{limits::Quota, sheet::SheetId, timing, versions};
 use futures::{
     FutureExt,
     future::{Shared, join_all},
@@ -56,10 +56,17 @@ pub(crate) enum Patience {
 }
 
 impl Client {
-    /// Waits a little for the party's sheets, if what we may sign depends on them.
-    pub(crate) async fn recover_to_sign(&self, shard: Shard, chooser: Chooser) -> ChosenOrigin {
+    /// Waits a little for the party's sheets, if what we may sign depends on them. `limit` is the part of a
+    /// quota that the new rows count against.
+    pub(crate) async fn recover_to_sign(
+        &self,
+        shard: Shard,
+        chooser: Chooser,
+        limit: fn(Quota) -> u64,
+    ) -> ChosenOrigin {
         // What an earlier process signed counts against a strict quota too.
-        let is_strict = self.strict_quota(shard.window.round).is_some();
+        let strict_quota = self.strict_quota(shard.window.round);
+        let is_strict = strict_quota.is_some_and(|quota| limit(quota) != u64::MAX);
         if chooser == Chooser::Caller && !is_strict {
             return Origin::Chosen;
         }
