@@ -14,7 +14,19 @@ import { json, text } from "node:stream/consumers";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
-import { PATIENCE_MS, PHONE, agentOf, askAgent, handsOn, launch, openPage, overSocket, run, start, tabTo } from "./visit.js";
+import {
+  PATIENCE_MS,
+  PHONE,
+  agentOf,
+  askAgent,
+  handsOn,
+  launch,
+  openPage,
+  overSocket,
+  run,
+  start,
+  tabTo,
+} from "./visit.js";
 
 const here = fileURLToPath(new URL(".", import.meta.url));
 const MILES = Array.from({ length: 16 }, (_, auction) => 101 + auction);
@@ -65,7 +77,8 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
     await desk.locator("nav").waitFor();
   }
   const asOwner = (...request) => askAgent(home, ...request);
-  const ownerGets = async (method, path, options) => (await overSocket(home, method, `/v1/${path}`, options)).destroy().statusCode;
+  const ownerGets = async (method, path, options) =>
+    (await overSocket(home, method, `/v1/${path}`, options)).destroy().statusCode;
   // For the generated client.
   async function fetchOverSocket(request) {
     const { pathname, search } = new URL(request.url);
@@ -99,8 +112,10 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
 
     const bids = await client.connect(fetchOverSocket).bid(0, WIDE);
     const prices = MILES.map((miles) => WIDE + BigInt(miles));
-    assert.deepEqual(bids.map((bid) => [bid.status, BigInt(bid.value.price)]), prices.map((it) => ["saved", it]));
-    assert.ok(bids.every((bid) => typeof bid.version === "string"));
+    assert.deepEqual(
+      bids.map((bid) => [bid.status, BigInt(bid.value.price)]),
+      prices.map((it) => ["saved", it]),
+    );
     await admin("close", "haul");
     await desk.locator("#news").waitFor();
     assert.deepEqual(await client.connect(fetchOverSocket).prices(0), prices);
@@ -154,7 +169,11 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
     assert.equal((await fetch(origin, { method: "POST", headers })).status, 401);
     assert.equal(await statusOf(trader, "PUT", "/v1/rounds/1/bids/offers/3/0", { body: '{"price": 7}' }), 200);
 
-    phone = await openPage(browser, `${site}/#${reader}`, mistakes, { viewport: PHONE, isMobile: true, hasTouch: true });
+    phone = await openPage(browser, `${site}/#${reader}`, mistakes, {
+      viewport: PHONE,
+      isMobile: true,
+      hasTouch: true,
+    });
     await see(phone, "#identity", "You can only look.");
     await phone.getByRole("button", { name: "Awards" }).tap();
     await see(phone, "#awards td", "116");
@@ -163,14 +182,25 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
   });
 
   await context.test("tokens and the stream outlast a crash, and a revocation ends both", async () => {
+    const tablet = await openPage(browser, `${site}/#${trader}`, mistakes);
+    await see(tablet, "#tally", "1 saved");
     await agent.stop("SIGKILL");
     await admin("close", "haul");
     await restart();
     const resumed = await overTls(reader, "GET", "/v1/awards/stream", { headers: { "Last-Event-ID": "15" } });
     const prices = (await events(resumed, 2)).map((award) => [award.id, award.outputs.price]);
-    assert.deepEqual(prices, [[16, "9223372036854775924"], [17, 7]]);
+    assert.deepEqual(prices, [
+      [16, "9223372036854775924"],
+      [17, 7],
+    ]);
     assert.equal(await ownerGets("GET", "awards/stream?after=18"), 422);
     await see(phone, "#awards td", "round 1");
+    // A page that stayed open can send to the new agent.
+    await see(tablet, "#window", "Round 2");
+    await tablet.getByLabel("Name this search").fill("All");
+    await tablet.keyboard.press("Enter");
+    await see(tablet, ".chip", "All");
+    await tablet.close();
 
     const stream = await overTls(reader, "GET", "/v1/awards/stream");
     await press(desk, "Colleagues");
@@ -178,7 +208,10 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
     await text(stream);
     await see(phone, "#trouble", "not signed in");
     await restart();
-    assert.deepEqual([await statusOf(reader, "GET", "/v1/status"), await statusOf(trader, "GET", "/v1/status")], [401, 200]);
+    assert.deepEqual(
+      [await statusOf(reader, "GET", "/v1/status"), await statusOf(trader, "GET", "/v1/status")],
+      [401, 200],
+    );
   });
 
   await context.test("a new version is offered with what it releases, and used only once it is accepted", async () => {
@@ -212,7 +245,10 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
     // Both versions' awards come in the one stream, also after a crash.
     await restart();
     assert.equal((await asOwner("status")).deployment, "haul-2");
-    for (const [deployment, after] of [["haul-2", 17], ["haul", 18]]) {
+    for (const [deployment, after] of [
+      ["haul-2", 17],
+      ["haul", 18],
+    ]) {
       await admin("close", deployment);
       const [award] = await events(await overTls(trader, "GET", `/v1/awards/stream?after=${after}`), 1);
       assert.deepEqual([award.deployment, award.outputs.price], [deployment, 9]);

@@ -35,7 +35,8 @@ async function fitsAPhone({ page, picture }, name) {
   await page.setViewportSize(desktop);
 }
 
-const TRUCK = { fuel: "0.40", transit: "12", trailer: "Reefer", payload: "45,000", available: "01012020" };
+// As it is typed. In a menu, a letter chooses.
+const TRUCK = { fuel: "0.40", transit: "12", trailer: "R", payload: "45,000", available: "01012020" };
 
 test("a carrier's day, by keyboard alone", async (context) => {
   const visit = await visitAnew(context, "--auctions", LOADS);
@@ -84,7 +85,7 @@ test("a carrier's day, by keyboard alone", async (context) => {
 
   // The truck is copied, and a slipped digit is asked about.
   await press(new RegExp(`^Auction ${wanted[1].auction}$`));
-  await press("As my last bid, but the price");
+  await press("Copy from my last bid");
   await page.keyboard.type("24\n");
   await see("dialog", /Your linehaul is \$24\.00\. Your others come to about \$2,400/);
   await picture("far");
@@ -106,7 +107,7 @@ test("a carrier's day, by keyboard alone", async (context) => {
 
   // A standing bid so low that it wins whatever it bids on. The two bids by hand use up half of its cap.
   await press("Make it a standing bid");
-  await type("#standing", { title: "Vans", cap: "4", linehaul: "$1.10", "linehaul is": "times the d", ...TRUCK });
+  await type("#standing", { title: "Vans", cap: "4", linehaul: "$1.10", "linehaul is": "t", ...TRUCK });
   await press("Keep this standing bid");
   await see("dialog", "it would bid:");
   await picture("standing-question");
@@ -135,7 +136,7 @@ test("a shipper's day, from the form to the backup", async (context) => {
   const { press, type } = keyboard(page);
   const lane = { origin: "Norfolk, VA", destination: "Columbus, OH", distance: "571" };
   await see("#posting-form", "Post for round 2");
-  await type("#posting-form", { ...lane, pickup: "03012099", equipment: "Van", weight: "42,000" });
+  await type("#posting-form", { ...lane, pickup: "03012099", equipment: "V", weight: "42,000" });
   await press("Post for round 2");
   await see("dialog", "Post without terms?");
   await press("Go back");
@@ -201,8 +202,8 @@ test("a carrier bids on a phone", async (context) => {
   await page.locator("tr.choice").nth(1).click();
   await picture("phone-form");
   assert.ok(await isInSight(page.locator("#panel [name=linehaul]")), "the form is out of sight");
-  await enter("#panel", { ...TRUCK, linehaul: "$2,400", available: "2020-01-01" });
-  await button("Seal and send").click();
+  await enter("#panel", { ...TRUCK, linehaul: "$2,400", trailer: "Reefer", available: "2020-01-01" });
+  await button("Seal and send").first().click();
   await see("dialog", "Before your first bid");
   await picture("phone-notice");
   assert.ok(await isInSight(page.locator("dialog")));
@@ -214,21 +215,38 @@ test("a carrier bids on a phone", async (context) => {
   await button("Back to the list").click();
   await see("tr.marked", "$2,400.00saved");
   assert.ok(await isInSight(page.locator("tr.marked")));
+  await button("Next").click();
+  assert.ok(await isInSight(button("Auction 14")), "the next page does not begin at its top");
 });
 
 test("a shipper with many loads posts on a phone", async (context) => {
-  const { page, see, picture, enter, answer, button, upload } = await visitAnew(context, "--auctions", "1", "--as", "shipper-0");
+  const { page, see, picture, enter, answer, button, upload } = await visitAnew(
+    context,
+    "--auctions",
+    "1",
+    "--as",
+    "shipper-0",
+  );
   await page.setViewportSize(PHONE);
   await see("#posting-form", "Post for round 2");
   const header = "reference,origin,destination,distance,pickup,equipment,weight,terms.reserve,terms.max_transit";
-  await upload([header, ...Array.from({ length: 30 }, (_, it) => `${it + 1},Dallas,Laredo,430,2099-03-02,Van,18000,1500,24`)]);
+  await upload([
+    header,
+    ...Array.from({ length: 30 }, (_, it) => `${it + 1},Dallas,Laredo,430,2099-03-02,Van,18000,1500,24`),
+  ]);
   await see("#posting h2", "30 postings");
   await page.reload();
   await see("#posting h2", "30 postings");
   await page.evaluate(() => scrollTo(0, 0));
   await picture("phone-posting");
   assert.ok(await isInSight(page.locator("#posting-form [name=origin]")), "the form is not on the first screen");
-  const load = { origin: "Norfolk, VA", destination: "Columbus, OH", distance: 571, pickup: "2099-03-01", equipment: "Van" };
+  const load = {
+    origin: "Norfolk, VA",
+    destination: "Columbus, OH",
+    distance: 571,
+    pickup: "2099-03-01",
+    equipment: "Van",
+  };
   await enter("#posting-form", { ...load, weight: 42_000, reserve: "$1,900", max_transit: 36 });
   await button("Post for round 2").click();
   await see("#posting-form .outcome", "Posting 31 is saved");

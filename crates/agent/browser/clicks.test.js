@@ -8,12 +8,20 @@ import { DESKTOP, PHONE, handsOn, isInSight, nodes, openPage, run, until, visitA
 
 const VAN = { linehaul: "2400", fuel: "0.40", transit: 12, trailer: "Van", payload: 45_000, available: "2020-01-01" };
 const FLATBED = { ...VAN, linehaul: "2500", transit: 30, trailer: "Flatbed" };
-const LOAD = { origin: "Dallas, TX", destination: "Laredo, TX", distance: 430, pickup: "2099-03-02", equipment: "Van", weight: 18_000 };
+const LOAD = {
+  origin: "Dallas, TX",
+  destination: "Laredo, TX",
+  distance: 430,
+  pickup: "2099-03-02",
+  equipment: "Van",
+  weight: 18_000,
+};
 const TERMS = { reserve: "2000", max_transit: 48 };
 const OFFERS = "auction,linehaul,fuel,transit,trailer,payload,available";
 const POSTINGS = "reference,origin,destination,distance,pickup,equipment,weight,terms.reserve,terms.max_transit";
 const offerRow = (auction, price) => `${auction},${price},0.40,12,Van,45000,2020-01-01`;
-const postingRow = (reference, origin = "Dallas", reserve = 2000) => `${reference},${origin},Laredo,430,2099-03-02,Van,18000,${reserve},48`;
+const postingRow = (reference, origin = "Dallas", reserve = 2000) =>
+  `${reference},${origin},Laredo,430,2099-03-02,Van,18000,${reserve},48`;
 
 // A carrier that has one bid, in auction 0.
 async function carrier(context, ...options) {
@@ -221,7 +229,7 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
 
   test("a bid that the operators have not saved is told of at the top", async (context) => {
     const { page, bid, see, folder } = await carrier(context);
-    const workers = nodes(folder, "worker");
+    const workers = nodes(folder, "worker").slice(0, 3);
     workers.forEach((id) => process.kill(id, "SIGSTOP"));
     // The agent's list stands in for the operators, who refuse a signed bid only at a moment that no test can pick.
     await page.evaluate(() => {
@@ -279,6 +287,7 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     await see("#failures", "a later request came first");
     assert.equal((await ask("rounds/1/bids"))[0].withdrawn, true);
     await button("Dismiss").click();
+    await see("#tally", "1 withdrawn");
     await bid(1, VAN);
     await page.locator("dialog .primary").click();
     await see("#tally", "1 saved, 1 withdrawn");
@@ -337,16 +346,11 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     assert.equal((await ask("rounds/2/postings"))[0].withdrawn, true);
   });
 
-  test("like loads of two rounds each give their own proof, and have their references", async (context) => {
+  test("like loads of two rounds each give their own proof", async (context) => {
     const visit = await shipper(context);
     const { page, see, ask, tab, button, folder } = visit;
-    const save = async (name) => {
-      const downloading = page.waitForEvent("download");
-      await button(name).first().click();
-      return (await downloading).path();
-    };
     await closeRound(visit, 1);
-    await ask("rounds/3/postings/7001", "PUT", { parameters: LOAD, inputs: { terms: TERMS } });
+    await ask("rounds/3/postings/2", "PUT", { parameters: LOAD, inputs: { terms: TERMS } });
     // With no terms neither is awarded, so the two rows look the same.
     const results = [];
     for (const round of [2, 3]) {
@@ -355,14 +359,28 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
       await closeRound(visit, round);
       await tab("Results");
       await see("#results h2", `Round ${round}`);
-      const proof = await save("Result");
-      assert.match((await run(["verify", proof, "--cluster", join(folder, "cluster.toml")])).stdout, new RegExp(`round +${round}\\b`));
+      const downloading = page.waitForEvent("download");
+      await button("Result").click();
+      const proof = await (await downloading).path();
+      assert.match(
+        (await run(["verify", proof, "--cluster", join(folder, "cluster.toml")])).stdout,
+        new RegExp(`round +${round}\\b`),
+      );
       results.push(await page.locator("#results tbody").textContent());
     }
     assert.equal(results[0], results[1], "the rows differ, so this shows nothing");
+  });
+
+  test("awards and their file have the shipper's own reference", async (context) => {
+    const visit = await shipper(context);
+    const { page, see, ask, tab, button } = visit;
+    await ask("rounds/2/postings/7001", "PUT", { parameters: LOAD, inputs: { terms: TERMS } });
+    for (const round of [1, 2]) await closeRound(visit, round);
     await tab("Awards");
     await see("#awards td[data-label='Ref.']", "7001");
-    assert.match(readFileSync(await save("Export to CSV"), "utf8"), /reference.*,7001,/s);
+    const downloading = page.waitForEvent("download");
+    await button("Export to CSV").click();
+    assert.match(readFileSync(await (await downloading).path(), "utf8"), /reference.*,7001,/s);
   });
 
   test("live terms are shown, amended and withdrawn under Auctions", async (context) => {

@@ -116,7 +116,11 @@ export function handsOn(page) {
   const answer = (name) => page.locator("dialog").getByRole("button", { name, exact: true }).click();
   // `file` is a path, or a file's lines.
   const offerFile = async (file) => {
-    const contents = Array.isArray(file) && { name: "rows.csv", mimeType: "text/csv", buffer: Buffer.from(file.join("\n")) };
+    const contents = Array.isArray(file) && {
+      name: "rows.csv",
+      mimeType: "text/csv",
+      buffer: Buffer.from(file.join("\n")),
+    };
     await page.setInputFiles("input[type=file]:visible", contents || file);
     await button(/^Send to round/).click();
   };
@@ -140,7 +144,9 @@ export function handsOn(page) {
         await page.locator(selector, { hasText }).first().waitFor();
       } catch (error) {
         const shown = await page.innerText("body").catch(() => "nothing");
-        throw new Error(`${error.message}\nThe page shows:\n${shown.replace(/\s+/g, " ").slice(0, 3000)}`, { cause: error });
+        throw new Error(`${error.message}\nThe page shows:\n${shown.replace(/\s+/g, " ").slice(0, 3000)}`, {
+          cause: error,
+        });
       }
     },
     tab: (name) => page.locator("nav button", { hasText: name }).click(),

@@ -45,7 +45,15 @@ export class BidForm {
     this.#options = options;
     this.#fields = new Fields(input.schema);
     const oninput = () => this.#showSlot();
-    this.#slot = make("input", { ariaLabel: "slot", type: "number", min: 0, max: input.slots - 1, value: 0, required: true, oninput });
+    this.#slot = make("input", {
+      ariaLabel: "slot",
+      type: "number",
+      min: 0,
+      max: input.slots - 1,
+      value: 0,
+      required: true,
+      oninput,
+    });
     const slot = make("label", "slot", this.#slot, make("small", "A new bid replaces the one in its slot."));
     const onsubmit = (/** @type {Event} */ event) => {
       event.preventDefault();
@@ -104,8 +112,7 @@ export class BidForm {
       for (const [name] of rest) this.#fields.enter(name, lastSent.get(input.name)[name]);
       this.#fields.focus();
     };
-    const words = rest.length < fieldsOf(input).length ? "As my last bid, but the price" : "As my last bid";
-    return make("button.link", { type: "button", onclick }, words);
+    return make("button.link", { type: "button", title: "All but a price", onclick }, "Copy from my last bid");
   }
 
   /**

@@ -186,8 +186,8 @@ export class Listing {
   #rows = make("tbody");
   #empty = make("p.faint");
   #place = make("span.faint.grow");
-  #back = make("button", { onclick: () => this.#turn(this.#page - 1) }, "Previous");
-  #forth = make("button", { onclick: () => this.#turn(this.#page + 1) }, "Next");
+  #back = make("button", { onclick: () => this.#leaf(-1) }, "Previous");
+  #forth = make("button", { onclick: () => this.#leaf(1) }, "Next");
   #content;
   // Room between the heading and the table.
   tools = make("div");
@@ -225,6 +225,11 @@ export class Listing {
     this.#search.value = view?.words ?? "";
     this.#only.checked = !!view?.only;
     this.#page = 0;
+  }
+
+  #leaf(step) {
+    this.#turn(this.#page + step);
+    this.#rows.firstChild?.scrollIntoView({ block: "nearest" });
   }
 
   #changeView() {

@@ -81,7 +81,8 @@ export class PostingForm {
    */
   noteTaken(references) {
     this.#highest = references.reduce((highest, it) => (it > highest ? it : highest), this.#highest);
-    const isFree = this.#reference.value === "" || (this.#reference.value === this.#suggested && this.#parameters.isEmpty);
+    const isFree =
+      this.#reference.value === "" || (this.#reference.value === this.#suggested && this.#parameters.isEmpty);
     if (isFree && this.#changing === null) this.#suggest();
   }
 

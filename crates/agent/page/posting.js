@@ -14,6 +14,8 @@ import { Upload } from "./upload.js";
 
 // Older ones are among the awards.
 const ROUNDS_SHOWN = 6;
+// Another folder of the party may post without the agent hearing of it.
+const RECHECK_MS = 15_000;
 
 /** @type {Record<string, string>} */
 const FATES = {
@@ -48,6 +50,7 @@ export class Posting {
   #finishedRounds = new Set();
   #heading = make("div.grow");
   #listing = new Listing(this.#heading, "Only those not yet cleared");
+  #doubt = make("p.wait", { hidden: true }, "Not checked with the operators. Another folder of yours may have posted.");
   #outcome = outcomeBox();
   #form;
   #upload;
@@ -88,14 +91,16 @@ export class Posting {
       this.#form.open(round);
       this.#upload.open(round);
     }
-    const revision = stringify([cluster, round, bids, latest]);
+    const revision = stringify([cluster, round, bids, latest, Math.floor(performance.now() / RECHECK_MS)]);
     if (revision === this.#revision) return;
+    const isChecked = cluster === "connected";
+    this.#doubt.hidden = isChecked;
     const last = round ?? window?.round ?? latest?.round ?? 0;
     const first = Math.max(1, last - ROUNDS_SHOWN + 1);
     for (const old of this.#byRound.keys()) if (old < first) this.#byRound.delete(old);
     for (let number = last; number >= first; number -= 1) {
       if (this.#finishedRounds.has(number)) continue;
-      await this.#fetch(number, latest, cluster === "connected");
+      await this.#fetch(number, latest, isChecked);
       this.#draw();
     }
     this.#draw();
@@ -171,8 +176,10 @@ export class Posting {
   #draw() {
     const rows = this.#rows();
     const advice =
-      this.#round === null ? "This rule takes no more." : `You can change those for round ${this.#round} until it opens.`;
-    fill(this.#heading, make("h2", count(rows.length, "posting")), make("p.faint", advice));
+      this.#round === null
+        ? "This rule takes no more."
+        : `You can change those for round ${this.#round} until it opens.`;
+    fill(this.#heading, make("h2", count(rows.length, "posting")), make("p.faint", advice), this.#doubt);
     const { headings, keys } = columnsOf(this.#schema);
     this.#listing.show({
       headings: ["Ref.", ...headings, ...this.#inputs.map((input) => inWords(input.name)), "Status"],
@@ -233,7 +240,8 @@ export class Posting {
      * @param {string} words
      * @param {() => void} onclick
      */
-    const action = (words, onclick) => make("button.link.writes", { ariaLabel: `${words} ${reference}`, onclick }, words);
+    const action = (words, onclick) =>
+      make("button.link.writes", { ariaLabel: `${words} ${reference}`, onclick }, words);
     const again = parameters && this.#round !== null && action("Post again", () => this.#form.copy(posting));
     if (round === this.#round) {
       const cancel = action("Cancel", () => this.#cancel(posting));

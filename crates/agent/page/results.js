@@ -35,6 +35,7 @@ export class Results {
   #needed;
   #onNews;
   #latest = null;
+  #hasLooked = false;
   // The round that the user has turned to, or null to follow the latest.
   #wanted = null;
   #shown = null;
@@ -51,9 +52,11 @@ export class Results {
   }
 
   async follow({ latest_results: latest, bids_revision: revision }) {
+    const isFirstLook = !this.#hasLooked;
+    this.#hasLooked = true;
     if (!latest) return;
     const isNews = this.#latest?.round !== latest.round || this.#latest.stage !== latest.stage;
-    if (isNews) this.#onNews();
+    if (isNews && !isFirstLook) this.#onNews();
     if (isNews || this.#element.hidden) this.#wanted = null;
     this.#latest = latest;
     const round = this.#wanted ?? latest.round;

@@ -30,7 +30,11 @@ export class Search {
     this.limits = new LimitControls(program, () => this.#change());
     listing.onView = () => this.#note();
     /** @type {HTMLInputElement} */
-    const name = make("input.writes", { placeholder: "Name this search", ariaLabel: "Name this search", required: true });
+    const name = make("input.writes", {
+      placeholder: "Name this search",
+      ariaLabel: "Name this search",
+      required: true,
+    });
     const onsubmit = (/** @type {Event} */ event) => {
       event.preventDefault();
       this.#replace(name.value, { name: name.value, limits: this.limits.value, view: listing.view });
@@ -96,9 +100,9 @@ export class Search {
    * @param {KeptSearch[]} searches
    */
   async #replace(name, ...searches) {
-    await prefer((kept) => ({ searches: [...(kept.searches ?? []).filter((it) => it.name !== name), ...searches] })).catch(
-      (/** @type {Problem} */ { error }) => announce(`Your search “${name}”: ${error}.`),
-    );
+    await prefer((kept) => ({
+      searches: [...(kept.searches ?? []).filter((it) => it.name !== name), ...searches],
+    })).catch((/** @type {Problem} */ { error }) => announce(`Your search “${name}”: ${error}.`));
     this.#drawKept();
   }
 

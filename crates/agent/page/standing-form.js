@@ -96,7 +96,11 @@ export class StandingForm {
         ? "Wins by hand within these limits count too."
         : "This rule names no winner in public, so each bid counts as a win.";
     const wordsAdvice = make("small", "Each must begin a word of the auction's details.");
-    fill(this.#where, this.#limits.element, make("div.fields", make("label", "with the words", this.#words, wordsAdvice)));
+    fill(
+      this.#where,
+      this.#limits.element,
+      make("div.fields", make("label", "with the words", this.#words, wordsAdvice)),
+    );
     const onsubmit = (/** @type {Event} */ event) => {
       event.preventDefault();
       this.#keep();
@@ -182,7 +186,10 @@ export class StandingForm {
   /** @returns {Scope} */
   #scope() {
     // The API can state limits that the controls cannot.
-    const { limits, search } = this.#changing?.terms ?? { limits: this.#limits.value, search: this.#words.value.trim() };
+    const { limits, search } = this.#changing?.terms ?? {
+      limits: this.#limits.value,
+      search: this.#words.value.trim(),
+    };
     return search ? { limits, search } : { limits };
   }
 
@@ -239,7 +246,13 @@ export class StandingForm {
     const input = this.#input();
     const body = stringify(this.#terms());
     const query = { new: !this.#changing };
-    const change = { what: `Your standing bid “${name}”`, outcome: this.#outcome, method: "PUT", path: pathOf(name), body };
+    const change = {
+      what: `Your standing bid “${name}”`,
+      outcome: this.#outcome,
+      method: "PUT",
+      path: pathOf(name),
+      body,
+    };
     if (!(await giveNotice())) return;
     /** @type {StandingTrial | undefined} */
     const trial = await send({ ...change, query: { ...query, dry_run: true } });
@@ -268,7 +281,10 @@ export class StandingForm {
       ...shown.map((it) =>
         make(
           "div.held",
-          make("p.faint", `For ${matches > 0 ? "" : "one like "}${brief(it.parameters, program.parameters)}, it would bid:`),
+          make(
+            "p.faint",
+            `For ${matches > 0 ? "" : "one like "}${brief(it.parameters, program.parameters)}, it would bid:`,
+          ),
           make("p", show(withUnits(it.value, input.schema))),
           doubts(program, input, it, others).map((doubt) => make("p.bad", doubt)),
         ),

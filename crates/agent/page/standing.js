@@ -38,7 +38,7 @@ export class Standing {
       "Your agent places these in every round, as long as it runs. It holds no more bids than you may still win, " +
       "and leaves alone any auction in which you have bid by hand.";
     const heading = make("div", make("h2", "Your standing bids"), make("p.faint", rules));
-    fill(element, this.#form.element, make("div.card.stack", heading, this.#list, this.#outcome));
+    fill(element, this.#form.element, make("div.card.stack.first", heading, this.#list, this.#outcome));
   }
 
   /** @param {Scope} scope */

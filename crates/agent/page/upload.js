@@ -49,7 +49,15 @@ export class Upload {
     const link = make("a", { href, download: fileName }, "Download an empty one");
     const words = make("div", make("h2", heading), make("p.faint", advice, " ", link, "."));
     /** @type {HTMLElement} */
-    this.element = make("form.card.stack.writes", { onsubmit }, words, warning, this.#file, this.#button, this.#outcome);
+    this.element = make(
+      "form.card.stack.writes",
+      { onsubmit },
+      words,
+      warning,
+      this.#file,
+      this.#button,
+      this.#outcome,
+    );
   }
 
   /**
