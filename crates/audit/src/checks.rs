@@ -307,7 +307,7 @@ fn check_shuffle(window: &[Record], deployment: &Deployment, engine: &Engine) ->
     let listed = listed.context("the postings for the round are not in the log")?;
     let mut lines = lines_by_auction(window, deployment, &listed);
     let mut bids_by_party = BTreeMap::new();
-    for line in lines.values().flatten() {
+    for line in lines.values().flatten().filter(|line| !line.withdrawn) {
         *bids_by_party.entry(line.party).or_default() += 1;
     }
     let overdrawn = deployment.overdrawn(window[0].shard().window.round, &bids_by_party);

@@ -25,10 +25,11 @@ const SHEET_BYTES: u64 = 1 << 10;
 const BID_HEADER_BYTES: u64 = 16;
 /// Terms name their posting by its reference, its version and a hash.
 const TERMS_HEADER_BYTES: u64 = 64;
-/// In the shuffle a bid may be a fragment of its own, which names its party and its sheet.
+/// In the shuffle a sheet has one fragment at most for each clearing shard, which names the party and the sheet.
 const FRAGMENT_BYTES: u64 = 64;
-/// A bid may add an entry to the record's participation, and a recipient's leaf to the voucher.
-const PARTICIPATION_AND_LEAF_BYTES: u64 = 16 + 32;
+/// A bid and a withdrawal may each add an entry to the record's participation, and the bid a recipient's
+/// leaf to the voucher.
+const PARTICIPATION_AND_LEAF_BYTES: u64 = 2 * 16 + 32;
 /// What an auction weighs in a batch beyond its bids, in bids, and the least that a bid weighs.
 const AUCTION_WEIGHT_BIDS: u64 = 2;
 const WEIGHT_BYTES_MIN: u64 = 1 << 10;
@@ -57,7 +58,10 @@ pub fn within(disk_bytes: u64, capacity: Capacity, program: &Program, engine: &E
     let inputs = &program.form.inputs;
     let stages_with_bids: BTreeSet<_> = inputs.iter().map(|input| input.stage).collect();
     let window_bytes = part_bytes / stages_with_bids.len().max(1) as u64;
-    let sheet_bytes = LIVE_ROUNDS * QUOTAS_HELD * COPIES * SHEET_BYTES;
+    // A shard sends a fragment to each clearing shard, and has three copies of those that every shard sends it.
+    let fragments = u64::from(program.clearing_shards()) + 3 * u64::from(program.shards);
+    let sheet_bytes =
+        LIVE_ROUNDS * QUOTAS_HELD * (COPIES * SHEET_BYTES + fragments * FRAGMENT_BYTES);
     Capacity {
         bids: (capacity.bids).min(PARTS_FOR_BIDS * window_bytes / price.bytes_a_bid),
         sheets: (capacity.sheets).min(PARTS_FOR_SHEETS * window_bytes / sheet_bytes),
@@ -96,19 +100,25 @@ fn price(program: &Program, engine: &Engine, traffic: TrafficPrice) -> LinearPri
         Some(_) => TERMS_HEADER_BYTES,
         None => BID_HEADER_BYTES,
     };
-    let held_bytes = form.inputs.iter().map(|input| {
-        let field_bytes = (input.ciphertext_bytes + input.plaintext_bytes) as u64;
-        let in_stream_bytes = FRAGMENT_BYTES + BID_HEADER_BYTES + field_bytes;
+    let row_bytes = |header_bytes: u64, field_bytes: u64, ciphertext_bytes: u64| {
+        let in_stream_bytes = BID_HEADER_BYTES + field_bytes;
         // Its intake shard has it in its sheet, and in the stream that goes out.
         let taken_bytes = COPIES * (header_bytes + field_bytes) + in_stream_bytes;
         // Its clearing shard has it in the stream that comes in, in one that is fetched in that one's
         // place, and in the table, where its secret fields are three shares.
-        let cleared_bytes = 3 * in_stream_bytes + 2 * input.ciphertext_bytes as u64;
+        let cleared_bytes = 3 * in_stream_bytes + 2 * ciphertext_bytes;
         skew * taken_bytes + cleared_bytes
+    };
+    let held_bytes = form.inputs.iter().map(|input| {
+        let field_bytes = (input.ciphertext_bytes + input.plaintext_bytes) as u64;
+        row_bytes(header_bytes, field_bytes, input.ciphertext_bytes as u64)
     });
-    let held_bytes = LIVE_ROUNDS * QUOTAS_HELD * held_bytes.max().unwrap_or(BID_HEADER_BYTES);
+    // Each bid and each posting may be withdrawn beside the quota.
+    let withdrawal_bytes = row_bytes(BID_HEADER_BYTES, 0, 0);
+    let held_bytes = LIVE_ROUNDS * QUOTAS_HELD * (held_bytes.max().unwrap_or(0) + withdrawal_bytes);
+    let sent_posting_bytes = encoded_bytes_max(form.parameters) + encoded_bytes_max(0);
     let posting_bytes = match form.poster {
-        Some(_) => LIVE_ROUNDS * QUOTAS_HELD * COPIES * skew * encoded_bytes_max(form.parameters),
+        Some(_) => LIVE_ROUNDS * QUOTAS_HELD * COPIES * skew * sent_posting_bytes,
         None => 0,
     };
 

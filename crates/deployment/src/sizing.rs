@@ -4,10 +4,10 @@
 //! deployed.
 
 use bulkhead_engine::{Engine, RECIPIENT_BYTES};
-use bulkhead_primitives::Party;
+use bulkhead_primitives::{AuctionId, Party};
 use bulkhead_protocol::{
     input_schema::{InputSchema, InputSpec, SenderRole},
-    limits::{Capacity, QUOTAS_MAX, Quota},
+    limits::{Capacity, QUOTAS_MAX, Quota, WITHDRAWAL_SHEETS_MAX},
     motion::Program,
     party_seal::PARTY_SEAL_SHEETS_MAX,
     posting::STATE_KEYS_A_POSTING,
@@ -34,6 +34,9 @@ const MEMORY_A_SHEET_AND_SHARD_BYTES: u64 = 192;
 /// A bid itself goes to disk when memory is short. What stays is its part of the results: an
 /// opening or a receipt, which is like its fields, or what the rule can make of it if that is more.
 const MEMORY_A_BID_BYTES: u64 = 16;
+/// Each bid may be withdrawn beside the quota. That adds no output. What stays is its auction's number
+/// in the participation, and half of an entry among those who are blamed.
+const MEMORY_A_WITHDRAWAL_BYTES: u64 = (size_of::<AuctionId>() + size_of::<Party>() / 2) as u64;
 const MEMORY_A_CIPHERTEXT_BYTE: u64 = 8;
 const MEMORY_A_PLAINTEXT_BYTE: u64 = 2;
 /// Results are also kept for the windows before, and are copied to be stored and sent.
@@ -49,7 +52,7 @@ const BIDS_MAX: u64 = 400_000;
 /// The same for a role that has one slot in an auction.
 const SINGLE_SLOT_BIDS_MAX: u64 = 10_000;
 /// For all shards together. With more, a party could put off its revocation until the close.
-const SHEETS_MAX: u64 = PARTY_SEAL_SHEETS_MAX;
+const SHEETS_MAX: u64 = PARTY_SEAL_SHEETS_MAX - WITHDRAWAL_SHEETS_MAX;
 const POSTINGS_MAX: u64 = 2_000;
 
 /// A role's share is cut for at least so many members, so that the first to come leave room for the
@@ -117,7 +120,9 @@ pub fn capacity(
     };
     let fields_bytes = schema.inputs.iter().map(field_bytes).max().unwrap_or(0);
     let result_bytes = results.bytes_a_bid.saturating_mul(MEMORY_A_RESULT_BYTE);
-    let bid_bytes = result_bytes.max(MEMORY_A_BID_BYTES + fields_bytes);
+    let bid_bytes = result_bytes
+        .max(MEMORY_A_BID_BYTES + fields_bytes)
+        .saturating_add(MEMORY_A_WITHDRAWAL_BYTES);
     let listing_bytes =
         MEMORY_AN_AUCTION_BYTES + MEMORY_A_PARAMETER_BYTES * schema.parameters as u64;
     // Bids and auctions can both be at their limits, so what an auction gives without bids is
@@ -273,7 +278,7 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: &[u64
     }
     let roles = giving_roles(&program.form);
     let bids = capacity.bids / (parts * roles);
-    let sheets = capacity.sheets / (planned_in_a_shard * roles);
+    let sheets = Quota::sheets_within(capacity.sheets / (planned_in_a_shard * roles));
     let sheets_max = SHEETS_MAX.min(bids_max * shards);
     Quota {
         bids: bids.max(1).min(bids_max),

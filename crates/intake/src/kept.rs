@@ -37,6 +37,7 @@ pub struct Summary {
     /// Each shard that clears some of its bids, and how many.
     pub bids: Box<[(u16, u16)]>,
     pub postings: u32,
+    pub only_withdraws: bool,
     pub weight_bytes: u32,
     /// What it takes in a record.
     pub encoded_bytes: u32,
@@ -66,6 +67,7 @@ impl Summary {
             deployment: sheet.header.shard.window.deployment,
             bids: bids.into_iter().collect(),
             postings: sheet.header.postings.len() as u32,
+            only_withdraws: sheet.header.only_withdraws(),
             weight_bytes: sheet.weight_bytes() as u32,
             encoded_bytes: bulkhead_primitives::codec::encoded_bytes(sheet) as u32,
         }

@@ -30,7 +30,7 @@ pub const QUOTA: Quota = Quota {
 /// Room for two parties more than are admitted.
 pub const CAPACITY: Capacity = Capacity {
     bids: 6 * QUOTA.bids,
-    sheets: 6 * QUOTA.sheets,
+    sheets: 6 * QUOTA.all_sheets(),
     auctions: 10_000,
     ..Capacity::UNLIMITED
 };

@@ -16,17 +16,23 @@ use serde::{Deserialize, Serialize};
 /// and that cheating operators hide from it after it has lost its disk.
 pub const QUOTAS_MAX: u64 = 2;
 
+/// A party has as many sheets again for withdrawals, up to this many. Each can withdraw any number of
+/// bids, and takes as much room as any other sheet.
+pub const WITHDRAWAL_SHEETS_MAX: u64 = 32;
+
 /// What one party may send in one window.
+///
+/// Sheets that only withdraw come on top, so that a party at its quota can still take back all that it
+/// has sent. They may have as many bids and postings again.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
-    /// For the auctions of any one shard. An amendment or a withdrawal counts as one more.
+    /// For the auctions of any one shard. An amendment counts as one more.
     pub bids: u64,
     /// All of them go to its intake shard.
     pub sheets: u64,
     /// The party may use only the slots below this, however many an input has.
     pub slots: u16,
-    /// How many auctions it may post for the next round, if the program lets it post. A change or a
-    /// withdrawal counts as one more.
+    /// How many auctions it may post for the next round, if the program lets it post. A change counts as one more.
     pub postings: u64,
 }
 
@@ -38,6 +44,20 @@ impl Quota {
         slots: 256,
         postings: u64::MAX,
     };
+
+    /// With those that only withdraw.
+    pub const fn all_sheets(&self) -> u64 {
+        if self.sheets < WITHDRAWAL_SHEETS_MAX {
+            2 * self.sheets
+        } else {
+            self.sheets.saturating_add(WITHDRAWAL_SHEETS_MAX)
+        }
+    }
+
+    /// The largest quota of sheets for which [`Self::all_sheets`] is within this room.
+    pub fn sheets_within(room: u64) -> u64 {
+        (room / 2).max(room.saturating_sub(WITHDRAWAL_SHEETS_MAX))
+    }
 }
 
 /// What one shard of one window has room for. All parties' quotas may add up to its bids, and those

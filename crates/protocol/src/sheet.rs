@@ -92,6 +92,13 @@ impl Header {
         Ok((plaintext_bytes, ciphertext_bytes))
     }
 
+    /// Whether every row is a withdrawal. Such a sheet has [a quota of its own](crate::limits::Quota).
+    pub fn only_withdraws(&self) -> bool {
+        self.terms.is_empty()
+            && self.bids.iter().all(|bid| bid.withdrawn)
+            && self.postings.iter().all(|it| it.parameters.is_none())
+    }
+
     /// How many rows have a value or a withdrawal.
     pub fn bids_and_terms(&self) -> usize {
         self.bids.len() + self.terms.len()
@@ -182,6 +189,8 @@ pub enum Refusal {
     OverPostingQuota(u64),
     #[error("the party's sheets go to another shard")]
     WrongShard,
+    #[error("the sheet would take the party past its quota of {0} withdrawals")]
+    OverWithdrawalQuota(u64),
 }
 
 impl Refusal {
@@ -198,6 +207,7 @@ impl Refusal {
             Self::OverBidQuota(_)
                 | Self::OverSheetQuota(_)
                 | Self::OverPostingQuota(_)
+                | Self::OverWithdrawalQuota(_)
                 | Self::NoMoreReceipts
         )
     }

@@ -5,7 +5,8 @@
 //! that auction stands. What else follows from that is for the program to say.
 //!
 //! An input that belongs to a group of auctions is resolved apart from all others. Dropping an
-//! equivocator's bid there could lift a limit that it had set itself, so a bid of zeros stands.
+//! equivocator's bid there could lift a limit that it had set itself, so a bid of zeros stands. One
+//! that has only withdrawn has set none.
 //!
 //! A party that has [overdrawn](crate::limits::QUOTAS_MAX) its quota counts as an equivocator in
 //! every auction in which it has a line. Nothing of its stands in the whole round, so it needs no
@@ -94,6 +95,10 @@ pub fn resolve_in<Content: Copy>(
     for given in
         of_group.chunk_by(|one, other| (one.party, one.input) == (other.party, other.input))
     {
+        // Withdrawals do not count towards overdrawing, so they must not add bids to the round.
+        if given.iter().all(|line| line.withdrawn) {
+            continue;
+        }
         for party in resolve(given, |line| stands(Stands::Sent(line))) {
             stands(Stands::Zeros {
                 party,

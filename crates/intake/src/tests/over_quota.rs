@@ -10,6 +10,7 @@ use bulkhead_protocol::{
     fixtures::{QUOTA, bidder_key, header, motion},
     limits::Quota,
     motion::Change,
+    posting::Posting,
     sheet::Bid,
     terms::{PostingId, Terms},
 };
@@ -149,7 +150,10 @@ fn bids_are_counted_apart_from_sheets() {
         bench.refusals.get(&bench.id(&sheet)).copied()
     };
     assert_eq!(withdraw(0, QUOTA.bids - 1), None);
-    assert_eq!(withdraw(100, 2), Some(Refusal::OverBidQuota(QUOTA.bids)));
+    assert_eq!(
+        withdraw(100, 2),
+        Some(Refusal::OverWithdrawalQuota(QUOTA.bids))
+    );
     assert_eq!(withdraw(200, 1), None);
 }
 
@@ -176,12 +180,78 @@ fn a_party_has_its_quota_of_bids_in_each_clearing_shard_and_no_more_in_any() {
         bench.submit(&sheet, 0..7);
         bench.refusals.get(&bench.id(&sheet)).copied()
     };
-    let over = Some(Refusal::OverBidQuota(QUOTA.bids));
+    let over = Some(Refusal::OverWithdrawalQuota(QUOTA.bids));
     // Shard 0 clears auctions 0 and 2, and shard 1 auctions 1 and 3.
     assert_eq!(withdraw(&[(1, 1), (3, QUOTA.bids)]), over);
     assert_eq!(withdraw(&[(0, QUOTA.bids - 1), (1, QUOTA.bids)]), None);
     assert_eq!(withdraw(&[(2, 1), (3, 1)]), over);
     assert_eq!(withdraw(&[(2, 1)]), None);
+}
+
+#[test]
+fn withdrawals_and_all_else_each_fill_a_quota_of_their_own() {
+    let bench = Bench::new(0);
+    let mut usage = Usage::default();
+    let mut send = |only_withdraws, bids: u64, postings: u64| {
+        let summary = Summary {
+            only_withdraws,
+            bids: [(0, bids as u16)].into(),
+            postings: postings as u32,
+            ..Summary::of(&bench.sheet(0, 0), 1)
+        };
+        let room = usage.check_room(&summary, Allowance::RECEIPTS, &bench.ledger);
+        room.map(|()| usage.add(&summary))
+    };
+    assert_eq!(send(false, QUOTA.bids, QUOTA.postings), Ok(()));
+    assert_eq!(send(false, 1, 0), Err(Refusal::OverBidQuota(QUOTA.bids)));
+    for _ in 1..QUOTA.sheets {
+        assert_eq!(send(false, 0, 0), Ok(()));
+    }
+    assert_eq!(
+        send(false, 0, 0),
+        Err(Refusal::OverSheetQuota(QUOTA.sheets))
+    );
+
+    assert_eq!(send(true, QUOTA.bids, QUOTA.postings), Ok(()));
+    assert_eq!(
+        send(true, 1, 0),
+        Err(Refusal::OverWithdrawalQuota(QUOTA.bids))
+    );
+    assert_eq!(
+        send(true, 0, 1),
+        Err(Refusal::OverWithdrawalQuota(QUOTA.postings))
+    );
+    for _ in 1..QUOTA.sheets {
+        assert_eq!(send(true, 0, 0), Ok(()));
+    }
+    assert_eq!(
+        send(true, 0, 0),
+        Err(Refusal::OverSheetQuota(2 * QUOTA.sheets))
+    );
+}
+
+#[test]
+fn one_value_in_a_sheet_keeps_it_out_of_the_quota_for_withdrawals() {
+    let mut header = header(SHARD, party(0), 0);
+    let bid = header.bids[0];
+    header.bids[0].withdrawn = true;
+    let posting = |parameters| Posting {
+        reference: 1,
+        version: 1,
+        parameters,
+    };
+    header.postings.push(posting(None));
+    assert!(header.only_withdraws());
+
+    let terms = Terms {
+        posting: PostingId::new(1, 1, &[]),
+        input: 1,
+    };
+    let mut mixed = [header.clone(), header.clone(), header];
+    mixed[0].bids.push(bid);
+    mixed[1].postings.push(posting(Some(Vec::new())));
+    mixed[2].terms.push(terms);
+    assert!(!mixed.iter().any(|header| header.only_withdraws()));
 }
 
 #[test]

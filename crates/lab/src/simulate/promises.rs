@@ -172,7 +172,7 @@ impl Aftermath<'_> {
         }
         let mut counts = BTreeMap::<_, u64>::new();
         for row in &agreed.rows {
-            *counts.entry((row.round, row.party)).or_default() += 1;
+            *counts.entry((row.round, row.party)).or_default() += u64::from(row.words.is_some());
         }
         let interface = &exchange.workload.interface;
         for row in std::mem::take(&mut agreed.rows) {

@@ -107,7 +107,7 @@ impl Ledger {
         let admission = deployment.admission(seal.party);
         let quota = admission.and_then(|it| it.quota(seal.shard.window.round));
         let operators = self.roster.committee().size() as u64;
-        let sheets_max = quota.map_or(0, |quota| quota.sheets.saturating_mul(operators));
+        let sheets_max = quota.map_or(0, |quota| quota.all_sheets().saturating_mul(operators));
         require(
             seal.sheets.len() as u64 <= sheets_max.min(PARTY_SEAL_SHEETS_MAX),
             "the list is too long",

@@ -58,7 +58,7 @@ impl Admission {
 pub struct Load {
     /// That any one shard may have to clear.
     pub bids: u64,
-    /// That the fullest intake shard may have to take.
+    /// That the fullest intake shard may have to take, with those that only withdraw.
     pub sheets: u64,
     /// The bids that it may have to take, for all clearing shards.
     pub intake_bids: u64,
@@ -125,7 +125,7 @@ impl Deployment {
     }
 
     /// Those who have more bids in a round than an honest party can have signed. `bids` counts each
-    /// party's, with amendments and withdrawals.
+    /// party's, with amendments. Withdrawals are left out, since nothing is computed for them.
     pub fn overdrawn(&self, round: u64, bids: &BTreeMap<Party, u64>) -> BTreeSet<Party> {
         let mut overdrawn = BTreeSet::new();
         for (&party, &count) in bids {
@@ -156,7 +156,7 @@ impl Deployment {
         let mut intakes = vec![Intake::default(); program.shards.into()];
         for (&party, quota) in &quotas {
             let intake = &mut intakes[usize::from(program.intake_shard(party).index())];
-            intake.sheets = intake.sheets.saturating_add(quota.sheets);
+            intake.sheets = intake.sheets.saturating_add(quota.all_sheets());
             intake.bids = intake.bids.saturating_add(quota.bids);
             if form.may_post(party) {
                 intake.postings = intake.postings.saturating_add(quota.postings);

@@ -206,7 +206,7 @@ impl Table {
         &self.bids
     }
 
-    pub fn lines_by_party(&self) -> &BTreeMap<Party, u64> {
+    pub fn bids_by_party(&self) -> &BTreeMap<Party, u64> {
         &self.parties
     }
 
@@ -239,7 +239,7 @@ impl Table {
         }
         let index = self.fragments as u32;
         self.fragments += 1;
-        *self.parties.entry(fragment.party).or_default() += fragment.rows.len() as u64;
+        *self.parties.entry(fragment.party).or_default() += bids_in(fragment);
         self.sharer
             .add(index, fragment, &mut self.auctions, &mut self.shares);
 
@@ -339,7 +339,7 @@ impl Table {
                     continue;
                 }
                 counts[index] = false;
-                *parties.entry(fragment.party).or_default() -= fragment.rows.len() as u64;
+                *parties.entry(fragment.party).or_default() -= bids_in(&fragment);
                 for row in &fragment.rows {
                     lines[self.sharer.place_of(&row.bid)] -= 1;
                 }
@@ -385,7 +385,7 @@ impl AgreedTable {
         self.counted.clone()
     }
 
-    pub fn lines_by_party(&self) -> &BTreeMap<Party, u64> {
+    pub fn bids_by_party(&self) -> &BTreeMap<Party, u64> {
         &self.parties
     }
 
@@ -558,4 +558,10 @@ fn push_zeros(bids: &mut Bids, party: Party, form: &InputSpec) {
     for plane in &mut bids.sealed {
         plane.resize(plane.len() + form.ciphertext_bytes, 0);
     }
+}
+
+/// How many of its rows count towards overdrawing.
+fn bids_in(fragment: &Fragment) -> u64 {
+    let bids = fragment.rows.iter().filter(|row| !row.bid.withdrawn);
+    bids.count() as u64
 }

@@ -82,7 +82,7 @@ fn quotas_never_add_up_to_more_than_the_capacity() {
     let mut ledger = ledger(1);
     let rest = Quota {
         bids: 2 * QUOTA.bids,
-        sheets: 2 * QUOTA.sheets,
+        sheets: Quota::sheets_within(2 * QUOTA.all_sheets()),
         slots: 1,
         postings: 0,
     };
@@ -142,7 +142,7 @@ fn sheets_take_room_only_in_their_intake_shard_and_bids_in_every_shard() {
     // Each shard takes the sheets of two of the fixture's four parties.
     let mut ledger = ledger(2);
     let sheets = |sheets| Quota { sheets, ..SMALL };
-    let room = CAPACITY.sheets - 2 * QUOTA.sheets;
+    let room = Quota::sheets_within(CAPACITY.sheets - 2 * QUOTA.all_sheets());
     enact(&mut ledger, admit(4, sheets(room))).unwrap();
     assert!(enact(&mut ledger, admit(6, SMALL)).is_err());
     assert!(enact(&mut ledger, admit(5, sheets(room + 1))).is_err());
@@ -151,6 +151,15 @@ fn sheets_take_room_only_in_their_intake_shard_and_bids_in_every_shard() {
     let room = CAPACITY.bids - 4 * QUOTA.bids - SMALL.bids;
     assert!(enact(&mut ledger, admit(5, bids(room + 1))).is_err());
     enact(&mut ledger, admit(5, bids(room))).unwrap();
+}
+
+#[test]
+fn sheets_for_withdrawals_fit_the_room_that_a_quota_is_cut_for() {
+    for room in 0..1000 {
+        let all_sheets = |sheets| Quota { sheets, ..SMALL }.all_sheets();
+        let sheets = Quota::sheets_within(room);
+        assert!(all_sheets(sheets) <= room && all_sheets(sheets + 1) > room);
+    }
 }
 
 #[test]

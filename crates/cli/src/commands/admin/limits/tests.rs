@@ -175,7 +175,7 @@ fn a_market_that_grows_with_its_shards_keeps_its_default_quota_of_sheets() {
         };
         let carriers: Vec<_> = (0..64 * shards).map(carrier).collect();
         admit(&mut ledger, &carriers, QuotaOptions::default());
-        ledger.deployments()[1].quotas(0)[&carriers[0]].sheets
+        ledger.deployments()[1].quotas(0)[&carriers[0]].all_sheets()
     };
     assert!(sheets(4, 1) > sheets(1, 1) * 9 / 10);
     // Numbers that all fall into one intake shard are admitted too, and share it.
