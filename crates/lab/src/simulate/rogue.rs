@@ -192,7 +192,9 @@ impl Player {
             .map(|row| ((row.auction, row.input, row.slot, row.version), row))
             .collect();
         if trick == Trick::Overdraw {
-            return self.multiply(shard.window, &Vec::from_iter(rows.into_values()));
+            // Nobody overdraws by withdrawing.
+            let bids = rows.into_values().filter(|row| row.words.is_some());
+            return self.multiply(shard.window, &Vec::from_iter(bids));
         }
         let mut lines = Vec::new();
         for row in rows.into_values() {
