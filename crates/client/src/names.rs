@@ -98,8 +98,8 @@ impl Names {
         self.first_kept_round = round;
     }
 
-    fn get(&self, round: u64, name: RequestName) -> Option<&NamedRequest> {
-        Some(self.by_round.get(&round)?.get(&name)?)
+    fn get(&self, round: u64, name: RequestName) -> Option<&Arc<NamedRequest>> {
+        self.by_round.get(&round)?.get(&name)
     }
 }
 
@@ -135,7 +135,10 @@ impl Client {
         window: Window,
         name: RequestName,
     ) -> Result<Option<Vec<Ticket>>, Error> {
-        self.find_named(window.round, name, |_| Ok(())).await
+        let Some(first) = self.find_named(window.round, name).await? else {
+            return Ok(None);
+        };
+        self.tickets_of(window.round, &first).await.map(Some)
     }
 
     /// The first one's tickets, if a request with this naming is a repeat.
@@ -147,8 +150,11 @@ impl Client {
         let Some(naming) = naming else {
             return Ok(None);
         };
-        let check = |first: &NamedRequest| naming.check_repeats(first);
-        self.find_named(round, naming.name, check).await
+        let Some(first) = self.find_named(round, naming.name).await? else {
+            return Ok(None);
+        };
+        naming.check_repeats(&first)?;
+        self.tickets_of(round, &first).await.map(Some)
     }
 
     /// As [`Self::repeat`], for one that holds the register. It does not look on the disk.
@@ -171,27 +177,17 @@ impl Client {
         &self,
         round: u64,
         name: RequestName,
-        check: impl Fn(&NamedRequest) -> Result<(), Error>,
-    ) -> Result<Option<Vec<Ticket>>, Error> {
+    ) -> Result<Option<Arc<NamedRequest>>, Error> {
         let register = self.0.register.lock().await;
         if round >= register.names.first_kept_round {
-            let Some(first) = register.names.get(round, name) else {
-                return Ok(None);
-            };
-            check(first)?;
-            return Ok(Some(self.tickets_again(first.orders_by_sheet.clone())));
+            return Ok(register.names.get(round, name).cloned());
         }
         drop(register);
-
-        for record in self.0.journal.reread(round).await.ok_or(Error::Stopped)? {
-            if let JournalRecord::Named(first) = record
-                && first.naming.name == name
-            {
-                check(&first)?;
-                return self.old_tickets(round, &first).await.map(Some);
-            }
-        }
-        Ok(None)
+        let records = self.0.journal.reread(round).await.ok_or(Error::Stopped)?;
+        Ok(records.into_iter().find_map(|record| match record {
+            JournalRecord::Named(first) if first.naming.name == name => Some(first),
+            _ => None,
+        }))
     }
 
     fn tickets_again(&self, orders_by_sheet: BTreeMap<SheetId, Vec<usize>>) -> Vec<Ticket> {
@@ -202,9 +198,9 @@ impl Client {
         tickets
     }
 
-    /// The submitter may forget the settled sheets of an old round at any moment, so their tickets do not
+    /// The submitter may forget the settled sheets of a round at any moment, so their tickets do not
     /// depend on it.
-    async fn old_tickets(&self, round: u64, first: &NamedRequest) -> Result<Vec<Ticket>, Error> {
+    async fn tickets_of(&self, round: u64, first: &NamedRequest) -> Result<Vec<Ticket>, Error> {
         let mut unsettled = first.orders_by_sheet.clone();
         let mut tickets = Vec::new();
         for progress in self.sheets(round).await? {

@@ -419,3 +419,28 @@ fn the_served_demo_goes_on_with_no_administrator() {
     let cleared = results["auctions"].as_array().unwrap().iter();
     assert_eq!(posted, Vec::from_iter(cleared.map(|it| &it["auction"])));
 }
+
+#[test]
+fn a_command_that_is_repeated_under_its_name_sends_nothing_and_tells_the_first_fate() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let cluster = folder.path().join("cluster");
+    let _operators = Running::up(bulkhead("up {} {}", &[&cluster, &example("lane")]));
+    let shipper = |words: &str| bidder(&cluster, "shipper-1", words);
+    let post = r#"post 7 {"miles":100} --round 1 --request-name load"#;
+    let bid = r#"bid terms 0 {"reserve":9000,"max_transit":48} --round 1 --request-name terms"#;
+    for (words, round) in [(post, 0), (bid, 1)] {
+        let mut expected = lines(&mut shipper(words));
+        assert_eq!(expected[0]["status"], "saved");
+        assert_eq!(expected[0]["repeat"], Json::Null);
+        expected[0]["repeat"] = true.into();
+        assert_eq!(lines(&mut shipper(words)), expected);
+        close(&cluster, "lane");
+        shipper("results").succeeds();
+        assert_eq!(lines(&mut shipper(words)), expected);
+        let sheets = lines(&mut shipper(&format!("sheets --round {round}")));
+        assert_eq!(sheets.len(), 1);
+    }
+    let other = "withdraw terms 0 --round 1 --request-name terms";
+    assert_fails(shipper(other), "given to another request");
+}

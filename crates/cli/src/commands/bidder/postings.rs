@@ -54,15 +54,19 @@ impl Bidder {
 
     /// The round that the user has named, or else the one after that whose auctions they last saw. Nothing
     /// else shows which round took postings when the command was given.
-    fn posting_round_in_mind(&self) -> Result<u64> {
+    async fn posting_round_in_mind(&self) -> Result<u64> {
         if let Some(round) = self.round {
             return Ok(round);
         }
-        let listed = self.round_in_mind()?.context(
-            "nothing was sent: name the round in which the auction is to run with `--round`, \
-             or list the present round's auctions with `auctions` first",
-        )?;
-        Ok(listed + 1)
+        if let Some(listed) = self.round_in_mind()? {
+            return Ok(listed + 1);
+        }
+        let calendar = self.patiently(self.client.calendar()).await?;
+        bail!(
+            "nothing was sent: name the round in which the auction is to run with `--round`. \
+             Round {} takes postings now",
+            self.posting_round(&calendar)
+        );
     }
 
     /// Fails unless the round takes these posts.
@@ -111,7 +115,7 @@ impl Bidder {
         };
         let posts = postings::check(rows, self.interface(), self.client.party()).map_err(refuse)?;
 
-        let round = self.posting_round_in_mind()?;
+        let round = self.posting_round_in_mind().await?;
         let window = self.client.posting_window(round);
         let window = window
             .with_context(|| format!("nothing was sent: round {round} takes no more postings"))?;
