@@ -208,12 +208,12 @@ fn an_answer_that_is_close_behind_does_not_push_out_the_one_with_the_excerpt() {
                 repeated.parts[0].1.excerpt = None;
                 vec![reply, Reply::Results(repeated)]
             }
+            Reply::Page { .. } => panic!("an excerpt was lost, and had to be asked for"),
             _ => vec![reply],
         });
         let shipper = exchange.client_flooded(SHIPPER, with_repetitions).await;
         assert_eq!(notices(&exchange, &shipper).await, [0, 1, 0, 0, 0, 0, 0, 0]);
         assert!((1..=3).contains(&excerpts.load(Relaxed)));
-        assert_eq!(exchange.world.paths().get("pages-asked-for"), None);
     });
 }
 
