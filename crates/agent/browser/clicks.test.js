@@ -107,6 +107,20 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     assert.equal((await ask("rounds/1/bids"))[0].withdrawn, true);
   });
 
+  test("keeping a setting does not overtake a bid", async (context) => {
+    const { page, bid, see } = await carrier(context);
+    await holdRequests(page, /"PUT".*offers/);
+    await bid(null, { linehaul: "2300" });
+    await page.waitForFunction(() => window.held > 0);
+    await page.evaluate(async () => {
+      const keeping = (await import("preferences.js")).prefer(() => ({}));
+      // A setting that waits for the bid passes however long this is.
+      await Promise.race([keeping, new Promise((resolve) => setTimeout(resolve, 2_000))]);
+      window.release();
+    });
+    await see("#panel .held", /\$2,300\.00.*saved/);
+  });
+
   test("a file is read back before it goes, with what it replaces and whether it is stale", async (context) => {
     const visit = await carrier(context);
     const { page, see, ask, offerFile, answer, folder, picture } = visit;
@@ -438,6 +452,17 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     await see("dialog", /distance/);
     await answer("Go back");
     assert.equal((await ask("rounds/2/postings")).length, 1);
+  });
+
+  test("a reference is not suggested again once its posting has left the list", async (context) => {
+    const visit = await shipper(context);
+    const { page, see, ask } = visit;
+    await until("the reference is kept", async () => (await ask("preferences")).lastReference === "1");
+    for (let round = 1; round <= 6; round += 1) await closeRound(visit, round);
+    await page.reload();
+    await see("#posting h2", "0 postings");
+    await page.waitForFunction(() => document.querySelector("[name=reference]").value !== "");
+    assert.equal(await page.inputValue("[name=reference]"), "2");
   });
 
   test("users' text stays text", async (context) => {

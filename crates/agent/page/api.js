@@ -87,6 +87,8 @@ export function stringify(value) {
 
 // What the agent needs to put a change in its place: see `src/arrivals.rs`.
 const [page] = crypto.getRandomValues(new Uint32Array(1));
+// The changes that have not been answered.
+const underWay = new Set();
 let lastQuestion = Promise.resolve();
 const QUESTION_PATIENCE_MS = 5_000;
 const QUESTION_TRIES = 18;
@@ -97,7 +99,19 @@ export const keepTo = (name) => (deployment = name);
 
 // Throws the agent's problem with its `status`, which is 0 if nobody answered, and 401 if a stranger did.
 // A change takes its place in the order here, so nothing may wait for the agent between a click and this call.
-export async function call(path, request = {}) {
+export function call(path, request = {}) {
+  const answer = inTurn(path, request);
+  if (request.method) underWay.add(answer);
+  return answer.finally(() => underWay.delete(answer));
+}
+
+// For a change that can wait. If it overtook one of the user's, the agent would refuse that one.
+export async function callWhenIdle(path, request) {
+  while (underWay.size > 0) await Promise.allSettled(underWay);
+  return call(path, request);
+}
+
+async function inTurn(path, request) {
   const run = currentRun;
   const click = request.method && { page, heard: run.heard };
   const ask = () => hearAgent(run);

@@ -5,6 +5,7 @@
 import { stringify } from "./api.js";
 import { Fields, inWords } from "./fields.js";
 import { fill, make } from "./parts.js";
+import { prefer, preferences } from "./preferences.js";
 import { ask, checkPrices } from "./questions.js";
 import { outcomeBox, send } from "./sending.js";
 
@@ -18,8 +19,8 @@ export class PostingForm {
    * @type {string | null}
    */
   #changing = null;
-  /** The highest reference that is known to be used. */
-  #highest = 0n;
+  /** The highest reference that is known to be used. The list alone forgets it after a few rounds. */
+  #highest = BigInt(/^\d+$/.exec(preferences.lastReference ?? "")?.[0] ?? 0);
   #title = make("h2");
   #reference = make("input", { name: "reference", required: true, pattern: "[0-9]+", inputMode: "numeric" });
   /** The reference that the form put into its box, unless the user has typed another. */
@@ -80,7 +81,7 @@ export class PostingForm {
    * @param {bigint[]} references
    */
   noteTaken(references) {
-    this.#highest = references.reduce((highest, it) => (it > highest ? it : highest), this.#highest);
+    this.#noteUsed(references.reduce((highest, it) => (it > highest ? it : highest), 0n));
     const isFree =
       this.#reference.value === "" || (this.#reference.value === this.#suggested && this.#parameters.isEmpty);
     if (isFree && this.#changing === null) this.#suggest();
@@ -114,6 +115,14 @@ export class PostingForm {
     for (const { input, fields } of this.#terms) fields.value = posting?.inputs[input.name];
     fill(this.#outcome);
     this.#label();
+  }
+
+  /** @param {bigint} reference */
+  #noteUsed(reference) {
+    if (reference <= this.#highest) return;
+    this.#highest = reference;
+    // If this cannot be kept, the agent only has to ask about a reference that is suggested twice.
+    prefer(() => ({ lastReference: String(this.#highest) })).catch(() => {});
   }
 
   #suggest() {
@@ -160,7 +169,7 @@ export class PostingForm {
     const path = `rounds/${round}/postings/${reference}`;
     const sent = await send({ what, outcome: this.#outcome, method: "PUT", path, query, body });
     if (!sent) return;
-    if (reference > this.#highest) this.#highest = reference;
+    this.#noteUsed(reference);
     // The user may have begun the next one.
     if (stringify(this.#content()) === body) this.#reset();
     const saved = make("p.good", `Posting ${reference} is saved, and runs in round ${round}. You may go offline.`);

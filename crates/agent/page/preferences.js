@@ -2,7 +2,7 @@
 
 /** @import { Preferences, Value } from "./types.js" */
 
-import { call, parse, stringify } from "./api.js";
+import { call, callWhenIdle, parse, stringify } from "./api.js";
 import { names } from "./parts.js";
 
 /** @type {Preferences} */
@@ -31,7 +31,7 @@ export async function loadPreferences(deployment) {
 export async function prefer(change) {
   const kept = await call("preferences");
   const body = stringify({ ...kept, ...change(kept) });
-  Object.assign(preferences, await call("preferences", { method: "PUT", body }));
+  Object.assign(preferences, await callWhenIdle("preferences", { method: "PUT", body }));
 }
 
 /** @param {string} name */

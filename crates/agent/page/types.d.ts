@@ -213,5 +213,7 @@ export interface KeptSearch {
 
 export interface Preferences {
   hasReadNotice?: boolean;
+  /** The highest that a posting is known to have had. */
+  lastReference?: string;
   searches?: KeptSearch[];
 }
