@@ -7,6 +7,9 @@
 //! needs no list of prices, and so covers work that nobody thought of. A sender that was idle waits
 //! for about one message of each busy sender, however long their queues are.
 //!
+//! Where some senders are many, such as bidders, they can form a [crowd](Share::Crowd) with a fixed
+//! number of shares. The others then have their part of the time however large the crowd is.
+//!
 //! A flood still takes all the time that nobody else wants, from the other tasks on that core.
 //! Where honest senders need little, the reader can [cap](FairQueue::cap_senders) every sender as
 //! well.
@@ -32,14 +35,31 @@ const SLICE: Duration = Duration::from_millis(1);
 const CAP_PARTS: u32 = 8;
 const CAP_BURST: Duration = Duration::from_millis(40);
 
+/// What the senders of the crowd have together, at most.
+const CROWD_SHARES: u32 = 4;
+
+/// How much of the reader's time a sender has while others wait too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Share {
+    /// One share. A sender that was idle goes ahead of the crowd.
+    One,
+    /// As much as the whole crowd.
+    Large,
+    /// One share, or an equal part of the crowd's if that is less.
+    Crowd,
+}
+
 pub struct FairQueue<Sender, Item> {
     host: Host,
     arrivals: mpsc::UnboundedReceiver<Item>,
     sender_of: fn(&Item) -> Sender,
+    share_of: fn(&Sender) -> Share,
     lanes: BTreeMap<Sender, Lane<Item>>,
-    /// The senders that wait for a turn: by their virtual time, and then in the order that they
-    /// came.
-    waiting: BTreeMap<(Duration, u64), Sender>,
+    /// The senders that wait for a turn: by their virtual time, then with the crowd last, and then in
+    /// the order that they came.
+    waiting: BTreeMap<(Duration, Share, u64), Sender>,
+    /// How many of those are of the crowd.
+    crowd_waiting: u32,
     /// The senders that have items and are over the cap, each with the moment at which it no longer
     /// is.
     resting: BTreeSet<(Instant, Sender)>,
@@ -71,8 +91,10 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
             host: host.clone(),
             arrivals,
             sender_of,
+            share_of: |_| Share::One,
             lanes: BTreeMap::new(),
             waiting: BTreeMap::new(),
+            crowd_waiting: 0,
             resting: BTreeSet::new(),
             is_capped: false,
             tickets_issued: 0,
@@ -86,6 +108,17 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
     /// waits.
     pub fn cap_senders(&mut self) {
         self.is_capped = true;
+    }
+
+    /// Until this is called, every sender has [one share](Share::One).
+    pub fn set_shares(&mut self, share_of: fn(&Sender) -> Share) {
+        self.share_of = share_of;
+    }
+
+    /// Adds an item of the reader's own, which then waits for its turn like any other.
+    pub fn push(&mut self, item: Item) {
+        self.end_turn();
+        self.enqueue(item);
     }
 
     /// The next item. Cancelling this loses nothing.
@@ -160,9 +193,14 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
         };
         let worked = self.host.now().since(since);
         self.worked_since_yield += worked;
-        lane.virtual_time += worked.min(CHARGE_MAX);
+        let charge = worked.min(CHARGE_MAX);
+        lane.virtual_time += match (self.share_of)(&sender) {
+            Share::One => charge,
+            Share::Large => charge / CROWD_SHARES,
+            Share::Crowd => charge * (self.crowd_waiting + 1).max(CROWD_SHARES) / CROWD_SHARES,
+        };
         if self.is_capped {
-            lane.refilled = lane.refilled.max(since) + CAP_PARTS * worked.min(CHARGE_MAX);
+            lane.refilled = lane.refilled.max(since) + CAP_PARTS * charge;
         }
         if !lane.items.is_empty() {
             self.schedule(sender);
@@ -201,12 +239,15 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
         }
         lane.virtual_time = lane.virtual_time.max(self.virtual_now);
         self.tickets_issued += 1;
+        let share = (self.share_of)(&sender);
+        self.crowd_waiting += u32::from(share == Share::Crowd);
         self.waiting
-            .insert((lane.virtual_time, self.tickets_issued), sender);
+            .insert((lane.virtual_time, share, self.tickets_issued), sender);
     }
 
     fn begin_turn(&mut self) -> Option<Item> {
-        let ((virtual_time, _), sender) = self.waiting.pop_first()?;
+        let ((virtual_time, share, _), sender) = self.waiting.pop_first()?;
+        self.crowd_waiting -= u32::from(share == Share::Crowd);
         self.virtual_now = virtual_time;
         self.turn = Some((sender, self.host.now()));
         self.lanes.get_mut(&sender)?.items.pop_front()

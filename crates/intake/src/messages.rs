@@ -62,6 +62,36 @@ pub enum Message {
     Facts(Box<Signed<Facts>>),
 }
 
+/// A peer's messages of one lane never wait behind those of another. All may be reordered in any case.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Heartbeats, seals and acks. Were they slow, a busy worker would pass for a dead one.
+    Close,
+    /// An appeal that stays open moves the close too.
+    Appeals,
+    /// All whose amount grows with the number of sheets, and all that is in no hurry.
+    Sheets,
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Heartbeat(_) | Self::Sealed(_) | Self::Ack(_) => Lane::Close,
+            Self::WantGrant(_) | Self::Answer(..) | Self::WantFacts(_) | Self::Facts(_) => Lane::Appeals,
+            Self::Page { .. }
+            | Self::WantPage { .. }
+            | Self::Sheets(_)
+            | Self::WantSheets(_)
+            | Self::WantReport { .. }
+            | Self::Report(_)
+            | Self::Sighting(_)
+            | Self::WantSightings(_)
+            | Self::WantOpen(_)
+            | Self::Open(_) => Lane::Sheets,
+        }
+    }
+}
+
 /// "Any receipt that I have given without showing your new incarnation is for a sheet in this much
 /// of my book."
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ use rand::RngExt;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicI64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -40,7 +40,8 @@ struct Parts {
     wires: Arc<Wires>,
     drive: Arc<Drive>,
     skew_micros: Arc<AtomicI64>,
-    pays_for_work: AtomicBool,
+    /// How many times its price the machine pays for work. Zero if computing takes no time.
+    work_factor: Arc<AtomicU32>,
     process: Mutex<Option<Arc<Process>>>,
 }
 
@@ -52,7 +53,7 @@ impl Machine {
             wires: wires.clone(),
             drive: Arc::new(Drive::new(executor.clone())),
             skew_micros: Arc::default(),
-            pays_for_work: AtomicBool::new(false),
+            work_factor: Arc::default(),
             process: Mutex::new(None),
         }))
     }
@@ -77,7 +78,7 @@ impl Machine {
             ..
         } = &*self.0;
         let span = tracing::error_span!(parent: None, "on", machine = %name);
-        let process = Arc::new(Process::new(span, self.0.pays_for_work.load(Relaxed)));
+        let process = Arc::new(Process::new(span, self.0.work_factor.clone()));
         *self.0.process.lock() = Some(process.clone());
         Host::new(Backends {
             disk: Arc::new(Mounted {
@@ -236,7 +237,13 @@ impl Machine {
     /// Its light tasks share one core, so one that is kept busy holds up the others. Unless this is
     /// set, computing takes no time.
     pub fn charge_for_work(&self) {
-        self.0.pays_for_work.store(true, Relaxed);
+        self.slow_down(1);
+    }
+
+    /// The same on a core that is so many times slower, so that a small load overloads it. This
+    /// holds at once, for a process that is running too.
+    pub fn slow_down(&self, factor: u32) {
+        self.0.work_factor.store(factor, Relaxed);
     }
 
     /// Lets another machine listen on this one's addresses. Its process, and any later one, is
