@@ -46,6 +46,11 @@ fn seeds_whose_disks_fail_as_they_do_on_linux_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_postings_and_groups_keep_every_promise() {
+    passes(31_000_020..31_000_028);
+}
+
+#[test]
 fn seeds_keep_every_promise_without_the_grace_period_however_many_restart() {
     for seed in (0..8).chain(3_500_000..3_500_004) {
         if let Err(error) = simulate_default_policy(seed, Size::Small) {

@@ -169,6 +169,8 @@ impl Exchange {
             quota.bids = pick(&[10, 30, 60], random);
             quota.postings = pick(&[3, 5], random);
             program.capacity.auctions = 100;
+            // With a capacity, operators check for room, and one worker may serve six shards.
+            program.auction_bytes = program.batch_bytes;
         }
         let mut exchange = Self {
             id,

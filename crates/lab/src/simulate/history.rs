@@ -55,7 +55,9 @@ impl History {
                 self.sent(sheet);
             }
             Event::Settled { sheet, fate } => self.settled(sheet.id, fate, committee),
-            Event::CloseMoved { window, .. } => tracing::info!(path = "told-of-moved-close", %window),
+            Event::CloseMoved { window, .. } => {
+                tracing::info!(path = "told-of-moved-close", %window)
+            }
             Event::Receipt {
                 receipt,
                 valid: Some(true),

@@ -3,7 +3,9 @@
 
 use super::ENTRIES_A_HEARTBEAT;
 use crate::intercept::Insider;
-use bulkhead_primitives::{Certificate, Digest, OperatorId, Shard, Signature, Signed, Statement, Time, Window, codec};
+use bulkhead_primitives::{
+    Certificate, Digest, OperatorId, Shard, Signature, Signed, Statement, Time, Window, codec,
+};
 use bulkhead_protocol::{
     close::{Cause, MoveClose, OutageReport},
     folder::Folder,
@@ -14,8 +16,8 @@ use bulkhead_protocol::{
     posting::{PostingsPage, PostingsVote},
     record::RecordSize,
     results::ShardResult,
-    voucher::Voucher,
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
+    voucher::Voucher,
 };
 use bytes::Bytes;
 
@@ -74,7 +76,10 @@ fn vary(entry: &mut Entry, serial: u64) {
             .last_mut()
             .map(|report| &mut report.signature),
         Entry::PostingsVote(vote) => Some(&mut vote.signature),
-        Entry::Voucher(voucher) => voucher.signatures.last_mut().map(|(_, signature)| signature),
+        Entry::Voucher(voucher) => voucher
+            .signatures
+            .last_mut()
+            .map(|(_, signature)| signature),
         Entry::PostingsPage(page) => {
             let mut bytes = page.bytes.to_vec();
             bytes[..8].copy_from_slice(&serial.to_le_bytes());
@@ -140,7 +145,10 @@ fn forged_epoch(insider: &Insider, ledger: &Ledger) -> Entry {
 fn forged_seal(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
     let shard = ledger.deployment(window.deployment)?.first_open().shard(0);
     let incarnation = |operator| ledger.incarnation(Scope::of(shard), operator);
-    let moves = ledger.deployment(window.deployment)?.moves().count(shard.window);
+    let moves = ledger
+        .deployment(window.deployment)?
+        .moves()
+        .count(shard.window);
     let seal = Seal {
         shard,
         incarnation: incarnation(insider.me),
@@ -214,7 +222,9 @@ pub fn forged_voucher(insider: &Insider, shard: Shard) -> Option<Certificate<Vou
 /// It is as long as an honest vote can be, so its length does not give it away.
 fn forged_postings_vote(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
     let shard = window.shard(0);
-    let pages = ledger.deployment(window.deployment)?.postings_pages_max(shard);
+    let pages = ledger
+        .deployment(window.deployment)?
+        .postings_pages_max(shard);
     let vote = PostingsVote {
         shard,
         pages: vec![Digest::ZERO; pages as usize],

@@ -1,11 +1,15 @@
 //! The dearest messages of each kind, for each link between operators. Each function gives one
 //! volley.
 
-use super::{Aim, STORED_VOUCHERS, VOUCHING, entries::{forged_voucher, forgery}};
+use super::{
+    Aim, STORED_VOUCHERS, VOUCHING,
+    entries::{forged_voucher, forgery},
+};
 use crate::intercept::{Insider, Message};
 use bulkhead_consensus::{Block, BlockRef, Final, Message as Log};
 use bulkhead_control::message::{Message as Control, Published};
 use bulkhead_intake::{BookName, Message as Intake};
+use bulkhead_mpc_core::Holders;
 use bulkhead_mpc_net::wire::{Message as Mpc, Part, Want};
 use bulkhead_primitives::{Certificate, Digest, Shard, Signed, Window, merkle};
 use bulkhead_protocol::{
@@ -17,7 +21,6 @@ use bulkhead_protocol::{
     sighting::{CheckedSighting, SIGHTING_SHEETS_MAX, SightedSheet},
     voucher::{PAGE_RECIPIENTS, VoucherPage},
 };
-use bulkhead_mpc_core::Holders;
 use bulkhead_worker::{VouchingMessage, wire::Note};
 use bytes::Bytes;
 

@@ -25,7 +25,10 @@ pub fn flood(insider: &Insider, window: Window) -> Vec<Task> {
         tasks.push(insider.host.spawn(async move {
             for address in contact.gateways.iter().cycle() {
                 let period = host.sleep(VOLLEY_PERIOD);
-                if let Ok(mut link) = host.connect(address, &key, &contact.key, CARRY_LIMITS).await {
+                if let Ok(mut link) = host
+                    .connect(address, &key, &contact.key, CARRY_LIMITS)
+                    .await
+                {
                     link.sender.send(greeting.clone());
                     if link.receiver.recv().await.is_some() {
                         tracing::debug!(path = "flooded-with-rescues");
