@@ -4,8 +4,10 @@
 //! A heartbeat says that its sender is able to grant, and a cheater's may be false. An appeal that stays
 //! open shows that no quorum answers, whatever they say, and `outage.rs` treats that like their silence.
 //! One that comes before the rush is near is only *early*: it is passed on too, but shows nothing.
+//!
+//! An appeal that its bidder has stopped repeating is forgotten, so none keeps us out of touch for nobody.
 
-use crate::{Effect, Intake, Message, RETRY_TICKS};
+use crate::{Effect, Intake, Message, backoff_ticks};
 use bulkhead_primitives::{Instant, OperatorId, Party, PublicKey, Shard, Signed};
 use bulkhead_protocol::{
     appeal::{Answer, Appeal, Grant, Ruling, standing_quorum},
@@ -18,6 +20,7 @@ use bulkhead_protocol::{
 use std::{
     cell::LazyCell,
     collections::{BTreeMap, VecDeque},
+    time::Duration,
 };
 
 /// Bidders must not be able to make honest workers slow to answer, for that would move the close.
@@ -27,6 +30,13 @@ const OPEN_MAX: usize = OPENED_A_TICK_MAX
     * (1 + timing::OUTAGE_AFTER.as_millis() / timing::INTAKE_TICK.as_millis()) as usize;
 /// Early appeals may come for every open window at once, and during another window's rush.
 const EARLY_SLOWER_BY: usize = 8;
+/// A bidder that still waits repeats its appeal at each [`timing::HEARTBEAT`].
+const ABANDONED_AFTER: Duration = timing::GIVE_UP_AFTER;
+
+const _: () = assert!(
+    ABANDONED_AFTER.as_millis() > timing::OUTAGE_AFTER.as_millis() + timing::LAG_MAX.as_millis(),
+    "an appeal that came just once must show an outage before it is forgotten"
+);
 
 /// A party has one appeal here at most, of either kind.
 #[derive(Default)]
@@ -47,7 +57,11 @@ enum Waiting {
 
 struct OpenAppeal {
     matter: Matter,
-    opened_tick: u64,
+    /// When we ask again.
+    due_tick: u64,
+    times_asked: u32,
+    /// When we opened it, or its party last appealed since.
+    wanted_at: Instant,
     is_early: bool,
 }
 
@@ -98,6 +112,15 @@ impl Appeals {
         self.opened.front().map(|(since, _)| *since)
     }
 
+    fn forget_abandoned(&mut self, now: Instant) {
+        let Self { open, opened, .. } = self;
+        let count = open.len();
+        open.retain(|_, open| now.since(open.wanted_at) < ABANDONED_AFTER);
+        if open.len() < count {
+            opened.retain(|(_, party)| open.contains_key(party));
+        }
+    }
+
     /// Early appeals are forgotten when the rush comes near. A bidder that still waits sends its own again.
     fn follow_rush(&mut self, is_near: bool) {
         if is_near && !self.is_rush_near {
@@ -126,7 +149,11 @@ impl Intake {
     fn queue_appeal(&mut self, party: Party, appeal: Waiting) {
         self.appeals.follow_rush(self.outages.is_rush_near());
         // One that is open keeps its place, or a bidder's next would wipe out the time that it has waited.
-        if !self.takes_appeals() || self.appeals.open.contains_key(&party) {
+        if let Some(open) = self.appeals.open.get_mut(&party) {
+            open.wanted_at = self.outages.now;
+            return;
+        }
+        if !self.takes_appeals() {
             return;
         }
         if self.appeals.waiting.insert(party, appeal).is_none() {
@@ -145,15 +172,18 @@ impl Intake {
             self.appeals = Appeals::default();
         }
         self.appeals.follow_rush(self.outages.is_rush_near());
+        self.appeals.forget_abandoned(self.outages.now);
         if self.takes_appeals() {
             self.open_appeals(ledger);
         }
         let scope = Scope::of(self.seat.shard);
         let calendar = LazyCell::new(|| calendar_of(self.seat.shard, ledger).map(|it| it.digest()));
-        for open in self.appeals.open.values() {
-            if !(self.ticks - open.opened_tick).is_multiple_of(RETRY_TICKS) {
+        for open in self.appeals.open.values_mut() {
+            if self.ticks < open.due_tick {
                 continue;
             }
+            open.times_asked += 1;
+            open.due_tick = self.ticks + backoff_ticks(open.times_asked);
             for operator in ledger.roster().committee().operators() {
                 let is_me = operator == self.seat.me;
                 match &open.matter {
@@ -201,7 +231,9 @@ impl Intake {
             };
             let open = OpenAppeal {
                 matter,
-                opened_tick: self.ticks,
+                due_tick: self.ticks,
+                times_asked: 0,
+                wanted_at: self.outages.now,
                 is_early,
             };
             appeals.open.insert(party, open);
