@@ -67,7 +67,7 @@ pub fn check(
             let index = interface.input_named(&name)?;
             let shape = &interface.inputs[usize::from(index)].shape;
             if let Err(mismatch) = interface.from_json(shape, &value) {
-                flaws.push(format!("in `{name}`: {mismatch}"));
+                flaws.push(mismatch.within(name).to_string());
             }
             post.inputs.insert(index, value);
         }

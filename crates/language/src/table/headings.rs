@@ -259,7 +259,7 @@ fn usual(wanted: &[Wanted]) -> String {
         Vec::from_iter(some.map(|it| it.field.name.as_str()))
     };
     let required = names(true).join(",");
-    match names(false).join(" and ") {
+    match names(false).join(",") {
         optional if optional.is_empty() => format!("it should be {required}"),
         optional => format!("it should be {required} (and may have {optional})"),
     }
