@@ -40,4 +40,8 @@ and a move does not undo that. So a reopened rush has more and smaller frames be
 
 ## Tests
 `lab/tests/log/struck.rs` has struck sheets in a stream, a rescue and a listing, and a revocation between a posting and its listing. `worker/tests/rounds/rescue.rs` has the first two rows of the first table,
-and `votes_and_pages_are_repeated_ever_more_seldom_while_the_log_takes_none` has the repeats. The bound on a stream's queue, the eight pages and the digest have no test of their own.
+and `lab/tests/postings.rs` has the pace of pages. The digest and the wait for a short queue have unit tests. No test measures the memory behind a sibling that stops reading.
+
+Two older tests had lost their footing.
+- The bidder that overdraws sent each sheet to one operator, which [no longer books it](361-a-late-bid.md). It now sends each to three, which gives 7/3 quotas where it used to give five.
+- The test of a damaged journal of grants took for granted that operator 3 has granted something. Five operators suffice for a grant, and in one of five seeds that we looked at, an operator had given none.

@@ -282,6 +282,20 @@ mod tests {
     }
 
     #[test]
+    fn a_wait_for_a_short_queue_ends_with_a_write_or_with_the_link() {
+        let endings: [fn(&Sender); 2] = [|sender| drop(sender.take()), Sender::close];
+        for end in endings {
+            let sender = Sender::new(1024);
+            sender.send(Bytes::from_static(b"page"));
+            assert!(sender.until_drained_to(512).now_or_never().is_some());
+            let mut waiting = sender.until_drained_to(1).boxed();
+            assert!((&mut waiting).now_or_never().is_none());
+            end(&sender);
+            assert!(waiting.now_or_never().is_some());
+        }
+    }
+
+    #[test]
     fn a_write_does_not_wake_those_who_wait_for_the_end_of_the_link() {
         let sender = Sender::new(1024);
         let wakes = Arc::new(Wakes::default());

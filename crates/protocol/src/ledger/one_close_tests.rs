@@ -171,6 +171,21 @@ fn revoke(ledger: &mut Ledger, party: Party) {
 }
 
 #[test]
+fn an_agreements_digest_waits_for_every_shard_and_covers_what_is_struck() {
+    let digest_with = |listed: &[Digest]| {
+        let mut ledger = scheduled();
+        revoke(&mut ledger, party(1));
+        seal_party(&mut ledger, 0, party(1), listed);
+        seal(&mut ledger, FIRST.shard(0), 0..5);
+        assert_eq!(ledger.agreement_digest(FIRST), None);
+        seal(&mut ledger, FIRST.shard(1), 0..5);
+        ledger.agreement_digest(FIRST).unwrap()
+    };
+    assert_eq!(digest_with(&[]), digest_with(&[]));
+    assert_ne!(digest_with(&[]), digest_with(&[Digest::ZERO]));
+}
+
+#[test]
 fn a_party_that_has_filled_the_largest_default_quota_is_sealed_in_one_of_four_shards() {
     let mut ledger = ledger(4);
     let capacity = Capacity {
