@@ -102,7 +102,9 @@ impl Meddler for LosePages {
 #[test]
 fn a_worker_on_an_empty_disk_does_not_serve_until_it_has_the_true_vouchers() {
     const WAIT: Duration = Duration::from_secs(20);
-    let mut scenario = market(1);
+    let mut scenario = market(2);
+    // The script must end before the last round does.
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = 4 * WAIT;
     scenario.cheats = [0, 1].map(|it| (OperatorId(it), vec![Cheat::Lie])).into();
     let lost = Arc::new(Mutex::new(BTreeSet::new()));
     let shared = lost.clone();
