@@ -20,3 +20,4 @@ And once the agent asked about a reference that is used again, the form's sugges
 
 **The demo goes on from its folder.** Each step can be repeated, as those of `up` can. The clock is set first, or all the rounds that fell due meanwhile would close at once.
 A made-up party skips a window in which it has signed: its bids have fixed versions and depend on the date, so a second draw could equivocate.
+The first version still aimed a fresh draw at the loads of the earlier run. Started again as another party, it gave terms for other shippers' loads, so nothing in that round could be won. Terms and offers now follow the listing.

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync, utimesSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
-import { DESKTOP, PHONE, handsOn, isInSight, nodes, openPage, run, until, visitAgain } from "./visit.js";
+import { DESKTOP, PHONE, handsOn, isInSight, nodes, openPage, root, run, until, visitAgain } from "./visit.js";
 
 const VAN = { linehaul: "2400", fuel: "0.40", transit: 12, trailer: "Van", payload: 45_000, available: "2020-01-01" };
 const FLATBED = { ...VAN, linehaul: "2500", transit: 30, trailer: "Flatbed" };
@@ -128,7 +128,7 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     const loads = await ask("rounds/1/auctions");
     const fair = (auction) => offerRow(auction, loads[auction].parameters.distance * 2);
     writeFileSync(file, [OFFERS, ...[0, 1, 2, 3, 4].map(fair), offerRow(5, 2)].join("\n"));
-    utimesSync(file, new Date(0), new Date(0));
+    utimesSync(file, new Date("2020-01-01"), new Date("2020-01-01"));
     await offerFile(file);
     await see("dialog", /Send 6 bids to round 1\?.*replaces 1 bid.*Line 7: Your linehaul is \$2\.00/);
     await see("dialog", loads[0].parameters.origin);
@@ -142,7 +142,7 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     await page.reload();
     await see("#bidding h2", "30 open auctions");
     await offerFile(file);
-    await see("dialog", "This file is older than round 2.");
+    await see("dialog", "This file may be older than round 2.");
     assert.deepEqual(await ask("rounds/2/bids"), []);
   });
 
@@ -498,5 +498,27 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     await visit.restart();
     await closeRound(visit, 2);
     await visit.see("#posting tbody tr", /Dallas, TX.*winner (?!none)/);
+  });
+
+  test("also as another party, and under a rule whose auctions are not posted", async (context) => {
+    const visit = await visitAgain(context, "--auctions", "12", "--as", "shipper-0");
+    await visit.restart("--auctions", "12", "--as", "carrier-0");
+    await closeRound(visit, 1);
+    const offer = ({ auction, parameters }) => ({
+      auction,
+      value: { ...VAN, linehaul: "1", fuel: "0", transit: 1, trailer: parameters.equipment },
+    });
+    const loads = (await visit.ask("rounds/2/auctions")).filter((it) => it.parameters.shipper !== "shipper-0");
+    await visit.ask("rounds/2/bids/offers", "POST", loads.map(offer));
+    await closeRound(visit, 2);
+    await visit.tab("Results");
+    // Only a load with its shipper's terms can be won.
+    await visit.see(".tiles", `${loads.length}with you as winner`);
+
+    const tender = await visitAgain(context, "--auctions", "3", "--rule", join(root, "examples/tender.bh"));
+    await closeRound(tender, 0);
+    await tender.restart();
+    await closeRound(tender, 1);
+    await tender.see("#bidding h2", "3 open auctions");
   });
 });

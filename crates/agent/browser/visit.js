@@ -176,7 +176,7 @@ export const isInSight = (locator) =>
 // Starts a demo whose windows the test closes, and opens its page.
 export async function visitAnew(context, ...options) {
   const folder = mkdtempSync(join(tmpdir(), "bulkhead-page-"));
-  const words = ["demo", "--serve", "--window", "600", "--out", folder, ...options];
+  const words = ["demo", "--serve", "--window", "600", "--out", folder];
   const mistakes = [];
   const browser = await launch();
   let demo;
@@ -187,15 +187,15 @@ export async function visitAnew(context, ...options) {
     rmSync(folder, { recursive: true });
     assert.deepEqual([ending, left, mistakes], [[0, null], [], []], [...mistakes, ...(demo?.said ?? [])].join("\n"));
   });
-  demo = await start(words);
+  demo = await start([...words, ...options]);
   const { address } = demo;
   const page = await openPage(browser, "about:blank", mistakes);
-  const own = () => [address.split("#")[0], `${agentOf(demo.address).origin}/`];
+  const own = () => [demo.address.split("#")[0], `${agentOf(demo.address).origin}/`];
   page.on("request", (it) => own().includes(it.url()) || /^(data|blob):/.test(it.url()) || mistakes.push(it.url()));
   await page.goto(address);
   await page.locator("nav").waitFor();
 
-  const home = join(fileURLToPath(address), "..");
+  const home = () => join(fileURLToPath(demo.address), "..");
   const admin = (...words) => run(["admin", "--cluster", join(folder, "cluster.toml"), ...words]);
   return {
     ...handsOn(page),
@@ -203,17 +203,18 @@ export async function visitAnew(context, ...options) {
     mistakes,
     address,
     folder,
-    home,
+    home: home(),
     demo: demo.child,
     admin,
-    ask: (...request) => askAgent(home, ...request),
+    ask: (...request) => askAgent(home(), ...request),
     close: async () => admin("close", await page.textContent("h1")),
     rivalsHaveBid: (round) =>
       until(`the others bid in round ${round}`, () => demo.said.includes(`The others have bid in round ${round}.`)),
-    async restart() {
+    // With other options, if any are given.
+    async restart(...others) {
       await page.goto("about:blank");
       assert.deepEqual(await demo.stop(), [0, null]);
-      demo = await start(words);
+      demo = await start([...words, ...(others.length > 0 ? others : options)]);
       await page.goto(demo.address);
     },
   };

@@ -59,7 +59,7 @@ export class Bidding {
   #hasCheckFailed = false;
   #isConnected = true;
   #earlierBids = [];
-  // By this machine's clock, a time before which the open round had not begun. It is 0 if none is known.
+  // By this machine's clock, when this tab first saw the open round. It is 0 if it has seen no other.
   #openedAt = 0;
   #chosen = null;
   // The auction to choose once it is listed.
@@ -439,7 +439,7 @@ export class Bidding {
       ],
       warnings: [
         file.lastModified < this.#openedAt &&
-          `This file is older than round ${this.#window.round}. Auctions are numbered anew in each round.`,
+          `This file may be older than round ${this.#window.round}. Auctions are numbered anew in each round.`,
         replaced > 0 && `It replaces ${count(replaced, "bid")} that you have made.`,
         withdrawn > 0 && `It withdraws ${count(withdrawn, "bid")}.`,
         ...doubtsOfRows(this.#program, input, bids.filter((it) => it.parameters), this.otherBids(input)),

@@ -28,11 +28,7 @@ use bulkhead_protocol::{
 use bulkhead_workload::{Arbitrary, LoadBoard, Row, Tidewater, Workload};
 use futures::future::try_join_all;
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
-    net::SocketAddr,
-    path::PathBuf,
-    time::Duration,
+    collections::BTreeMap, convert::Infallible, net::SocketAddr, path::PathBuf, time::Duration,
 };
 
 /// In each of the program's families.
@@ -287,17 +283,22 @@ impl Playground {
             if window.stage == 0 {
                 self.post(window.round + 1, cast).await?;
             }
-            let made_up = self.renumber(&mut workload, window.round, cast).await;
-            // The user's own loads get offers too.
-            if let Some(mut board) = self.load_board(window.round) {
-                let listing = cast.user.auctions(window.round, Interest::All).await;
-                for (&auction, parameters) in listing.iter() {
-                    if !made_up.contains(&auction) {
-                        workload
-                            .rows
-                            .extend(board.offers(auction, parameters).unwrap_or_default());
+            let made_up = self.made_up(window.round, cast).await;
+            match self.load_board(window.round) {
+                // It goes by the listing, which has the user's loads too, and may be from before a
+                // restart.
+                Some(mut board) => {
+                    let listing = cast.user.auctions(window.round, Interest::All).await;
+                    workload.rows.clear();
+                    for (&auction, parameters) in listing.iter() {
+                        if made_up.contains_key(&auction) {
+                            workload.rows.extend(board.terms(auction, parameters));
+                        }
+                        let offers = board.offers(auction, parameters);
+                        workload.rows.extend(offers.unwrap_or_default());
                     }
                 }
+                None => renumber(&mut workload, &made_up),
             }
         } else if window.stage == 0 {
             let round = window.round + ROUNDS_LISTED - 1;
@@ -334,9 +335,13 @@ impl Playground {
                     posts.push(Post::new(reference, listing.parameters.clone()));
                 }
             }
-            // It has posted these before the demo was stopped.
-            for earlier in client.own_postings(round).await? {
-                posts.retain(|post| post.reference != earlier.latest.reference);
+            // It may have posted before the demo was stopped.
+            let earlier = client.own_postings(round).await?;
+            if earlier
+                .iter()
+                .any(|it| self.is_made_up(it.latest.reference))
+            {
+                return Ok(());
             }
             let Some(window) = client.posting_window(round).filter(|_| !posts.is_empty()) else {
                 return Ok(());
@@ -352,35 +357,24 @@ impl Playground {
         Ok(())
     }
 
-    /// Aims a made-up round's bids at the numbers that its postings were given. Those for an auction
-    /// that was not listed are dropped. Gives those numbers.
-    async fn renumber(
-        &self,
-        workload: &mut Workload,
-        round: u64,
-        cast: &Cast,
-    ) -> BTreeSet<AuctionId> {
-        let mut numbers = BTreeMap::new();
-        for client in cast
-            .all()
-            .filter(|it| self.program.form.may_post(it.party()))
-        {
+    /// The references of a round's made-up postings, by the numbers that they were given.
+    async fn made_up(&self, round: u64, cast: &Cast) -> BTreeMap<AuctionId, u64> {
+        let may_post = |client: &&Client| self.program.form.may_post(client.party());
+        let mut references = BTreeMap::new();
+        for client in cast.all().filter(may_post) {
             for posted in client.postings(round).await.unwrap_or_default() {
-                if let PostingFate::Listed(auction) = posted.fate {
-                    numbers.insert(posted.reference, auction);
+                if let PostingFate::Listed(auction) = posted.fate
+                    && self.is_made_up(posted.reference)
+                {
+                    references.insert(auction, posted.reference);
                 }
             }
         }
-        let mut made_up = BTreeSet::new();
-        workload.rows.retain_mut(|row| {
-            let Some(&auction) = numbers.get(&(FIRST_REFERENCE + u64::from(row.auction))) else {
-                return false;
-            };
-            row.auction = auction;
-            made_up.insert(auction);
-            true
-        });
-        made_up
+        references
+    }
+
+    fn is_made_up(&self, reference: u64) -> bool {
+        (FIRST_REFERENCE..FIRST_REFERENCE + u64::from(self.auctions)).contains(&reference)
     }
 
     fn announce(&self, rivals: usize, address: &str) -> Result<()> {
@@ -447,6 +441,22 @@ impl Playground {
             .generate(interface)
             .unwrap_or_else(|_| anything.generate(interface))
     }
+}
+
+/// Aims a made-up round's bids at the numbers that its postings were given. Those for an auction that
+/// was not listed are dropped.
+fn renumber(workload: &mut Workload, made_up: &BTreeMap<AuctionId, u64>) {
+    let by_reference = made_up
+        .iter()
+        .map(|(auction, reference)| (*reference, *auction));
+    let numbers: BTreeMap<_, _> = by_reference.collect();
+    workload.rows.retain_mut(|row| {
+        let Some(&auction) = numbers.get(&(FIRST_REFERENCE + u64::from(row.auction))) else {
+            return false;
+        };
+        row.auction = auction;
+        true
+    });
 }
 
 /// Sends a rival's part of a workload, and waits for its fate.
