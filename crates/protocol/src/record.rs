@@ -66,7 +66,7 @@ pub struct RecordSize {
     pub sheets: u64,
     /// Of all the sheets' encodings.
     pub sheets_bytes: u64,
-    /// Of the encodings of the results and the carry.
+    /// Of the encodings of the results, the carry and the participation.
     pub results_bytes: u64,
 }
 

@@ -300,7 +300,7 @@ async fn keep_clearing(cluster: &Cluster) {
 #[test]
 fn a_lost_workers_shard_spares_a_sibling_that_is_clearing_but_not_for_ever() {
     simulate(2, async |cluster| {
-        keep_clearing(&cluster).await;
+        keep_clearing(cluster).await;
         cluster.worker(3, 1).crash();
         let start = cluster.world.elapsed();
         cluster.until(|| loads(cluster, 3)[0] == 2).await;
@@ -313,7 +313,7 @@ fn a_lost_workers_shard_spares_a_sibling_that_is_clearing_but_not_for_ever() {
 #[test]
 fn a_drain_does_not_wait_for_the_clearing() {
     simulate(2, async |cluster| {
-        keep_clearing(&cluster).await;
+        keep_clearing(cluster).await;
         cluster.set_unreached(3, 1);
         let worker = worker_address(3, 1);
         cluster

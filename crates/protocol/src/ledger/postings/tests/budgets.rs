@@ -25,14 +25,32 @@ fn post(ledger: &mut Ledger, round: u64, postings: &[(Party, Posting)]) -> Vec<P
     Vec::from_iter(fates(ledger, round + 1).into_iter().map(|(.., fate)| fate))
 }
 
-fn limit(ledger: &mut Ledger, capacity: Option<Capacity>, quotas: &[(Party, Quota)]) -> Result<(), Rejection> {
+fn limit(
+    ledger: &mut Ledger,
+    capacity: Option<Capacity>,
+    quotas: &[(Party, Quota)],
+) -> Result<(), Rejection> {
     let quotas = quotas.to_vec();
-    enact(ledger, Change::Limit { deployment: 1, capacity, quotas })
+    enact(
+        ledger,
+        Change::Limit {
+            deployment: 1,
+            capacity,
+            quotas,
+        },
+    )
 }
 
 fn revoke(ledger: &mut Ledger, number: u32) {
     let party = party(number);
-    enact(ledger, Change::Revoke { deployment: 1, party }).unwrap();
+    enact(
+        ledger,
+        Change::Revoke {
+            deployment: 1,
+            party,
+        },
+    )
+    .unwrap();
 }
 
 #[track_caller]
@@ -45,7 +63,11 @@ fn assert_not_now(outcome: Result<(), Rejection>, reason: &str) {
 fn postings_beyond_two_quotas_are_not_listed_in_a_rule_without_groups_either() {
     let mut ledger = postable(1, None);
     let most = QUOTAS_MAX * QUOTA.postings;
-    let fates = post(&mut ledger, 0, &[lanes(0, 0..most), lanes(1, 0..most + 1)].concat());
+    let fates = post(
+        &mut ledger,
+        0,
+        &[lanes(0, 0..most), lanes(1, 0..most + 1)].concat(),
+    );
     let (within, beyond) = fates.split_at(most as usize);
     assert!(within.iter().all(|fate| matches!(fate, Listed(_))));
     assert_eq!(beyond, vec![Overdrawn; most as usize + 1]);
@@ -77,7 +99,10 @@ fn no_agreed_set_makes_an_honest_vote_longer_than_its_bound() {
         let postings = (0..BIDDERS).flat_map(|number| longest(number, references));
         let resolved = deployment(&ledger).resolve_postings(0, postings.collect());
         let overdrawn = deployment(&ledger).overdrawn_posters(0, &resolved).len();
-        (PostingsPage::all_of(shard(0, 0), &resolved).len() as u64, overdrawn)
+        (
+            PostingsPage::all_of(shard(0, 0), &resolved).len() as u64,
+            overdrawn,
+        )
     };
     let (full, overdrawn) = pages_of(QUOTAS_MAX * QUOTA.postings);
     assert!((most * 3 / 4..=most).contains(&full), "{full} of {most}");
@@ -90,13 +115,25 @@ fn no_agreed_set_makes_an_honest_vote_longer_than_its_bound() {
 
 #[test]
 fn auctions_that_may_be_posted_count_towards_the_outputs_to_senders() {
-    let few = Quota { postings: 2, ..QUOTA };
+    let few = Quota {
+        postings: 2,
+        ..QUOTA
+    };
     // Each of the four carriers can bid in all eight auctions.
     let mut ledger = postable_with(1, None, few, |it| it.capacity.sender_entries = 32);
     assert_eq!(deployment(&ledger).load(1, &[]).sender_entries, 32);
-    let more = Quota { postings: 3, ..QUOTA };
-    assert_not_now(limit(&mut ledger, None, &[(party(0), more)]), "outputs to every sender");
-    assert_not_now(list(&mut ledger, 1, vec![load(0, 0)]), "outputs to every sender");
+    let more = Quota {
+        postings: 3,
+        ..QUOTA
+    };
+    assert_not_now(
+        limit(&mut ledger, None, &[(party(0), more)]),
+        "outputs to every sender",
+    );
+    assert_not_now(
+        list(&mut ledger, 1, vec![load(0, 0)]),
+        "outputs to every sender",
+    );
 }
 
 #[test]
@@ -120,9 +157,15 @@ fn with_groups_one_of_four_shards_clears_all_that_may_be_posted() {
 #[test]
 fn a_capacity_is_not_lowered_beneath_what_an_open_round_may_post() {
     let mut ledger = postable(1, None);
-    let none = Quota { postings: 0, ..QUOTA };
+    let none = Quota {
+        postings: 0,
+        ..QUOTA
+    };
     let quotas = Vec::from_iter((0..BIDDERS).map(|number| (party(number), none)));
-    let small = Some(Capacity { auctions: 1, ..CAPACITY });
+    let small = Some(Capacity {
+        auctions: 1,
+        ..CAPACITY
+    });
     assert_not_now(limit(&mut ledger, small, &quotas), "may be posted");
     limit(&mut ledger, None, &quotas).unwrap();
     assert_not_now(limit(&mut ledger, small, &[]), "may be posted");
@@ -133,13 +176,27 @@ fn a_capacity_is_not_lowered_beneath_what_an_open_round_may_post() {
 #[test]
 fn one_intake_shard_takes_no_more_than_four_capacities() {
     let mut ledger = postable_with(16, None, Quota { bids: 1, ..QUOTA }, |_| {});
-    let with = |bids, postings| [(party(2), Quota { bids, postings, ..QUOTA })];
+    let with = |bids, postings| {
+        [(
+            party(2),
+            Quota {
+                bids,
+                postings,
+                ..QUOTA
+            },
+        )]
+    };
     // Either would fit each clearing shard.
     let refusal = limit(&mut ledger, None, &with(CAPACITY.bids / 4 + 1, 0));
     assert_not_now(refusal, "one intake shard");
     let refusal = limit(&mut ledger, None, &with(1, 4 * CAPACITY.auctions + 1));
     assert_not_now(refusal, "one intake shard");
-    limit(&mut ledger, None, &with(CAPACITY.bids / 4, 4 * CAPACITY.auctions)).unwrap();
+    limit(
+        &mut ledger,
+        None,
+        &with(CAPACITY.bids / 4, 4 * CAPACITY.auctions),
+    )
+    .unwrap();
 }
 
 /// With room for so many keys more than are kept for the posters.
@@ -151,9 +208,18 @@ fn with_keys(spare: u64) -> Ledger {
 #[test]
 fn posted_and_listed_keys_of_state_share_one_capacity() {
     let mut ledger = with_keys(1);
-    let one_posting = Quota { postings: 1, ..QUOTA };
-    assert_not_now(enact(&mut ledger, admit(party(9), one_posting)), "keys of persistent state");
-    assert_not_now(list(&mut ledger, 0, vec![load(9, 0), load(9, 1)]), "keys of persistent state");
+    let one_posting = Quota {
+        postings: 1,
+        ..QUOTA
+    };
+    assert_not_now(
+        enact(&mut ledger, admit(party(9), one_posting)),
+        "keys of persistent state",
+    );
+    assert_not_now(
+        list(&mut ledger, 0, vec![load(9, 0), load(9, 1)]),
+        "keys of persistent state",
+    );
     list(&mut ledger, 0, vec![load(9, 0)]).unwrap();
 
     // Every party brings new keys in every round, and gets all that were kept for it.
@@ -176,7 +242,10 @@ fn a_revoked_posters_room_for_keys_is_not_given_twice() {
     let mut ledger = with_keys(1);
     revoke(&mut ledger, 0);
     enact(&mut ledger, admit(party(9), QUOTA)).unwrap();
-    assert_eq!(post(&mut ledger, 0, &lanes(0, 0..2)), [Listed(0), TooManyKeys]);
+    assert_eq!(
+        post(&mut ledger, 0, &lanes(0, 0..2)),
+        [Listed(0), TooManyKeys]
+    );
 }
 
 /// As its bids count in the rounds that were open, if their sheets are in the agreed set.
@@ -233,7 +302,11 @@ fn a_snapshot_with_postings_that_no_log_leads_to_is_refused() {
     assert!(!is_taken(&|it| with_collection(it, 0, 2)));
     assert!(!is_taken(&|it| with_collection(it, 1, 1)));
     for round in [0, 5, u64::MAX] {
-        assert!(!is_taken(&|it| it.deployments[1].postings.last_listed_round = round));
+        assert!(!is_taken(&|it| it.deployments[1]
+            .postings
+            .last_listed_round = round));
     }
-    assert!(!is_taken(&|it| it.deployments[0].postings.last_listed_round = 1));
+    assert!(!is_taken(&|it| it.deployments[0]
+        .postings
+        .last_listed_round = 1));
 }
