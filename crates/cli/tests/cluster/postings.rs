@@ -175,7 +175,7 @@ fn a_shipper_that_has_posted_with_its_terms_need_not_be_there_for_the_auction() 
         ))
     };
     look_at_the_round(&cluster, "shipper-1");
-    assert_fails(post(1, -1), "in `terms`");
+    assert_fails(post(1, -1), "in `terms.reserve`");
     let offer = r#"post 1 {"miles":100} --inputs {"offers":{"linehaul":1,"fuel":1,"transit":1}}"#;
     assert_fails(shipper(offer), "`offers` is not an input of this party's");
     let said = post(1, 1).arg("--round=2").fails();

@@ -246,11 +246,9 @@ impl WindowTask {
                 .view()
                 .deployment(server.deployment)
                 .close_of(self.window);
-            let changed = worker.view.until(|view| {
-                view.deployment(server.deployment)
-                    .close_of(self.window)
-                    != close
-            });
+            let changed = worker
+                .view
+                .until(|view| view.deployment(server.deployment).close_of(self.window) != close);
             let wake_intake_driver = async {
                 worker.host.sleep_until_wall_clock(close).await;
                 self.mailbox.intake_driver.send(IntakeEvent::Due).ok();

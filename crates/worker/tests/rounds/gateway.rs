@@ -207,12 +207,13 @@ fn each_bad_sheet_gets_its_reason_from_whichever_sibling_serves_it() {
                 caller.submit(caller.sheet(unlisted, 1)).await,
                 Err(Refusal::UnknownAuction(unlisted))
             );
-            for version in 1..=3 {
+            // These are withdrawals, which have room for as many sheets again as the quota of three.
+            for version in 1..=6 {
                 assert!(caller.submit(caller.sheet(auction, version)).await.is_ok());
             }
             assert_eq!(
-                caller.submit(caller.sheet(auction, 4)).await,
-                Err(Refusal::OverSheetQuota(3))
+                caller.submit(caller.sheet(auction, 7)).await,
+                Err(Refusal::OverSheetQuota(6))
             );
         }
     });
