@@ -226,6 +226,7 @@ impl AgentContext {
         tokio::select! {
             biased;
             never = bidder.client.stay_ready() => match never {},
+            never = bidder.recall_references() => match never {},
             name = bidder.offer_successor(config) => Ok(name),
             Err(error) = bidder.place_standing_bids() => Err(error),
         }

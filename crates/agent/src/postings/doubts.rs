@@ -5,7 +5,7 @@
 
 use super::{Posting, sending::ReadPosting};
 use crate::{
-    bidder::{Bidder, ListSource},
+    bidder::Bidder,
     problem::{Complaint, Doubt, Problem},
 };
 use bulkhead_language::{interface::Shape, table};
@@ -14,6 +14,7 @@ use bulkhead_protocol::ledger::OPEN_ROUNDS;
 use serde_json::Value;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     sync::Arc,
 };
 
@@ -40,7 +41,7 @@ impl Bidder {
             futures::future::try_join_all(rounds).await?;
         }
         let standing = self
-            .postings_in_folder(round)
+            .known_postings(round)
             .await?
             .into_iter()
             .filter(Posting::may_run);
@@ -102,6 +103,15 @@ impl Bidder {
         Err(Problem::in_doubt(reason, doubts, complaints))
     }
 
+    /// Reads the archive at the start, so that the first posting does not wait for that.
+    pub(crate) async fn recall_references(&self) -> Infallible {
+        if self.may_post() {
+            let round = self.calendar().open.round;
+            self.other_rounds_with(round, &BTreeSet::new()).await.ok();
+        }
+        std::future::pending().await
+    }
+
     /// For each of these references, the latest other round in which its auction may run or have run.
     async fn other_rounds_with(
         &self,
@@ -128,7 +138,7 @@ impl Bidder {
         }
         // A round's postings are archived before its own results are.
         let is_final = round < self.awaited.borrow().round;
-        let postings = self.postings(round, ListSource::Unchecked).await?;
+        let postings = self.known_postings(round).await?;
         let running = postings.iter().filter(|it| it.may_run());
         let references: Arc<[u64]> = running.map(|it| it.reference).collect();
         if is_final {

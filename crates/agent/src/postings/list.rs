@@ -34,7 +34,7 @@ fn by_auction(listed: impl Iterator<Item = Posted>) -> OwnAuctions {
 }
 
 impl Bidder {
-    fn may_post(&self) -> bool {
+    pub(super) fn may_post(&self) -> bool {
         self.client.program().form.may_post(self.client.party())
     }
 
@@ -128,36 +128,44 @@ impl Bidder {
         if let Some(archived) = self.archive.postings(round).await {
             return Ok(archived);
         }
-        if let ListSource::Operators = source {
-            self.catch_up_on_postings(round).await?;
-        }
-        Ok(self.postings_in_folder(round).await?)
+        let listed = match source {
+            ListSource::Operators => self.catch_up_on_postings(round).await?,
+            ListSource::Unchecked => self.known_outcomes(round).unwrap_or_default(),
+        };
+        let postings = self.describe_postings(round, &listed).await?;
+        // The next process on this folder must not judge anew what this one has told.
+        self.client.flush().await.map_err(anyhow::Error::from)?;
+        Ok(postings)
     }
 
-    /// Postings travel in the round before their own, and their inputs in that one.
-    pub(super) async fn catch_up_on_postings(&self, round: u64) -> Result<(), Problem> {
-        let Some(window) = self
+    /// Postings travel in the round before their own, and their inputs in that one. Gives their outcomes.
+    pub(super) async fn catch_up_on_postings(&self, round: u64) -> Result<Arc<[Posted]>, Problem> {
+        if let Some(window) = self
             .client
             .posting_window(round)
             .filter(|_| self.may_post())
-        else {
-            return Ok(());
-        };
-        let both = futures::future::try_join(self.catch_up(window.round), self.catch_up(round));
-        self.host
-            .timeout(TIMEOUT, both)
-            .await
-            .ok_or_else(Problem::unreachable)??;
-        self.outcomes(round).await?;
-        Ok(())
+        {
+            let both = futures::future::try_join(self.catch_up(window.round), self.catch_up(round));
+            self.host
+                .timeout(TIMEOUT, both)
+                .await
+                .ok_or_else(Problem::unreachable)??;
+        }
+        self.outcomes(round).await
     }
 
-    pub(super) async fn postings_in_folder(&self, round: u64) -> Result<Vec<Posting>> {
+    /// All that the agent has of a round, for its own use.
+    pub(super) async fn known_postings(&self, round: u64) -> Result<Vec<Posting>> {
+        if let Some(archived) = self.archive.postings(round).await {
+            return Ok(archived);
+        }
+        self.describe_postings(round, &self.known_outcomes(round).unwrap_or_default())
+            .await
+    }
+
+    async fn describe_postings(&self, round: u64, listed: &[Posted]) -> Result<Vec<Posting>> {
         let own = self.client.own_postings(round).await?;
-        // The next process on this folder must not judge anew what this one has told.
-        self.client.flush().await?;
-        let listed = self.known_outcomes(round).unwrap_or_default();
-        Ok(describe(&self.client, round, &own, &listed))
+        Ok(describe(&self.client, round, &own, listed))
     }
 
     /// For the round after one that is over. Operators forget the outcomes a few rounds later.
@@ -168,11 +176,17 @@ impl Bidder {
         }
         // No result of that round can come before its listing, so this wait delays none.
         self.client.await_postings(round).await;
-        while self.outcomes(round).await.is_err() {}
-        let mut postings = self.postings_in_folder(round).await?;
-        if postings.is_empty() {
+        let listed = loop {
+            if let Ok(listed) = self.outcomes(round).await {
+                break listed;
+            }
+        };
+        if listed.is_empty() && self.client.own_postings(round).await?.is_empty() {
             return Ok(());
         }
+        // The outcomes settle what has counted. This only adds what another folder has signed.
+        self.catch_up_on_postings(round).await.ok();
+        let mut postings = self.describe_postings(round, &listed).await?;
         for posting in &mut postings {
             posting.give_up();
         }

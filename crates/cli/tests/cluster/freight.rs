@@ -109,6 +109,9 @@ fn loads_are_awarded_in_dollars_and_only_the_shipper_learns_the_backup() {
     let (status, problem) = upload(dearer, 1, "0,0,1.650,0,30,Van,45000,2027-03-01\n");
     assert_eq!(status, 422);
     let complaint = problem["rows"][0]["error"].to_string();
+    assert!(complaint.contains("in `linehaul`: the point in 1.650 may mark thousands"));
+    let (_, problem) = upload(dearer, 1, "0,0,1650.005,0,30,Van,45000,2027-03-01\n");
+    let complaint = problem["rows"][0]["error"].to_string();
     assert!(complaint.contains("in `linehaul`: expected 0.00 to 42949672.95 dollars"));
     // A limit on trucks is for the whole round, and goes with its first auction.
     let (status, problem) = upload(dearer, 2, "1,5\n");
@@ -146,7 +149,7 @@ fn loads_are_awarded_in_dollars_and_only_the_shipper_learns_the_backup() {
     assert_eq!(weight["description"], "What it weighs.");
     let openapi = shipper.ask("GET /openapi.json", "").1.to_string();
     assert_eq!(openapi.matches("/schemas/PostedParameters").count(), 3);
-    let request = "POST /v1/rounds/1/postings?wait_ms=300000";
+    let request = "POST /v1/rounds/1/postings?wait_ms=300000&unusual=true";
     assert_eq!(shipper.upload(request, POSTING).0, 200);
 
     close(&cluster, "freight");
