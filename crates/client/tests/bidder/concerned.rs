@@ -1,12 +1,13 @@
 //! A party is told how an auction ends, even if it has no bid in that window, and is not
 //! told of auctions that do not concern it.
 
-use crate::{A_WHILE, exchange::*, test_with_four_shards_too};
+use crate::{A_WHILE, exchange::*, test_with, test_with_four_shards_too};
 use bulkhead_client::{Client, Ending, Fate, Focus, Order};
 use bulkhead_primitives::Window;
+use bulkhead_protocol::bidder::Reply;
 use futures::future::join_all;
 use serde_json::{Value as Json, json};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 const STAGES: &str = "
 committee 7 tolerating 2;
@@ -236,5 +237,30 @@ fn readers_of_one_old_window_at_once_have_the_same_auctions() {
                 "a reader was told of auctions that do not concern it"
             );
         }
+    });
+}
+
+/// For a while every operator's workers for all shards but the first are silent.
+#[test]
+fn an_answer_says_nothing_of_the_shards_that_it_names_as_absent() {
+    let setup = Setup {
+        shards: 3,
+        ..Setup::default()
+    };
+    test_with(setup, |exchange| async move {
+        let clock = exchange.world.clone();
+        let until = clock.now() + A_WHILE;
+        let first_shard_only: Lie = Arc::new(move |_, mut reply| {
+            if let Reply::Results(answer) = &mut reply
+                && clock.now() < until
+            {
+                answer.absent = vec![1, 2];
+                answer.parts.retain(|(index, _)| *index == 0);
+            }
+            Some(reply)
+        });
+        let shipper = exchange.client_hearing(SHIPPER, first_shard_only).await;
+        assert_eq!(exchange.results(&shipper).await.len(), AUCTIONS);
+        assert!(exchange.world.now() >= until);
     });
 }
