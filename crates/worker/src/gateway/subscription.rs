@@ -72,12 +72,7 @@ fn announce_revocations(gateway: &Gateway, before: &FeedState, now: &FeedState) 
         let old = before.ledger.deployment(new.id);
         old.is_some_and(|old| std::ptr::eq(old.admissions(), new.admissions()))
     };
-    if now
-        .ledger
-        .deployments()
-        .into_iter()
-        .all(|it| is_unchanged(it))
-    {
+    if now.ledger.deployments().iter().all(is_unchanged) {
         return;
     }
     for account in gateway.accounts.lock().values() {
