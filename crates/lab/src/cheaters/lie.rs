@@ -46,7 +46,7 @@ impl Meddler for Lie {
             Message::Note(Note::Vouching(_, VouchingMessage::Vote(vote))) => {
                 vote.statement.pads = Digest::ZERO;
                 if let Some(signed) = insider.sign(vote.statement.clone()) {
-                    *vote = signed;
+                    **vote = signed;
                 }
             }
             Message::Note(Note::VoucherPage(_, Some(page))) => falsify_voucher(page),

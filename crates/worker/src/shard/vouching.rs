@@ -40,7 +40,7 @@ pub enum Message {
         page: u32,
         column: Column,
     },
-    Vote(Signed<Voucher>),
+    Vote(Box<Signed<Voucher>>),
 }
 
 /// A peer has one place in the inbox for each, so no peer can crowd out another.
@@ -271,7 +271,7 @@ impl Draft {
             }
             Message::Vote(vote) => {
                 if vote.signer == from && vote.verify(&self.server.worker.roster) {
-                    self.votes.insert(from, vote);
+                    self.votes.insert(from, *vote);
                 }
             }
         }
@@ -295,7 +295,11 @@ impl Draft {
                 });
             }
         }
-        answers.extend(self.votes.get(&worker.me).cloned().map(Message::Vote));
+        answers.extend(
+            self.votes
+                .get(&worker.me)
+                .map(|vote| Message::Vote(vote.clone().into())),
+        );
         allowance.charge(ANSWER_BYTES, now);
         for answer in answers {
             let frame = codec::encode(&self.note(answer));
@@ -321,7 +325,7 @@ impl Draft {
             program: self.program,
             pads: self.leaves.root(),
         });
-        let note = self.note(Message::Vote(vote.clone()));
+        let note = self.note(Message::Vote(vote.clone().into()));
         self.server.counterparts.broadcast(codec::encode(&note));
         self.votes.insert(worker.me, vote);
         false
