@@ -40,7 +40,8 @@ struct Groups {
 struct Group {
     /// By serial number, and so from the oldest.
     open: BTreeMap<u64, Open>,
-    count_max: usize,
+    /// Asked each time, since the limit on open files can be lowered while the agent runs.
+    count_max: fn() -> usize,
 }
 
 struct Open {
@@ -62,7 +63,7 @@ pub struct Handle {
 impl Group {
     /// The descriptors of those that it displaces are free when this returns.
     fn insert(&mut self, serial: u64, open: Open) {
-        while self.open.len() >= self.count_max
+        while self.open.len() >= (self.count_max)()
             && let Some((_, oldest)) = self.open.pop_first()
         {
             oldest.waker.wake();
@@ -75,13 +76,15 @@ impl Default for Connections {
     /// The page's port has an eighth of the descriptors, and each known connection may also have a
     /// file of the archive open.
     fn default() -> Self {
-        let limit = open_file_limit();
-        Self::new(limit / 4, STRANGERS_MAX.min(limit / 16))
+        Self::new(
+            || open_file_limit() / 4,
+            || STRANGERS_MAX.min(open_file_limit() / 16),
+        )
     }
 }
 
 impl Connections {
-    pub fn new(known_max: usize, strangers_max: usize) -> Self {
+    pub fn new(known_max: fn() -> usize, strangers_max: fn() -> usize) -> Self {
         let group = |count_max| Group {
             open: BTreeMap::new(),
             count_max,
@@ -197,7 +200,7 @@ mod tests {
     /// Finding 279.
     #[tokio::test]
     async fn only_the_oldest_is_closed_and_its_task_ends() {
-        let connections = Connections::new(2, 1);
+        let connections = Connections::new(|| 2, || 1);
         let (mut oldest, mut its_program) = connect(&connections, Peer::Known);
         // One that has ended takes no room.
         drop(connect(&connections, Peer::Known));
@@ -215,7 +218,7 @@ mod tests {
 
     #[tokio::test]
     async fn strangers_displace_only_strangers_and_colleagues_count_with_programs() {
-        let connections = Connections::new(2, 2);
+        let connections = Connections::new(|| 2, || 2);
         let mut program = connect(&connections, Peer::Known);
         let mut colleague = connect(&connections, Peer::Stranger);
         colleague.0.handle().mark_known();

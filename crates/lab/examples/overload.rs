@@ -104,6 +104,10 @@ fn assert_floods_cost_little(rounds: u64, hop: Duration, wait_max: Duration) {
         staged.took("cheated: overloaded its peers"),
         2 * CHEATERS.len() as u64
     );
+    assert_eq!(
+        staged.took("flood-got-a-rescue") > 0,
+        rounds == OVERLOAD_KINDS
+    );
     let waits: Vec<Duration> = waits.lock().values().copied().collect();
     println!("at {hop:?} a hop, the waits under each kind of flood were {waits:.2?}");
     assert_eq!(waits.len() as u64, rounds);

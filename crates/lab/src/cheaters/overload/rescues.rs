@@ -31,7 +31,7 @@ pub fn flood(insider: &Insider, window: Window) -> Vec<Task> {
                 {
                     link.sender.send(greeting.clone());
                     if link.receiver.recv().await.is_some() {
-                        tracing::debug!(path = "flooded-with-rescues");
+                        tracing::info!(path = "flood-got-a-rescue");
                     }
                 }
                 period.await;
