@@ -334,7 +334,7 @@ fn about_vouching(insider: &Insider, Aim { shard, peer, .. }: Aim) -> Option<Vec
         column: vec![Digest::ZERO; PAGE_RECIPIENTS],
     };
     let question = note(VouchingMessage::Want { page: Some(0) }).encode();
-    let vote = note(VouchingMessage::Vote(vote)).encode();
+    let vote = note(VouchingMessage::Vote(Box::new(vote))).encode();
     let mut frames = vec![note(column).encode()];
     for _ in 0..NOTES_A_VOLLEY / 4 {
         frames.extend([question.clone(), vote.clone()]);
