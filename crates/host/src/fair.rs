@@ -115,6 +115,13 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
         self.share_of = share_of;
     }
 
+    /// Whether any of the sender's items had arrived by the last [`Self::recv`], and still wait.
+    pub fn has_backlog(&self, sender: Sender) -> bool {
+        self.lanes
+            .get(&sender)
+            .is_some_and(|lane| !lane.items.is_empty())
+    }
+
     /// Adds an item of the reader's own, which then waits for its turn like any other.
     pub fn push(&mut self, item: Item) {
         self.end_turn();

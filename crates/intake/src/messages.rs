@@ -77,7 +77,9 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Heartbeat(_) | Self::Sealed(_) | Self::Ack(_) => Lane::Close,
-            Self::WantGrant(_) | Self::Answer(..) | Self::WantFacts(_) | Self::Facts(_) => Lane::Appeals,
+            Self::WantGrant(_) | Self::Answer(..) | Self::WantFacts(_) | Self::Facts(_) => {
+                Lane::Appeals
+            }
             Self::Page { .. }
             | Self::WantPage { .. }
             | Self::Sheets(_)

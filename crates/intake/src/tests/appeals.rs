@@ -381,6 +381,38 @@ fn an_appeal_for_terms_gets_a_range_only_if_five_grant() {
     }
 }
 
+/// Operator 0 is away and the cheaters are silent, so four workers each ask those three for 30 s.
+#[test]
+fn an_open_appeal_is_passed_on_with_backoff() {
+    let mut rush = Rush::new(silent);
+    rush.bench.nodes[0].is_up = false;
+    let appeal = rush.appeal(0, 0, 5);
+    let mut asked = Vec::new();
+    for _ in 0..300 {
+        rush.send(&appeal);
+        asked.push(rush.tick());
+    }
+    assert_eq!(asked[0], 4 * 7);
+    let times = |ticks: &[usize]| ticks.iter().filter(|it| **it > 0).count();
+    // Without backoff it would be 7 and 100.
+    assert_eq!([times(&asked[..20]), times(&asked)], [5, 17]);
+}
+
+/// No quorum will ever grant it, but its bidder has gone.
+#[test]
+fn an_abandoned_appeal_moves_the_close_once_and_does_not_keep_the_shard_suspended() {
+    let mut rush = Rush::new(silent);
+    rush.bench.nodes[0].is_up = false;
+    let appeal = rush.appeal(0, 0, 5);
+    rush.send(&appeal);
+    while rush.bench.ledger.seals(SHARD).is_empty() {
+        assert!(rush.elapsed < 2 * LEAD, "the shard does not close");
+        rush.tick();
+    }
+    // The schedule itself counts as the first.
+    assert_eq!(rush.bench.ledger.deployments()[0].moves().total(), 2);
+}
+
 /// Finding 264. Operator 0 is away.
 #[test]
 #[should_panic(expected = "the bidder has no range, and there is no close to move")]

@@ -323,3 +323,23 @@ fn every_saved_sheet_is_agreed_by_five_who_go_on_from_current_disks() {
     }
     assert!(saved_in_all > 50, "{saved_in_all} saved");
 }
+
+/// Operators 0 and 1 have the sheet, and lack a third sighting for a minute.
+#[test]
+fn requests_for_sightings_back_off_and_spare_the_peer_that_has_answered() {
+    let mut bench = Bench::new(0);
+    let sheet = bench.sheet(0, 1);
+    bench.send(&sheet, 0..2);
+    bench.deliver();
+    let mut asked = [0; 7];
+    for _ in 0..600 {
+        bench.nodes[0].intake.tick(&bench.ledger);
+        for effect in bench.nodes[0].intake.effects() {
+            if let Effect::ToPeer(peer, Message::WantSightings(_)) = effect {
+                asked[peer.index()] += 1;
+            }
+        }
+    }
+    // Without backoff it would be 200.
+    assert_eq!(asked, [0, 0, 29, 29, 29, 29, 29]);
+}

@@ -7,6 +7,7 @@
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 mod one_close;
+mod overload;
 
 use bulkhead_devnet::local::Node;
 use bulkhead_intake::{Message as Intake, OutageStatus};

@@ -53,7 +53,11 @@ impl ShardServer {
         };
         if let Answer::Granted(grant) = &answer {
             self.known_grants.add(appeal.party, &appeal.wanted);
-            keep(&mut self.signed_answers.lock().grants, appeal.party, grant.clone());
+            keep(
+                &mut self.signed_answers.lock().grants,
+                appeal.party,
+                grant.clone(),
+            );
         }
         self.known_grants
             .answer_appeal_when_synced((asker, window, appeal.party), answer);
@@ -96,7 +100,11 @@ impl ShardServer {
             let held = seeds.pad_keys(deployment.id, appeal.party);
             Signed::new(appeal.answer(&calendar, &held, roster), roster, *me, key)
         });
-        keep(&mut self.signed_answers.lock().facts, appeal.party, facts.clone());
+        keep(
+            &mut self.signed_answers.lock().facts,
+            appeal.party,
+            facts.clone(),
+        );
         let facts = Box::new(facts);
         if asker == *me {
             mailbox

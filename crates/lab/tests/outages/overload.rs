@@ -1,0 +1,171 @@
+//! Bidders send more sheets than the workers can take. That is no outage.
+//!
+//! The workers' cores are slowed down, so that a load which the simulator can afford is too much. All
+//! times are virtual, and the same on every machine.
+
+use super::*;
+use bulkhead_client::{Client, Config, Fate, Order};
+use bulkhead_lab::simulate::Exchange;
+use bulkhead_primitives::{Party, Window};
+use futures::future::join_all;
+
+const TENDER: &str = include_str!("../../../../examples/tender.bh");
+const CARRIERS: u32 = 60;
+/// A worker then takes about 1,500 sheets a second.
+const SLOWER_BY: u32 = 20;
+/// The load ends so long before the close.
+const LAST_SHEET: f64 = 0.5;
+
+/// What the workers have sent each other.
+#[derive(Clone, Default)]
+struct Traffic(Arc<Mutex<Counts>>);
+
+#[derive(Debug, Default)]
+struct Counts {
+    /// Ids in sightings, for each recipient.
+    sighted: usize,
+    /// Ids in requests for sightings, for each recipient.
+    wanted: usize,
+}
+
+impl Meddler for Traffic {
+    fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+        match &message {
+            Message::Note(Note::Intake(_, Intake::Sighting(group))) => {
+                self.0.lock().sighted += group.ids.len();
+            }
+            Message::Note(Note::Intake(_, Intake::WantSightings(ids))) => {
+                self.0.lock().wanted += ids.len();
+            }
+            _ => {}
+        }
+        vec![message]
+    }
+}
+
+/// A second process of the party amends one bid at a steady pace, each time in a sheet of its own.
+async fn amend(clock: &Clock<'_>, exchange: &Exchange, party: Party, seconds: f64, sheets: u32) {
+    let cluster = clock.cluster;
+    let history = cluster.history.clone();
+    let committee = cluster.scenario.committee;
+    let config = Config {
+        engine: Some(exchange.engine.clone()),
+        observer: Some(Arc::new(move |_, event| history.observe(event, committee))),
+        ..Config::new(
+            cluster.contacts.clone(),
+            exchange.program.name.clone(),
+            exchange.keys[&party].clone(),
+        )
+    };
+    let host = cluster
+        .world
+        .machine(&format!("load-{}", party.number))
+        .boot();
+    let client = Client::start(host, config).await.unwrap();
+    let mut tickets = Vec::new();
+    for sheet in 0..sheets {
+        let turn = f64::from(sheet) + f64::from(party.number) / f64::from(CARRIERS);
+        clock
+            .at(seconds * (turn / f64::from(sheets) - 1.0) - LAST_SHEET)
+            .await;
+        let order = Order {
+            auction: 0,
+            input: 0,
+            slot: 9,
+            version: Some(u64::from(sheet) + 1),
+            value: Some(serde_json::json!({"price": sheet})),
+        };
+        tickets.extend(client.submit(Window::first(0), vec![order]).await.unwrap());
+    }
+    for ticket in tickets {
+        ticket.verdict().await.unwrap();
+    }
+}
+
+struct Outcome {
+    staged: Staged,
+    saved: usize,
+    refused: usize,
+    /// How long after the scheduled close the last sheet had its fate.
+    last_verdict: Duration,
+    counts: Counts,
+}
+
+/// The load lasts so many seconds. `fault` runs beside it.
+fn overload(seconds: f64, sheets_each: u32, fault: impl AsyncFnOnce(&Clock)) -> Outcome {
+    let workload = Arbitrary {
+        rounds: 1,
+        auctions: 1,
+        members: CARRIERS,
+        ..Arbitrary::default()
+    };
+    let mut scenario = Scenario::calm()
+        .deploying(TENDER, |interface| workload.generate(interface))
+        .unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = PERIOD;
+    let traffic = Traffic::default();
+    let listener = traffic.clone();
+    scenario
+        .meddlers
+        .push(Box::new(move || Box::new(listener.clone())));
+    let mut fates = Vec::new();
+    let mut last_verdict = Duration::MAX;
+    let script = async |cluster: &Cluster| {
+        let clock = Clock::of(cluster).await;
+        clock.at(-12.0).await;
+        for worker in cluster.nodes().filter(|node| node.worker.is_some()) {
+            cluster.machine(&Member::Node(worker)).slow_down(SLOWER_BY);
+        }
+        // The bidders would end the run before the script has.
+        let bidder = cluster.machine(&cluster.members().pop().unwrap());
+        let hold_bidder = async {
+            clock.at(-9.0).await;
+            bidder.pause();
+        };
+        let exchange = &cluster.scenario.exchanges[0];
+        let parties = exchange.keys.keys();
+        let load = parties.map(|party| amend(&clock, exchange, *party, seconds, sheets_each));
+        tokio::join!(join_all(load), fault(&clock), hold_bidder);
+        last_verdict = cluster.world.now().since(clock.close);
+        fates.extend(cluster.history.facts().fates.values().cloned());
+        bidder.resume();
+    };
+    let staged = stage(0, scenario, script).unwrap();
+    let saved = fates.iter().filter(|fate| **fate == Fate::Saved).count();
+    let outcome = Outcome {
+        last_verdict,
+        staged,
+        saved,
+        refused: fates.len() - saved,
+        counts: std::mem::take(&mut traffic.0.lock()),
+    };
+    let Outcome {
+        saved,
+        refused,
+        last_verdict,
+        counts,
+        ..
+    } = &outcome;
+    println!("{saved} saved and {refused} refused by {last_verdict:?}, after {counts:?}");
+    outcome
+}
+
+/// For 4 s, 4,000 sheets come in each.
+#[test]
+fn under_overload_the_workers_go_on_at_full_speed_and_no_close_moves() {
+    let outcome = overload(4.0, 266, async |_| {});
+    assert_eq!(moves(&outcome.staged), []);
+    assert!(outcome.refused > outcome.saved, "that was no overload");
+    assert!(outcome.saved > 4 * 1_200);
+    // Each of seven operators tells six others of a sheet once.
+    let Counts { sighted, wanted } = outcome.counts;
+    assert!(sighted + wanted < 2 * 7 * 6 * outcome.saved);
+    assert!(outcome.last_verdict < Duration::from_secs(3));
+}
+
+#[test]
+fn a_real_outage_under_overload_still_moves_the_close() {
+    let outcome = overload(4.0, 150, async |clock| pause(clock, 0..3, -3.0..1.0).await);
+    assert_eq!(moves(&outcome.staged).len(), 1);
+    assert_eq!(outcome.refused, 0);
+}
