@@ -1,6 +1,6 @@
 //! Work takes virtual time on a machine that charges for it, and a fair queue shares that time out.
 
-use bulkhead_host::FairQueue;
+use bulkhead_host::{FairQueue, Share};
 use bulkhead_primitives::work::{self, Work};
 use bulkhead_simulator::Simulation;
 use std::time::Duration;
@@ -107,5 +107,39 @@ fn a_capped_sender_leaves_most_of_the_time_free_and_loses_nothing() {
             7,
             "one second of work, less a burst, at an eighth of the time"
         );
+    });
+}
+
+/// A thousand bidders and one peer all have more than the reader can do.
+#[test]
+fn a_crowd_of_any_size_leaves_another_sender_its_share_and_the_first_turn() {
+    const PEER: u32 = 1000;
+    Simulation::new(0).run(async |world| {
+        world.machine("a").charge_for_work();
+        let host = world.machine("a").boot();
+        let (sender, arrivals) = mpsc::unbounded_channel();
+        for name in (0..PEER).cycle().take(10_000).chain([PEER; 2000]) {
+            sender.send(name).unwrap();
+        }
+        let mut queue = FairQueue::new(&host, arrivals, |name| *name);
+        queue.set_shares(|name| {
+            if *name == PEER {
+                Share::One
+            } else {
+                Share::Crowd
+            }
+        });
+        let reader = host.spawn(async move {
+            let mut served = Vec::new();
+            for _ in 0..5000 {
+                served.push(queue.recv().await);
+                work::charge(Work::Verify, 1);
+            }
+            served
+        });
+        let served = reader.await;
+        assert_eq!(served[0], PEER);
+        let peers_turns = served.iter().filter(|name| **name == PEER).count();
+        assert!((950..=1050).contains(&peers_turns), "{peers_turns}");
     });
 }
