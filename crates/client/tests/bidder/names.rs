@@ -3,6 +3,7 @@
 use crate::{A_WHILE, deaf_to_receipts, exchange::*, set_reserves, test, test_with, won};
 use bulkhead_client::{Client, Error, Fate, Focus, Order, RequestName};
 use bulkhead_protocol::{limits::Quota, sheet::Refusal};
+use bulkhead_simulator::LinkConditions;
 use futures::future::join_all;
 use std::time::Duration;
 
@@ -107,30 +108,41 @@ fn repeats_that_overtake_each_other_share_one_sheet() {
     });
 }
 
-/// The power fails before the sync, so the disk may have the name without its sheet.
+/// The power fails between the two records, and so before the sheet could be sent.
 #[test]
-fn a_name_is_never_kept_without_its_sheet() {
-    const REQUESTS: usize = 40;
+fn a_name_whose_sheet_has_not_reached_the_disk_is_free_again() {
     test(async |exchange| {
         let machine = exchange.machine(CARRIER);
-        let mut carrier = exchange.client(CARRIER).await;
-        for number in 0..REQUESTS {
-            let name = number.to_string();
-            carrier.get_ready(0, &[0]).await;
-            carrier.take_stock(WINDOW).await;
-            machine.set_sync_delay(Duration::from_secs(1));
-            let named = Some(RequestName::new(&name));
-            let submitting = carrier.submit_named(WINDOW, named, vec![offer(0, 400)]);
-            submitting.await.unwrap();
-            exchange.world.sleep(Duration::from_millis(100)).await;
-            machine.crash();
-            machine.set_sync_delay(Duration::ZERO);
+        let carrier = exchange.client(CARRIER).await;
+        carrier.get_ready(0, &[0]).await;
+        carrier.take_stock(WINDOW).await;
+        machine.set_weather(Some(LinkConditions {
+            loss: 1.0,
+            ..LinkConditions::CALM
+        }));
+        let name = Some(RequestName::new("a"));
+        let submitting = carrier.submit_named(WINDOW, name, vec![offer(0, 400)]);
+        submitting.await.unwrap();
+        carrier.flush().await.unwrap();
+        machine.crash();
+        machine.set_weather(None);
 
-            carrier = exchange.client(CARRIER).await;
-            let fates = send_named(&carrier, &name, vec![offer(0, 400)]).await;
-            assert!(matches!(fates[..], [(Fate::Saved, _)]), "{fates:?}");
+        let host = machine.boot();
+        let mut journals = host.journals().await.unwrap().into_iter();
+        let of_round = journals.find(|it| it.starts_with("bids-")).unwrap();
+        let (_, records) = host.open_journal(&of_round).await.unwrap();
+        assert_eq!(records.len(), 2);
+        host.destroy_journal(&of_round).await.unwrap();
+        let (mut journal, _) = host.open_journal(&of_round).await.unwrap();
+        journal.append(records[0].clone());
+        journal.sync().await.unwrap();
+
+        for is_repeat in [false, true] {
+            machine.crash();
+            let carrier = exchange.client(CARRIER).await;
+            let fates = send_named(&carrier, "a", vec![offer(0, 400)]).await;
+            assert_eq!(fates, [(Fate::Saved, is_repeat)]);
         }
-        assert_eq!(sheets_at_operators(&exchange, CARRIER).await, REQUESTS);
     });
 }
 
