@@ -46,4 +46,6 @@ A peer's notes had one allowance, so fetched sheets or repeated appeals could ha
 
 ## Not done
 
+In some runs one or two workers still suspended themselves at the close, and then sealed with no move.
+
 Heartbeats still share a link with fetched sheets. Workers give no credit to bidders, so sheets wait in the order of the parties' turns, and a small party is late only if its own turn is. Admission does not yet bound a rate.

@@ -180,7 +180,7 @@ impl OneClose {
             if cell.views.last() != Some(&view) {
                 cell.views.push(view);
             }
-            let slowest = cell.workers[..3].iter().map(|it| it.at).min().unwrap();
+            let slowest = cell.workers[..3].iter().map(|it| it.at).min().unwrap_or(0);
             cell.views.drain(..slowest as usize);
             for worker in &mut cell.workers[..3] {
                 worker.at -= slowest;
