@@ -39,4 +39,4 @@ So does a bid that the operators refuse after the agent has signed it, which [57
 
 ## Tests
 
-`clicks.test.js`. Each mend was taken out of the page in turn, or the agent's question was answered in advance, and its test failed.
+`clicks.test.js`. For each finding, its mend was taken out of the page, or the agent's question was answered in advance, and its test failed. Not every lesser case was tried that way.
