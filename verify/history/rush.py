@@ -71,6 +71,7 @@ def milliseconds(spans_us: list[int]) -> str:
 def report(history: Path, samples: list[Sample]) -> None:
     closes: dict[int, int] = {}
     sheets: dict[str, dict[str, Any]] = defaultdict(dict)
+    results: dict[int, list[int]] = defaultdict(list)
     repeats = 0
     with open(history) as lines:
         for event in map(json.loads, lines):
@@ -78,6 +79,8 @@ def report(history: Path, samples: list[Sample]) -> None:
                 closes[event["round"]] = event["close_us"]
             elif event["event"] in ("placed", "sent", "saved"):
                 sheets[event["sheet"]].setdefault(event["event"], event)
+            elif event["event"] == "published":
+                results[event["round"]].append(event["at_us"])
             elif event["event"] == "resent":
                 repeats += len(event["sheets"])
     for number, close_us in sorted(closes.items()):
@@ -89,7 +92,8 @@ def report(history: Path, samples: list[Sample]) -> None:
         close = close_us / 1e6
         print(
             f"round {number}: late {late} of {len(of_round)}; last second: {len(last)} due, sent after {milliseconds(lags)} ms, "
-            f"saved after {milliseconds(waits)} ms, cores {busy_cores(samples, close - 1, close)}; before: {busy_cores(samples, close - 4, close - 1)}"
+            f"saved after {milliseconds(waits)} ms, cores {busy_cores(samples, close - 1, close)}; before: {busy_cores(samples, close - 4, close - 1)}; "
+            f"results after {milliseconds([at_us - close_us for at_us in results[number]])} ms"
         )
     print(f"{repeats} repeats")
 
