@@ -11,7 +11,9 @@ Of 46 rules that were written for earlier releases, 33 were refused for that alo
 | Wrap every comment at 80 columns | `fmt --check` would fail on every rule that passes today, and each deployed source would differ from its file |
 | **Wrap just the comments that used to be refused** | The test for which those are stays |
 
-`fmt`, `compile --emit bundle` and every deployment wrap them. Agents, proofs and the comparison of two versions all show the deployed source, so they needed no change. A program's hash does not depend on its comments.
+`fmt`, `compile --emit bundle` and every deployment wrap them. Agents, proofs and the comparison of two versions all show the deployed source, so they needed no change.
+We assumed that a program's hash does not depend on its comments, and deployed the wrapped text with the hash of the author's. The operators declined it: the hash covers where each part stands.
+`admin deploy`, `compile --emit hash` and `explain` now all give that of the wrapped text.
 A string cannot be wrapped, so its rule stays.
 
 **Cost.** An administrator who reads a stranger's file with `cat` is no longer protected by `check`. The manual says to read the bundle. The lines that an agent cites are those of the wrapped source.

@@ -1,7 +1,7 @@
 use crate::{
     cost::{self, FORECAST_ERROR},
     files, print, print_line,
-    rule::{RuleFile, Selection, split},
+    rule::{RuleFile, Selection, as_deployed, split},
     values::seconds,
 };
 use anyhow::Result;
@@ -55,7 +55,9 @@ pub fn run(
     let rule = RuleFile::read(&file)?;
     let split = split(rule.source(), selection.options())?;
     let mut explanation = split.explain(rule.source());
-    let engine = Engine::new(Arc::new(split.project()));
+    let (_, deployed) = as_deployed(rule.source(), &split, selection.options())?;
+    explanation.hash = deployed.hash();
+    let engine = Engine::new(Arc::new(deployed));
     let cost = cost::of_mean_round(&engine, auctions as usize, bids as usize, members.into());
     if cost.wait.total_s * (1.0 + FORECAST_ERROR) > window.as_secs_f64() {
         let verdict = if cost.wait.total_s > window.as_secs_f64() && !cost.is_upper_bound {

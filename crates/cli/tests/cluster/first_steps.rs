@@ -42,8 +42,9 @@ fn what_configure_prints_starts_a_cluster_that_deploys_a_rule_with_a_long_commen
     let lane = fs::read_to_string(example("lane")).unwrap();
     let deceiving = format!("{:.<80}let floor = 1;", "// No dumping");
     fs::write(site.path().join("lane.bh"), format!("{deceiving}\n{lane}")).unwrap();
-    // The operators compile the wrapped source, and approve it only if it has the author's hash.
-    assert!(here("admin deploy lane.bh").succeeds().contains("deployed"));
+    let deployed = here("admin deploy lane.bh --for-rtt-ms 60 --for-mbit 1000").succeeds();
+    let hash = here("compile lane.bh --emit hash --for-rtt-ms 60 --for-mbit 1000").succeeds();
+    assert!(deployed.contains(hash.trim()), "{deployed}");
     let shown = here("compile lane.bh --emit bundle").succeeds();
     assert!(shown.contains("let floor = 1;") && !shown.contains(&deceiving));
 }
