@@ -1,7 +1,7 @@
 //! A link that mends itself.
 //!
 //! Frames sent while there is no connection wait for the next attempt at one, and are dropped if it
-//! fails, so a dead peer costs no memory. [`Event::Connected`] is the cue to send again what
+//! fails or takes 10 s, so a dead peer costs no memory. [`Event::Connected`] is the cue to send again what
 //! matters.
 //!
 //! A link of the kind [`LinkKind::Archive`] has a connection only while it has something to send.
@@ -17,6 +17,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
+const QUICK_ATTEMPT: Duration = Duration::from_secs(10);
 /// A connection that has taken so many frames was in use, however soon it broke.
 const BUSY_FRAMES: u64 = 64;
 /// An archive's connection ends once it has been given no frame for so long, or for twice that at most.
@@ -146,11 +147,7 @@ struct Dialler<From> {
 impl<From: Copy + Send + Sync + 'static> Dialler<From> {
     async fn run(self) {
         let Dial {
-            address,
-            key,
-            peer,
-            limits,
-            ..
+            address, limits, ..
         } = &self.dial;
         let mut random = self.host.rng();
         let mut pause = PAUSE_MIN;
@@ -160,13 +157,7 @@ impl<From: Copy + Send + Sync + 'static> Dialler<From> {
                 self.host.timeout(PAUSE_MAX, self.outbox.filled()).await;
                 continue;
             }
-            match self
-                .host
-                .backends()
-                .network
-                .connect(address, key, peer, limits.kind)
-                .await
-            {
+            match self.connect().await {
                 Ok(connection) => {
                     let start = self.host.now();
                     let taken = self.outbox.frames_taken();
@@ -192,6 +183,28 @@ impl<From: Copy + Send + Sync + 'static> Dialler<From> {
                 .timeout(rest - PAUSE_MIN / 2, self.back.notified())
                 .await;
             pause = (pause * 3 / 2).min(PAUSE_MAX);
+        }
+    }
+
+    /// The first attempt is never cut short, since a slow handshake may be all that the network
+    /// allows. But it may have been lost in a partition, so quick attempts are made beside it.
+    async fn connect(&self) -> io::Result<Connection> {
+        let dial = &self.dial;
+        let network = &self.host.backends().network;
+        let attempt = || network.connect(&dial.address, &dial.key, &dial.peer, dial.limits.kind);
+        let quick = async {
+            self.host.sleep(QUICK_ATTEMPT).await;
+            loop {
+                self.outbox.take();
+                if let Some(outcome) = self.host.timeout(QUICK_ATTEMPT, attempt()).await {
+                    return outcome;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = attempt() => outcome,
+            outcome = quick => outcome,
         }
     }
 

@@ -9,6 +9,7 @@
 //! most sockets, the key that has the most loses its oldest. So a class keeps a third of the share
 //! against any flood, and a key as many as any other of its class.
 
+use super::delivery::{self, Delivery};
 use bulkhead_primitives::PublicKey;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -19,6 +20,7 @@ use std::{
     pin::Pin,
     sync::{Arc, Weak},
     task::{Context, Poll},
+    time::Duration,
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -118,7 +120,9 @@ impl Sockets {
         let displaced = table.displace(self.sockets_max);
         let serial = table.next_serial;
         table.next_serial += 1;
-        let socket = Arc::new(Socket {
+        let socket = Arc::new_cyclic(|this| Socket {
+            this: this.clone(),
+            is_watched: Mutex::new(false),
             sockets: self.clone(),
             serial,
             owner: Mutex::new((class, None)),
@@ -139,6 +143,9 @@ impl Sockets {
 
 /// A connection whose descriptor can be taken away at once, whatever its user is waiting for.
 pub struct Socket {
+    this: Weak<Self>,
+    /// Whether a task looks after the delivery of what was written.
+    is_watched: Mutex<bool>,
     sockets: Arc<Sockets>,
     serial: u64,
     owner: Mutex<Owner>,
@@ -163,19 +170,49 @@ impl Socket {
     }
 
     pub fn poll_write(&self, context: &mut Context, pieces: &[IoSlice]) -> Poll<io::Result<usize>> {
-        self.outward.poll(context, |half, context| {
+        let written = self.outward.poll(context, |half, context| {
             half.poll_write_vectored(context, pieces)
-        })
+        });
+        // This follows the write, so a watch that has just ended has missed none of its bytes.
+        let mut is_watched = self.is_watched.lock();
+        if !std::mem::replace(&mut *is_watched, true) {
+            tokio::spawn(Self::watch(self.this.clone()));
+        }
+        written
     }
 
-    /// For a connection that carries nothing any more. Under a limit on unacknowledged data, Linux
-    /// would end it as soon as one keep-alive probe is lost.
-    pub fn forgive_lost_probes(&self) -> io::Result<()> {
-        #[cfg(target_os = "linux")]
-        if let Some(half) = &*self.outward.stream.lock() {
-            socket2::SockRef::from(half.as_ref()).set_tcp_user_timeout(None)?;
+    /// Ends the connection if it [stalls](Delivery::Stalled) before all that was written has
+    /// arrived. An idle connection is not watched, and so never wakes the process.
+    async fn watch(socket: Weak<Self>) {
+        loop {
+            tokio::time::sleep(delivery::CHECK_INTERVAL).await;
+            let Some(socket) = socket.upgrade() else {
+                return;
+            };
+            let mut is_watched = socket.is_watched.lock();
+            match socket.delivery() {
+                Delivery::UnderWay => {}
+                Delivery::Complete => {
+                    *is_watched = false;
+                    return;
+                }
+                Delivery::Stalled => return socket.abort(),
+            }
         }
-        Ok(())
+    }
+
+    fn delivery(&self) -> Delivery {
+        let outward = self.outward.stream.lock();
+        (outward.as_ref()).map_or(Delivery::Complete, |half| Delivery::of(half.as_ref()))
+    }
+
+    /// Closes the connection, and has the kernel forget what it has not delivered.
+    fn abort(&self) {
+        if let Some(half) = &*self.outward.stream.lock() {
+            let socket = socket2::SockRef::from(half.as_ref());
+            socket.set_linger(Some(Duration::ZERO)).ok();
+        }
+        self.close();
     }
 
     pub fn close(&self) {

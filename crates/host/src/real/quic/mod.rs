@@ -32,7 +32,7 @@ pub use port::Ticket;
 pub use room::{Penalty, Room};
 pub use transfer::Sending;
 
-use super::{network::ACKNOWLEDGEMENT_TIMEOUT, sockets::Socket};
+use super::sockets::Socket;
 use crate::LinkKind;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -48,6 +48,8 @@ use tokio::{
 use transfer::Receiving;
 use trial::Filler;
 
+/// A connection ends after so long without a packet, or three probe timeouts if that is longer.
+const SILENCE_MAX: Duration = Duration::from_secs(15);
 /// A link is busy once it has carried this much in a burst, which is more than TCP sends in its
 /// first round trip.
 const BURST_BYTES: f64 = (16 << 10) as f64;
@@ -140,7 +142,7 @@ impl Profile {
         transport.datagram_receive_buffer_size(Some(receiving_bytes / 4));
         transport.datagram_send_buffer_size(sending_bytes / 4);
         transport.initial_rtt(round_trip);
-        transport.max_idle_timeout(IdleTimeout::try_from(ACKNOWLEDGEMENT_TIMEOUT).ok());
+        transport.max_idle_timeout(IdleTimeout::try_from(SILENCE_MAX).ok());
         let bounds = congestion::WindowBounds {
             initial_bytes: self.initial_window_bytes(),
             bytes_max: sending_bytes as u64,
@@ -235,7 +237,6 @@ impl Upgrade {
             let connection = &accepted.connection;
             // Boxed, since most links never get here and each has this task.
             let carry = Box::pin(async {
-                socket.forgive_lost_probes()?;
                 let sending = Sending::open(connection.clone())?;
                 let written_bytes = sending.written_bytes();
                 let watchdog = pulse::Watchdog::new(penalty);

@@ -1,0 +1,180 @@
+//! Telling a TCP connection that is cut off from one whose peer is slow.
+//!
+//! In a partition TCP backs off for minutes, and so stays idle long after the network has healed. A
+//! new connection would be quicker, so the old one must end. `TCP_USER_TIMEOUT` does that, but it
+//! also ends a connection whose live peer has stopped reading, one whose round trip is longer than
+//! the timeout, and an idle one that loses a single keep-alive probe. So we ask the kernel how many
+//! of its attempts in a row have had no answer, and how long it means to wait for the next.
+
+use std::time::Duration;
+use tokio::net::TcpStream;
+
+/// How often a connection that has something to deliver is looked at.
+pub const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What has become of all that was written to a connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+pub enum Delivery {
+    Complete,
+    /// The peer answers, even if only that it has no room, or it may still do so soon.
+    UnderWay,
+    /// The peer does not answer, and the kernel has backed off. On a usual network that takes 13 to
+    /// 17 s, and on a slow one at least seven round trips.
+    Stalled,
+}
+
+impl Delivery {
+    /// Other systems do not say, so their connections are left to the kernel.
+    #[cfg(not(target_os = "linux"))]
+    pub fn of(_: &TcpStream) -> Self {
+        Self::Complete
+    }
+
+    #[cfg(target_os = "linux")]
+    pub fn of(stream: &TcpStream) -> Self {
+        const UNANSWERED_MAX: u8 = 3;
+        const WAIT_MAX: Duration = Duration::from_secs(12);
+
+        let Some(info) = linux::TcpInfo::of(stream) else {
+            return Self::Complete;
+        };
+        if info.unanswered() >= UNANSWERED_MAX && info.wait() >= WAIT_MAX {
+            Self::Stalled
+        } else if info.unacknowledged_segments > 0 || info.unsent_bytes > 0 {
+            Self::UnderWay
+        } else {
+            Self::Complete
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use nix::{getsockopt_impl, libc, sockopt_impl, sys::socket::getsockopt};
+    use std::time::Duration;
+    use tokio::net::TcpStream;
+
+    /// The start of the kernel's `struct tcp_info`, as it has been since Linux 4.6.
+    #[repr(C)]
+    pub struct TcpInfo {
+        _states: [u8; 2],
+        retransmits: u8,
+        /// Those that ask a peer without room whether it has some now. Any answer resets the count.
+        probes: u8,
+        backoff: u8,
+        _options: [u8; 3],
+        retransmission_timeout_us: u32,
+        _sizes: [u32; 3],
+        pub unacknowledged_segments: u32,
+        _statistics: [u32; 29],
+        pub unsent_bytes: u32,
+    }
+
+    sockopt_impl!(Info, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpInfo);
+
+    impl TcpInfo {
+        pub fn of(stream: &TcpStream) -> Option<Self> {
+            getsockopt(stream, Info).ok()
+        }
+
+        pub fn unanswered(&self) -> u8 {
+            self.retransmits.max(self.probes)
+        }
+
+        /// Between the kernel's latest attempt and its next.
+        pub fn wait(&self) -> Duration {
+            let timeout = Duration::from_micros(self.retransmission_timeout_us.into());
+            // A retransmission doubles the timeout itself, and a probe does not.
+            if self.retransmits > 0 {
+                timeout
+            } else {
+                timeout.saturating_mul(2u32.saturating_pow(self.backoff.into()))
+            }
+        }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::super::{
+        network::tune,
+        sockets::{Class, Duplex, Sockets},
+    };
+    use socket2::{SockFilter, SockRef, TcpKeepalive};
+    use std::time::Duration;
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::{TcpListener, TcpStream},
+        time::{sleep, timeout},
+    };
+
+    /// Our end as a link has it, after `adjust`, and the peer's bare one.
+    async fn connection(adjust: impl FnOnce(SockRef)) -> (Duplex, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.expect("a port");
+        let address = listener.local_addr().expect("an address");
+        let ours = TcpStream::connect(address).await.expect("a connection");
+        let (theirs, _) = listener.accept().await.expect("a caller");
+        tune(&ours).expect("the options");
+        adjust(SockRef::from(&ours));
+        (Duplex(Sockets::new(1).open(ours, Class::Dialled)), theirs)
+    }
+
+    /// From now on the kernel drops every packet for this socket, as a partition would.
+    fn cut_off(stream: &TcpStream) {
+        const RETURN_CONSTANT: u16 = 0x06;
+        let keep_no_byte = [SockFilter::new(RETURN_CONSTANT, 0, 0, 0)];
+        let socket = SockRef::from(stream);
+        socket.attach_filter(&keep_no_byte).expect("a filter");
+    }
+
+    async fn assert_ends(mut ours: Duplex) {
+        // The kernel alone would take a quarter of an hour.
+        let read = timeout(Duration::from_secs(90), ours.read_u8()).await;
+        assert!(matches!(read, Ok(Err(_))), "the connection lives on");
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_stops_reading_for_half_a_minute_loses_nothing() {
+        const BYTES: usize = 64 << 20;
+        let (mut ours, mut theirs) = connection(|_| ()).await;
+        let writing = tokio::spawn(async move { ours.write_all(&vec![7; BYTES]).await });
+        sleep(Duration::from_secs(30)).await;
+        let read = theirs.read_exact(&mut vec![0; BYTES]).await;
+        writing.await.expect("no panic").expect("all is written");
+        read.expect("all is read");
+    }
+
+    #[tokio::test]
+    async fn an_idle_connection_outlives_a_lost_probe() {
+        let sooner = TcpKeepalive::new().with_time(Duration::from_secs(16));
+        let (mut ours, mut theirs) =
+            connection(|socket| socket.set_tcp_keepalive(&sooner).expect("the option")).await;
+        cut_off(&theirs);
+        sleep(Duration::from_secs(24)).await;
+        SockRef::from(&theirs).detach_filter().expect("a filter");
+        ours.write_u8(7).await.expect("the connection lives");
+        assert_eq!(theirs.read_u8().await.expect("a byte"), 7);
+    }
+
+    #[tokio::test]
+    async fn a_connection_ends_in_a_partition() {
+        let (mut ours, theirs) = connection(|_| ()).await;
+        ours.write_u8(1).await.expect("room");
+        // The first watch ends, so the next write must begin another.
+        sleep(super::CHECK_INTERVAL * 2).await;
+        cut_off(&theirs);
+        ours.write_u8(2).await.expect("room");
+        assert_ends(ours).await;
+    }
+
+    #[tokio::test]
+    async fn a_connection_ends_in_a_partition_from_a_peer_that_had_no_room() {
+        let (mut ours, theirs) = connection(|_| ()).await;
+        let more_than_fits = vec![7; 64 << 20];
+        let writing = timeout(Duration::from_secs(1), ours.write_all(&more_than_fits));
+        assert!(writing.await.is_err());
+        cut_off(&theirs);
+        assert_ends(ours).await;
+    }
+}
