@@ -143,6 +143,32 @@ mod tests {
     }
 
     #[test]
+    fn withdrawals_alone_give_a_group_no_bid_of_zeros() {
+        let mut schema = crate::fixtures::ledger(1).deployments()[0]
+            .program
+            .form
+            .clone();
+        schema.group_key = Some(Vec::new());
+        schema.inputs[0].of_group = true;
+        let zeros = |withdrawn: [bool; 2]| {
+            let lines = withdrawn.map(|withdrawn| BidEntry {
+                party: Party { number: 0, role: 0 },
+                input: 0,
+                slot: 0,
+                version: 1,
+                withdrawn,
+                content: (),
+            });
+            let mut zeros = 0;
+            resolve_in(&schema, &lines, &BTreeSet::new(), |stands| {
+                zeros += usize::from(matches!(stands, Stands::Zeros { .. }));
+            });
+            zeros
+        };
+        assert_eq!([[false, true], [true, true]].map(zeros), [1, 0]);
+    }
+
+    #[test]
     fn a_later_version_does_not_undo_an_equivocation() {
         let lines = [
             (0, 0, 1, None),
