@@ -51,8 +51,8 @@ SAVED = 200
 REFUSED = {409, 413, 422, 503}
 
 
-def nodes(*operators: int) -> list[str]:
-    return [f"{operator}.{node}" for operator in operators for node in ["control", *range(WORKERS)]]
+def nodes(*operators: int, workers: int = WORKERS) -> list[str]:
+    return [f"{operator}.{node}" for operator in operators for node in ["control", *range(workers)]]
 
 
 # For each round from 1, its faults as (seconds from the close, kind, processes, seconds that it lasts).
@@ -98,19 +98,26 @@ class Site:
         return done.stdout.strip()
 
     def start(self, name: str) -> None:
+        binary = "bulkhead"
         words = ["agent", name, "--port", "0"]
         if "." in name:
             words = ["control" if name.endswith("control") else "worker", *node_options(name)]
+            if cheat := dict(self.options.cheat).get(name.split(".")[0]):
+                binary = "bulkhead-lab"
+                words.append(f"--fault={cheat}")
         with open(self.folder / f"{name}.log", "a") as log:
-            command = [self.options.bin / "bulkhead", *words]
+            command = [self.options.bin / binary, *words]
             self.processes[name] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
 
-    def up(self) -> None:
+    def found(self, workers: int) -> None:
         hosts = ["--operator=127.0.0.1"] * len(OPERATORS)
-        self.bulkhead("configure", ".", "--port", self.options.port, "--workers-per-host", WORKERS, *hosts)
-        for name in nodes(*OPERATORS):
+        self.bulkhead("configure", ".", "--port", self.options.port, "--workers-per-host", workers, *hosts)
+        for name in nodes(*OPERATORS, workers=workers):
             self.bulkhead("folder", *node_options(name))
             self.start(name)
+
+    def up(self) -> None:
+        self.found(WORKERS)
         self.bulkhead("admin", "deploy", ROOT / "examples/lane.bh", "--shards", WORKERS, "--period", PERIOD_S)
         init = ["init", "--cluster", "cluster.toml", "--deployment", "lane"]
         keys = {party: f"{party}={self.bulkhead('bidder', party, *init)}" for party in SHIPPERS + CARRIERS}
@@ -464,10 +471,16 @@ def summary(events: Events) -> str:
     )
 
 
+def site_parser(description: str, port: int) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--bin", type=lambda path: Path(path).resolve(), default=ROOT / "target/release", help="where the binaries are")
+    parser.add_argument("--port", type=int, default=port, help="the first port of loopback; each node takes one")
+    parser.add_argument("--cheat", nargs=2, action="append", default=[], metavar=("OPERATOR", "KIND"), help="as in: 6 lie")
+    return parser
+
+
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--bin", type=lambda path: Path(path).resolve(), default=ROOT / "target/release", help="where the binary is")
-    parser.add_argument("--port", type=int, default=17600, help="the first of 28 ports of loopback")
+    parser = site_parser(__doc__, 17600)
     parser.add_argument("--check", type=Path, metavar="FOLDER", help="only check the record of an earlier run")
     options = parser.parse_args()
     folder = options.check or Path(tempfile.mkdtemp(prefix="bulkhead-agents-"))

@@ -613,6 +613,30 @@ def each_shard_has_its_close(run):
 
 
 @rule
+def all_have_one_close(run):
+    """If a close moves, all who send in its round are told the same one in the end, and it never moves back. No sheet
+    counts that was sent after another of its round, in whatever shard, had been refused as late."""
+    told = defaultdict(dict)
+    for event in run.events["moved"]:
+        round_, party = event["round"], event.get("party")
+        if event["moved_to_us"] < told[round_].get(party, 0):
+            yield f"{party} was told that the close of round {round_} moved back"
+        told[round_][party] = event["moved_to_us"]
+    for round_, party in sorted({(sent["round"], sent["party"]) for sent in run.events["sent"]}):
+        close_us = run.told_close_us.get(round_)
+        if close_us and told[round_].get(party) != close_us:
+            yield f"{party} was last told that round {round_} closes at {told[round_].get(party)}, and another at {close_us}"
+    first_refusal_us = {}
+    for sheet in run.sheets.values():
+        if sheet.sent and sheet.refused and sheet.refused["reason"] == "Late":
+            round_, at_us = sheet.sent["round"], sheet.refused["at_us"]
+            first_refusal_us[round_] = min(at_us, first_refusal_us.get(round_, at_us))
+    for sent in run.events["sent"]:
+        if sent["sheet"] in run.agreed and sent["at_us"] > first_refusal_us.get(sent["round"], sent["at_us"]):
+            yield f"sheet {sent['sheet']} counts, though it was sent after another had been refused as late"
+
+
+@rule
 def a_told_close_is_true(run):
     """Three operators call a sheet late only once the latest close that any bidder was told has passed."""
     for name, sheet in run.sheets.items():
