@@ -46,7 +46,7 @@ fn what_configure_prints_starts_a_cluster_that_deploys_a_rule_with_a_long_commen
     let hash = here("compile lane.bh --emit hash --for-rtt-ms 60 --for-mbit 1000").succeeds();
     assert!(deployed.contains(hash.trim()), "{deployed}");
     let shown = here("compile lane.bh --emit bundle").succeeds();
-    assert!(shown.contains("let floor = 1;") && !shown.contains(&deceiving));
+    assert!(shown.contains("\n// floor = 1;\n") && !shown.contains(&deceiving));
 }
 
 /// Without `--locked`, Cargo takes the latest release of any crate that no manifest pins.
