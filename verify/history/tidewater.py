@@ -2,9 +2,10 @@
 """Has all 640 parties trade a Tidewater round with the `bulkhead` command, each from its own folder.
 
 Every operator has four workers. One operator is killed while the shippers post, and `--cheat` makes another faulty.
-Shippers post their loads with terms, carriers upload files in several dialects, and both amend and withdraw. A repeat
-of a named request then tries to undo that. Three more parties meet their quotas or are revoked. The results must be the
-oracle's, the record must pass its audit, and awards must verify once the cluster is gone.
+Shippers post their loads with terms, carriers upload files in several dialects, and both amend and withdraw. Uploads
+are killed and repeated by name, and a last repeat tries to undo the amendments. Three more parties meet their quotas or
+are revoked. The results must be the oracle's, the record must pass its audit, and awards must verify once the cluster
+is gone.
 """
 import csv
 import json
@@ -17,7 +18,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from agents import PATIENCE_S, Json, Site, nodes, site_parser
+from agents import PATIENCE_S, Json, Site, nodes, of_kind, site_parser
 from faults import ROOT
 from history import oracle
 
@@ -34,6 +35,7 @@ FULL_POSTER = "shipper-601"
 FULL_BIDDER = "carrier-40"
 PROVERS_OF_A_ROLE = 40
 REFUSAL_PATIENCE_S = 10
+CRASH_STEP_S = 0.025
 # What is changed in a proof, and to what.
 EDITS: list[Callable[[Json], None]] = [
     lambda proves: proves["private"].update(price=proves["private"]["price"] + 1),
@@ -139,17 +141,27 @@ class Round:
         for party in REVOKED, FULL_POSTER:
             self.fail(party, "post", 1, '{"miles": 2}')
 
-    def upload(self, party: str, version: str, request_name: str) -> list[Json]:
+    def upload(self, party: str, version: str, request_name: str, crash_s: float = 0) -> list[Json]:
+        """With `crash_s`, a first attempt is killed after so long."""
         name = "offers" if party in self.carriers else "terms"
         columns = ["auction", "slot", *FIELDS[name]]
         rows = [{column: bid[column] for column in columns} for bid in self.bids[party] if bid["version"] == version]
-        return self.save(party, "--request-name", request_name, "upload", name, self.file(party, version, rows)) if rows else []
+        if not rows:
+            return []
+        words = ["--request-name", request_name, "upload", name, str(self.file(party, version, rows))]
+        if crash_s:
+            command = [self.site.options.bin / "bulkhead", "bidder", party, "--round", "1", *words]
+            try:
+                subprocess.run(command, cwd=self.site.folder, capture_output=True, timeout=crash_s)
+            except subprocess.TimeoutExpired:
+                self.site.note("crash", party=party)
+        return self.save(party, *words)
 
     def bid(self, party: str) -> None:
         if party in self.shippers:
             self.upload(party, "2", "changes")
             return
-        first = self.upload(party, "1", "morning")
+        first = self.upload(party, "1", "morning", crash_s=CRASH_STEP_S * oracle.number(party))
         self.upload(party, "2", "changes")
         repeat = self.upload(party, "1", "morning")
         self.demand(repeat == [sheet | {"repeat": True} for sheet in first], f"the repeat of {party} got {repeat[:2]}")
@@ -178,7 +190,7 @@ class Round:
         write_rows(agreed / "auctions.csv", [load | {"round": "1", "auction": str(at)} for at, load in enumerate(self.loads)])
         for name, parties in ("terms", self.shippers), ("offers", self.carriers):
             write_rows(agreed / f"{name}.csv", [bid for party in parties for bid in self.bids[party]])
-        merged: dict[int, Json] = {}
+        merged: dict[int, dict[str, Json]] = {}
         for party, lines in self.heard.items():
             for line in lines:
                 whole = merged.setdefault(line["auction"], line | {"private": {}})
@@ -248,7 +260,7 @@ class Round:
         site.bulkhead("verify", f"{next(iter(awards))}-award.json", "--cluster", "cluster.toml", "--record", "record")
         return (
             f"{len(self.loads)} loads posted, {sum(map(len, self.bids.values()))} rows bid, {len(awards)} awards verified offline, "
-            f"{len(awards) * len(EDITS)} edits tried, named: {' '.join(named)}"
+            f"{len(awards) * len(EDITS)} edits tried, {len(of_kind(site.events, 'crash'))} uploads killed, named: {' '.join(named)}"
         )
 
 
