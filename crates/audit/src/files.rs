@@ -17,7 +17,7 @@ use bulkhead_consensus::Final;
 use bulkhead_engine::Engine;
 use bulkhead_primitives::{DeploymentId, Digest, Outcome, Shard, codec};
 use bulkhead_protocol::{
-    genesis::{Genesis, Unanimous},
+    genesis::{FORMAT, Genesis, Unanimous},
     record::Record,
     results::AuctionResult,
     sheet::Sheet,
@@ -85,6 +85,11 @@ impl PublicRecord {
             genesis,
             ..
         } = cover?;
+        let format = genesis.statement.format;
+        ensure!(
+            format == FORMAT,
+            "this record is in another format ({format}) than this release reads. Audit it with the release that wrote it"
+        );
         Ok(Self {
             genesis,
             deployment,

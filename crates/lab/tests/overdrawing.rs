@@ -59,6 +59,8 @@ fn market_of(source: &str, rounds: u64) -> Scenario {
 /// Notes the most bids that any worker has computed on in one window.
 struct MostBids {
     most: Arc<Mutex<u64>>,
+    /// The same, for the first window alone.
+    most_at_first: Arc<Mutex<u64>>,
     /// By this worker, at its last report.
     cleared: u64,
 }
@@ -68,6 +70,10 @@ impl Meddler for MostBids {
         if let Message::Report(Report::Alive(counters)) = &message {
             let mut most = self.most.lock();
             *most = (counters.bids_cleared - self.cleared).max(*most);
+            if self.cleared == 0 {
+                let mut most = self.most_at_first.lock();
+                *most = counters.bids_cleared.max(*most);
+            }
             self.cleared = counters.bids_cleared;
         }
         vec![message]
@@ -88,10 +94,12 @@ fn a_round_stays_within_two_quotas_of_each_party() {
         scenario.rogues.insert((0, *party), Trick::Overdraw);
     }
     let most_bids = Arc::new(Mutex::new(0));
-    let shared = most_bids.clone();
+    let first_bids = Arc::new(Mutex::new(0));
+    let shared = (most_bids.clone(), first_bids.clone());
     scenario.meddlers.push(Box::new(move || {
         Box::new(MostBids {
-            most: shared.clone(),
+            most: shared.0.clone(),
+            most_at_first: shared.1.clone(),
             cleared: 0,
         })
     }));
@@ -108,6 +116,16 @@ fn a_round_stays_within_two_quotas_of_each_party() {
     assert!(
         most_bids <= bids_max && most_auctions <= auctions_max,
         "{most_bids} bids in {most_auctions} auctions"
+    );
+
+    // The cheaters' 7/3 quotas would fit those bounds, in the room that the honest parties leave.
+    // So where they overdraw, one honest carrier and one honest shipper must account for all.
+    let first_bids = *first_bids.lock();
+    let first_max = QUOTA.bids + clearings[0].results.len() as u64;
+    let next_auctions = clearings[1].results.len() as u64;
+    assert!(
+        (1..=first_max).contains(&first_bids) && next_auctions <= 3 + QUOTA.postings,
+        "{first_bids} bids in round 0, and {next_auctions} auctions in round 1"
     );
 
     // In round 1 they send exactly two quotas, which an honest party can do too.

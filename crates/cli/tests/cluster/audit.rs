@@ -70,4 +70,11 @@ fn any_damage_to_the_record_is_found() {
             .fails()
             .contains("no part of the record")
     );
+
+    let cover = record.join("record.json");
+    let mut older: serde_json::Value = serde_json::from_slice(&fs::read(&cover).unwrap()).unwrap();
+    older["genesis"]["statement"]["format"] = 11.into();
+    fs::write(&cover, older.to_string()).unwrap();
+    let refusal = bulkhead("audit {}", &[&record]).fails();
+    assert!(refusal.contains("another format (11)"), "{refusal}");
 }
