@@ -37,6 +37,38 @@ const WITHDRAWING_WORDS: [&str; 19] = [
 const QUALIFYING_WORDS: [&str; 9] = [
     "active", "enabled", "include", "action", "round", "currency", "unit", "units", "uom",
 ];
+/// As a whole cell, so may these.
+const WITHDRAWING_PHRASES: [&str; 4] = ["donotbid", "dontbid", "donotpost", "dontpost"];
+/// And these, whatever follows them in a cell.
+const WITHDRAWING_OPENINGS: [&str; 5] = ["withdrawn", "canceled", "cancelled", "void", "voided"];
+/// Under a heading with such a word, a cell such as `no` may say that its row is not to count.
+const CHOOSING_WORDS: [&str; 12] = [
+    "bid", "offer", "quote", "post", "send", "submit", "upload", "use", "keep", "approved",
+    "selected", "ok",
+];
+/// In a title, such a word may give the columns below it another unit.
+const UNIT_WORDS: [&str; 20] = [
+    "%",
+    "€",
+    "£",
+    "percent",
+    "cents",
+    "thousands",
+    "cad",
+    "eur",
+    "euros",
+    "gbp",
+    "mxn",
+    "pesos",
+    "kg",
+    "kgs",
+    "tons",
+    "tonnes",
+    "cwt",
+    "km",
+    "days",
+    "minutes",
+];
 
 /// A column that a file may have.
 #[derive(Clone)]
@@ -186,9 +218,61 @@ pub fn is_marked_as_own(heading: &str) -> bool {
 /// How to have a column passed over.
 pub const OWN_COLUMN_ADVICE: &str = "if it is only for you, begin its name with #";
 
-pub fn says_to_withdraw(cell: &str) -> bool {
-    const BYTES_MAX: usize = 16;
-    cell.len() <= BYTES_MAX && WITHDRAWING_WORDS.contains(&fold(cell).as_str())
+/// A column of the file's own, and what its heading suggests.
+pub struct OwnColumn {
+    pub index: usize,
+    /// Whether it has had anything in it.
+    pub is_used: bool,
+    is_choosing: bool,
+    /// The wanted column whose amounts it may hold too, as `Revised linehaul` does.
+    pub rival_of: Option<String>,
+}
+
+impl OwnColumn {
+    pub fn new(index: usize, heading: &str, wanted: &[Wanted]) -> Self {
+        let own = words(heading);
+        let is_named = |field: &&Field| {
+            let name = field.name.rsplit('.').next().unwrap_or_default();
+            unit_of(&field.shape).is_some() && words(name).iter().all(|it| own.contains(it))
+        };
+        let rival = wanted.iter().map(|it| &it.field).find(is_named);
+        Self {
+            index,
+            is_used: false,
+            is_choosing: own.iter().any(|it| CHOOSING_WORDS.contains(&it.as_str())),
+            rival_of: rival.map(|field| field.name.clone()),
+        }
+    }
+
+    /// Whether one of its cells may say that its row is not to count.
+    pub fn says_to_withdraw(&self, cell: &str) -> bool {
+        const LETTERS_MAX: usize = 24;
+        let start: String = cell.chars().take(LETTERS_MAX).collect();
+        let words = words(&start);
+        let whole = words.concat();
+        let first = words.first().map_or("", String::as_str);
+        WITHDRAWING_WORDS.contains(&&*whole)
+            || WITHDRAWING_PHRASES.contains(&&*whole)
+            || WITHDRAWING_OPENINGS.contains(&first)
+            || (self.is_choosing && ["no", "n", "false", "0"].contains(&&*whole))
+    }
+}
+
+/// A unit that a title names, if the wanted columns have units and it is none of theirs.
+pub fn foreign_unit(title: &str, wanted: &[Wanted]) -> Option<&'static str> {
+    let units = Vec::from_iter(wanted.iter().filter_map(|it| unit_of(&it.field.shape)));
+    if units.is_empty() {
+        return None;
+    }
+    let title = title.to_lowercase();
+    let is_named = |unit: &str| {
+        let is_sign = !unit.starts_with(char::is_alphabetic);
+        let mut words = title.split(|it: char| !it.is_alphabetic());
+        (is_sign && title.contains(unit)) || words.any(|word| word == unit)
+    };
+    UNIT_WORDS
+        .into_iter()
+        .find(|word| is_named(word) && !units.iter().any(|unit| unit.is_spelt(word)))
 }
 
 /// Fails if a column is missing, or if one of `others` may not be passed over. `line` names the line of

@@ -2,7 +2,7 @@
 //! a comment, or refused, or told of in a note.
 
 use super::{
-    headings::{self, Found, OWN_COLUMN_ADVICE, Presence, Wanted},
+    headings::{self, Found, OWN_COLUMN_ADVICE, OwnColumn, Presence, Wanted},
     value,
 };
 use crate::spreadsheet::{DateOrder, Dialect};
@@ -15,6 +15,8 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const TITLE_LINES_MAX: usize = 20;
 /// Each heading is compared with each name. No spreadsheet has more.
 const COLUMNS_MAX: usize = 16_384;
+/// A heading is compared with each name too, and each row's complaint may quote it.
+const HEADING_BYTES_MAX: usize = 256;
 /// How many lines or columns a note names.
 const NAMED_MAX: usize = 10;
 
@@ -35,10 +37,7 @@ pub struct Table<'a> {
     found: Vec<Option<Found>>,
     headings: Vec<String>,
     header_line: usize,
-    /// The indexes of the file's own columns.
-    others: Vec<usize>,
-    /// Which of those have had anything in them.
-    is_used: Vec<bool>,
+    others: Vec<OwnColumn>,
     skipped_lines: Vec<usize>,
 }
 
@@ -193,19 +192,17 @@ impl<'a> Table<'a> {
         while records.advance().is_some_and(|line| line < header_line) {}
         let headings = records.cells();
         let found = headings::find(&headings, wanted);
-        let is_other = |index: &usize| found.iter().flatten().all(|it| it.index != *index);
-        let others = (0..headings.len()).filter(is_other).collect();
         let mut table = Self {
             records,
             wanted,
-            is_used: vec![false; headings.len()],
             found,
             headings,
             header_line,
-            others,
+            others: Vec::new(),
             skipped_lines: Vec::new(),
         };
-        table.check_header()?;
+        table.check_header_form()?;
+        table.find_own_columns()?;
         table.pass_titles()?;
         table.settle_date_orders();
         Ok(table)
@@ -226,28 +223,37 @@ impl<'a> Table<'a> {
             .count()
     }
 
-    fn check_header(&self) -> Result<(), String> {
+    fn check_header_form(&self) -> Result<(), String> {
         let name = self.header_name();
         if self.headings.len() > COLUMNS_MAX {
             return Err(format!("{name} has over {COLUMNS_MAX} columns"));
         }
         let quotes = self.records.check_quotes(self.row_cells_min());
         quotes.map_err(|flaw| format!("in {name}, {flaw}"))?;
-        let others: Vec<_> = self
-            .others
-            .iter()
-            .map(|it| self.headings[*it].as_str())
-            .collect();
-        headings::check(&name, &others, self.wanted, &self.found)
+        if self.headings.iter().any(|it| it.len() > HEADING_BYTES_MAX) {
+            return Err(format!(
+                "{name} should name the columns, but has a name of over {HEADING_BYTES_MAX} bytes"
+            ));
+        }
+        Ok(())
+    }
+
+    fn find_own_columns(&mut self) -> Result<(), String> {
+        let mut names = Vec::new();
+        for (index, heading) in self.headings.iter().enumerate() {
+            if self.found.iter().flatten().all(|it| it.index != index) {
+                names.push(heading.as_str());
+                self.others
+                    .push(OwnColumn::new(index, heading, self.wanted));
+            }
+        }
+        headings::check(&self.header_name(), &names, self.wanted, &self.found)
     }
 
     /// Sorting a sheet can bring rows above the names of the columns, and those are no titles.
     fn pass_titles(&mut self) -> Result<(), String> {
         let mut above = Records::new(self.records.text, self.records.delimiter);
         while let Some(line) = above.advance().filter(|line| *line < self.header_line) {
-            if above.is_comment() {
-                continue;
-            }
             let cells: Vec<_> = self
                 .found
                 .iter()
@@ -255,10 +261,23 @@ impl<'a> Table<'a> {
                 .map(|it| above.cell(it.index))
                 .collect();
             let is_keyed = cells.first().is_some_and(|key| key.parse::<u64>().is_ok());
-            if is_keyed || (cells.len() > 1 && cells.iter().all(|cell| !cell.is_empty())) {
+            // It may belong to another table, whose columns are in other places.
+            let filled = above.record.iter().filter(|it| !it.trim().is_empty());
+            let is_full = filled.count() >= self.row_cells_min().max(2);
+            // A row's own first cell may be a number such as `#1001`.
+            if above.is_comment() && !(is_keyed && is_full) {
+                continue;
+            }
+            if is_keyed || is_full {
                 return Err(format!(
-                    "line {line} looks like a row, but the names of the columns come after it, in line {}; move them to the top, or begin line {line} with #",
+                    "line {line} looks like a row, but the names of the columns come after it, in line {}; move them to the top, or remove line {line}",
                     self.header_line
+                ));
+            }
+            let mut title = above.record.iter();
+            if let Some(unit) = title.find_map(|it| headings::foreign_unit(it, self.wanted)) {
+                return Err(format!(
+                    "line {line} names the unit `{unit}`, which no column may be in; if it is only a remark, begin it with #"
                 ));
             }
             self.skipped_lines.push(line);
@@ -324,24 +343,39 @@ impl<'a> Table<'a> {
     }
 
     fn pass_own_cells(&mut self) -> Result<(), String> {
-        for &index in &self.others {
+        for own in &mut self.others {
+            let index = own.index;
             let (heading, cell) = (&self.headings[index], self.records.cell(index));
             if cell.is_empty() || headings::is_marked_as_own(heading) {
                 continue;
             }
-            self.is_used[index] = true;
-            // Some programs number their rows in a first column that has no name.
+            own.is_used = true;
+            let is_commented_out = index == 0
+                && cell
+                    .strip_prefix('#')
+                    .is_some_and(|rest| !rest.starts_with(|it: char| it.is_ascii_digit()));
+            if is_commented_out {
+                return Err("it begins with #, but only a line above the names of the columns can be a comment; remove the row, or the #".into());
+            }
             if heading.is_empty() {
-                if index == 0 {
+                // Some programs number their rows in a first column that has no name.
+                if index == 0 && !own.says_to_withdraw(cell) {
                     continue;
                 }
                 return Err(format!(
                     "`{cell}` is in a column that has no name; remove it, or name the column"
                 ));
             }
-            if headings::says_to_withdraw(cell) {
+            if own.says_to_withdraw(cell) {
                 return Err(format!(
                     "the unknown column `{heading}` says `{cell}`; remove the row, withdraw it by the column `withdraw`, or {OWN_COLUMN_ADVICE}"
+                ));
+            }
+            if let Some(name) = &own.rival_of
+                && is_amount(cell)
+            {
+                return Err(format!(
+                    "the unknown column `{heading}` has {cell}, which may be meant for `{name}`; remove the column, or {OWN_COLUMN_ADVICE}"
                 ));
             }
             let mut missing = self.wanted.iter().zip(&self.found);
@@ -384,9 +418,9 @@ impl<'a> Table<'a> {
     /// What has been passed over so far.
     pub fn notes(&self) -> Vec<String> {
         let mut notes = Vec::new();
-        let used = self.others.iter().filter(|index| self.is_used[**index]);
+        let used = self.others.iter().filter(|own| own.is_used);
         let used: Vec<_> = used
-            .map(|index| format!("`{}`", self.headings[*index]))
+            .map(|own| format!("`{}`", self.headings[own.index]))
             .collect();
         if !used.is_empty() {
             notes.push(format!(
