@@ -101,6 +101,14 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
         json!([sent[0]["round"], sent[0]["postings"], sent[0]["status"]]),
         json!([1, 4, "saved"])
     );
+    // An old file must not undo a change.
+    post_file("reference,miles\n7,100\n").succeeds();
+    let changed = "reference,miles\n8,201\n";
+    assert_fails(
+        post_file(changed),
+        "line 2: 8 is posted for round 1 already",
+    );
+    post_file(changed).arg("--replace").succeeds();
     post_file("reference,withdraw,miles\n10,true,\n").succeeds();
     bidder(&cluster, "shipper-0", r#"post 7 {"miles":999} --round 1"#).succeeds();
 
@@ -140,6 +148,11 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
     assert_fails(shipper("unpost 9"), "takes no more changes");
     assert_fails(shipper("unpost 9 --round 1"), "takes no more postings");
     shipper(r#"post 9 {"miles":600} --round 2"#).succeeds();
+    // A script names its round every time, so for a file that says nothing.
+    let again = "reference,miles\n7,100\n";
+    let said = post_file(again).arg("--round=2").fails();
+    assert!(said.contains("say so with --repost"), "{said}");
+    post_file(again).arg("--repost").succeeds();
 
     shipper(&format!(
         r#"bid terms {auction} {{"reserve":9000,"max_transit":48}}"#
@@ -185,6 +198,8 @@ fn a_shipper_that_has_posted_with_its_terms_need_not_be_there_for_the_auction() 
     let rows = "1,100,1000,48\n2,100,2000,48\n3,100,3000,48\n4,100,4000,48\n";
     let header = "reference,miles,terms.reserve,terms.max_transit";
     fs::write(&file, format!("{header}\n{rows}")).unwrap();
+    shipper("post-file").arg(&file).succeeds();
+    // The same terms again replace nothing.
     shipper("post-file").arg(&file).succeeds();
     lose_disk(&cluster.join("bidders/shipper-1"));
     let shown = lines(&mut shipper("postings"));

@@ -4,12 +4,26 @@ use super::{Bidder, check_not_retired};
 use crate::{print_line, tables};
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_agent::postings;
-use bulkhead_client::{Error, Post};
+use bulkhead_client::{Error, OwnPosting, Post};
 use bulkhead_language::table::{self, Rows};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS};
-use serde_json::json;
-use std::{collections::BTreeSet, path::Path};
+use serde_json::{Value, json};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
+
+/// What a file does only if its sender says so, since it is most often an old file that is sent again.
+#[derive(Debug, clap::Args, Clone, Copy)]
+pub struct Meant {
+    /// Change the postings that this round has under the same references
+    #[arg(long)]
+    replace: bool,
+    /// Post references that the round before has too
+    #[arg(long)]
+    repost: bool,
+}
 
 impl Bidder {
     /// Without parameters it withdraws.
@@ -26,15 +40,20 @@ impl Bidder {
             parameters: parameters.map(|text| table::value(text, &shape)),
             inputs: serde_json::from_str(inputs).context("--inputs must be a JSON object")?,
         };
-        self.post(vec![(0, Ok(posting))], |_, why| why).await
+        let meant = Meant {
+            replace: true,
+            repost: self.round.is_some(),
+        };
+        self.post(vec![(0, Ok(posting))], meant, "--round", |_, why| why)
+            .await
     }
 
-    pub(super) async fn post_file(&self, file: &Path) -> Result<()> {
+    pub(super) async fn post_file(&self, file: &Path, meant: Meant) -> Result<()> {
         self.check_poster()?;
         let rows = tables::read_postings(file, self.interface())?;
         ensure!(!rows.is_empty(), "there are no postings in the file");
-        self.post(rows, |line, why| tables::complaint(file, line, &why))
-            .await
+        let complain = |line, why: String| tables::complaint(file, line, &why);
+        self.post(rows, meant, "--repost", complain).await
     }
 
     fn check_poster(&self) -> Result<()> {
@@ -93,10 +112,12 @@ impl Bidder {
         Ok(self.patiently(self.client.catch_up(round)).await??)
     }
 
-    /// `complain` words what is wrong with the row on some line.
+    /// `repost_option` is the one that sets `meant.repost`. `complain` words what is wrong with the row on some line.
     async fn post(
         &self,
         rows: Rows<table::Posting>,
+        meant: Meant,
+        repost_option: &str,
         complain: impl Fn(usize, String) -> String,
     ) -> Result<()> {
         let lines: Vec<usize> = rows.iter().map(|(line, _)| *line).collect();
@@ -121,12 +142,20 @@ impl Bidder {
             .with_context(|| format!("nothing was sent: round {round} takes no more postings"))?;
         if !self.is_repeat(window).await? {
             self.check_open(window, &posts).await?;
-            if self.round.is_none() && !self.late_changes(round, &posts).await?.is_empty() {
+            let late_changes = || self.late_changes(round, &posts, repost_option);
+            if !meant.repost && !late_changes().await?.is_empty() {
                 // They may be changes to postings that the folder has lost.
                 self.catch_up(window.round).await?;
-                let late = self.late_changes(round, &posts).await?;
+                let late = late_changes().await?;
                 if !late.is_empty() {
                     return Err(refuse(on_lines(late)));
+                }
+            }
+            if !meant.replace {
+                self.catch_up(window.round).await?;
+                let replacing = self.replacements(round, &posts).await?;
+                if !replacing.is_empty() {
+                    return Err(refuse(on_lines(replacing)));
                 }
             }
         }
@@ -145,14 +174,69 @@ impl Bidder {
         self.report_fates(window, tickets, round, "postings").await
     }
 
+    /// The posts that would change a posting of this round.
+    async fn replacements(&self, round: u64, posts: &[Post]) -> Result<Vec<(usize, String)>> {
+        let own = self.client.own_postings(round).await?;
+        let standing = own.iter().filter(|it| it.latest.parameters.is_some());
+        let standing: BTreeMap<_, _> = standing.map(|it| (it.latest.reference, it)).collect();
+        let mut replacing = Vec::new();
+        for (index, post) in posts.iter().enumerate() {
+            let reference = post.reference;
+            if let Some(posted) = standing.get(&reference)
+                && post.parameters.is_some()
+                && !self.is_unchanged(posted, post)
+            {
+                let why = format!(
+                    "{reference} is posted for round {round} already, with other values; \
+                     if you mean to change it, say so with --replace"
+                );
+                replacing.push((index, why));
+            }
+        }
+        Ok(replacing)
+    }
+
+    /// An input whose value was lost with a disk counts as changed.
+    fn is_unchanged(&self, posted: &OwnPosting, post: &Post) -> bool {
+        let interface = self.interface();
+        let words = |index: u8, value: &Value| {
+            let shape = &interface.inputs[usize::from(index)].shape;
+            interface.from_json(shape, value).ok()
+        };
+        let before = posted.inputs.iter().map(|(index, text)| {
+            let value = text.as_ref().and_then(|it| serde_json::from_str(it).ok());
+            (*index, value.and_then(|it| words(*index, &it)))
+        });
+        let after = post
+            .inputs
+            .iter()
+            .map(|(index, it)| (*index, words(*index, it)));
+        posted.latest.parameters.as_deref() == post.parameters.as_deref() && before.eq(after)
+    }
+
+    /// The references that this party has posted for a round. One that has not opened is not listed yet.
+    async fn references_in(&self, round: u64) -> Result<BTreeSet<u64>> {
+        let calendar = self.patiently(self.client.calendar()).await?;
+        if round >= self.posting_round(&calendar) {
+            let own = self.client.own_postings(round).await?;
+            return Ok(own.iter().map(|it| it.latest.reference).collect());
+        }
+        let listed = self.patiently(self.client.postings(round)).await?;
+        Ok(listed.iter().flatten().map(|it| it.reference).collect())
+    }
+
     /// The posts that were most likely meant for an earlier round. A change that slid into this one
     /// would post the load twice, and a withdrawal would be saved while its auction runs.
-    async fn late_changes(&self, round: u64, posts: &[Post]) -> Result<Vec<(usize, String)>> {
+    async fn late_changes(
+        &self,
+        round: u64,
+        posts: &[Post],
+        repost_option: &str,
+    ) -> Result<Vec<(usize, String)>> {
         let own = self.client.own_postings(round).await?;
         let posted: BTreeSet<u64> = own.iter().map(|it| it.latest.reference).collect();
         let previous = round - 1;
-        let listed = self.patiently(self.client.postings(previous)).await?;
-        let past: BTreeSet<u64> = listed.iter().flatten().map(|it| it.reference).collect();
+        let past = self.references_in(previous).await?;
 
         let mut late = Vec::new();
         for (index, post) in posts.iter().enumerate() {
@@ -163,7 +247,7 @@ impl Bidder {
             if past.contains(&reference) {
                 let why = format!(
                     "{reference} was posted for round {previous}, which takes no more changes; \
-                     if you mean round {round}, say so with --round"
+                     if you mean round {round}, say so with {repost_option}"
                 );
                 late.push((index, why));
             } else if post.parameters.is_none() {
