@@ -146,6 +146,41 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     assert.deepEqual(await ask("rounds/2/bids"), []);
   });
 
+  test("a tab that has seen no close doubts an old file too", async (context) => {
+    const { see, offerFile, folder } = await carrier(context);
+    const file = join(folder, "offers.csv");
+    writeFileSync(file, [OFFERS, offerRow(1, 2400)].join("\n"));
+    utimesSync(file, new Date("2020-01-01"), new Date("2020-01-01"));
+    await offerFile(file);
+    await see("dialog", "This file may be older than round 1.");
+  });
+
+  test("the second half of a double click presses no button that has moved under it", async (context) => {
+    const { page, bid, see, button } = await carrier(context);
+    await page.setViewportSize(PHONE);
+    await button("Auction 0").click();
+    const { x, y, width, height } = await button("Withdraw").boundingBox();
+    await holdRequests(page, /"DELETE"/);
+    await page.mouse.move(x + width / 2, y + height / 2);
+    await page.mouse.down({ clickCount: 2 });
+    await page.mouse.up({ clickCount: 2 });
+    // Requests are sealed in the order of their clicks, so a withdrawal would be held by the time that this is saved.
+    await bid(null, { linehaul: "2300" });
+    await see("#panel .held", /\$2,300\.00.*saved/);
+    assert.equal(await page.evaluate(() => window.held), 0);
+  });
+
+  test("a change does not bring back a standing bid that another page has removed", async (context) => {
+    const { page, see, ask, tab, button } = await carrier(context);
+    const terms = { input: "offers", value: VAN, limits: {}, expires: "2099-01-01T00:00:00Z", wins_max: 1 };
+    await ask("standing-bids/lane", "PUT", terms);
+    await tab("Standing");
+    await button("Change lane").click();
+    await ask("standing-bids/lane", "DELETE");
+    await see("#standing", "You have none.");
+    assert.equal(await page.textContent("#standing form h2"), "Make a standing bid");
+  });
+
   test("a standing bid keeps the words of the search", async (context) => {
     const { page, see, ask, enter, answer, button } = await visitAgain(context, "--auctions", "30");
     const loads = await ask("rounds/1/auctions");
@@ -325,6 +360,38 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     await answer("Go back");
     await see("#posting .outcome", "Nothing was sent.");
     assert.deepEqual(await ask("rounds/3/postings"), []);
+  });
+
+  test("a cancellation that comes after the close is not called saved", async (context) => {
+    const visit = await shipper(context);
+    const { see, ask, upload, answer } = visit;
+    await closeRound(visit, 1);
+    await upload([`${POSTINGS},withdraw`, `${postingRow(1)},TRUE`]);
+    await see("dialog", "reference 1 was posted for round 2, not 3, so this does not cancel it");
+    await answer("Go back");
+    assert.deepEqual(await ask("rounds/3/postings"), []);
+  });
+
+  test("terms of zero are not posted unasked", async (context) => {
+    const { see, upload } = await shipper(context);
+    await upload([POSTINGS, postingRow(2, "Dallas", 0)]);
+    await see("dialog", "in reference 2, reserve is 0 dollars");
+  });
+
+  test("an open change undoes neither a colleague's amendment nor a cancellation", async (context) => {
+    const { see, ask, enter, button } = await shipper(context);
+    await button("Change 1").click();
+    await enter("#posting-form", { weight: 20_000 });
+    await ask("rounds/2/postings/1", "PUT", { parameters: LOAD, inputs: { terms: { ...TERMS, reserve: "1800" } } });
+    await see("#posting tbody tr", /\$1,800\.00.*saved/);
+    await button("Send the change").click();
+    await see("#posting tbody tr", /20,000.*saved/);
+    assert.equal((await ask("rounds/2/postings"))[0].inputs.terms.reserve, "1800.00");
+
+    await see("#posting-form", "Post an auction");
+    await button("Change 1").click();
+    await ask("rounds/2/postings/1", "DELETE");
+    await see("#posting-form", /Post an auction.*Posting 1 has been cancelled meanwhile/);
   });
 
   test("neither a file nor the form replaces a posting unasked", async (context) => {

@@ -59,7 +59,7 @@ export class Bidding {
   #hasCheckFailed = false;
   #isConnected = true;
   #earlierBids = [];
-  // By this machine's clock, when this tab first saw the open round. It is 0 if it has seen no other.
+  // By this machine's clock, when this tab first saw the open round.
   #openedAt = 0;
   #chosen = null;
   // The auction to choose once it is listed.
@@ -215,7 +215,7 @@ export class Bidding {
     if (this.#window.round === undefined) this.#recall(window.round);
     else this.#earlierBids = [...this.#pricedBids(), ...this.#earlierBids].slice(0, EARLIER_BIDS_WANTED);
     const seen = recall("opening");
-    this.#openedAt = seen?.round === window.round ? seen.time : seen ? Date.now() : 0;
+    this.#openedAt = seen?.round === window.round ? seen.time : Date.now();
     remember("opening", { round: window.round, time: this.#openedAt });
     this.#window = window;
     this.#inputs = this.#program.inputs.filter((input) => input.mine && input.stage === window.stage);

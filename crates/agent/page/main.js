@@ -165,6 +165,22 @@ function report(problem) {
   if (problem instanceof Error) reportError(problem);
 }
 
+// A click may scroll the page, or open or close a question. The second half of a double click was aimed at what lay
+// there before, and must not press the button that lies there now.
+let firstClicked;
+addEventListener(
+  "click",
+  (event) => {
+    const button = event.target.closest("button");
+    if (event.detail < 2) firstClicked = button;
+    else if (button && button !== firstClicked) {
+      event.preventDefault();
+      event.stopPropagation();
+    }
+  },
+  { capture: true },
+);
+
 // What is scrolled into view must not end up under the alerts.
 new ResizeObserver(([{ contentRect }]) =>
   document.documentElement.style.setProperty("--alerts-height", `${contentRect.height}px`),

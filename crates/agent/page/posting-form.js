@@ -87,6 +87,21 @@ export class PostingForm {
     if (isFree && this.#changing === null) this.#suggest();
   }
 
+  /**
+   * Another page or a colleague may change or cancel the posting that the form is changing. The form must undo neither.
+   * @param {Posting[]} postings
+   */
+  follow(postings) {
+    const posting = postings.find((it) => it.round === this.#round && String(it.reference) === this.#changing);
+    if (posting?.withdrawn) {
+      this.#reset();
+      fill(this.#outcome, make("p.wait", `Posting ${posting.reference} has been cancelled meanwhile.`));
+    } else if (posting) {
+      this.#parameters.fillUntouched(posting.parameters);
+      for (const { input, fields } of this.#terms) fields.fillUntouched(posting.inputs[input.name]);
+    }
+  }
+
   /** @param {Posting} posting One for the round that takes postings. */
   change(posting) {
     this.copy(posting);

@@ -175,6 +175,7 @@ export class Posting {
 
   #draw() {
     const rows = this.#rows();
+    this.#form.follow(rows);
     const advice =
       this.#round === null
         ? "This rule takes no more."

@@ -28,12 +28,10 @@ export function ask(heading, paragraphs, yes) {
       dialog.remove();
       resolve(isYes);
     };
-    // The second half of a double click was aimed at what lay there before.
-    const agree = (/** @type {MouseEvent} */ { detail: clicks }) => clicks < 2 && answer(true);
     const buttons = make(
       "div.row",
       make("button", { autofocus: true, onclick: () => answer(false) }, "Go back"),
-      make("button.primary", { onclick: agree }, yes),
+      make("button.primary", { onclick: () => answer(true) }, yes),
     );
     const texts = paragraphs.filter(Boolean).map((it) => make("div", it));
     /** @type {HTMLDialogElement} */

@@ -149,9 +149,9 @@ export class StandingForm {
     this.#cap.focus();
   }
 
-  /** @param {string} name Of one that has been removed, and that a change must not bring back. */
-  forget(name) {
-    if (this.#changing?.name === name) this.#reset({ limits: {} });
+  /** @param {StandingBid[]} kept A change must not bring back one that has been removed, from whichever page. */
+  keepTo(kept) {
+    if (this.#changing && kept.every((it) => it.name !== this.#changing?.name)) this.#reset({ limits: {} });
   }
 
   /** Keeps up with the open auctions. */

@@ -51,6 +51,7 @@ export class Standing {
     this.#lookAt = performance.now() + LOOK_MS;
     /** @type {StandingBid[]} */
     const all = await call("standing-bids");
+    this.#form.keepTo(all);
     this.#form.follow();
     refill(this.#list, all.length > 0 ? all.map((it) => this.#card(it)) : [make("p.faint", "You have none.")]);
   }
@@ -83,7 +84,6 @@ export class Standing {
     const what = `The removal of your standing bid “${name}”`;
     if (!(await send({ what, outcome: this.#outcome, method: "DELETE", path: pathOf(name) }))) return;
     fill(this.#outcome, `“${name}” is removed. ${rest}`);
-    this.#form.forget(name);
     this.#lookAt = 0;
   }
 }

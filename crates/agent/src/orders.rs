@@ -49,7 +49,7 @@ fn at_most(most: usize, count: usize, what: &str) -> Result<(), Problem> {
 pub fn check_size(text: &[u8]) -> Result<(), Problem> {
     // A value follows each of these, so their number bounds what the parser will allocate.
     let values = text.iter().filter(|byte| b",;\t|[{".contains(byte)).count();
-    at_most(VALUES_MAX, values, "values")
+    at_most(VALUES_MAX, values, "values, empty cells included")
 }
 
 pub fn from_json(text: &[u8]) -> Result<Rows, Problem> {

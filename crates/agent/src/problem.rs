@@ -32,7 +32,7 @@ pub enum Doubt {
     Replace,
     /// Another round has a posting with the same reference.
     Repost,
-    /// A posting has a date in the past, or an amount of zero.
+    /// A posting has a date in the past or an amount of zero, or withdraws what only another round has.
     Unusual,
     /// A standing bid matches no auction that is open, so its price has not been seen in use.
     Unmatched,
@@ -146,6 +146,10 @@ pub async fn restate(response: Response) -> Response {
         .await
         .unwrap_or_default();
     let error = match String::from_utf8_lossy(&text) {
+        _ if status == StatusCode::PAYLOAD_TOO_LARGE => format!(
+            "nothing was done, because the request is too long; bids or postings may take {} MiB, so send them in parts",
+            crate::routes::BODY_BYTES_MAX >> 20
+        ),
         text if text.is_empty() => format!("{status}; /openapi.json lists what can be asked"),
         text => text.into(),
     };

@@ -32,7 +32,12 @@ impl Bidder {
         rows: &[ReadPosting],
         confirmed: Confirmed,
     ) -> Result<(), Problem> {
-        if rows.iter().all(|row| row.parameters.is_none()) {
+        // To take back what this folder has posted needs no word from the operators.
+        let known = self.known_postings(round).await?;
+        let known: BTreeSet<_> = known.iter().map(|it| it.reference).collect();
+        let is_plain =
+            |row: &ReadPosting| row.parameters.is_none() && known.contains(&row.reference);
+        if rows.iter().all(is_plain) {
             return Ok(());
         }
         // Another folder may have posted. In an outage this one must do, or nothing could be posted.
@@ -40,47 +45,54 @@ impl Bidder {
             let rounds = [round.saturating_sub(1), round].map(|it| self.catch_up_on_postings(it));
             futures::future::try_join_all(rounds).await?;
         }
-        let standing = self
-            .known_postings(round)
-            .await?
-            .into_iter()
-            .filter(Posting::may_run);
-        let standing: BTreeMap<_, _> = standing.map(|it| (it.reference, it)).collect();
-        let mut elsewhere = BTreeMap::new();
-        if !confirmed.contains(&Doubt::Repost) {
-            let references = rows.iter().map(|row| row.reference).collect();
-            elsewhere = self.other_rounds_with(round, &references).await?;
-        }
-        let shape = self.interface().posted_shape();
+        let known = self.known_postings(round).await?;
+        let known: BTreeMap<u64, Posting> =
+            known.into_iter().map(|it| (it.reference, it)).collect();
+        let references = rows.iter().map(|row| row.reference).collect();
+        let elsewhere = self.other_rounds_with(round, &references).await?;
+        let interface = self.interface();
+        let shape = interface.posted_shape();
         let yesterday = yesterday(self.host.wall_clock());
 
         let mut doubts = BTreeSet::new();
         let mut complaints = Vec::new();
         for read in rows {
-            let Some(parameters) = &read.parameters else {
-                continue;
-            };
             let reference = read.reference;
+            let standing = known.get(&reference).filter(|it| it.may_run());
             let mut found = Vec::new();
-            match (standing.get(&reference), elsewhere.get(&reference)) {
-                (Some(it), _)
+            match (&read.parameters, standing, elsewhere.get(&reference)) {
+                // It would be saved, while the auction that it was meant for runs.
+                (None, _, Some(other)) if !known.contains_key(&reference) => found.push((
+                    Doubt::Unusual,
+                    format!(
+                        "reference {reference} was posted for round {other}, not {round}, so this does not cancel it"
+                    ),
+                )),
+                (None, ..) => continue,
+                (Some(parameters), Some(it), _)
                     if it.content.parameters == *parameters && it.content.inputs == read.inputs =>
                 {
                     continue;
                 }
-                (Some(_), _) => found.push((
+                (_, Some(_), _) => found.push((
                     Doubt::Replace,
                     format!(
                         "reference {reference} is posted for this round already, with other values"
                     ),
                 )),
-                (None, Some(other)) => found.push((
+                (_, None, Some(other)) => found.push((
                     Doubt::Repost,
                     format!("reference {reference} was posted for round {other} too"),
                 )),
-                (None, None) => {}
+                (_, None, None) => {}
             }
-            for oddity in oddities("", &shape, parameters, &yesterday) {
+            let parameters = read.parameters.iter().map(|value| ("", &shape, value));
+            let inputs = interface.posted_inputs().filter_map(|input| {
+                Some((&*input.name, &input.shape, read.inputs.get(&input.name)?))
+            });
+            let values = parameters.chain(inputs);
+            for oddity in values.flat_map(|(name, shape, it)| oddities(name, shape, it, &yesterday))
+            {
                 found.push((
                     Doubt::Unusual,
                     format!("in reference {reference}, {oddity}"),

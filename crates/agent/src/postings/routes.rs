@@ -58,7 +58,7 @@ struct Options {
     /// Post references that another of the last 1,000 rounds has too.
     #[serde(default)]
     repost: bool,
-    /// Post dates that are past, and amounts of zero.
+    /// Post dates that are past and amounts of zero, and withdraw references that only another round has.
     #[serde(default)]
     unusual: bool,
 }
