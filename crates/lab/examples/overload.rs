@@ -71,7 +71,7 @@ impl Meddler for Stopwatch {
     }
 }
 
-fn assert_floods_cost_little(rounds: u64, hop: Duration, wait_max: Duration) {
+fn assert_floods_cost_little(rounds: u64, shards: u16, hop: Duration, wait_max: Duration) {
     let workload = Arbitrary {
         rounds,
         auctions: 3,
@@ -81,6 +81,10 @@ fn assert_floods_cost_little(rounds: u64, hop: Duration, wait_max: Duration) {
     let mut scenario = Scenario::calm()
         .deploying(BUDGET, |interface| workload.generate(interface))
         .unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0])
+        .unwrap()
+        .program
+        .shards = shards;
     scenario.cheats = CHEATERS
         .map(|operator| (operator, vec![Cheat::Overload]))
         .into();
@@ -104,10 +108,7 @@ fn assert_floods_cost_little(rounds: u64, hop: Duration, wait_max: Duration) {
         staged.took("cheated: overloaded its peers"),
         2 * CHEATERS.len() as u64
     );
-    assert_eq!(
-        staged.took("flood-got-a-rescue") > 0,
-        rounds == OVERLOAD_KINDS
-    );
+    assert_eq!(staged.took("flood-got-a-rescue") > 0, shards > 1);
     let waits: Vec<Duration> = waits.lock().values().copied().collect();
     println!("at {hop:?} a hop, the waits under each kind of flood were {waits:.2?}");
     assert_eq!(waits.len() as u64, rounds);
@@ -116,13 +117,14 @@ fn assert_floods_cost_little(rounds: u64, hop: Duration, wait_max: Duration) {
 fn main() {
     let near = Duration::from_millis(1);
     let far_apart = Duration::from_millis(30);
-    for hop in [near, far_apart] {
-        assert_floods_cost_little(OVERLOAD_KINDS, hop, WAIT_MAX);
+    // Only a second shard can ask for a rescue.
+    for (shards, hop) in [(1, near), (2, near), (1, far_apart)] {
+        assert_floods_cost_little(OVERLOAD_KINDS, shards, hop, WAIT_MAX);
     }
 }
 
 /// The first kind: entries of a megabyte, and frames that swell when they are decoded.
 #[test]
 fn a_flood_of_large_frames_leaves_the_control_nodes_most_of_their_time() {
-    assert_floods_cost_little(1, Duration::from_millis(1), Duration::from_millis(300));
+    assert_floods_cost_little(1, 1, Duration::from_millis(1), Duration::from_millis(300));
 }

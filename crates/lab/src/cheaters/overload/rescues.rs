@@ -13,7 +13,8 @@ const REQUESTS_AT_ONCE: usize = 40;
 pub fn flood(insider: &Insider, window: Window) -> Vec<Task> {
     let greeting = codec::encode(&Greeting::Rescue {
         intake: window.shard(0),
-        clearing: 0,
+        // A shard is never rescued from itself, so this takes a deployment with two.
+        clearing: 1,
         request: RescueRequest::Pages,
     });
     let mut tasks = Vec::new();
