@@ -319,7 +319,7 @@ impl Bidder {
         let is_ahead = || window.round >= open().round + OPEN_ROUNDS;
         if is_ahead() {
             self.host
-                .timeout(TIMEOUT, self.client.calendar())
+                .timeout(TIMEOUT, self.calendar_for(window.round))
                 .await
                 .ok_or_else(Problem::unreachable)?;
         }
@@ -340,6 +340,21 @@ impl Bidder {
             return Ok(());
         };
         Err(Problem::new(StatusCode::CONFLICT, reason))
+    }
+
+    /// Waits for a fresh calendar. If `round` is due to be open by the clock, that is one in which the
+    /// round before has been agreed, since `status` offers rounds by the clock.
+    async fn calendar_for(&self, round: u64) {
+        let mut calendar = self.client.calendar().await;
+        let is_within_reach = |open: Window| round < open.round + OPEN_ROUNDS;
+        let is_due = || {
+            self.client
+                .current_window()
+                .is_some_and(|(current, _)| is_within_reach(current))
+        };
+        while !is_within_reach(calendar.open) && is_due() {
+            calendar = self.client.calendar_after(&calendar).await;
+        }
     }
 
     /// All of an open round's auctions, as the operators list them now.

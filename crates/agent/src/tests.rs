@@ -15,6 +15,7 @@ use crate::{
 use axum::response::IntoResponse;
 use bulkhead_client::{Client, Fate, Focus};
 use bulkhead_primitives::Window;
+use bulkhead_protocol::motion::{Change, Schedule};
 use bulkhead_simulator::{Machine, Simulation};
 use exchange::{CARRIER, Exchange, SHIPPER, WINDOW, send, terms};
 use futures::future::join3;
@@ -587,5 +588,33 @@ fn and_so_can_one_whose_request_did_not_wait() {
 
             workers(&exchange).iter().for_each(Machine::crash);
             assert!(offer(&agent, Duration::ZERO).await == BidStatus::Pending);
+        });
+}
+
+/// Terms go into the round that their posting is for, which opens only once an earlier one is agreed.
+#[test]
+fn a_round_that_is_due_by_the_clock_is_waited_for_and_a_later_one_is_refused() {
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let exchange = Exchange::open(world).await;
+            let schedule = Schedule {
+                round: 0,
+                close: exchange.world.now() + Duration::from_secs(10),
+                period: Duration::from_secs(600),
+            };
+            let change = Change::Reschedule {
+                deployment: 0,
+                schedule,
+            };
+            exchange.admin.change(change).await.unwrap();
+            exchange.machine(CARRIER).set_skew_millis(30_000);
+            let home = tempfile::tempdir().unwrap();
+            let agent = start(&exchange, home.path()).await;
+            let of_round = |round| Window { round, ..WINDOW };
+
+            assert_eq!(status_of(agent.check_open(of_round(3)).await), 409);
+            assert_eq!(agent.calendar().open, WINDOW);
+            assert!(agent.check_open(of_round(2)).await.is_ok());
         });
 }
