@@ -238,8 +238,33 @@ fn a_recipient_finishes_what_it_may_read() {
         let text = program(&format!("{total} output per_mile to shipper = {value};"));
         explained(&text).stages[0].outputs[0].finished_by_recipient
     };
-    assert!(finishes("(declassify total to {read: shipper}) / miles"));
-    assert!(!finishes("declassify total / miles to {read: shipper}"));
+    assert!(finishes("(declassify total to {read: shipper}) + miles"));
+    assert!(!finishes("declassify total + miles to {read: shipper}"));
+}
+
+/// The proof of an award discloses all that its party was sent.
+#[test]
+fn a_recipient_is_sent_no_more_than_its_output_says() {
+    let told = "let offers = endorse offers to {trust: all};
+        let total = declassify offers.sum_by(|offer| offer.price) to {read: shipper};
+        let fuel = declassify offers.sum_by(|offer| offer.fuel) to {read: shipper};";
+    for value in [
+        "total / miles",
+        "total % 1000",
+        "total * total",
+        "total * 1000",
+        "total +| miles",
+        "total >> 4",
+        "total & 1",
+        "total < 1000",
+        "total == 1000",
+        "total + fuel",
+        "(total + miles) as u16",
+    ] {
+        let text = program(&format!("{told} output brief to shipper = {value};"));
+        let is_left = explained(&text).stages[0].outputs[0].finished_by_recipient;
+        assert!(!is_left, "the shipper is sent the operands of `{value}`");
+    }
 }
 
 #[test]

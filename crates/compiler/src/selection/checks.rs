@@ -36,7 +36,7 @@ pub enum Check {
     HandleIsReadOnce,
 
     /// Only a single recipient finishes an output. It may read all that it is sent, and none of that
-    /// is absent.
+    /// is absent or says more than the output.
     RecipientMayRead,
     /// Nobody finishes for itself an output that others must be able to trust.
     RecipientAloneTrusts,

@@ -1,11 +1,12 @@
 //! The second cut: between what the committee computes, and what the recipient of a private output
 //! finishes.
 //!
-//! A recipient can be sent, in place of an output, any values that it may read and from which the
+//! A recipient can be sent, in place of an output, values that it may read and from which the
 //! output follows. That saves shared arithmetic on what has already been released to it. Outputs to
 //! each member of a family are sent as they are.
 //!
-//! It is left only [arithmetic](is_arithmetic), so it is sent nothing that is absent.
+//! It is left only [steps that can be undone](Pure::is_reversible). The proof of an award discloses
+//! all that its party was sent, so that must say no more than the output does.
 
 use super::{Check, Draft, End, cut::Cut, sizes::Sizes};
 use crate::{
@@ -16,7 +17,7 @@ use crate::{
 };
 use bulkhead_language::{
     ir::{Block, Op, Program, Statement, Var},
-    scalar::{Binary, Scalar},
+    scalar::Binary,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -135,21 +136,6 @@ fn deliveries(draft: &Draft, labels: &mut Labels) -> BTreeMap<usize, Delivery> {
     deliveries
 }
 
-/// Whether an operation takes only single scalars, and lets no flag choose among them.
-///
-/// A `None` or an emptied slot may still hold a dropped bid, until a choice under its flag gets rid
-/// of it. A recipient that made that choice would be sent the bid, and one that went through a list
-/// would see where a filter dropped it.
-fn is_arithmetic(program: &Program, op: &Op) -> bool {
-    match *op {
-        Op::Binary(Binary::And | Binary::Or, left, _) => program[left].ty.scalar != Scalar::Bool,
-        Op::Binary(..) | Op::Not(_) | Op::Cast(_) | Op::Equal(..) | Op::Less(_) => true,
-        // These give their operand as it is.
-        Op::Annotate { .. } | Op::Endorse { .. } | Op::Claim(_) => true,
-        _ => false,
-    }
-}
-
 impl<'a> Pure<'a> {
     fn among(statements: impl Iterator<Item = &'a Statement>) -> Self {
         let mut pure = Self {
@@ -171,6 +157,25 @@ impl<'a> Pure<'a> {
             pure.statements.push((statement, reads));
         }
         pure
+    }
+
+    /// Whether a statement's one secret operand follows from its result and the parameters.
+    ///
+    /// So no flag chooses in it, either. A `None` or an emptied slot may still hold a dropped bid,
+    /// until a choice under its flag gets rid of it, and whoever made that choice would be sent the
+    /// bid.
+    fn is_reversible(&self, program: &Program, statement: &Statement) -> bool {
+        let bits = |var: Var| program[var].ty.scalar.bits();
+        match statement.op {
+            Op::Binary(Binary::Add | Binary::Subtract | Binary::Xor, left, right) => {
+                self.known.contains(&left) || self.known.contains(&right)
+            }
+            Op::Cast(value) => bits(statement.results[0]) >= bits(value),
+            Op::Not(_) => true,
+            // These give their operand as it is.
+            Op::Annotate { .. } | Op::Endorse { .. } | Op::Claim(_) => true,
+            _ => false,
+        }
     }
 
     /// What to send and what to run on it, if that beats sending `values`. The near side is the
@@ -202,7 +207,7 @@ impl<'a> Pure<'a> {
                 *runnable.entry(place).or_insert_with(|| {
                     let (statement, reads) = &self.statements[place];
                     Check::RecipientMayRead.passes(
-                        is_arithmetic(&draft.program, &statement.op) && reads.iter().all(readable),
+                        self.is_reversible(&draft.program, statement) && reads.iter().all(readable),
                     )
                 })
             });

@@ -244,7 +244,7 @@ fn a_recipient_that_finishes_a_whole_table() {
 
 #[test]
 fn a_recipient_that_finishes_what_others_rely_on() {
-    let output = "output square to shipper {trust: all} = told * told;";
+    let output = "output more to shipper {trust: all} = told + 1000;";
     assert_refused(
         Check::RecipientAloneTrusts,
         &[BIDS, ENDORSE, TELL_SHIPPER, output],
