@@ -34,7 +34,7 @@ impl RequestName {
 }
 
 /// A request's name, and what the request is about.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Naming {
     name: RequestName,
     /// Covers what is public of each order, and none of its values.

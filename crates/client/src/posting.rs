@@ -70,6 +70,9 @@ pub(crate) struct SignedPostings {
     signed: BTreeMap<(Window, u64), Vec<(Posting, SheetId)>>,
     /// The highest version that has been given to a post which waits for terms to be saved.
     promised: BTreeMap<(Window, u64), u64>,
+    /// The named requests whose terms this process has sent. A later process must not post under their
+    /// versions: its folder may be a backup, and two sheets with one version are equivocation.
+    begun: BTreeMap<(Window, Naming), Arc<SentTerms>>,
 }
 
 impl SignedPostings {
@@ -92,6 +95,7 @@ impl SignedPostings {
     pub fn forget_before(&mut self, window: Window) {
         self.signed = self.signed.split_off(&(window, 0));
         self.promised = self.promised.split_off(&(window, 0));
+        self.begun.retain(|(of, _), _| *of >= window);
     }
 
     /// Whether the reference has any version.
@@ -112,6 +116,13 @@ struct Versioned {
     origin: Origin,
 }
 
+/// Postings that may be signed once their terms are saved.
+struct SentTerms {
+    versioned: Versioned,
+    /// The indexes of the posts, by the sheet that carries their terms.
+    posts_by_sheet: BTreeMap<SheetId, Vec<usize>>,
+}
+
 /// A posting that is ready for a sheet.
 struct Row {
     posting: Posting,
@@ -130,7 +141,8 @@ impl Client {
     }
 
     /// As [`Self::post`], but if this folder has signed the postings of a request of this name in the
-    /// window's round, nothing is signed and the tickets are that one's.
+    /// window's round, nothing is signed and the tickets are that one's. If this process has sent only
+    /// that one's terms, it goes on from there, with that one's values.
     pub async fn post_named(
         &self,
         window: Window,
@@ -162,20 +174,60 @@ impl Client {
             is_heavy: false,
         };
         let client = self.clone();
-        if terms.iter().all(Vec::is_empty) {
+        let begun = self.begun(window, naming).await;
+        if begun.is_none() && terms.iter().all(Vec::is_empty) {
             let sign = move |register: &mut Register| {
                 let versioned = client.give_versions(window, &posts, chosen, register)?;
                 Ok(client.sign_posts(shard, epoch, &versioned, register))
             };
             return self.sign_and_send(manner, sign).await;
         }
-        let saving = self.save_terms(window, posts, terms, chooser, chosen);
-        let versioned = saving.await?;
+        let sent = match begun.clone() {
+            Some(sent) => sent,
+            None => {
+                let sending = self.send_terms(window, posts, terms, chooser, chosen);
+                Arc::new(sending.await?)
+            }
+        };
+        self.await_terms(window, naming, &sent).await?;
         manner.range_in = None;
         let sign = move |register: &mut Register| {
-            Ok(client.sign_posts(shard, epoch, &versioned, register))
+            Ok(client.sign_posts(shard, epoch, &sent.versioned, register))
         };
-        self.sign_and_send(manner, sign).await
+        let mut tickets = self.sign_and_send(manner, sign).await?;
+        for ticket in &mut tickets {
+            ticket.is_repeat |= begun.is_some();
+        }
+        Ok(tickets)
+    }
+
+    async fn begun(&self, window: Window, naming: Option<Naming>) -> Option<Arc<SentTerms>> {
+        let request = (window, naming?);
+        let register = self.0.register.lock().await;
+        register.postings.begun.get(&request).cloned()
+    }
+
+    /// Fails unless the terms are saved. The caller may give up meanwhile, and if each of its repeats
+    /// signed terms again, one outage could use up the quota.
+    async fn await_terms(
+        &self,
+        window: Window,
+        naming: Option<Naming>,
+        sent: &Arc<SentTerms>,
+    ) -> Result<(), Error> {
+        if let Some(naming) = naming {
+            let begun = &mut self.0.register.lock().await.postings.begun;
+            begun.insert((window, naming), sent.clone());
+        }
+        let tickets = self.send_after_sync(Vec::new(), sent.posts_by_sheet.clone());
+        let outcome = terms::await_saved(tickets).await;
+        if let Some(naming) = naming
+            && outcome.is_err()
+        {
+            let begun = &mut self.0.register.lock().await.postings.begun;
+            begun.remove(&(window, naming));
+        }
+        outcome
     }
 
     fn sign_posts(
@@ -196,15 +248,15 @@ impl Client {
         signing
     }
 
-    /// Gives the posts their versions, and waits until the terms of each are saved.
-    async fn save_terms(
+    /// Gives the posts their versions, and sends the terms of each.
+    async fn send_terms(
         &self,
         window: Window,
         posts: Vec<Post>,
         terms: Vec<Vec<PreparedTerms>>,
         chooser: Chooser,
         chosen: ChosenOrigin,
-    ) -> Result<Versioned, Error> {
+    ) -> Result<SentTerms, Error> {
         let running = self.intake_shard(running_window(window));
         // Seeds may be renewed between the two rounds.
         let (epoch, _) = self.listing(running.window.round, &[]).await;
@@ -247,8 +299,12 @@ impl Client {
             is_heavy: false,
         };
         let tickets = self.sign_and_send(manner, sign).await?;
-        terms::await_saved(tickets).await?;
-        last_signed.lock().take().ok_or(Error::Stopped)
+        let versioned = last_signed.lock().take().ok_or(Error::Stopped)?;
+        let posts_by_sheet = tickets.into_iter().map(|it| (it.sheet, it.orders));
+        Ok(SentTerms {
+            versioned,
+            posts_by_sheet: posts_by_sheet.collect(),
+        })
     }
 
     /// Gives each post that has no version one above all that its reference has had. The highest

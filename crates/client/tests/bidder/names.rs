@@ -1,10 +1,11 @@
 //! A request that is repeated under its name costs nothing, and gets the first one's fate.
 
 use crate::{A_WHILE, deaf_to_receipts, exchange::*, set_reserves, test, test_with, won};
-use bulkhead_client::{Client, Error, Fate, Focus, Order, RequestName};
-use bulkhead_protocol::{limits::Quota, sheet::Refusal};
+use bulkhead_client::{Client, Ending, Error, Fate, Focus, Order, Post, RequestName};
+use bulkhead_protocol::{limits::Quota, posting::PostingFate, sheet::Refusal};
 use bulkhead_simulator::LinkConditions;
 use futures::future::join_all;
+use serde_json::json;
 use std::time::Duration;
 
 /// Each sheet's fate, and whether it is an earlier request's.
@@ -198,5 +199,110 @@ fn a_repeated_post_signs_neither_terms_nor_a_posting() {
             assert_eq!(shipper.sheets(NEXT.round).await.unwrap().len(), 1);
         }
         assert_eq!(sheets_at_operators(&exchange, SHIPPER).await, 1);
+    });
+}
+
+/// A shipper that may give one set of terms in a round.
+fn with_room_for_one_bid() -> Setup {
+    let quota = Quota {
+        bids: 1,
+        ..Quota::UNLIMITED
+    };
+    Setup {
+        quota,
+        ..Setup::default()
+    }
+}
+
+/// Posts load 7 under one name. `None` if its terms are not saved in a while.
+async fn post_load(exchange: &Exchange, shipper: &Client, reserve: u32) -> Option<(Fate, bool)> {
+    let name = Some(RequestName::new("load"));
+    let posting = shipper.post_named(WINDOW, name, vec![load(7, 100, Some(reserve))]);
+    let tickets = exchange.world.host().timeout(A_WHILE, posting).await?;
+    let ticket = tickets.unwrap().remove(0);
+    let is_repeat = ticket.is_repeat;
+    Some((ticket.verdict().await.unwrap().fate, is_repeat))
+}
+
+/// A shipper that has given up so often on posting load 7, while it could reach nobody.
+async fn after_an_outage(exchange: &Exchange, attempts: usize) -> Client {
+    let shipper = exchange.client(SHIPPER).await;
+    shipper.take_stock(WINDOW).await;
+    shipper.take_stock(NEXT).await;
+    let machine = exchange.machine(SHIPPER);
+    machine.set_weather(Some(LinkConditions {
+        loss: 1.0,
+        ..LinkConditions::CALM
+    }));
+    for _ in 0..attempts {
+        assert_eq!(post_load(exchange, &shipper, 500).await, None);
+    }
+    machine.set_weather(None);
+    shipper
+}
+
+/// Waits until the first terms are saved, and so have used the quota.
+async fn await_terms(exchange: &Exchange, shipper: &Client) {
+    for _ in 0..100 {
+        let sheets = shipper.sheets(NEXT.round).await.unwrap();
+        if sheets.iter().any(|it| it.fate == Some(Fate::Saved)) {
+            return;
+        }
+        exchange.world.sleep(A_WHILE).await;
+    }
+    panic!("no terms were saved");
+}
+
+#[test]
+fn repeats_of_a_post_that_waited_for_its_terms_in_vain_sign_no_more_terms() {
+    test_with(with_room_for_one_bid(), async |exchange| {
+        let shipper = after_an_outage(&exchange, 3).await;
+        await_terms(&exchange, &shipper).await;
+        assert_eq!(shipper.sheets(NEXT.round).await.unwrap().len(), 1);
+        // No value is compared here either.
+        let outcome = post_load(&exchange, &shipper, 450).await;
+        assert_eq!(outcome, Some((Fate::Saved, true)));
+
+        exchange.admin.close(WINDOW).await;
+        let carrier = exchange.client(CARRIER).await;
+        carrier.await_postings(NEXT.round).await;
+        let mut tickets = carrier.submit(NEXT, vec![offer(0, 400)]).await.unwrap();
+        assert_eq!(tickets.remove(0).verdict().await.unwrap().fate, Fate::Saved);
+        exchange.admin.close(NEXT).await;
+        let published = carrier.results(NEXT, &Focus::OWN).await.unwrap();
+        let Ending::Result { private, .. } = &published.results[0].ending else {
+            panic!("the auction was aborted");
+        };
+        assert_eq!(json!(private), json!({"price": 500, "transit": 1}));
+    });
+}
+
+#[test]
+fn such_a_repeat_undoes_no_later_withdrawal() {
+    test(async |exchange| {
+        let shipper = after_an_outage(&exchange, 1).await;
+        await_terms(&exchange, &shipper).await;
+        assert_eq!(post(&shipper, Post::withdrawal(7)).await, Fate::Saved);
+        let outcome = post_load(&exchange, &shipper, 500).await;
+        assert_eq!(outcome, Some((Fate::Saved, true)));
+        exchange.admin.close(WINDOW).await;
+        let posted = shipper.postings(NEXT.round).await.unwrap();
+        assert_eq!(posted[0].fate, PostingFate::Withdrawn);
+    });
+}
+
+/// An open bug: see `journal/781-a-repeat-signed-its-terms-again.md`.
+#[test]
+#[should_panic(expected = "the repeat has signed the terms again")]
+fn nor_does_a_repeat_after_a_crash_between_terms_and_posting_sign_more() {
+    test(async |exchange| {
+        let first = after_an_outage(&exchange, 1).await;
+        await_terms(&exchange, &first).await;
+        exchange.machine(SHIPPER).crash();
+        let shipper = exchange.client(SHIPPER).await;
+        let (fate, _) = post_load(&exchange, &shipper, 500).await.unwrap();
+        assert_eq!(fate, Fate::Saved);
+        let sheets = shipper.sheets(NEXT.round).await.unwrap();
+        assert_eq!(sheets.len(), 1, "the repeat has signed the terms again");
     });
 }
