@@ -21,6 +21,8 @@ pub type OwnAuctions = BTreeMap<AuctionId, Posted>;
 #[derive(Default)]
 pub struct PostingCache {
     outcomes: Mutex<BTreeMap<u64, Arc<[Posted]>>>,
+    /// The latest round whose outcomes the operators have said that they have forgotten.
+    last_forgotten: Mutex<Option<u64>>,
     /// Of archived rounds: the references under which an auction may have run, in order.
     pub(super) references: Mutex<BTreeMap<u64, Arc<[u64]>>>,
 }
@@ -63,10 +65,12 @@ impl Bidder {
             .host
             .timeout(TIMEOUT, fetch_listed(&self.client, round))
             .await;
-        let listed: Arc<[_]> = fetched
-            .ok_or_else(Problem::unreachable)?
-            .unwrap_or_default()
-            .into();
+        let fetched = fetched.ok_or_else(Problem::unreachable)?;
+        if fetched.is_none() {
+            let mut last_forgotten = self.posting_cache.last_forgotten.lock();
+            *last_forgotten = Some(round).max(*last_forgotten);
+        }
+        let listed: Arc<[_]> = fetched.unwrap_or_default().into();
         let mut cache = self.posting_cache.outcomes.lock();
         cache.insert(round, listed.clone());
         if cache.len() > CACHED_ROUNDS_MAX {
@@ -165,7 +169,11 @@ impl Bidder {
 
     async fn describe_postings(&self, round: u64, listed: &[Posted]) -> Result<Vec<Posting>> {
         let own = self.client.own_postings(round).await?;
-        Ok(describe(&self.client, round, &own, listed))
+        let mut postings = describe(&self.client, round, &own, listed);
+        if listed.is_empty() && Some(round) <= *self.posting_cache.last_forgotten.lock() {
+            postings.iter_mut().for_each(Posting::note_forgotten);
+        }
+        Ok(postings)
     }
 
     /// For the round after one that is over. Operators forget the outcomes a few rounds later.

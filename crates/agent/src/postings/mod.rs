@@ -77,11 +77,11 @@ struct Outcome {
     /// For `key_taken`: the auction that has the key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     taken_by: Option<u32>,
-    /// The version that counted.
+    /// The version that counted. For `unknown`, the latest that was signed.
     version: u64,
 }
 
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum OutcomeKind {
     Listed,
@@ -94,17 +94,31 @@ enum OutcomeKind {
     TooManyKeys,
     /// This party signed more than twice its quota of postings, so none of them is listed.
     Overdrawn,
+    /// The operators had forgotten the round before this folder asked. Its auction may well have run.
+    Unknown,
 }
 
 impl Posting {
     /// False only if it is sure that no auction runs, or has run, under this reference.
     fn may_run(&self) -> bool {
         if let Some(outcome) = &self.outcome {
-            return outcome.auction.is_some();
+            return outcome.auction.is_some() || outcome.fate == OutcomeKind::Unknown;
         }
         let may_count = self.status != BidStatus::Refused && !self.content.withdrawn;
         let mut others = self.earlier.iter().chain(&self.undecided);
         may_count || others.any(|it| !it.content.withdrawn)
+    }
+
+    /// For a round whose outcomes the operators have forgotten. To have none would say that it never ran.
+    fn note_forgotten(&mut self) {
+        if self.may_run() {
+            self.outcome = Some(Outcome {
+                fate: OutcomeKind::Unknown,
+                auction: None,
+                taken_by: None,
+                version: self.content.version,
+            });
+        }
     }
 
     /// For a posting whose window is over.

@@ -415,6 +415,43 @@ fn an_agent_tells_the_fate_of_each_posting_and_keeps_it() {
 }
 
 #[test]
+fn an_agent_that_was_away_for_many_rounds_does_not_deny_that_its_auction_ran() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let cluster = folder.path().join("cluster");
+    let rule = folder.path().join("docks.bh");
+    fs::write(&rule, DOCKS).unwrap();
+    let _up = Running::up(bulkhead("up {} {}", &[&cluster, &rule]));
+    let agent = Agent::at(cluster.join("bidders/shipper-1"));
+    let running = agent.start();
+    agent.until("/v1/status", |status| status["posting_round"] == 1);
+    let put = |round: u64| {
+        let request = format!("PUT /v1/rounds/{round}/postings/1?wait_ms=300000");
+        agent.ask(&request, r#"{"parameters": {"dock": 1}}"#)
+    };
+    assert_eq!(put(1).0, 200);
+
+    drop(running);
+    for _ in 0..8 {
+        close(&cluster, "docks");
+    }
+    let _running = agent.start();
+    agent.until("/v1/status", |status| {
+        status["latest_results"]["round"] == 7
+    });
+    let (_, results) = agent.ask("GET /v1/rounds/1/results", "");
+    assert_eq!(results[0]["auctions"][0]["public"]["visits"], 1);
+    let (_, postings) = agent.ask("GET /v1/rounds/1/postings", "");
+    assert_eq!(
+        fates(postings.as_array().unwrap()),
+        json!([[1, "unknown", {"dock": 1}]])
+    );
+    // So the same load is not posted again by a slip.
+    let (code, problem) = put(9);
+    assert_eq!((code, &problem["confirm"]), (409, &json!(["repost"])));
+}
+
+#[test]
 fn the_served_demo_goes_on_with_no_administrator() {
     let _turn = Turn::take();
     let folder = TempDir::new().unwrap();
