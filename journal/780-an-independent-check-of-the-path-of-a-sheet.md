@@ -1,0 +1,39 @@
+# An independent check of the path of a sheet
+
+**The question.** Intake by party, postings with terms, one close, draws, names and successors were all new. Can unpatched processes be made to lose a saved bid or posting, count one that they should not, or blame an honest party?
+The check was made on 811d8d31, by somebody who wrote none of it. It lasted half an hour.
+
+**No such case was found.** Two wrong answers were: [781](781-a-repeat-signed-its-terms-again.md), of which a part is open, and [782](782-a-forgotten-posting-never-ran.md).
+
+## Random faults on real processes
+Seven operators had two workers each, three shards and rounds of 8 s. The rule published each auction's terms and the sum of its offers, in which each carrier had 16 bits of its own. Every value was unique, so a result showed which request stood.
+Four carriers and three shippers each used two folders by turns, one through the command line and one through an agent.
+
+| struck | by |
+| --- | --- |
+| bidders | a kill in a fifth of the requests, repeats under a name at once and after the close, restored and emptied folders, revocations |
+| workers and control nodes | kills of up to seven, pauses of three, two wiped or rolled back with and without a witness, most of them within 3 s of a close |
+| the deployment | quotas of 8, groups, closes by hand, a new schedule |
+| cheaters, two in each of three runs | `stingy`, `silent`, `favour`, `double-seal`, `fickle`, `false-outage` |
+
+For each slot and reference, the value that stood had to be the last saved one, or a later one that was neither refused nor made after a revocation. A posting had to run with its own terms, and a repeat had to keep its first fate.
+That held in 11 runs, with 221 rounds, 5,014 slots and references, and 14,943 answers of "saved". Every audit was sound and named nobody. Two runs were on a slightly older build, and one had both mends.
+Three runs also compared the agents' lists with the results, which found 782. The checker was not tried against a planted bug, and all disks were in memory, so no write was ever torn.
+
+## By hand
+- At a full quota a bid and a posting could be withdrawn, the posting from an empty folder too.
+- Revoking a party of a rule that had ended revoked it in the successor. A key that was revoked *before* the succession, and admitted to both versions, lives on. Revoking it again says so, but `succeed` does not.
+- [Finding 308](608-ready-while-the-log-could-not-move.md) held with three control nodes wiped, and with two down and one rebooted. With three workers paused, or two down and one rebooted, `status` prints `STOPPED`, but also "ready", and exits with 0.
+
+## Round trips of 6 and 16 s
+Each operator and the bidders had a network namespace, joined by TUN devices that delayed every packet, since the kernel had no `netem`. A worker and a control node were restarted before the close. There was one run of each, with no triples made ahead.
+
+| round trip | two first bids | a posting with terms | the close | its results |
+| --- | --- | --- | --- | --- |
+| 6 s | 113 and 115 s | 145 s | 116 s | 115 s |
+| 16 s | 310 and 385 s | not in 400 s | 316 s | not in 600 s |
+
+So [finding 292](592-no-link-over-a-long-round-trip.md) is mended as far as links are made. Why the results took longer at 16 s was not found. Two fixed clocks remain, and cost only time:
+
+- QUIC's watchdog allows 5 s, whatever the round trip. It fired again each time that its penalty ended. By a reading, one end has moved to QUIC before the other can have had a pulse, so the link ends. Workers were then seen to say that they were cut off.
+- `status` waits 2 s, and then asks whether the control node is up.
