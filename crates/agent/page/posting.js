@@ -24,6 +24,7 @@ const FATES = {
   equivocated: "Not listed: two versions were signed",
   too_many_keys: "Not listed: you may add no more keys of state",
   overdrawn: "Not listed: more than twice your quota was signed",
+  unknown: "It may have run: look among your awards",
 };
 
 /**
