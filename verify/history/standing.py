@@ -36,7 +36,7 @@ STANDING_BID = {
 
 
 def post(site: Site, round_: int, reference: int, miles: int) -> None:
-    """Tries until it is saved or too late, since a round takes no terms until the one two before it is agreed."""
+    """Tries until it is saved or too late."""
     body = {"parameters": {"miles": miles}, "inputs": {"terms": {"reserve": 1_000, "max_transit": 9}}}
     while site.window(SHIPPER, 0)["round"] < round_:
         code, answer = site.ask(SHIPPER, "PUT", f"rounds/{round_}/postings/{reference}", body)
