@@ -33,7 +33,7 @@ Each operator and the bidders had a network namespace, joined by TUN devices tha
 | 6 s | 113 and 115 s | 145 s | 116 s | 115 s |
 | 16 s | 310 and 385 s | not in 400 s | 316 s | not in 600 s |
 
-So [finding 292](592-no-link-over-a-long-round-trip.md) is mended as far as links are made. Why the results took longer at 16 s was not found. Two fixed clocks remain, and cost only time:
+So bidders reach the operators, as [finding 292](592-no-link-over-a-long-round-trip.md) asks. But at 16 s the workers never linked to compute: see [783](783-a-worker-gave-up-its-own-dials.md). Fixed clocks remain, and cost only time:
 
 - QUIC's watchdog allows 5 s, whatever the round trip. It fired again each time that its penalty ended. By a reading, one end has moved to QUIC before the other can have had a pulse, so the link ends. Workers were then seen to say that they were cut off.
-- `status` waits 2 s, and then asks whether the control node is up.
+- `status` waits 2 s, and then asks whether the control node is up. Beside its node, at 16 s, it says that too few peers are heard, although all six are linked.

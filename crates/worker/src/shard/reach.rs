@@ -16,12 +16,44 @@ use std::{collections::BTreeMap, sync::Arc};
 
 /// Questions are counted and not time, so that a process that stood still asks before it gives up.
 const UNANSWERED_PROBES_MAX: u32 = 8;
+/// A worker that has been replaced holds its places for QUIC for so many questions at most.
+const PATIENCE_MAX: u32 = 16 * UNANSWERED_PROBES_MAX;
+
+struct Probes {
+    /// How often we have asked since the last time that more had answered than can be cheaters.
+    unanswered: u32,
+    /// With more than this we are abandoned.
+    patience: u32,
+}
+
+impl Default for Probes {
+    fn default() -> Self {
+        Self {
+            unanswered: 0,
+            patience: UNANSWERED_PROBES_MAX,
+        }
+    }
+}
+
+impl Probes {
+    fn is_abandoned(&self) -> bool {
+        self.unanswered > self.patience
+    }
+
+    /// To give up ends our dials, and so does taking that back. With a fixed patience, no link would ever be
+    /// made over a network on which that takes longer.
+    fn note_answered(&mut self) {
+        if self.is_abandoned() {
+            self.patience = PATIENCE_MAX.min(2 * self.patience);
+        }
+        self.unanswered = 0;
+    }
+}
 
 pub struct Reach {
     /// When each counterpart last answered.
     answered: Mutex<BTreeMap<OperatorId, Instant>>,
-    /// How often we have asked since the last time that more had answered than can be cheaters.
-    unanswered_probes: Latest<u32>,
+    probes: Latest<Probes>,
 }
 
 impl Reach {
@@ -29,14 +61,14 @@ impl Reach {
     pub fn new(committee: Committee, me: OperatorId, now: Instant) -> Self {
         Self {
             answered: Mutex::new(committee.peers(me).map(|peer| (peer, now)).collect()),
-            unanswered_probes: Latest::default(),
+            probes: Latest::default(),
         }
     }
 
     pub fn hear(&self, peer: OperatorId, committee: Committee, now: Instant) {
         self.answered.lock().insert(peer, now);
         if self.count_recent(now) >= committee.one_honest() {
-            self.unanswered_probes.update(|count| *count = 0);
+            self.probes.update(Probes::note_answered);
         }
     }
 
@@ -45,7 +77,7 @@ impl Reach {
         for moment in self.answered.lock().values_mut() {
             *moment = now;
         }
-        self.unanswered_probes.update(|count| *count = 0);
+        self.probes.update(|probes| probes.unanswered = 0);
     }
 
     fn count_recent(&self, now: Instant) -> usize {
@@ -62,13 +94,12 @@ impl Reach {
 
     /// Whether so few have answered for so long that they may be talking to a successor.
     pub fn is_abandoned(&self) -> bool {
-        self.unanswered_probes
-            .read(|count| *count > UNANSWERED_PROBES_MAX)
+        self.probes.read(Probes::is_abandoned)
     }
 
     pub async fn until_abandoned_is(&self, wanted: bool) {
-        self.unanswered_probes
-            .until(|count| (*count > UNANSWERED_PROBES_MAX) == wanted)
+        self.probes
+            .until(|probes| probes.is_abandoned() == wanted)
             .await;
     }
 }
@@ -82,11 +113,32 @@ pub async fn keep_asking(server: Arc<ShardServer>) {
             server.reach.excuse_all(worker.host.now());
             continue;
         }
-        let probes = &server.reach.unanswered_probes;
-        probes.update(|count| *count = count.saturating_add(1));
+        let probes = &server.reach.probes;
+        probes.update(|it| it.unanswered = it.unanswered.saturating_add(1));
         for peer in worker.roster.committee().peers(worker.me) {
             // Any question would do that is answered at once.
             server.tell(peer, &Note::WantMyIncarnation);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A handshake and an answer take 24 questions at a round trip of 16 s.
+    #[test]
+    fn a_worker_that_gave_up_too_soon_comes_to_wait_for_a_slow_handshake() {
+        let mut probes = Probes::default();
+        let mut gives_up_after = |unanswered| {
+            probes.unanswered = unanswered;
+            let is_abandoned = probes.is_abandoned();
+            probes.note_answered();
+            is_abandoned
+        };
+        // Prompt answers add no patience.
+        assert_eq!([1, 1, 9].map(&mut gives_up_after), [false, false, true]);
+        assert_eq!([24, 24].map(&mut gives_up_after), [true, false]);
+        assert_eq!([PATIENCE_MAX + 1; 9].map(&mut gives_up_after), [true; 9]);
     }
 }
