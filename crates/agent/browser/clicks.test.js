@@ -146,6 +146,19 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     assert.deepEqual(await ask("rounds/2/bids"), []);
   });
 
+  test("the board turns with the clock, even while the last round's bids are on their way", async (context) => {
+    const { page, see, ask, close, button } = await carrier(context);
+    await holdRequests(page, /rounds\/1\/bids\?unchecked/);
+    await ask("rounds/1/bids/offers/1/0", "PUT", VAN);
+    await page.waitForFunction(() => window.held > 0);
+    await close();
+    await see("#window", "Round 2");
+    assert.match(await page.innerText("#panel"), /Bidding in auction 0 has closed/);
+    await page.evaluate(() => window.release());
+    await button("Auction 1").click();
+    assert.equal(await page.inputValue("#panel [name=linehaul]"), "");
+  });
+
   test("a tab that has seen no close doubts an old file too", async (context) => {
     const { see, offerFile, folder } = await carrier(context);
     const file = join(folder, "offers.csv");

@@ -141,10 +141,18 @@ export class Bidding {
     if (listed) this.#choose(listed);
   }
 
+  // At once, even while `follow` waits for the agent: the clock must not show one round above another's auctions.
+  keepUp({ window }) {
+    if (window && !this.#isOpen(window)) this.#open(window);
+  }
+
+  #isOpen({ round, stage }) {
+    return round === this.#window.round && stage === this.#window.stage;
+  }
+
   async follow({ cluster, window, last_round: lastRound, bids_revision: revision }) {
     if (!window && lastRound !== null) return this.#retire();
     if (!window) return;
-    if (window.round !== this.#window.round || window.stage !== this.#window.stage) this.#open(window);
     const wasConnected = this.#isConnected;
     this.#isConnected = cluster === "connected";
     if (this.#isConnected !== wasConnected) this.#draw();
@@ -159,6 +167,7 @@ export class Bidding {
     if (revision !== this.#revision || checkedAt !== this.#shownCheckedAt) {
       const bids = await call(`rounds/${window.round}/bids?unchecked=true`);
       announceSetbacks("bid", window.round, bids);
+      if (!this.#isOpen(window)) return;
       this.#bids = Map.groupBy(withSchemas(this.#program, bids), (bid) => bid.auction);
       this.#revision = revision;
       this.#shownCheckedAt = checkedAt;

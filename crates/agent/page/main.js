@@ -135,6 +135,7 @@ async function look() {
     const isWelcomed = status.window || status.last_round !== null;
     if (isWelcomed) starting ??= start(status.operators.needed, status.colleague).catch(() => (starting = null));
     for (const view of views ?? []) {
+      view.keepUp?.(status);
       view.following ??= view
         .follow(status)
         .catch(report)
