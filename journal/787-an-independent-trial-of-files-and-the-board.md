@@ -30,7 +30,8 @@ which were run again. **323 and 324 were mended in the agent only.**
 | *Change* open in one tab, a cancellation in another | *Send the change* brought the load back | The form is cleared, and says why |
 | The same, with a colleague's amendment | The reserve went back from $1,800 to $2,400 | Boxes that were not typed in follow the posting |
 | The same, for a standing bid that was removed | The form stayed, ready to make it again | The form is cleared |
-| A close while a list of bids is on its way | The clock showed the new round above the old one's board. It is the likely cause of one failure of the test of `guessing_game.bh`, whose form vanished | The board turns with the clock, and drops the late list |
+| A close while a list of bids is on its way | The clock showed the new round above the old one's board. | The board turns with the clock, and drops the late list |
+| The first check of a round's bids ends | Its long notice went, and the table jumped 43 px, which is more than a row. Two older browser tests each failed once with a click on a row that opened no form. This is the likely cause | The notice is one line, unless the check fails |
 | Last year's offers in a new tab | No warning, since the tab had seen no close | Any file from before the tab saw the round is doubted |
 | Terms of $0 and 0 hours | Posted unasked, though the manual says otherwise | 409, `unusual` |
 | `withdraw` FALSE in a row without a bid | It withdrew | Refused |
@@ -44,7 +45,7 @@ which were run again. **323 and 324 were mended in the agent only.**
 A note is enough on the page, which shows it before anything is sent. Through the API and the command line it comes with
 the answer, when the bids are saved. That is why those cases became refusals.
 
-The seven new browser tests were run against the old build, and each failed there.
+The eight new browser tests were run against the old build, and each failed there.
 
 ## Options
 

@@ -159,6 +159,20 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     assert.equal(await page.inputValue("#panel [name=linehaul]"), "");
   });
 
+  test("the rows stay where they are when the first check of the bids ends", async (context) => {
+    const visit = await visitAgain(context, "--auctions", "30");
+    const { page, see } = visit;
+    await holdRequests(page, /rounds\/2\/bids"/);
+    await closeRound(visit, 1);
+    await see("#bidding h2", "30 open auctions");
+    await see("#checked", /^Not checked/);
+    const top = async () => (await page.locator("tr.choice").first().boundingBox()).y;
+    const before = await top();
+    await page.evaluate(() => window.release());
+    await see("#checked", /^Checked/);
+    assert.equal(await top(), before);
+  });
+
   test("a tab that has seen no close doubts an old file too", async (context) => {
     const { see, offerFile, folder } = await carrier(context);
     const file = join(folder, "offers.csv");

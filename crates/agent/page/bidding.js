@@ -191,8 +191,10 @@ export class Bidding {
   // No list is shown as current. Each says when the operators were last asked.
   #age() {
     const time = this.#shownCheckedAt?.toLocaleTimeString();
-    if (time && this.#isConnected && !this.#hasCheckFailed)
-      return make("p.faint", { id: "checked" }, `Checked with the operators at ${time}`);
+    const isWell = this.#isConnected && !this.#hasCheckFailed;
+    if (isWell && time) return make("p.faint", { id: "checked" }, `Checked with the operators at ${time}`);
+    // This lasts a moment in each round. If it took more room, the rows would then jump under the pointer.
+    if (isWell) return make("p.wait", { id: "checked" }, "Not checked with the operators yet.");
     const doubt = "Another folder of yours may have bid, and there may be more auctions.";
     return make("p.wait", { id: "checked" }, `Not checked with the operators ${time ? `since ${time}` : "yet"}. ${doubt}`);
   }
