@@ -12,6 +12,7 @@ Those take two round trips and the answer a third, so it gave up before they wer
 | Follow the measured round trip | A worker with no link has no fresh measurement |
 | **Double the wait whenever it has given up wrongly, up to 16 times** | It never comes down. So a worker that has sat out four outages, and is then replaced and runs on, keeps those places for about four minutes |
 
-**Result.** In one run at 16 s, both workers of the operator that was watched had all six links for the computation within 106 s.
+**Result.** In one run at 16 s, both workers of the operator that was watched had all six links for the computation within 106 s. They lost them once more, and had them at every look from 187 s on.
+The log took about seven minutes to agree on the window, and the run ended just after that. So a result at this distance has not been seen.
 
 **Test.** `a_worker_that_gave_up_too_soon_comes_to_wait_for_a_slow_handshake` covers only the counting. No test in the tree runs workers at such a distance.
