@@ -57,6 +57,24 @@ The eight new browser tests were run against the old build, and each failed ther
 - **A withdrawal of a reference that no round has** is still taken. It may have overtaken its own posting, and must then
   outrank it.
 
+## An old file under the new round's number
+
+The trial left this open. Offers were matched to loads by number alone, so an old file bid on other loads, even if its own
+column `origin` said so. A column `round` was refused as unknown, even when it was right. Now the reader keeps such cells,
+and one function compares them with the listing, for the API, the page and `upload`.
+
+| case | chosen | rejected |
+| --- | --- | --- |
+| `Dallas` against `Dallas, TX` | Refused. Only case and spaces are ignored | A match by prefix takes `Portland` for either Portland, and `York` for `Yorktown` |
+| A cell that is not of its type, such as a shipper's trade name | Refused, with the advice to begin the heading with `#` | A note comes when the bid is saved, and the cell may well mean another load |
+| A withdrawal | Compared by `round` alone, with a note if it describes a load | A refusal would stop a carrier who takes back a stale file's bids with the same rows, and leave those bids binding. The price is that an old file of nothing but withdrawals can take back a bid on another load |
+| A field of the input with a parameter's name | It is the bid's | Two columns of one name, told apart by their order |
+| A group's input | Compared by the group's key alone | Its first auction is only an address |
+| `Origin zip`, `Gross weight`, `Distance (km)` | Passed over with a note, as before | Treating parameters as optional columns refuses each near miss. It would also let a parameter's unit excuse a title, and make a row of totals a row without an auction |
+
+`upload` now fetches the listing of the rows that describe a load before it signs. A repeat of a named request signs
+nothing, and is not compared with the listing.
+
 ## Times
 
 One run each, with the agent and seven operators on five cores of a machine whose load was 50 to 140. They show how the
@@ -82,9 +100,7 @@ files of `upload`, which named auctions that were not listed, and of `post-file`
 ## Not mended
 
 - The reader goes by lists of English words. `Status` Covered, or `Qty` 3, is still passed over with a note.
-- Offers are matched to loads by number alone. An old file that is sent through the API or `upload` under the new round's
-  number bids on other loads, even if its own column `origin` says so. To compare such columns would need a rule for
-  `Dallas` against `Dallas, TX`.
+- An old file of offers that has no column `round`, and none with a parameter's name, still bids on the new round's loads.
 - `post-file` looks back one round, where the agent looks back 1,000, and does not ask about past dates or zeros.
 - A weekday that contradicts its date, as in `Mon 4 Mar 2027`, is ignored.
 - A file past the quota gets the same complaint for each row. `lbs` and `USD` are refused, since freight.bh does not declare

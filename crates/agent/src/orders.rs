@@ -3,8 +3,8 @@
 use crate::problem::{Complaint, Problem};
 use axum::http::StatusCode;
 use bulkhead_client::{Listing, Order};
-use bulkhead_language::interface::{Interface, Shape};
-use bulkhead_language::table::{self, Parsed};
+use bulkhead_language::interface::{Input, Interface};
+use bulkhead_language::table::{self, AuctionDescription, Parsed};
 use bulkhead_primitives::Party;
 use serde::{Deserialize, Deserializer, de::DeserializeOwned};
 use serde_json::Value;
@@ -29,6 +29,9 @@ pub struct NewBid {
     /// Instead of a value. Leaving the value out is not enough, lest a slip take a bid back.
     #[serde(default)]
     pub withdraw: bool,
+    /// Only a CSV file gives one.
+    #[serde(skip)]
+    pub description: AuctionDescription,
 }
 
 fn even_if_null<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Value>, D::Error> {
@@ -71,18 +74,26 @@ pub fn check_lines(text: &[u8], what: &str) -> Result<(), Problem> {
     at_most(ROWS_MAX, lines.skip(1).count(), what)
 }
 
-pub fn from_csv(text: &[u8], shape: &Shape) -> Result<Parsed<NewBid>, Problem> {
+pub fn from_csv(
+    text: &[u8],
+    interface: &Interface,
+    input: &Input,
+    round: u64,
+) -> Result<Parsed<NewBid>, Problem> {
     check_lines(text, "bids")?;
-    let Parsed { rows, notes } = table::bids(text, shape).map_err(Problem::invalid)?;
+    let Parsed { rows, notes } =
+        table::bids(text, interface, input, round).map_err(Problem::invalid)?;
     let new = |table::Bid {
                    auction,
                    slot,
                    value,
+                   description,
                }| NewBid {
         auction,
         slot,
         withdraw: value.is_none(),
         value,
+        description,
     };
     let rows = rows
         .into_iter()
@@ -131,10 +142,12 @@ pub fn check(
                          slot,
                          value,
                          withdraw,
+                         description,
                      }| {
         let parameters = listing
             .get(&auction)
             .ok_or_else(|| format!("this round has no auction {auction}"))?;
+        description.check(interface, auction, parameters)?;
         if !interface.may_give(declared, party, 0, parameters) {
             return Err(format!(
                 "{} may not give `{name}` in auction {auction}",
@@ -194,7 +207,7 @@ mod tests {
     use serde_json::json;
 
     /// What carrier-0 would send to lane's auctions 0 to 9 as `offers`, or else the error's JSON.
-    fn offers(read: impl Fn(&Shape) -> Result<Rows, Problem>) -> Value {
+    fn offers(read: impl Fn(&Interface) -> Result<Rows, Problem>) -> Value {
         let interface = bulkhead_language::lower(include_str!("../../../examples/lane.bh"))
             .unwrap()
             .interface;
@@ -203,9 +216,7 @@ mod tests {
         let listing = (0..10)
             .map(|auction| (auction, [shipper.to_word(), 100].into()))
             .collect();
-        match read(&interface.inputs[1].shape)
-            .and_then(|rows| check(rows, &interface, 1, carrier, &listing))
-        {
+        match read(&interface).and_then(|rows| check(rows, &interface, 1, carrier, &listing)) {
             Ok(orders) => orders
                 .into_iter()
                 .map(|it| json!([it.auction, it.slot, it.value]))
@@ -215,7 +226,7 @@ mod tests {
     }
 
     fn csv(text: &str) -> Value {
-        offers(|shape| Ok(from_csv(text.as_bytes(), shape)?.rows))
+        offers(|it| Ok(from_csv(text.as_bytes(), it, &it.inputs[1], 0)?.rows))
     }
 
     #[test]
@@ -248,6 +259,17 @@ mod tests {
         ]);
         assert_eq!(csv(&lines.join("\n"))["rows"], expected);
         assert_eq!(csv(&lines.join("\r\n"))["rows"], expected);
+    }
+
+    #[test]
+    fn a_row_that_describes_another_auction_is_refused() {
+        let header = "auction,linehaul,fuel,transit,shipper,miles";
+        let right = format!("{header}\n0,1,1,1,Shipper-0,100\n");
+        assert_eq!(csv(&right), csv("auction,linehaul,fuel,transit\n0,1,1,1"));
+        let rows = &csv(&format!("{right}1,1,1,1,,250\n"))["rows"];
+        let error = "`miles` is 250 here, but auction 1 has 100; the file may be for another round";
+        assert_eq!(rows[0]["row"], 3);
+        assert!(rows[0]["error"].as_str().unwrap().starts_with(error));
     }
 
     #[test]

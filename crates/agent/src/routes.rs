@@ -37,7 +37,10 @@ use axum::{
     routing::{get, post_service},
 };
 use bulkhead_client::RequestName;
-use bulkhead_language::{interface::Shape, table::Parsed};
+use bulkhead_language::{
+    interface::{Input, Interface},
+    table::{AuctionDescription, Parsed},
+};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -315,12 +318,13 @@ async fn send(
     change: Change,
     Target { round, input }: Target,
     options: Options,
-    read: impl FnOnce(&Shape) -> Result<Parsed<NewBid>, Problem>,
+    read: impl FnOnce(&Interface, &Input) -> Result<Parsed<NewBid>, Problem>,
 ) -> Result<Response, Problem> {
     let arrival = context.arrivals.add(change.position);
     let bidder = context.bidder().await?;
     let input = bidder.input(&input)?;
-    let Parsed { rows, notes } = read(&bidder.interface().inputs[usize::from(input)].shape)?;
+    let interface = bidder.interface();
+    let Parsed { rows, notes } = read(interface, &interface.inputs[usize::from(input)])?;
     if options.dry_run {
         drop(arrival);
         let rows = bidder.read_back(round, input, rows).await?;
@@ -367,6 +371,7 @@ pub fn respond(mut sent: Sent, notes: Vec<String>) -> Result<Response, Problem> 
 ///
 /// A CSV file has the columns `auction`, `slot` if need be, and the input's fields, as the input's
 /// `csv_template` shows. A row whose fields are all empty withdraws. If any row is wrong, none is sent.
+/// A column `round`, or one that is named after a parameter, must agree with the auction.
 /// A repeat without an `Idempotency-Key` replaces the same bids, and counts against the quota again.
 #[utoipa::path(post, path = "/v1/rounds/{round}/bids/{input}", params(Target, Options, Naming), responses(Sending),
     request_body(content((Vec<NewBid> = "application/json"), (String = "text/csv"))))]
@@ -379,9 +384,10 @@ async fn send_bids(
     body: Bytes,
 ) -> Result<Response, Problem> {
     orders::check_size(&body)?;
-    let read = |shape: &Shape| {
+    let round = target.round;
+    let read = |interface: &Interface, input: &Input| {
         if is_csv(&headers) {
-            orders::from_csv(&body, shape)
+            orders::from_csv(&body, interface, input, round)
         } else {
             Ok(orders::from_json(&body)?.into())
         }
@@ -407,8 +413,9 @@ async fn put_bid(
         slot,
         value: Some(value),
         withdraw: false,
+        description: AuctionDescription::default(),
     });
-    send(&context, change, target, options, |_| {
+    send(&context, change, target, options, |_, _| {
         Ok(vec![(0, bid)].into())
     })
     .await
@@ -435,8 +442,9 @@ async fn withdraw_bid(
         slot,
         value: None,
         withdraw: true,
+        description: AuctionDescription::default(),
     };
-    send(&context, change, target, options, |_| {
+    send(&context, change, target, options, |_, _| {
         Ok(vec![(0, Ok(bid))].into())
     })
     .await

@@ -99,6 +99,59 @@ fn a_file_that_is_uploaded_again_changes_nothing_unasked() {
 }
 
 #[test]
+fn an_old_file_of_offers_does_not_bid_on_the_loads_of_a_new_round() {
+    let _turn = Turn::take();
+    let cluster = TempDir::new().unwrap();
+    let cluster = cluster.path();
+    let _operators = up(cluster, "lane");
+    let (shipper, _running) = agent_of(cluster, "shipper-0");
+    let postings = "POST /v1/rounds/1/postings?wait_ms=300000";
+    assert_eq!(shipper.upload(postings, "reference,miles\n7,320\n").0, 200);
+    close(cluster, "lane");
+    let (carrier, _running) = agent_of(cluster, "carrier-0");
+    let listed = carrier.until("/v1/rounds/1/auctions", |it| it[0].is_object());
+    assert_eq!(listed[0]["parameters"]["miles"], 320);
+
+    let offers =
+        |cells: &str| format!("auction,linehaul,fuel,transit,Round,Miles\n0,10,0,1,{cells}\n");
+    let request = "POST /v1/rounds/1/bids/offers?wait_ms=300000";
+    let other = cluster.join("bidders/carrier-1");
+    let file = cluster.join("offers.csv");
+    let upload = |cells: &str| {
+        fs::write(&file, offers(cells)).unwrap();
+        bulkhead("bidder {} --round 1 upload offers {}", &[&other, &file])
+    };
+    for (cells, flaw) in [
+        (",500", "`miles` is 500 here, but auction 0 has 320"),
+        (
+            "0,320",
+            "`round` is 0 here, but the file is sent to round 1",
+        ),
+    ] {
+        // The page asks for a dry run first.
+        for flag in ["&dry_run=true", ""] {
+            let (status, problem) = carrier.upload(&format!("{request}{flag}"), &offers(cells));
+            let row = &problem["rows"][0];
+            assert_eq!((status, &row["row"]), (422, &json!(2)));
+            assert!(row["error"].as_str().unwrap().starts_with(flaw), "{row}");
+        }
+        let complaint = upload(cells).fails();
+        assert!(
+            complaint.contains(&format!("line 2: {flaw}")),
+            "{complaint}"
+        );
+    }
+    assert_eq!(carrier.ask("GET /v1/rounds/1/bids", "").1, json!([]));
+    assert_eq!(
+        bulkhead("bidder {} --round 1 sheets", &[&other]).succeeds(),
+        ""
+    );
+
+    assert_eq!(carrier.upload(request, &offers("1,320")).0, 200);
+    assert!(upload("1,320").succeeds().contains("saved"));
+}
+
+#[test]
 fn a_posters_terms_and_awards_have_its_reference() {
     let _turn = Turn::take();
     let cluster = TempDir::new().unwrap();

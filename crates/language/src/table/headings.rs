@@ -84,6 +84,9 @@ pub enum Presence {
     Optional,
     /// One of the program's values, for which people have many names.
     OptionalValue,
+    /// It gives no value, and is only compared with one that is known. So it has no say in how the
+    /// other columns are read.
+    Compared,
 }
 
 impl Wanted {
@@ -107,9 +110,21 @@ impl Wanted {
             .map(move |field| Self { field, presence })
     }
 
+    pub(super) fn is_compared(&self) -> bool {
+        self.presence == Presence::Compared
+    }
+
     pub(super) fn must_be_filled(&self) -> bool {
         self.presence == Presence::Required && !matches!(self.field.shape, Shape::Optional(_))
     }
+}
+
+/// The fields of all but the columns that are only compared.
+fn giving_values(wanted: &[Wanted]) -> impl Iterator<Item = &Field> {
+    wanted
+        .iter()
+        .filter(|it| !it.is_compared())
+        .map(|it| &it.field)
 }
 
 /// Where a wanted column is.
@@ -155,6 +170,7 @@ fn names(heading: &str, field: &Field) -> bool {
 }
 
 /// The place of each wanted column. An exact name goes first, and two columns of one name are taken in order.
+/// Those that are only compared get what the others leave.
 pub fn find(headings: &[String], wanted: &[Wanted]) -> Vec<Option<Found>> {
     let mut found: Vec<Option<Found>> = vec![None; wanted.len()];
     let mut is_taken = vec![false; headings.len()];
@@ -163,8 +179,12 @@ pub fn find(headings: &[String], wanted: &[Wanted]) -> Vec<Option<Found>> {
         |heading, field| after_name(heading, &field.name) == Some(""),
         names,
     ];
-    for test in tests {
-        for (place, Wanted { field, .. }) in found.iter_mut().zip(wanted) {
+    let passes = [false, true].map(|is_compared| tests.map(|test| (is_compared, test)));
+    for &(is_compared, test) in passes.as_flattened() {
+        let columns = found.iter_mut().zip(wanted);
+        for (place, Wanted { field, .. }) in
+            columns.filter(|(_, it)| it.is_compared() == is_compared)
+        {
             let fits = |index: &usize| !is_taken[*index] && test(&headings[*index], field);
             if place.is_none()
                 && let Some(index) = (0..headings.len()).find(fits)
@@ -235,7 +255,7 @@ impl OwnColumn {
             let name = field.name.rsplit('.').next().unwrap_or_default();
             unit_of(&field.shape).is_some() && words(name).iter().all(|it| own.contains(it))
         };
-        let rival = wanted.iter().map(|it| &it.field).find(is_named);
+        let rival = giving_values(wanted).find(is_named);
         Self {
             index,
             is_used: false,
@@ -260,7 +280,7 @@ impl OwnColumn {
 
 /// A unit that a title names, if the wanted columns have units and it is none of theirs.
 pub fn foreign_unit(title: &str, wanted: &[Wanted]) -> Option<&'static str> {
-    let units = Vec::from_iter(wanted.iter().filter_map(|it| unit_of(&it.field.shape)));
+    let units = Vec::from_iter(giving_values(wanted).filter_map(|it| unit_of(&it.shape)));
     if units.is_empty() {
         return None;
     }
@@ -292,7 +312,7 @@ pub fn check(
     let missing = wanted
         .iter()
         .zip(found)
-        .filter(|(_, found)| found.is_none());
+        .filter(|(it, found)| found.is_none() && !it.is_compared());
     for (Wanted { field, presence }, _) in missing {
         let name = &field.name;
         let hint = others().find_map(|heading| after_name(heading, name));
@@ -339,7 +359,7 @@ fn usual(wanted: &[Wanted]) -> String {
     let names = |is_required: bool| {
         let some = wanted
             .iter()
-            .filter(|it| (it.presence == Presence::Required) == is_required);
+            .filter(|it| !it.is_compared() && (it.presence == Presence::Required) == is_required);
         Vec::from_iter(some.map(|it| it.field.name.as_str()))
     };
     let required = names(true).join(",");

@@ -154,7 +154,8 @@ fn find_header(text: &str, wanted: &[Wanted]) -> Option<(u8, usize)> {
             titles += usize::from(!is_comment);
             let named = headings::find(&records.cells(), wanted)
                 .iter()
-                .flatten()
+                .zip(wanted)
+                .filter(|(found, it)| found.is_some() && !it.is_compared())
                 .count();
             let merit = (named, !is_comment);
             if best.is_none_or(|(best, _)| merit > best) {
@@ -311,7 +312,10 @@ impl<'a> Table<'a> {
                 return Some((line, Err(flaw)));
             }
             let is_whole = self.records.record.len() == self.headings.len();
-            if is_whole && (0..self.wanted.len()).all(|column| self.text(column).is_empty()) {
+            let mut columns = self.wanted.iter().enumerate();
+            if is_whole
+                && columns.all(|(column, it)| it.is_compared() || self.text(column).is_empty())
+            {
                 self.skipped_lines.push(line);
                 continue;
             }
@@ -342,7 +346,22 @@ impl<'a> Table<'a> {
         ))
     }
 
+    /// In a column that gives a value, its type decides whether a cell may begin with `#`.
+    fn check_not_commented_out(&self) -> Result<(), String> {
+        let rest = self.records.cell(0).strip_prefix('#');
+        let is_marked = rest.is_some_and(|rest| !rest.starts_with(|it: char| it.is_ascii_digit()));
+        let gives_value = || {
+            let mut ours = self.found.iter().zip(self.wanted);
+            ours.any(|(found, it)| found.is_some_and(|it| it.index == 0) && !it.is_compared())
+        };
+        if is_marked && !gives_value() && !headings::is_marked_as_own(&self.headings[0]) {
+            return Err("it begins with #, but only a line above the names of the columns can be a comment; remove the row, or the #".into());
+        }
+        Ok(())
+    }
+
     fn pass_own_cells(&mut self) -> Result<(), String> {
+        self.check_not_commented_out()?;
         for own in &mut self.others {
             let index = own.index;
             let (heading, cell) = (&self.headings[index], self.records.cell(index));
@@ -350,13 +369,6 @@ impl<'a> Table<'a> {
                 continue;
             }
             own.is_used = true;
-            let is_commented_out = index == 0
-                && cell
-                    .strip_prefix('#')
-                    .is_some_and(|rest| !rest.starts_with(|it: char| it.is_ascii_digit()));
-            if is_commented_out {
-                return Err("it begins with #, but only a line above the names of the columns can be a comment; remove the row, or the #".into());
-            }
             if heading.is_empty() {
                 // Some programs number their rows in a first column that has no name.
                 if index == 0 && !own.says_to_withdraw(cell) {
