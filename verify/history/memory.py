@@ -83,10 +83,10 @@ class Site:
         self.ended = threading.Event()
         self.watcher = threading.Thread(target=self.watch)
 
-    def bulkhead(self, *words):
+    def bulkhead(self, *words, check=True):
         command = [self.options.bin / "bulkhead", *map(str, words)]
         done = subprocess.run(command, cwd=self.folder, env=self.environment, capture_output=True, text=True)
-        if done.returncode != 0:
+        if check and done.returncode != 0:
             raise RuntimeError(f"bulkhead {' '.join(command[1:4])}: {done.stderr}")
         return done.stdout.strip()
 
@@ -123,7 +123,7 @@ class Site:
         self.workers[operator, 1] = self.start(operator, "worker", 1)
         self.bulkhead("drain", "--admin-key", f"{operator}=admin.key", old)
         self.drained.add((operator, 0))
-        while not re.search(f"{new}.*serving 1 of 1", self.bulkhead("status")):
+        while not re.search(f"{new}.*serving 1 of 1", self.bulkhead("status", check=False)):
             if time.monotonic() > deadline or self.kills > 20:
                 raise RuntimeError("the shard did not move")
             time.sleep(0.5)

@@ -118,12 +118,25 @@ impl Access {
 pub struct Operators {
     #[command(flatten)]
     access: Access,
-    /// How long to wait for an answer
+    /// How long to wait for an answer. One takes three round trips
     #[arg(long = "patience", value_name = "SECONDS", default_value = "2", value_parser = seconds)]
     timeout: Duration,
 }
 
 impl Operators {
+    pub fn patience(&self) -> Duration {
+        self.timeout
+    }
+
+    /// All that silence shows. It follows the words "no answer".
+    pub fn why_silent(&self) -> String {
+        format!(
+            "within {} s; its control node is down, has another administrator, or is too far away \
+             for this --patience",
+            self.timeout.as_secs_f64()
+        )
+    }
+
     /// Gives `None` for each operator that does not answer.
     pub fn ask(&self, request: &Request) -> Result<BTreeMap<OperatorId, Option<Status>>> {
         let (runtime, admin) = self.access.connect()?;
@@ -131,7 +144,8 @@ impl Operators {
         let mut answers = runtime.block_on(admin.survey(request, asked.len(), self.timeout));
         ensure!(
             !answers.is_empty(),
-            "no operator answers; is its control node up, and is this its administrator's key?"
+            "no operator answers {}",
+            self.why_silent()
         );
         Ok(asked
             .iter()

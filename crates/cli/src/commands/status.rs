@@ -1,16 +1,21 @@
 use crate::{access::Operators, links, network};
 use anyhow::{Result, bail};
-use bulkhead_primitives::{Time, Window};
+use bulkhead_primitives::{OperatorId, Time, Window};
 use bulkhead_protocol::{
     admin::{DeploymentStatus, Hindrance, PeerStatus, Phase, Request, Status, WorkerStatus},
     circuits::{Circuits, Stall},
+    timing,
 };
-use std::{fmt::Display, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt::Display,
+    time::{Duration, Instant},
+};
 
 /// Show how operators are doing: peers, rounds, workers, triples and blamed cheaters
 ///
 /// It asks every operator for which it has the administrator's key, and fails unless all of them
-/// are ready.
+/// are ready and no rule's rounds are stopped.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -21,21 +26,21 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let statuses = arguments.operators.ask(&Request::Status)?;
+    let statuses = ask(&arguments.operators)?;
     let now = Time::default() + std::time::UNIX_EPOCH.elapsed()?;
     for (operator, status) in &statuses {
         let text = match status {
             Some(status) if arguments.json => serde_json::to_string(status)?,
             Some(status) => format!("{operator}: {}", describe(status, now).join("\n  ")),
             None if arguments.json => continue,
-            None => format!("{operator}: no answer; it is down, or has another administrator"),
+            None => format!("{operator}: no answer {}", arguments.operators.why_silent()),
         };
         crate::print_line_and_go_on(text)?;
     }
     let mut unready = Vec::new();
     for (operator, status) in &statuses {
-        let is_ready = status.as_ref().is_some_and(Status::is_ready);
-        if !is_ready {
+        let is_well = |status: &Status| status.is_ready() && !is_stopped(status);
+        if !status.as_ref().is_some_and(is_well) {
             unready.push(operator);
         }
     }
@@ -43,6 +48,27 @@ pub fn run(arguments: Arguments) -> Result<()> {
         bail!("not ready: {}", list(unready));
     }
     Ok(())
+}
+
+/// Rounds are stopped for a moment after every deployment and restart. That gets as long to pass as
+/// an operator gets to answer.
+fn ask(operators: &Operators) -> Result<BTreeMap<OperatorId, Option<Status>>> {
+    let start = Instant::now();
+    loop {
+        let statuses = operators.ask(&Request::Status)?;
+        let is_too_late = start.elapsed() + timing::RETRY >= operators.patience();
+        if is_too_late || !statuses.values().flatten().any(is_stopped) {
+            return Ok(statuses);
+        }
+        std::thread::sleep(timing::RETRY);
+    }
+}
+
+/// This is no part of a control node's `/ready`, for which a script may wait before it starts the
+/// workers.
+fn is_stopped(status: &Status) -> bool {
+    let mut deployments = status.deployments.iter();
+    deployments.any(|it| !it.shards_without_quorum.is_empty())
 }
 
 fn list(items: impl IntoIterator<Item = impl Display>) -> String {
@@ -163,6 +189,7 @@ fn phase(status: &Status) -> String {
         Phase::Rebuilding => format!("rebuilding an empty or old disk, {progress}"),
         Phase::CatchingUp => "voting, and fetching results or seeds".into(),
         Phase::Ready => match status.hindrance {
+            None if is_stopped(status) => "votes, but rounds are stopped".into(),
             None => "ready".into(),
             Some(Hindrance::DiskHangs) => "its disk hangs".into(),
             Some(Hindrance::NoQuorum) => "hears or reaches too few peers for a quorum".into(),

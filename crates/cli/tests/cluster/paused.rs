@@ -63,6 +63,71 @@ fn a_change_that_stops_bids_is_not_reported_while_three_workers_lack_it() {
     }
 }
 
+#[test]
+fn status_fails_while_three_workers_are_out_and_only_then() {
+    let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
+    let dir = dir.path();
+    let _up = Running::up(bulkhead("up {} {}", &[&dir, &example("lane")]));
+    let cluster = dir.join("cluster.toml");
+    let status = || {
+        let output = bulkhead("status --cluster {}", &[&cluster])
+            .output()
+            .unwrap();
+        (
+            output.status.code(),
+            String::from_utf8(output.stdout).unwrap(),
+        )
+    };
+    until(|| status().0 == Some(0));
+
+    let paused = pause_three_workers(dir, 0);
+    until(|| {
+        let (code, text) = status();
+        let stopped = text.matches("STOPPED").count();
+        assert!(stopped == 0 || code == Some(1), "{text}");
+        assert!(stopped + text.matches(": ready").count() <= 7, "{text}");
+        stopped == 7
+    });
+    bulkhead("status --json --cluster {}", &[&cluster]).fails();
+    kill_process(paused[0], Signal::CONT).unwrap();
+    until(|| status().0 == Some(0));
+}
+
+/// To the one who asks, an operator that is paused is like one that is far away.
+#[test]
+fn status_says_how_long_it_waited_and_waits_longer_if_asked() {
+    let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
+    let dir = dir.path();
+    let _up = Running::up(bulkhead("up {}", &[&dir]));
+    let cluster = dir.join("cluster.toml");
+    let status = |words: &str| bulkhead(&format!("status --cluster {{}}{words}"), &[&cluster]);
+    until(|| status("").output().unwrap().status.success());
+    let nodes = nodes_in(&dir.join("operator-4"));
+    for &node in &nodes {
+        kill_process(node, Signal::STOP).unwrap();
+    }
+    let mut patient = status(" --patience 120");
+    let patient = patient.stdout(Stdio::piped()).spawn().unwrap();
+
+    let advice = "within 2 s; its control node is down, has another administrator, or is too far away for this --patience";
+    let of_all = String::from_utf8(status("").output().unwrap().stdout).unwrap();
+    let key = format!("4={}", dir.join("admin.key").display());
+    let of_one = status(" --admin-key").arg(key).fails();
+    for &node in &nodes {
+        kill_process(node, Signal::CONT).unwrap();
+    }
+    let text = String::from_utf8(patient.wait_with_output().unwrap().stdout).unwrap();
+    assert!(
+        of_all.contains(&format!("operator-4: no answer {advice}")),
+        "{of_all}"
+    );
+    assert!(of_one.contains(advice), "{of_one}");
+    assert!(
+        text.contains("operator-4: ") && !text.contains("no answer"),
+        "{text}"
+    );
+}
+
 /// No schedule may put that window's close off, and its other shard seals only once the cluster has
 /// been up for a while.
 #[test]
