@@ -22,6 +22,7 @@ mod tables;
 mod testing;
 mod values;
 
+use bulkhead_protocol::genesis::FORMAT;
 use std::{io, process::ExitCode, sync::LazyLock};
 use tracing_subscriber::EnvFilter;
 
@@ -107,7 +108,10 @@ pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
     if is_unread(&error) {
         return ExitCode::SUCCESS;
     }
-    let reason = format!("{error:#}");
+    let mut reason = format!("{error:#}");
+    if node::is_of_other_format(&error) {
+        reason += &format!(". This release reads format {FORMAT}");
+    }
     // A compiler's diagnostic comes with its own heading, in colour on a terminal.
     let heading = if reason.starts_with("error") || reason.starts_with('\x1b') {
         ""

@@ -105,7 +105,7 @@ impl Playground {
             tokio::select! {
                 biased;
                 () = interruption => Ok(()),
-                Err(error) = keep_running(&host, &local) => Err(error),
+                Err(error) = keep_running(&host, &local, admin.committee()) => Err(error),
                 Err(error) = self.serve(&runtime, &admin, &parties) => Err(error),
             }
         })

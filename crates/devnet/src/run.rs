@@ -468,8 +468,8 @@ async fn watch_over(scene: &Scene, progress: &Progress) -> Result<Infallible> {
             progress.draw();
         }
         let Some(local) = &scene.local else { continue };
-        for (_, obituary) in local.check() {
-            progress.warn(&obituary);
+        for ended in local.check() {
+            progress.warn(&ended.obituary);
         }
         let down = local
             .crashed()

@@ -25,7 +25,8 @@ const ROUNDS_LISTED: u64 = 3;
 /// Run a whole cluster on this machine until Ctrl-C
 ///
 /// The first time, it makes the operators' keys and files in DIR and holds the ceremony. Later it
-/// starts them again from their disks. A node that ends is started again.
+/// starts them again from their disks. A node that ends is started again. If too many
+/// refuse to start at all, it fails with their reason.
 ///
 /// With a program, it also deploys that, makes and admits some bidders in DIR/bidders/, and lists
 /// auctions for each round as it comes.
@@ -97,7 +98,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         tokio::select! {
             biased;
             () = interruption => Ok(()),
-            Err(error) = keep_running(&host, &local) => Err(error),
+            Err(error) = keep_running(&host, &local, admin.committee()) => Err(error),
             Err(error) = serving => Err(error),
         }
     })

@@ -49,12 +49,26 @@ pub fn host(runtime: &Runtime, process: &Process) -> Result<Host> {
 
 /// Whether a node has stopped because another folder holds its seat.
 pub fn is_retired(error: &anyhow::Error) -> bool {
-    let of_folder = match (error.downcast_ref(), error.downcast_ref()) {
+    matches!(
+        of_folder(error),
+        Some(bulkhead_folder::Error::Retired { .. })
+    )
+}
+
+/// Whether a folder was refused because another release wrote it.
+pub fn is_of_other_format(error: &anyhow::Error) -> bool {
+    matches!(
+        of_folder(error),
+        Some(bulkhead_folder::Error::OtherFormat(_))
+    )
+}
+
+fn of_folder(error: &anyhow::Error) -> Option<&bulkhead_folder::Error> {
+    match (error.downcast_ref(), error.downcast_ref()) {
         (Some(bulkhead_control::Error::Folder(error)), _)
-        | (_, Some(bulkhead_worker::Error::Folder(error))) => error,
-        _ => return false,
-    };
-    matches!(of_folder, bulkhead_folder::Error::Retired { .. })
+        | (_, Some(bulkhead_worker::Error::Folder(error))) => Some(error),
+        _ => error.downcast_ref(),
+    }
 }
 
 /// How a process is doing.

@@ -25,7 +25,7 @@ use std::{
     os::unix::fs::DirBuilderExt,
     panic,
     path::Path,
-    process::{Command, Stdio},
+    process::{Command, ExitStatus, Stdio},
     sync::Arc,
     thread,
     time::Duration,
@@ -80,6 +80,15 @@ pub struct Size {
 
 /// Links to any other loopback address than 127.0.0.1 move to QUIC, as links between machines do.
 pub const QUIC_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
+
+/// A node that has ended by itself.
+#[derive(Debug)]
+pub struct Ended {
+    pub node: Node,
+    pub status: ExitStatus,
+    /// Its name, its status and its last words.
+    pub obituary: String,
+}
 
 /// Its methods block for some milliseconds. Dropping it kills every node.
 pub struct LocalCluster {
@@ -285,9 +294,8 @@ impl LocalCluster {
             .with_context(|| format!("cannot make {}", folder.display()))
     }
 
-    /// Takes the nodes' figures, and gives each that has ended by itself since the last call, with
-    /// its last words.
-    pub fn check(&self) -> Vec<(Node, String)> {
+    /// Takes the nodes' figures, and gives each that has ended by itself since the last call.
+    pub fn check(&self) -> Vec<Ended> {
         let mut state = self.state.lock();
         let mut ended = Vec::new();
         for (node, process) in &mut state.running {
@@ -305,7 +313,11 @@ impl LocalCluster {
             let log = fs::read_to_string(self.layout.log_file(node)).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             let last_lines = lines[lines.len().saturating_sub(6)..].join("\n");
-            obituaries.push((node, format!("{node} ended ({status}):\n{last_lines}")));
+            obituaries.push(Ended {
+                node,
+                status,
+                obituary: format!("{node} ended ({status}):\n{last_lines}"),
+            });
         }
         obituaries
     }
