@@ -15,6 +15,9 @@ The second step had 118 files with conflicts. The commit that begins it has all 
 and [a type for the output keys](730-vouchers-under-the-output-keys.md), without which a valid proof showed a false price. The next best was that the mends have tests. [Two bounds on a bidder's memory](732-room-for-a-cheaters-answers.md)
 were undone because 712bd5c had moved their code to a new file, and only their tests said so. Entries 700 to 770 have each part, and 780 onwards the independent checks.
 
+**Cost.** On the usual round with one worker for each operator, the waits did not change: 1,410 to 1,452 ms against 1,408 to 1,465. Processor time was 191 to 204 s against 186 to 202, which is within the noise.
+The early receipts of 20 s with 13,000 parties, which 712bd5c saw, have not been measured again.
+
 **Names.** Both sides had rules called A and V. Those of postings are now D1 to D8, and those of vouchers T1 to T4.
 
 **Older rules.** All 62 programs in 5a4d5fe7 that it accepts are still accepted. One that uses the word `match`, or defines a function with one of ten new names, must rename it. Letting an author's

@@ -9,7 +9,7 @@ Seven workers on two cores kept up with 3,000 sheets a second. At 4,000 they sav
 The simulator already charged virtual time for signatures, hashes and lookups. `Machine::slow_down` multiplies that price, so a load that a test can afford is too much: at 20 times, a worker takes about 1,550
 sheets a second. Sixty parties then amend a bid for the last 6 s before the close, each time in a new sheet. At 500 and 1,000 sheets a second all were saved, and no sighting was asked for.
 
-**Every figure below is from the simulator, for one seed.** Its prices leave out sockets, wake-ups and encoding. None of this has been measured on real processes yet.
+**Every figure below is from the simulator, for one seed.** Its prices leave out sockets, wake-ups and encoding. Real processes are at the end.
 
 Each row adds to the one above it, but for those marked *instead* and *dropped*. "Ids" counts the sheets named in sightings and in requests for them, for which one pass needs 42 a sheet.
 
@@ -43,6 +43,14 @@ after which an appeal shows an outage. One that its party has not repeated for 5
 Dropping every appeal at some age would have been simpler. But a bidder that still waits would then lose its claim to more time.
 
 A peer's notes had one allowance, so fetched sheets or repeated appeals could have its heartbeats dropped. It now has three. That part is argued, and the load above does not reach any of them.
+
+## On real processes
+
+[The figures](../docs/performance.md#overload) are for all these changes together, with the merge that they were built on. At 4,000 sheets a second, where 5a4d5fe7 saved 0 to 401 a second and gave no result, the workers
+now save 1,972 to 2,584, and results come in 2.5 s. But they do not keep their full speed, as they did in the simulator: at 8,000 they save 1,267 to 1,770, and at 20,000 only 192 to 566.
+
+The simulator charges nothing for sockets and decoding. So our guess is that gateways spend the two cores on reading sheets that will never be taken, and then on their repeats, of which there were 4.6 to 7.4 million
+at 20,000. It has not been profiled. If it is right, the cure is not to read what cannot be taken, and to send a sheet once on a link.
 
 ## Not done
 

@@ -66,5 +66,5 @@ Two messages misled, and were mended: `audit` said of an old record that its gen
 ## Proofs, and finding 295
 
 Each of the 1,882 bytes of a real proof had a bit flipped. Four such files were accepted, all with the same `proves`: the flips were in two fields of the welcome that no check reads. None crashed `verify`.
-No way to a false price or winner was found by reading. But a proof could disclose more than its outputs: see [787](787-a-proof-disclosed-the-operands.md).
+No way to a false price or winner was found by reading. But a proof could disclose more than its outputs: see [788](788-a-proof-disclosed-the-operands.md).
 The mend of 295 was only read, and no hole was seen.
