@@ -566,6 +566,21 @@ pub fn finishing(seed: u64) -> String {
     output v to shipper = (shown, {rest});\n}}")
 }
 
+/// The shipper may read every bid, so nothing but the recipient's cut keeps it from being sent them.
+pub fn reading(seed: u64) -> String {
+    let mut writer = Writer::new(seed);
+    let ty = writer.ty((seed % 3) as u32, true);
+    let value = writer.of(&ty, 2);
+    let number = writer.of(&Ty::Number, 2);
+    let last_step = ["+ 3", "^ limit", "as i7", "as u2", "/ 3", "+| limit", "< 5"];
+    let last_step = last_step.choose(&mut writer.rng).unwrap();
+    format!(
+        "{HEAD}{INPUTS}
+    let (offers, terms) = declassify (offers, terms) to {{read: shipper}};
+    output v to shipper = ({value}, {number} {last_step});\n}}"
+    )
+}
+
 /// Releases stand anywhere, and it drops the bids that are not `wanted` at once.
 pub fn dropping(seed: u64) -> String {
     let mut writer = Writer::new(seed);
