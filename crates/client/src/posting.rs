@@ -150,8 +150,7 @@ impl Client {
         posts: Vec<Post>,
     ) -> Result<Vec<Ticket>, Error> {
         check_given_versions(posts.iter().map(|post| post.version))?;
-        let subject = |post: &Post| (Subject::Posting(post.reference), post.parameters.is_none());
-        let naming = name.map(|name| Naming::new(name, window, posts.iter().map(subject)));
+        let naming = naming_of(window, name, &posts);
         if let Some(tickets) = self.repeat(window.round, naming).await? {
             return Ok(tickets);
         }
@@ -199,6 +198,18 @@ impl Client {
             ticket.is_repeat |= begun.is_some();
         }
         Ok(tickets)
+    }
+
+    /// Whether this process has sent the terms of this very request, so that [`Self::post_named`] goes
+    /// on with that one's values and versions.
+    pub async fn has_begun(
+        &self,
+        window: Window,
+        name: Option<RequestName>,
+        posts: &[Post],
+    ) -> bool {
+        let naming = naming_of(window, name, posts);
+        self.begun(window, naming).await.is_some()
     }
 
     async fn begun(&self, window: Window, naming: Option<Naming>) -> Option<Arc<SentTerms>> {
@@ -486,6 +497,11 @@ impl Client {
         counts.insert(round, page.listed);
         Some(page)
     }
+}
+
+fn naming_of(window: Window, name: Option<RequestName>, posts: &[Post]) -> Option<Naming> {
+    let subject = |post: &Post| (Subject::Posting(post.reference), post.parameters.is_none());
+    name.map(|name| Naming::new(name, window, posts.iter().map(subject)))
 }
 
 /// The first window of the round in which the auctions that are posted in this one run.

@@ -105,7 +105,10 @@ impl Bidder {
                 // In our turn, no other request for these references is signed between the look and
                 // our signing.
                 arrival.turn(Some(window)).await?;
-                self.check_meant(round, &read, confirmed).await?;
+                // Its first attempt has passed, and a repeat replaces nothing that has come since.
+                if !self.client.has_begun(window, name, &posts).await {
+                    self.check_meant(round, &read, confirmed).await?;
+                }
                 window
             }
         };

@@ -2,7 +2,9 @@
 #![cfg(target_os = "linux")]
 
 use crate::{
-    Expect, Running, Turn, bulkhead, example,
+    Expect, Running, Turn,
+    agent::Agent,
+    bulkhead, example,
     processes::{nodes_in, until},
 };
 use bulkhead::files;
@@ -15,6 +17,7 @@ use bulkhead_protocol::{
     motion::{Change, Schedule},
 };
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
 use std::{
     fs,
     io::{BufRead, BufReader},
@@ -126,6 +129,45 @@ fn status_says_how_long_it_waited_and_waits_longer_if_asked() {
         text.contains("operator-4: ") && !text.contains("no answer"),
         "{text}"
     );
+}
+
+/// The repeat keeps its old version, so it could not replace the later posting if that were confirmed.
+#[test]
+fn a_repeat_whose_terms_were_sent_is_not_asked_whether_to_replace_a_later_posting() {
+    let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
+    let dir = dir.path();
+    let _up = Running::up(bulkhead("up {} {}", &[&dir, &example("lane")]));
+    let shipper = Agent::at(dir.join("bidders/shipper-0"));
+    let _running = shipper.start();
+    shipper.until("/v1/status", |status| status["cluster"] == "connected");
+    let post = |name: &str, reference: u64, miles: u32| {
+        let inputs = json!({"terms": {"reserve": 5000, "max_transit": 48}});
+        let loads =
+            json!([{"reference": reference, "parameters": {"miles": miles}, "inputs": inputs}]);
+        let (status, sent) = shipper.ask_with(
+            "POST /v1/rounds/1/postings?wait_ms=300000",
+            &format!("\r\nIdempotency-Key: {name}"),
+            &loads.to_string(),
+        );
+        (status, sent["repeat"] == true)
+    };
+    // From now on the agent has all that it needs to sign terms in an outage.
+    assert_eq!(post("other", 1, 100), (200, false));
+
+    let paused = pause_three_workers(dir, 0);
+    shipper.until("/v1/status", |status| status["cluster"] != "connected");
+    assert_eq!(post("first", 7, 100), (503, false));
+    for worker in paused {
+        kill_process(worker, Signal::CONT).unwrap();
+    }
+    shipper.until("/v1/status", |status| status["cluster"] == "connected");
+    assert_eq!(post("later", 7, 200), (200, false));
+
+    // Any other request is asked, even under that name.
+    assert_eq!(post("first", 1, 300), (409, false));
+    assert_eq!(post("first", 7, 100), (200, true));
+    let (_, postings) = shipper.ask("GET /v1/rounds/1/postings", "");
+    assert_eq!(postings[1]["parameters"], json!({"miles": 200}));
 }
 
 /// No schedule may put that window's close off, and its other shard seals only once the cluster has
