@@ -37,3 +37,31 @@ So bidders reach the operators, as [finding 292](592-no-link-over-a-long-round-t
 
 - QUIC's watchdog allows 5 s, whatever the round trip. It fired again each time that its penalty ended. By a reading, one end has moved to QUIC before the other can have had a pulse, so the link ends. Workers were then seen to say that they were cut off.
 - `status` waits 2 s, and then asks whether the control node is up. Beside its node, at 16 s, it says that too few peers are heard, although all six are linked.
+
+## A second check, of the mends
+Another independent check took 836b57a8, which has the mends of 781 to 783 and of [788](788-a-proof-disclosed-the-operands.md). It found no loss and no leak, and one misleading answer.
+
+**Named postings.** Five shippers used agents: one alone, one that was killed, two with twin processes, and one that was killed and restored from backups. Each posted, changed and withdrew eight references a round, and repeated its requests under their names, with new values each time.
+In every round three operators' workers were paused or killed for 4 to 33 s, and the close came among the repeats. At the end all agents were away for eight rounds.
+What ran had to be the last saved request or a later one, with the terms of the same attempt, and the agents' lists had to agree with the results.
+
+That held in four runs, with 45 rounds, 1,800 references and 6,451 answers of "saved". Of those, 89 were repeats of a request that had got 503. The lists said `unknown` 96 times, and never denied an auction that ran.
+The first two runs had only 8 of the 89. The later ones waited 11 s into the outage, since an agent that is still in touch gives up before it signs any terms.
+The checker complained once, wrongly: a repeat had been contested, which may count. It was not tried against a planted bug.
+Twins that took turns at random were told 55 times in the first two runs that earlier processes may have signed the rest of their quota of 400. No other party was.
+
+**The misleading answer** came from reading. A file with terms gets 503, and another request then posts the same reference with other values. The file's repeat got 409, with the question whether to replace that posting.
+But a repeat keeps its old version. So a yes would get "saved", and the other values would still stand. The 409 was seen on real processes.
+
+| option | against |
+| --- | --- |
+| Give a confirmed repeat a new version | It signs terms again, and a script that always confirms would undo later changes |
+| **Ask such a repeat nothing, like any other repeat** | Only `"repeat":true` tells that it is the earlier request that is saved |
+
+`a_repeat_whose_terms_were_sent_is_not_asked_whether_to_replace_a_later_posting` fails under the planted bug `repeat-asked-to-replace`.
+The text of the 503 is still "nothing was done", though the name is then in use. The guide says so.
+
+**Proofs.** The three tests that 788 changed keep their assertions, bounds and seeds, and each still has a recipient with work to do.
+`equal_outputs_are_sent_as_equal_bytes` now alters the bids under random rules whose shipper may read them all. Worlds with equal outputs must send it equal bytes.
+That held once for 7,982 rules and 293,421 pairs of worlds, and the usual 120 rules catch `recipient-sent-operands`. These rules have one stage, and no group.
+By a reading, the plaintext in a proof of bids is only what anybody may read.

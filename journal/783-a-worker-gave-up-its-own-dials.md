@@ -15,4 +15,14 @@ Those take two round trips and the answer a third, so it gave up before they wer
 **Result.** In one run at 16 s, both workers of the operator that was watched had all six links for the computation within 106 s. They lost them once more, and had them at every look from 187 s on.
 The log took about seven minutes to agree on the window, and the run ended just after that. So a result at this distance has not been seen.
 
+**At 12 s**, an independent check saw right results in both of two runs on 836b57a8. The set-up was that of [780](780-an-independent-check-of-the-path-of-a-sheet.md), on a busy machine, with a worker and a control node restarted before the close.
+
+| two first bids, saved | a posting with terms, saved | the close | its results |
+| --- | --- | --- | --- |
+| 136 and 184 s | 292 s | 196 s | 179 s |
+| 145 and 146 s | 245 s | 159 s | 159 s |
+
+Bidders had `--patience 850`. The window was closed by hand once all was saved, so this says nothing of a bid shortly before a scheduled close. The posting's own round was not run.
+No run was made at 12 s without the mend. A reading of it found no mistake: the patience decides only which links are dialled.
+
 **Test.** `a_worker_that_gave_up_too_soon_comes_to_wait_for_a_slow_handshake` covers only the counting. No test in the tree runs workers at such a distance.
