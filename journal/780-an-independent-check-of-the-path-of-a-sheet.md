@@ -39,7 +39,7 @@ So bidders reach the operators, as [finding 292](592-no-link-over-a-long-round-t
 - `status` waits 2 s, and then asks whether the control node is up. Beside its node, at 16 s, it says that too few peers are heard, although all six are linked.
 
 ## A second check, of the mends
-Another independent check took 836b57a8, which has the mends of 781 to 783 and of [788](788-a-proof-disclosed-the-operands.md). It found no loss and no leak, and one misleading answer.
+Another independent check took 875e947f, which has the mends of 781 to 783 and of [788](788-a-proof-disclosed-the-operands.md). It found no loss and no leak, and one misleading answer.
 
 **Named postings.** Five shippers used agents: one alone, one that was killed, two with twin processes, and one that was killed and restored from backups. Each posted, changed and withdrew eight references a round, and repeated its requests under their names, with new values each time.
 In every round three operators' workers were paused or killed for 4 to 33 s, and the close came among the repeats. At the end all agents were away for eight rounds.

@@ -15,7 +15,7 @@ Those take two round trips and the answer a third, so it gave up before they wer
 **Result.** In one run at 16 s, both workers of the operator that was watched had all six links for the computation within 106 s. They lost them once more, and had them at every look from 187 s on.
 The log took about seven minutes to agree on the window, and the run ended just after that. So a result at this distance has not been seen.
 
-**At 12 s**, an independent check saw right results in both of two runs on 836b57a8. The set-up was that of [780](780-an-independent-check-of-the-path-of-a-sheet.md), on a busy machine, with a worker and a control node restarted before the close.
+**At 12 s**, an independent check saw right results in both of two runs on 875e947f. The set-up was that of [780](780-an-independent-check-of-the-path-of-a-sheet.md), on a busy machine, with a worker and a control node restarted before the close.
 
 | two first bids, saved | a posting with terms, saved | the close | its results |
 | --- | --- | --- | --- |

@@ -28,7 +28,7 @@ We built the third, and kept `run` for the rush. The script works out each aucti
 Nothing saved was lost, no result was wrong, and no honest party was named, in any run that was checked.
 
 **A posting with terms was refused just after each close.** `standing.py` posted as soon as its agent showed a new round, and 35 of 39 postings got 409, "has not opened". The agent's status goes by the clock, and that check went by the log.
-Nothing was sent, so nothing was lost. `6622818f` waits for the round. Our first version ignored the answers, and only saw 3 wins under a cap of 7. We guessed that a request hung for 20 s, and recording the answers showed otherwise. The script now
+Nothing was sent, so nothing was lost. `207b737a` waits for the round. Our first version ignored the answers, and only saw 3 wins under a cap of 7. We guessed that a request hung for 20 s, and recording the answers showed otherwise. The script now
 sends a refused posting again.
 
 **Old witnesses slowed every start, and broke a run.** Seed 78508 gave up after 120 s. Its power cut was dealt, and the lab then did nothing for 59 s. Tests had left 14,800 witnesses in `/dev/shm`, and the lab reads them all once for each
