@@ -38,7 +38,7 @@ RETUNINGS = {
     "price": ("engine/src/estimate.rs", "= 3 * CostModel::OPENED_BIT / 2;", "= CostModel::OPENED_BIT / 8;"),
     "heats": ("engine/src/machine/tournament/stages.rs", "WIDE_ANDS_A_BID_MAX: u64 = 48;", "WIDE_ANDS_A_BID_MAX: u64 = 0;"),
     "pending": ("circuit/src/schedule.rs", "PENDING_GATES: usize = 1 << 18;", "PENDING_GATES: usize = 1 << 9;"),
-    "weight": ("worker/src/shard/table.rs", "AUCTION_WEIGHT: usize = 2;", "AUCTION_WEIGHT: usize = 200;"),
+    "weight": ("worker/src/shard/clearing/table.rs", "AUCTION_WEIGHT: usize = 2;", "AUCTION_WEIGHT: usize = 200;"),
 }
 PANIC = (
     "engine/src/committee/mod.rs",

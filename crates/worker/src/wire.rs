@@ -115,7 +115,7 @@ pub enum Note {
         nonce: u64,
         page: GrantPage,
     },
-    Vouching(Window, crate::shard::vouching::Message),
+    Vouching(Window, crate::shard::records::vouching::Message),
     WantVoucherPage(Window, u32),
     /// `None` if the sender lacks the voucher, or that page.
     VoucherPage(Window, Option<VoucherPage>),

@@ -1,6 +1,9 @@
 //! The golden vectors of this crate. A change to one needs a new `FORMAT`: see CONTRIBUTING.md.
 
-use super::{attempts, handover, incarnation, record_handover};
+use super::{
+    clearing::attempts,
+    seat::{handover, incarnation, record_handover},
+};
 use crate::wire::{Greeting, MpcHeader, Note, SiblingMessage};
 use bulkhead_primitives::golden::Vectors;
 

@@ -26,7 +26,7 @@
 //! The agreed set, the results and the record are large, and nothing here depends on what is in
 //! them. So they are type parameters, which the machine only passes on.
 
-pub use super::{
+pub use super::clearing::{
     attempts::{Attempt, Caution},
     failure::CannotCompute,
 };

@@ -9,17 +9,19 @@
 
 use super::{
     ShardServer,
-    archive::Announcement,
-    attempts::{AttemptJournal, Caution, Effort},
-    clearing::{Clearing, Computed},
-    failure::CannotCompute,
-    intake_driver::{self, IntakeEvent},
+    clearing::{
+        Clearing, Computed,
+        attempts::{AttemptJournal, Caution, Effort},
+        failure::CannotCompute,
+        shuffle::outbox::{self, Outbox},
+        stock,
+    },
+    intake::{
+        driver::{self, IntakeEvent},
+        postings,
+    },
     lifecycle::{self, Context, Standing, Timer},
-    postings,
-    record::EncodedRecord,
-    results::ResultIndex,
-    shuffle::outbox::{self, Outbox},
-    state_sync, stock,
+    records::{archive::Announcement, record::EncodedRecord, results::ResultIndex, state_sync},
 };
 use crate::{Error, latest::Latest, view::FeedState, wire::Note};
 use bulkhead_host::{DiskError, Task, backend::Sleep};
@@ -166,7 +168,7 @@ impl WindowTask {
         let server = &self.server;
         let worker = &self.server.worker;
         let shard = self.server.shard(self.window);
-        let journal = intake_driver::open_journal(worker, shard).await?;
+        let journal = driver::open_journal(worker, shard).await?;
         // Only now has the witness compared this window's journal.
         let start = match start {
             Start::Restarted { .. } if server.evidence().is_complete() => Start::CURRENT,
@@ -179,13 +181,8 @@ impl WindowTask {
             key: worker.key.clone(),
             incarnation,
         };
-        let intake_driver = worker.spawn_vital(intake_driver::run(
-            self.clone(),
-            seat,
-            start,
-            journal,
-            events,
-        ));
+        let intake_driver =
+            worker.spawn_vital(driver::run(self.clone(), seat, start, journal, events));
         let splitting = worker.host.spawn_heavy(outbox::fill(self.clone()));
         let _splitting = worker.spawn_vital(splitting);
         let _readying = worker.host.spawn(self.clone().report_ready());

@@ -1,0 +1,697 @@
+//! From bids to results: the table, the triples, and the engine over the MPC.
+//!
+//! No share is sent before every intake shard's stream has ended in a manifest. Only an
+//! [`AgreedSet`] makes one, and only the log can bring that about.
+
+pub mod attempts;
+pub mod carry_transfer;
+pub mod failure;
+pub mod output_keys;
+pub mod persistent;
+pub mod pool;
+pub mod shuffle;
+pub mod stock;
+pub mod table;
+
+use crate::{
+    shard::{
+        ShardServer,
+        clearing::{
+            attempts::Effort,
+            failure::CannotCompute,
+            output_keys::OutputKeys,
+            shuffle::{Page, inflow},
+            table::{AgreedTable, SampleRequest, Table, UnresolvedBatch},
+        },
+        records::{record, results::Results},
+        window::{Lifecycle, WindowTask},
+    },
+    view::FeedState,
+    wire::{Manifest, MpcHeader},
+    worker::Worker,
+};
+use bulkhead_deployment::sizing::BATCH_BYTES_MIN;
+use bulkhead_engine::{Auction, Dormant, Engine};
+use bulkhead_host::{DiskError, Host, Mesh, SpoolBudget, Task};
+use bulkhead_intake::{AgreedSet, KeptSheet};
+use bulkhead_mpc_core::{Evidence, PadCache, Positions, Seeds, StockCursor};
+use bulkhead_mpc_net::{Computation, Sink, Stream};
+use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Window, codec};
+use bulkhead_protocol::{
+    circuits::{Circuits, Cost},
+    ledger::WindowState,
+    record::Carry,
+    results::{AuctionResult, ShardResult},
+    seal::agreed_set_digest,
+    stock::Continuation,
+};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{collections::VecDeque, future::pending, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+
+/// From this long before the close, the table is kept in order all the time.
+const FINAL_STRETCH: Duration = Duration::from_millis(500);
+/// With less, the table would go to disk in runs of a few bids each.
+const TABLE_BYTES_MIN: u64 = 4 << 20;
+
+pub struct Computed {
+    pub agreed: Arc<AgreedSet>,
+    pub results: Arc<Results>,
+    pub cleared: ShardResult,
+    pub bids: u64,
+    pub cost: Cost,
+    /// Where the next window can go on in the stock.
+    pub continuation: Option<Continuation>,
+}
+
+struct Outlet {
+    mesh: Mesh,
+    worker: Arc<Worker>,
+}
+
+impl Sink for Outlet {
+    fn send(&self, to: OperatorId, frame: Bytes) {
+        self.mesh.send(to, frame);
+    }
+
+    fn accuse(&self, evidence: Evidence) {
+        self.worker.accuse(evidence);
+    }
+}
+
+/// One attempt at a window, under one serial.
+#[derive(Clone)]
+pub struct Clearing {
+    pub live: WindowTask,
+    /// It contains panics, so all of the attempt's tasks are started on it.
+    host: Host,
+    circuits: Circuits,
+    pub engine: Engine,
+    /// With less memory it prepares less and runs fewer batches at once. It sends the same bytes
+    /// all the same.
+    pub effort: Effort,
+}
+
+impl Clearing {
+    /// These must be our own release's circuits.
+    pub fn new(
+        live: &WindowTask,
+        engine: &Engine,
+        host: Host,
+        circuits: Circuits,
+        effort: Effort,
+    ) -> Self {
+        let engine = bulkhead_deployment::tuned(engine, &circuits);
+        Self {
+            live: live.clone(),
+            host,
+            circuits,
+            engine,
+            effort,
+        }
+    }
+
+    /// What the table, the triples and the pages that are touched ahead each have a sixteenth of.
+    pub fn bytes_before_the_close(&self) -> u64 {
+        let worker_bytes = self.live.server.worker.config.memory_bytes;
+        crate::memory::less_quic(self.effort.memory_bytes, worker_bytes)
+    }
+
+    /// Leaves its computation in the mailbox, where the peers' frames find it.
+    pub async fn run(self) -> Result<Computed, CannotCompute> {
+        let live = &self.live;
+        let server = &live.server;
+        let seeds = server
+            .worker
+            .view
+            .find(|view| view.seeds_of(live.window))
+            .await;
+        let pads = Arc::new(PadCache::new(seeds.clone(), server.deployment));
+        let outputs = &self.engine.interface().outputs;
+        let has_private = outputs.iter().any(|output| !output.public);
+        let output_keys =
+            OutputKeys::shared(&server.worker, server.deployment, &seeds, has_private);
+
+        let bids = Arc::new(Mutex::new(Vec::new()));
+        let room_bytes = TABLE_BYTES_MIN.max(self.bytes_before_the_close() / 16);
+        let overflow = self.host.spool(&SpoolBudget::new(0));
+        let table = Table::new(&server.program, pads, room_bytes, overflow);
+        let (samples, sample_requests) = mpsc::channel(1);
+        let (page_sender, pages) = mpsc::unbounded_channel();
+        let manifests = self.host.spawn(inflow::gather(live.clone(), page_sender));
+        let filling = self.host.spawn_heavy(fill_table(
+            self.clone(),
+            table,
+            pages,
+            manifests,
+            sample_requests,
+            bids.clone(),
+        ));
+
+        // The log changes an open window's cursor once at most, usually just after the window
+        // before is published.
+        loop {
+            let cursor = self
+                .cursor_in(&server.worker.view())
+                .ok_or(CannotCompute::ListingForgotten)?;
+            let computation = Arc::new(self.start_computation(seeds.clone(), cursor.clone()));
+            *live.mailbox.computation.lock() = Some(computation.clone());
+            let support = async {
+                futures::join!(
+                    shun_the_blamed(&server.worker, &computation),
+                    self.prepare(
+                        &computation,
+                        pool::Arrivals {
+                            bids: &bids,
+                            samples: samples.clone()
+                        }
+                    )
+                );
+                pending().await
+            };
+            tokio::pin!(support);
+            let is_final = tokio::select! {
+                biased;
+                is_final = self.becomes_final(&cursor) => is_final,
+                never = &mut support => return never,
+            };
+            if !is_final {
+                continue;
+            }
+            let main = async {
+                let table = filling.await?;
+                let agreed = live.mailbox.agreed_set().await;
+                evaluate(&self, &computation, cursor, table, agreed, &output_keys).await
+            };
+            return tokio::select! {
+                biased;
+                never = support => never,
+                computed = main => computed,
+            };
+        }
+    }
+
+    fn cursor_in(&self, view: &FeedState) -> Option<StockCursor> {
+        let WindowTask { server, window, .. } = &self.live;
+        view.deployment(server.deployment)
+            .stock_cursor(server.shard(*window), self.circuits.serial)
+    }
+
+    /// Waits until the window is agreed with this cursor, or the log gives another.
+    async fn becomes_final(&self, cursor: &StockCursor) -> bool {
+        let WindowTask { server, window, .. } = &self.live;
+        let verdict = |view: &Arc<FeedState>| {
+            if self.cursor_in(view).as_ref() != Some(cursor) {
+                return Some(false);
+            }
+            if view.deployment(server.deployment).stand(*window) == WindowState::Agreed {
+                return Some(true);
+            }
+            None
+        };
+        server.worker.view.find(verdict).await
+    }
+
+    fn start_computation(&self, seeds: Arc<Seeds>, cursor: StockCursor) -> Computation {
+        let WindowTask { server, window, .. } = &self.live;
+        let worker = &server.worker;
+        let serial = self.circuits.serial;
+        let header = MpcHeader {
+            window: *window,
+            serial,
+            founder: cursor.founder,
+        };
+        let mut leftovers = None;
+        if cursor.founder != *window {
+            tracing::info!(path = "stock-continued", shard = %server.shard(*window), founder = %cursor.founder);
+            leftovers = stock::inherit(&self.live);
+        }
+        let config = bulkhead_mpc_net::Config {
+            host: self.host.clone(),
+            roster: worker.roster.clone(),
+            key: worker.key.clone(),
+            seeds,
+            shard: server.shard(*window),
+            serial,
+            shape: server.program.shape,
+            cursor,
+            products_max: pool::products_max(self.bytes_before_the_close()),
+            network: self.network(),
+            prefix: codec::encode(&header),
+            spool: worker.spool(),
+        };
+        Computation::start(
+            config,
+            leftovers,
+            Outlet {
+                mesh: server.mpc.clone(),
+                worker: worker.clone(),
+            },
+        )
+    }
+
+    fn network(&self) -> bulkhead_mpc_net::Network {
+        let network = self.circuits.network;
+        bulkhead_mpc_net::Network {
+            round_trip: network.round_trip(),
+            bytes_a_second: network.bytes_a_second(),
+        }
+    }
+
+    /// The forecast runs the engine on other bids than the agreed ones, so its failure is not the
+    /// window's.
+    async fn prepare(&self, computation: &Computation, arrivals: pool::Arrivals<'_>) {
+        if !self.effort.prepares {
+            return;
+        }
+        if let Err(panic) = self
+            .host
+            .contain(|host| pool::fill(self, host, computation, arrivals))
+            .await
+        {
+            tracing::error!(path = "forecast-panicked", window = %self.live.window, %panic, "preparing no more");
+        }
+    }
+}
+
+async fn shun_the_blamed(worker: &Worker, computation: &Computation) {
+    loop {
+        let blamed = worker.view().ledger.blamed().clone();
+        for &operator in &blamed {
+            computation.blame(operator);
+        }
+        worker
+            .view
+            .until(|view| *view.ledger.blamed() != blamed)
+            .await;
+    }
+}
+
+/// Adds the pages to the table as they come, until every intake shard's stream has ended.
+async fn fill_table(
+    Clearing { live, engine, .. }: Clearing,
+    mut table: Table,
+    mut pages: mpsc::UnboundedReceiver<Page>,
+    manifests: Task<Vec<Manifest>>,
+    mut sample_requests: mpsc::Receiver<SampleRequest>,
+    bids: Arc<Mutex<Vec<usize>>>,
+) -> Result<AgreedTable, DiskError> {
+    let server = &live.server;
+    let worker = &server.worker;
+    let mut is_closed = false;
+    loop {
+        let close = worker
+            .view()
+            .deployment(server.deployment)
+            .close_of(live.window);
+        let is_nearly_over = is_closed || worker.host.wall_clock() + FINAL_STRETCH >= close;
+        if pages.is_empty() && (is_nearly_over || table.is_messy()) {
+            // Sorting now saves time after the agreement, but gives way the moment there is news.
+            let mut untidy = Some(0);
+            while let Some(from) = untidy
+                && pages.is_empty()
+                && !pages.is_closed()
+            {
+                untidy = table.tidy(from);
+            }
+        }
+        tokio::select! {
+            biased;
+            page = pages.recv() => match page {
+                Some(page) => table.add(page)?,
+                None => return table.settle(&manifests.await),
+            },
+            Some(request) = sample_requests.recv() => {
+                answer_sample(&live, &engine, &mut table, request);
+            }
+            () = live.mailbox.until(Lifecycle::is_closed), if !is_closed => is_closed = true,
+        }
+        bids.lock().clone_from(table.bids());
+    }
+}
+
+fn answer_sample(live: &WindowTask, engine: &Engine, table: &mut Table, request: SampleRequest) {
+    let server = &live.server;
+    let view = server.worker.view();
+    let auctions = auctions_of(server, &view, live.window);
+    // The dry run has no more room than the real one.
+    let overdrawn = view
+        .deployment(server.deployment)
+        .overdrawn(live.window.round, table.bids_by_party());
+    let bids = table.bids().iter().sum();
+    let streams = busy_streams(server, engine, auctions.len(), bids).into();
+    let batch_bytes = server.program.batch_bytes;
+    let bytes_a_bid = |bids| engine.bytes_a_bid(bids);
+    let sample = table.sample(
+        auctions,
+        overdrawn,
+        streams,
+        request.offset,
+        batch_bytes,
+        bytes_a_bid,
+    );
+    request.answer.send(sample).ok();
+}
+
+async fn evaluate(
+    clearing: &Clearing,
+    computation: &Computation,
+    mut cursor: StockCursor,
+    table: AgreedTable,
+    agreed: Arc<AgreedSet>,
+    output_keys: &Arc<OutputKeys>,
+) -> Result<Computed, CannotCompute> {
+    let Clearing {
+        live,
+        host,
+        circuits,
+        engine,
+        effort,
+    } = clearing;
+    let server = &live.server;
+    let shard = agreed.shard;
+    let mut auctions = listed(server, live.window).ok_or(CannotCompute::ListingForgotten)?;
+    let (carry_pads, mut dormant) = persistent::inherit(server, engine, live.window, &mut auctions)
+        .await?
+        .unzip();
+    // One view serves for all three, so that it cannot forget the window in between.
+    let view = server.worker.view();
+    let agreement = view
+        .ledger
+        .agreement_digest(live.window)
+        .ok_or(CannotCompute::ListingForgotten)?;
+    let pads = Arc::new(output_keys.pads(live.window, &view));
+    // The ledger has admitted every party of the agreed set, and a round's quotas never change. So
+    // all workers find the same.
+    let overdrawn = view
+        .deployment(server.deployment)
+        .overdrawn(live.window.round, table.bids_by_party());
+    // A view holds the seeds of every epoch, which must go when they are erased.
+    drop(view);
+
+    let inputs = Digest::of("inputs", &(server.program.hash, agreement, &cursor));
+    let ready = computation.ready_ands();
+    let made_ahead = computation.made_ands();
+    let streams = computation
+        .evaluate(inputs, pads, carry_pads)
+        .ok_or(CannotCompute::MasksUsed)?;
+
+    for party in &overdrawn {
+        tracing::warn!(path = "party-overdrawn", %shard, ?party, "none of its bids stands");
+    }
+    let counted = table.counted();
+    let batch_bytes = server.program.batch_bytes;
+    let listed_auctions = auctions.len();
+    let busy = |bids| busy_streams(server, engine, listed_auctions, bids).into();
+    let lots = table.deal(
+        auctions,
+        &overdrawn,
+        streams.len(),
+        busy,
+        batch_bytes,
+        |bids| engine.bytes_a_bid(bids),
+    );
+    check_memory(server, engine, &lots)?;
+    let largest_bytes = lots
+        .iter()
+        .flatten()
+        .map(|lot| lot.estimated_bytes)
+        .max()
+        .unwrap_or(0);
+    // Other shards may have come to this worker since the window opened.
+    let memory_bytes =
+        (effort.memory_bytes).min(server.share_of(server.worker.config.memory_bytes));
+    let at_once = streams_at_once(
+        room_for_batches(server, memory_bytes),
+        largest_bytes,
+        batch_bytes,
+    );
+    let last = streams.len() - 1;
+    let start = |(index, (stream, lots))| {
+        // The last stream passes on the state of the keys that this round does not list.
+        let dormant = if index == last {
+            dormant.take().unwrap_or_default()
+        } else {
+            Vec::new()
+        };
+        host.spawn_heavy(run_stream(
+            engine.clone(),
+            live.window,
+            stream,
+            lots,
+            dormant,
+        ))
+    };
+    // Streams start in order everywhere. So operators that run fewer at once still meet in the
+    // first that is left.
+    let mut unstarted = streams.into_iter().zip(lots).enumerate().map(start);
+    let mut tasks: VecDeque<_> = unstarted.by_ref().take(at_once).collect();
+    let participation = host.compute(move || {
+        let participation = counted.participation()?;
+        let digest = participation.digest();
+        Ok::<_, DiskError>((participation, digest))
+    });
+    let mut whole = Part::default();
+    while let Some(task) = tasks.pop_front() {
+        whole.append(task.await?);
+        tasks.extend(unstarted.next());
+    }
+
+    let Part {
+        results,
+        leaves,
+        carry,
+        bids,
+        cost,
+        positions,
+    } = whole;
+    let (participation, participation_digest) = participation.await?;
+    let results = Arc::new(Results::with_leaves(
+        results,
+        leaves,
+        Carry(carry),
+        participation,
+    ));
+    let cleared = ShardResult {
+        shard,
+        agreed_set: agreed_set_digest(&agreed.seals, agreed.struck_name()),
+        results: results.root(),
+        carry: results.carry.digest(),
+        participation: participation_digest,
+        record: record::size_of(&agreed, &results),
+    };
+    tracing::debug!(%shard, bids, and_gates = cost.and_gates, exchanges = cost.exchanges, "computed");
+    let made_late = computation.made_ands() - made_ahead;
+    tracing::debug!(%shard, ready, made_ahead, made_late, sent_bytes = host.sent_bytes(), "products");
+
+    // Every stream has finished, so these cover all that the window takes. Unused templates keep
+    // their positions.
+    cursor.positions.merge(&positions);
+    let next = server.shard(live.window.next(server.program.form.stages));
+    // Without a continuation, the next window founds a new stock.
+    let continuation = if cursor.positions.has_room() {
+        Some(Continuation {
+            shard: next,
+            serial: circuits.serial,
+            cursor,
+        })
+    } else {
+        None
+    };
+    Ok(Computed {
+        agreed,
+        results,
+        cleared,
+        bids,
+        cost,
+        continuation,
+    })
+}
+
+/// How many of the deployment's streams a window of this size takes. They are the first ones.
+pub fn busy_streams(server: &ShardServer, engine: &Engine, auctions: usize, bids: usize) -> u8 {
+    engine.busy_streams(
+        server.program.shape.streams(),
+        server.program.stream_bids_min,
+        auctions,
+        bids,
+    )
+}
+
+/// A stream that has to wait for another's memory adds all of its exchanges to the wait. So room is
+/// set aside for the batches that this round has, with a margin, and not for the largest that any
+/// round could have.
+fn streams_at_once(room_bytes: u64, largest_estimate_bytes: u64, batch_bytes_max: u64) -> usize {
+    let each_bytes = (2 * largest_estimate_bytes)
+        .min(batch_bytes_max)
+        .max(BATCH_BYTES_MIN);
+    // Batches seldom peak together, so a stream that nearly fits is let in.
+    ((room_bytes + each_bytes / 4) / each_bytes).max(1) as usize
+}
+
+/// A quarter of the shard's memory, less what the open windows' sheets take beyond an eighth for
+/// their index.
+fn room_for_batches(server: &ShardServer, memory_bytes: u64) -> u64 {
+    let sheets: usize = server
+        .mailboxes()
+        .iter()
+        .map(|mailbox| mailbox.sheets.read(Vec::len))
+        .sum();
+    let index_bytes = sheets as u64 * KeptSheet::index_bytes(server.program.clearing_shards());
+    let excess_bytes = index_bytes.saturating_sub(memory_bytes / 8);
+    (memory_bytes / 4).saturating_sub(excess_bytes)
+}
+
+/// Fails if one auction alone may need more than the worker has. Trying it would put the other
+/// shards at risk.
+fn check_memory(
+    server: &ShardServer,
+    engine: &Engine,
+    lots: &[Vec<UnresolvedBatch>],
+) -> Result<(), CannotCompute> {
+    // The bound can be loose, so it is held against the worker only if it was held against the
+    // bidders.
+    let Some(most_bids) = server.program.max_auction_bids else {
+        return Ok(());
+    };
+    let bids = lots
+        .iter()
+        .flatten()
+        .map(|lot| lot.most_lines)
+        .max()
+        .unwrap_or(0)
+        .min(most_bids);
+    let memory_bytes = server.worker.config.memory_bytes;
+    let estimate_bytes = bids.saturating_mul(engine.bytes_a_bid(bids));
+    if estimate_bytes.saturating_mul(2) < memory_bytes {
+        return Ok(());
+    }
+    let needed_bytes = engine.footprint(bids).memory_bytes;
+    if needed_bytes <= memory_bytes {
+        return Ok(());
+    }
+    Err(CannotCompute::LacksMemory {
+        needed_mib: needed_bytes.div_ceil(1 << 20),
+    })
+}
+
+/// The shard's auctions; `None` if we are so late that the ledger has forgotten them.
+fn listed(server: &ShardServer, window: Window) -> Option<Vec<Auction>> {
+    let view = server.worker.view();
+    if view.deployment(server.deployment).stand(window) != WindowState::Agreed {
+        return None;
+    }
+    Some(auctions_of(server, &view, window))
+}
+
+fn auctions_of(server: &ShardServer, view: &FeedState, window: Window) -> Vec<Auction> {
+    let numbers = server.program.auctions_of(server.index, u32::MAX);
+    let auction = |(number, parameters): (_, &Vec<u64>)| Auction {
+        number,
+        parameters: parameters.clone(),
+        ..Auction::default()
+    };
+    numbers
+        .zip(server.listing(view, window.round))
+        .map(auction)
+        .collect()
+}
+
+/// What some of a shard's auctions came to.
+#[derive(Default)]
+struct Part {
+    results: Vec<AuctionResult>,
+    leaves: Vec<Digest>,
+    carry: Vec<Bytes>,
+    bids: u64,
+    cost: Cost,
+    positions: Positions,
+}
+
+impl Part {
+    fn append(&mut self, next: Self) {
+        self.results.extend(next.results);
+        self.leaves.extend(next.leaves);
+        self.carry.extend(next.carry);
+        self.bids += next.bids;
+        self.cost.add(next.cost);
+        self.positions.merge(&next.positions);
+    }
+}
+
+async fn run_stream(
+    engine: Engine,
+    window: Window,
+    mut stream: Stream,
+    lots: Vec<UnresolvedBatch>,
+    dormant: Vec<Dormant>,
+) -> Result<Part, CannotCompute> {
+    let mut part = Part::default();
+    for lot in lots {
+        let batch = lot.into_batch(window)?;
+        tracing::trace!(%window, auctions = batch.auctions.len(), "formed a batch");
+        let outcomes = engine.clear(&batch, &mut stream).await?;
+        part.bids += batch
+            .inputs
+            .iter()
+            .map(|bids| bids.senders.len() as u64)
+            .sum::<u64>();
+        for (auction, cleared) in batch.auctions.into_iter().zip(outcomes) {
+            let equivocators = [auction.equivocators, auction.group_equivocators].concat();
+            let blamed = blamed(&engine, equivocators, &cleared.outcome);
+            let openings_bytes = match &cleared.outcome {
+                Outcome::Result { public, .. } => engine.openings_bytes(public)?,
+                Outcome::Abort { .. } => 0,
+            };
+            let result = AuctionResult {
+                auction: auction.number,
+                parameters: auction.parameters,
+                outcome: cleared.outcome,
+                openings_bytes: openings_bytes as u64,
+                blamed,
+            };
+            part.leaves.push(result.digest());
+            part.results.push(result);
+            part.carry.push(cleared.carry.into());
+        }
+    }
+    let passed_on = engine.pass_on(&dormant, &mut stream).await?;
+    part.carry.extend(passed_on.into_iter().map(Bytes::from));
+    part.cost = Cost {
+        and_gates: stream.and_gates(),
+        exchanges: stream.exchanges(),
+    };
+    part.positions = stream.positions();
+    Ok(part)
+}
+
+/// The equivocators, and those whose commitments did not open.
+fn blamed(engine: &Engine, mut blamed: Vec<Party>, outcome: &Outcome) -> Vec<Party> {
+    if let Outcome::Result { public, .. } = outcome {
+        for opening in engine.openings(public).iter().flatten() {
+            if !opening.honest {
+                blamed.push(opening.sender);
+            }
+        }
+    }
+    blamed.sort_unstable();
+    blamed.dedup();
+    blamed
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_deployment::sizing::FIXED_BYTES;
+
+    #[test]
+    fn all_eight_streams_run_at_once_in_the_default_memory_and_small_rounds_need_less() {
+        const MIB: u64 = 1 << 20;
+        let room_in = |memory_mib: u64| (memory_mib * MIB - FIXED_BYTES) / 4;
+        assert_eq!(streams_at_once(room_in(8192), 256 * MIB, 256 * MIB), 8);
+        assert!(streams_at_once(room_in(4096), 50 * MIB, 256 * MIB) >= 8);
+        assert_eq!(streams_at_once(room_in(1024), 256 * MIB, 256 * MIB), 1);
+        assert_eq!(streams_at_once(0, 0, 256 * MIB), 1);
+    }
+}

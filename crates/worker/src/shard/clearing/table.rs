@@ -1,0 +1,569 @@
+//! The bids in one shard's auctions, as shares and by auction, built up while they arrive.
+//!
+//! Turning a ciphertext into shares sends nothing and so releases nothing, and need not wait for
+//! the log. What is left for the agreed set is to skip the few fragments that are not in it, and to
+//! copy out the bids that stand.
+//!
+//! Shares take several times the room of the ciphertext. So whenever the table is full, it goes to
+//! a scratch file, and each batch reads its own auctions back when its turn comes (`lines`).
+//!
+//! How auctions fall into streams and batches picks the mask of every gate. It follows from the
+//! agreed set and the constants here alone, and never from the order in which this operator
+//! happened to get its pages.
+
+mod lines;
+#[cfg(test)]
+mod tests;
+
+use crate::{
+    shard::clearing::shuffle::Page,
+    wire::{Manifest, StreamId},
+};
+use bulkhead_engine::{Auction, Batch, Bids};
+use bulkhead_host::{DiskError, Spool};
+use bulkhead_mpc_core::{PadCache, Rows};
+use bulkhead_primitives::{Party, Window};
+use bulkhead_protocol::{
+    input_schema::{InputSchema, InputSpec},
+    motion::Program,
+    sheet::Bid,
+    shuffle::{Fragment, Participation, ParticipationBuilder},
+    standing::{BidEntry, Stands, resolve_in},
+};
+use lines::{BidRows, Source};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
+use tokio::sync::oneshot;
+
+/// What an auction weighs before it has any bid, in lines.
+const AUCTION_WEIGHT: usize = 2;
+/// A line weighs one for each of these that the program may need for it.
+const BYTES_A_WEIGHT: u64 = 1 << 10;
+/// A list that an earlier stage handed on is taken to have a row for so many bytes of the carry.
+const CARRY_BYTES_A_LINE: usize = 4;
+
+pub struct Table {
+    sharer: Sharer,
+    /// By the auction's index in the shard.
+    auctions: Vec<BidRows>,
+    pages: Vec<TakenPage>,
+    /// How many fragments those pages have.
+    fragments: usize,
+    /// How many lines each party has. Every intake shard's sheets may have a fragment here, far more
+    /// than this shard's capacity in sheets, so nothing but one flag is ever kept for each.
+    parties: BTreeMap<Party, u64>,
+    /// Of the lines that are in memory.
+    used_bytes: u64,
+    room_bytes: u64,
+    overflow: Spool,
+    /// For each input, withdrawals aside.
+    bids: Vec<usize>,
+    shares: Rows,
+}
+
+struct TakenPage {
+    page: Page,
+    /// The index of its first fragment among all that the table has.
+    first: usize,
+    /// The numbers, in its stream, of the first sheet and the last.
+    sheets: RangeInclusive<u32>,
+}
+
+/// A table that has every bid of the agreed sets, and knows which of its fragments those are.
+pub struct AgreedTable {
+    sharer: Sharer,
+    auctions: Vec<BidRows>,
+    /// For each auction, how many of its lines count.
+    lines: Vec<usize>,
+    /// How many lines that count each party has.
+    parties: BTreeMap<Party, u64>,
+    counted: Counted,
+}
+
+/// The fragments that count.
+#[derive(Clone)]
+pub struct Counted {
+    pages: Arc<[TakenPage]>,
+    /// For each fragment that the table has.
+    counts: Arc<[bool]>,
+}
+
+/// Turns fragments into lines.
+#[derive(Clone)]
+struct Sharer {
+    schema: Arc<InputSchema>,
+    shards: u32,
+    pads: Arc<PadCache>,
+}
+
+/// The auctions of one batch, before their bids are resolved.
+pub struct UnresolvedBatch {
+    sharer: Sharer,
+    /// For each fragment that we hold, whether it is in the agreed set; `None` if all are.
+    counts: Option<Arc<[bool]>>,
+    /// None of their bids stands.
+    overdrawn: BTreeSet<Party>,
+    auctions: Vec<Auction>,
+    lines: Vec<BidRows>,
+    /// Of any one auction, or with groups of all.
+    pub most_lines: u64,
+    /// What its batch is estimated to take.
+    pub estimated_bytes: u64,
+}
+
+/// A copy of some auctions as they stand, about as many as one stream will get.
+pub struct Sample {
+    pub lot: UnresolvedBatch,
+    pub bids: u64,
+    /// Of the whole shard.
+    pub all_bids: u64,
+}
+
+/// Asks for a [`Sample`]. Different offsets give different auctions.
+pub struct SampleRequest {
+    pub offset: usize,
+    pub answer: oneshot::Sender<Option<Sample>>,
+}
+
+impl Sharer {
+    fn place_of(&self, bid: &Bid) -> usize {
+        (bid.auction / self.shards) as usize
+    }
+
+    /// `shares` is scratch space.
+    fn add(&self, index: u32, fragment: &Fragment, auctions: &mut [BidRows], shares: &mut Rows) {
+        let party = fragment.party;
+        let mut rest = &fragment.ciphertext[..];
+        let parts = fragment.rows.iter().map(|row| {
+            let (_, ciphertext_bytes) = self.schema.sizes_of(&row.bid);
+            let (part, later) = rest.split_at(ciphertext_bytes);
+            rest = later;
+            (row.offset as usize, part)
+        });
+        shares.clear();
+        self.pads
+            .of(party)
+            .share_parts(&fragment.header, parts, shares);
+
+        let mut plaintext_start = 0;
+        let mut shares_start = 0;
+        for row in &fragment.rows {
+            let (plaintext_bytes, ciphertext_bytes) = self.schema.sizes_of(&row.bid);
+            let BidRows { lines, rows, .. } = &mut auctions[self.place_of(&row.bid)];
+            let Bid {
+                input,
+                slot,
+                version,
+                withdrawn,
+                ..
+            } = row.bid;
+            let content = Source {
+                fragment: index,
+                row: rows.len(),
+            };
+            lines.push(BidEntry {
+                party,
+                input,
+                slot,
+                version,
+                withdrawn,
+                content,
+            });
+            rows.extend_from_slice(&fragment.plaintext[plaintext_start..][..plaintext_bytes]);
+            for plane in &shares.planes {
+                rows.extend_from_slice(&plane[shares_start..][..ciphertext_bytes]);
+            }
+            plaintext_start += plaintext_bytes;
+            shares_start += ciphertext_bytes;
+        }
+    }
+}
+
+impl Table {
+    /// Lines go to `overflow` whenever they take more than `room_bytes`.
+    pub fn new(program: &Program, pads: Arc<PadCache>, room_bytes: u64, overflow: Spool) -> Self {
+        Self {
+            sharer: Sharer {
+                schema: Arc::new(program.form.clone()),
+                shards: program.clearing_shards().into(),
+                pads,
+            },
+            auctions: Vec::new(),
+            pages: Vec::new(),
+            fragments: 0,
+            parties: BTreeMap::new(),
+            used_bytes: 0,
+            room_bytes,
+            overflow,
+            bids: vec![0; program.form.inputs.len()],
+            shares: Rows::default(),
+        }
+    }
+
+    /// How many bids have come for each input, counting those that were later replaced.
+    pub fn bids(&self) -> &Vec<usize> {
+        &self.bids
+    }
+
+    pub fn bids_by_party(&self) -> &BTreeMap<Party, u64> {
+        &self.parties
+    }
+
+    /// Each page must be added only once.
+    pub fn add(&mut self, page: Page) -> Result<(), DiskError> {
+        let fragments = page.fragments()?;
+        let (Some(first), Some(last)) = (fragments.first(), fragments.last()) else {
+            return Ok(());
+        };
+        self.pages.push(TakenPage {
+            page,
+            first: self.fragments,
+            sheets: first.sheet..=last.sheet,
+        });
+        for fragment in &fragments {
+            self.add_fragment(fragment);
+        }
+        Ok(())
+    }
+
+    fn add_fragment(&mut self, fragment: &Fragment) {
+        for row in &fragment.rows {
+            if !row.bid.withdrawn {
+                self.bids[usize::from(row.bid.input)] += 1;
+            }
+            let index = self.sharer.place_of(&row.bid);
+            if index >= self.auctions.len() {
+                self.auctions.resize_with(index + 1, BidRows::default);
+            }
+        }
+        let index = self.fragments as u32;
+        self.fragments += 1;
+        *self.parties.entry(fragment.party).or_default() += bids_in(fragment);
+        self.sharer
+            .add(index, fragment, &mut self.auctions, &mut self.shares);
+
+        let bytes = fragment.rows.len() * size_of::<BidEntry<Source>>()
+            + fragment.plaintext.len()
+            + 3 * fragment.ciphertext.len();
+        self.used_bytes += bytes as u64;
+        if self.used_bytes > self.room_bytes {
+            for lines in &mut self.auctions {
+                lines.spill(&self.sharer.schema.inputs, &self.overflow);
+            }
+            self.used_bytes = 0;
+        }
+    }
+
+    /// Whether the table has grown by a third since it was in order. Tidying only then costs a few
+    /// passes in all.
+    pub fn is_messy(&self) -> bool {
+        let (lines, sorted) = self.auctions.iter().fold((0, 0), |(lines, sorted), it| {
+            (lines + it.lines.len(), sorted + it.sorted)
+        });
+        3 * lines > 4 * sorted
+    }
+
+    /// Puts one more auction in order ahead of time. Returns where to go on, or `None` if all are
+    /// in order.
+    pub fn tidy(&mut self, from: usize) -> Option<usize> {
+        let index = (from..self.auctions.len()).find(|&index| !self.auctions[index].is_sorted())?;
+        self.auctions[index].sort();
+        Some(index + 1)
+    }
+
+    /// One in every so many of the shard's auctions, but no more than a batch. `None` if none of
+    /// those has a bid.
+    pub fn sample(
+        &self,
+        auctions: Vec<Auction>,
+        overdrawn: BTreeSet<Party>,
+        streams: usize,
+        offset: usize,
+        batch_bytes: u64,
+        bytes_a_bid: impl Fn(u64) -> u64,
+    ) -> Option<Sample> {
+        let has_groups = self.sharer.schema.group_key.is_some();
+        let stride = streams.min(auctions.len()).max(1);
+        let mut lot = UnresolvedBatch {
+            sharer: self.sharer.clone(),
+            counts: None,
+            overdrawn,
+            auctions: Vec::new(),
+            lines: Vec::new(),
+            most_lines: 0,
+            estimated_bytes: 0,
+        };
+        let batch_weight = batch_weight(batch_bytes);
+        let mut room = batch_weight;
+        for (auction, lines) in auctions
+            .into_iter()
+            .zip(&self.auctions)
+            .skip(offset % stride)
+            .step_by(stride)
+        {
+            let weight = weight(lines.lines.len(), batch_weight, &bytes_a_bid);
+            // A round with groups is one batch, however large.
+            if weight < room || has_groups {
+                room = room.saturating_sub(weight);
+                lot.auctions.push(auction);
+                lot.lines.push(lines.in_memory());
+            }
+        }
+        let bids = lot.lines.iter().map(|lines| lines.lines.len() as u64).sum();
+        let all_bids = self.bids.iter().sum::<usize>() as u64;
+        (bids > 0).then_some(Sample {
+            lot,
+            bids,
+            all_bids,
+        })
+    }
+
+    /// Strikes out the sheets that these manifests leave out, and all of any other stream.
+    pub fn settle(self, manifests: &[Manifest]) -> Result<AgreedTable, DiskError> {
+        let left_out: BTreeMap<StreamId, &[u32]> = manifests
+            .iter()
+            .map(|manifest| (manifest.stream, &manifest.left_out[..]))
+            .collect();
+        let mut counts = vec![true; self.fragments];
+        let mut parties = self.parties;
+        // Only the lines that count may weigh: the rest differs from one operator to the next.
+        let mut lines: Vec<_> = self.auctions.iter().map(BidRows::count).collect();
+        for taken in &self.pages {
+            let left_out = left_out.get(&taken.page.stream);
+            if left_out.is_some_and(|left_out| !has_any(left_out, &taken.sheets)) {
+                continue;
+            }
+            for (index, fragment) in (taken.first..).zip(taken.page.fragments()?) {
+                if left_out.is_some_and(|it| it.binary_search(&fragment.sheet).is_err()) {
+                    continue;
+                }
+                counts[index] = false;
+                *parties.entry(fragment.party).or_default() -= bids_in(&fragment);
+                for row in &fragment.rows {
+                    lines[self.sharer.place_of(&row.bid)] -= 1;
+                }
+            }
+        }
+        Ok(AgreedTable {
+            sharer: self.sharer,
+            auctions: self.auctions,
+            lines,
+            parties,
+            counted: Counted {
+                pages: self.pages.into(),
+                counts: counts.into(),
+            },
+        })
+    }
+}
+
+/// Whether any of these rising numbers is in the range.
+fn has_any(numbers: &[u32], range: &RangeInclusive<u32>) -> bool {
+    let first = numbers.partition_point(|number| number < range.start());
+    numbers.get(first).is_some_and(|it| range.contains(it))
+}
+
+impl Counted {
+    /// This is heavy work.
+    pub fn participation(&self) -> Result<Participation, DiskError> {
+        let mut builder = ParticipationBuilder::default();
+        for taken in self.pages.iter() {
+            for (index, fragment) in (taken.first..).zip(taken.page.fragments()?) {
+                if self.counts[index] {
+                    let auctions = fragment.rows.iter().map(|row| row.bid.auction);
+                    builder.add(fragment.party, auctions);
+                }
+            }
+        }
+        Ok(builder.finish())
+    }
+}
+
+impl AgreedTable {
+    pub fn counted(&self) -> Counted {
+        self.counted.clone()
+    }
+
+    pub fn bids_by_party(&self) -> &BTreeMap<Party, u64> {
+        &self.parties
+    }
+
+    /// Deals the shard's auctions out to the streams in runs of about equal weight, and each run
+    /// into batches. `busy_streams` says how many of the streams so many bids are worth, and
+    /// `bytes_a_bid` is the memory that the program needs for each bid of an auction with so many.
+    /// A batch needs about `batch_bytes`, unless one auction needs more.
+    pub fn deal(
+        mut self,
+        auctions: Vec<Auction>,
+        overdrawn: &BTreeSet<Party>,
+        streams: usize,
+        busy_streams: impl Fn(usize) -> usize,
+        batch_bytes: u64,
+        bytes_a_bid: impl Fn(u64) -> u64,
+    ) -> Vec<Vec<UnresolvedBatch>> {
+        self.auctions.resize_with(auctions.len(), BidRows::default);
+        let mut lines = self.lines;
+        lines.resize(auctions.len(), 0);
+        for (lines, auction) in lines.iter_mut().zip(&auctions) {
+            *lines += auction.carry.len() / CARRY_BYTES_A_LINE;
+        }
+        let batch_weight = batch_weight(batch_bytes);
+        let weights: Vec<_> = lines
+            .iter()
+            .map(|&lines| weight(lines, batch_weight, &bytes_a_bid))
+            .collect();
+
+        let has_groups = self.sharer.schema.group_key.is_some();
+        let mut sizes = if has_groups && !auctions.is_empty() {
+            // A cut anywhere could part the auctions of a group.
+            vec![vec![auctions.len()]]
+        } else {
+            // A batch that had to wait for another would add all of its exchanges to the wait.
+            let batches = weights.iter().sum::<usize>().div_ceil(batch_weight);
+            let busy_streams = busy_streams(lines.iter().sum()).max(batches).min(streams);
+            plan(&weights, busy_streams, batch_weight)
+        };
+        sizes.resize(streams, Vec::new());
+
+        // If every fragment counts, no row needs to be looked up.
+        let counts = if self.counted.counts.contains(&false) {
+            Some(self.counted.counts)
+        } else {
+            None
+        };
+        let mut auctions = auctions.into_iter();
+        let mut tables = self.auctions.into_iter();
+        let mut next = 0;
+        let mut lot = |size| {
+            let first = next;
+            next += size;
+            let most_lines = if has_groups {
+                lines[first..next].iter().sum::<usize>().max(size)
+            } else {
+                lines[first..next].iter().copied().max().unwrap_or(0)
+            };
+            UnresolvedBatch {
+                sharer: self.sharer.clone(),
+                counts: counts.clone(),
+                overdrawn: overdrawn.clone(),
+                auctions: auctions.by_ref().take(size).collect(),
+                lines: tables.by_ref().take(size).collect(),
+                most_lines: most_lines as u64,
+                estimated_bytes: weights[first..next].iter().sum::<usize>() as u64 * BYTES_A_WEIGHT,
+            }
+        };
+        sizes
+            .into_iter()
+            .map(|sizes| sizes.into_iter().map(&mut lot).collect())
+            .collect()
+    }
+}
+
+fn batch_weight(batch_bytes: u64) -> usize {
+    (batch_bytes / BYTES_A_WEIGHT).clamp(1, u32::MAX.into()) as usize
+}
+
+/// Of an auction with so many lines. One that fills a batch weighs no more than that, since it
+/// cannot be split.
+fn weight(lines: usize, batch_weight: usize, bytes_a_bid: impl Fn(u64) -> u64) -> usize {
+    let lines = (AUCTION_WEIGHT + lines) as u64;
+    let weight_a_line = (bytes_a_bid(lines) / BYTES_A_WEIGHT).max(1);
+    lines.saturating_mul(weight_a_line).min(batch_weight as u64) as usize
+}
+
+/// For each stream, how many auctions each of its batches has.
+fn plan(weights: &[usize], streams: usize, batch_weight: usize) -> Vec<Vec<usize>> {
+    // The pool prepares only for the first streams then, one for each auction.
+    if weights.len() <= streams {
+        let mut sizes = vec![vec![1]; weights.len()];
+        sizes.resize(streams, Vec::new());
+        return sizes;
+    }
+    let total: usize = weights.iter().sum();
+    let batches_a_stream = total.div_ceil(streams * batch_weight).max(1);
+    let mut sizes = vec![0; streams * batches_a_stream];
+    let mut before = 0;
+    for weight in weights {
+        // An auction goes to the batch in which its middle falls.
+        let batch = (2 * before + weight) * sizes.len() / (2 * total);
+        sizes[batch] += 1;
+        before += weight;
+    }
+    sizes
+        .chunks(batches_a_stream)
+        .map(|sizes| sizes.iter().copied().filter(|&size| size > 0).collect())
+        .collect()
+}
+
+impl UnresolvedBatch {
+    pub fn into_batch(self, window: Window) -> Result<Batch, DiskError> {
+        let schema = &self.sharer.schema;
+        let inputs = &schema.inputs;
+        let counts = |fragment: u32| {
+            self.counts
+                .as_ref()
+                .is_none_or(|counts| counts[fragment as usize])
+        };
+        let mut batch = Batch {
+            window,
+            auctions: Vec::new(),
+            inputs: vec![Bids::default(); inputs.len()],
+        };
+        for (mut auction, lines) in self.auctions.into_iter().zip(self.lines) {
+            for bids in &mut batch.inputs {
+                bids.counts.push(0);
+            }
+            lines.in_parts(inputs, counts, |part| {
+                let equivocators = resolve_in(schema, &part.lines, &self.overdrawn, |stands| {
+                    let line = match stands {
+                        Stands::Sent(line) => line,
+                        Stands::Zeros { party, input } => {
+                            let input = usize::from(input);
+                            auction.group_equivocators.push(party);
+                            return push_zeros(&mut batch.inputs[input], party, &inputs[input]);
+                        }
+                    };
+                    let form = &inputs[usize::from(line.input)];
+                    let bids = &mut batch.inputs[usize::from(line.input)];
+                    bids.counts[batch.auctions.len()] += 1;
+                    bids.senders.push(line.party);
+                    bids.slots.push(line.slot);
+                    let (clear, planes) =
+                        part.rows[line.content.row..].split_at(form.plaintext_bytes);
+                    bids.clear.extend_from_slice(clear);
+                    for (number, plane) in bids.sealed.iter_mut().enumerate() {
+                        plane.extend_from_slice(
+                            &planes[number * form.ciphertext_bytes..][..form.ciphertext_bytes],
+                        );
+                    }
+                });
+                auction.equivocators.extend(equivocators);
+            })?;
+            batch.auctions.push(auction);
+        }
+        Ok(batch)
+    }
+}
+
+/// Adds a bid to the last auction. Zero is a share of zero at every operator.
+fn push_zeros(bids: &mut Bids, party: Party, form: &InputSpec) {
+    if let Some(count) = bids.counts.last_mut() {
+        *count += 1;
+    }
+    bids.senders.push(party);
+    bids.slots.push(0);
+    bids.clear
+        .resize(bids.clear.len() + form.plaintext_bytes, 0);
+    for plane in &mut bids.sealed {
+        plane.resize(plane.len() + form.ciphertext_bytes, 0);
+    }
+}
+
+/// How many of its rows count towards overdrawing.
+fn bids_in(fragment: &Fragment) -> u64 {
+    let bids = fragment.rows.iter().filter(|row| !row.bid.withdrawn);
+    bids.count() as u64
+}

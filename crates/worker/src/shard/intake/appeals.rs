@@ -1,0 +1,136 @@
+//! Answering the [appeals](bulkhead_protocol::appeal) that a counterpart or our own intake passes on:
+//! rules A3 and A6 of `docs/protocol.md`.
+
+use crate::{
+    shard::{ShardServer, intake::driver::IntakeEvent},
+    wire::Note,
+    worker::Worker,
+};
+use bulkhead_intake::Message;
+use bulkhead_primitives::{OperatorId, Party, Signed};
+use bulkhead_protocol::{
+    appeal::{Answer, Appeal, Grant},
+    bidder::Calendar,
+    facts_appeal::{Facts, FactsAppeal},
+    ledger::Ledger,
+};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// More than an intake has open. A cheater may name any party.
+const ANSWERS_KEPT_MAX: usize = 1024;
+
+/// The last answer that we have signed for each party. All seven operators pass on the same appeal,
+/// and may repeat it, so most questions need neither a check nor a signature.
+#[derive(Default)]
+pub struct SignedAnswers {
+    grants: BTreeMap<Party, Signed<Grant>>,
+    facts: BTreeMap<Party, Signed<Facts>>,
+}
+
+fn keep<T>(answers: &mut BTreeMap<Party, T>, party: Party, answer: T) {
+    if answers.len() >= ANSWERS_KEPT_MAX {
+        answers.clear();
+    }
+    answers.insert(party, answer);
+}
+
+impl ShardServer {
+    pub(in crate::shard) fn answer_appeal(&self, asker: OperatorId, appeal: &Appeal) {
+        let window = appeal.shard.window;
+        // As under V2, nothing is granted for a round before it opens.
+        if appeal.shard != self.shard(window) || self.mailbox(window).is_none() {
+            return;
+        }
+        // Held from before the ledger is read until the grant is known, for `send_grants`.
+        let mut grants = self.grants.lock();
+        let Some(grants) = &mut *grants else {
+            return;
+        };
+        let view = self.worker.view();
+        let answer = self.grant_again(appeal, &view.ledger).or_else(|| {
+            self.known_grants
+                .read(|known| grants.answer_appeal(appeal, known, &view.ledger, &self.worker.key))
+        });
+        let Some(answer) = answer else {
+            return;
+        };
+        if let Answer::Granted(grant) = &answer {
+            self.known_grants.add(appeal.party, &appeal.wanted);
+            keep(
+                &mut self.signed_answers.lock().grants,
+                appeal.party,
+                grant.clone(),
+            );
+        }
+        self.known_grants
+            .answer_appeal_when_synced((asker, window, appeal.party), answer);
+    }
+
+    /// It is as if the first answer had been slow, so a rival that has come since changes nothing.
+    fn grant_again(&self, appeal: &Appeal, ledger: &Ledger) -> Option<Answer> {
+        let answers = self.signed_answers.lock();
+        let grant = answers.grants.get(&appeal.party)?;
+        // After anybody's restart, the old grant may stand together with no others.
+        let operators = ledger.roster().committee().operators();
+        let incarnations = operators.map(|operator| ledger.incarnation(self.scope(), operator));
+        let is_current = incarnations.eq(grant.statement.incarnations.iter().copied());
+        (is_current && grant.statement.appeal == *appeal).then(|| Answer::Granted(grant.clone()))
+    }
+
+    pub(in crate::shard) fn state_facts(&self, asker: OperatorId, appeal: FactsAppeal) {
+        let window = appeal.shard.window;
+        // A round has no seed epoch before it opens.
+        let Some(mailbox) = self.mailbox(window) else {
+            return;
+        };
+        if appeal.shard != self.shard(window) {
+            return;
+        }
+        let view = self.worker.view();
+        let deployment = view.deployment(self.deployment);
+        let Some(seeds) = view.seeds.get(&deployment.epoch_of(window.round)) else {
+            return;
+        };
+        let Worker {
+            roster, me, key, ..
+        } = &*self.worker;
+        let calendar = Calendar::of(deployment);
+        let kept = self.signed_answers.lock().facts.get(&appeal.party).cloned();
+        let is_current = |kept: &Signed<Facts>| {
+            kept.statement.appeal == appeal && kept.statement.calendar == calendar.digest()
+        };
+        let facts = kept.filter(is_current).unwrap_or_else(|| {
+            let held = seeds.pad_keys(deployment.id, appeal.party);
+            Signed::new(appeal.answer(&calendar, &held, roster), roster, *me, key)
+        });
+        keep(
+            &mut self.signed_answers.lock().facts,
+            appeal.party,
+            facts.clone(),
+        );
+        let facts = Box::new(facts);
+        if asker == *me {
+            mailbox
+                .intake_driver
+                .send(IntakeEvent::OwnFacts(facts))
+                .ok();
+        } else {
+            self.tell(asker, &Note::Intake(window, Message::Facts(facts)));
+        }
+    }
+}
+
+pub async fn send_answers(server: Arc<ShardServer>) {
+    loop {
+        let answers = server.known_grants.take_synced_answers().await;
+        for ((asker, window, party), answer) in answers {
+            let answer = Box::new(answer);
+            if asker != server.worker.me {
+                server.tell(asker, &Note::Intake(window, Message::Answer(party, answer)));
+            } else if let Some(mailbox) = server.mailbox(window) {
+                let event = IntakeEvent::OwnAnswer(party, answer);
+                mailbox.intake_driver.send(event).ok();
+            }
+        }
+    }
+}

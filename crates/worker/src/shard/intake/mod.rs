@@ -1,0 +1,8 @@
+//! Taking bids: the sheets, versions and postings of the parties whose home this shard is.
+
+pub mod appeals;
+pub mod checks;
+pub mod driver;
+pub mod grant_journal;
+pub mod grant_recovery;
+pub mod postings;

@@ -1,0 +1,524 @@
+//! Cutting pages of results from a stored record, without reading all of it.
+//!
+//! The `record_reader` keeps one record, and anybody's question about another window drops it. So
+//! a bidder that has had a long record read leaves an index: where each result lies, and their
+//! Merkle tree. Its pages then cost only the pieces that they lie in, whatever else is asked.
+
+use crate::{
+    gateway::Account,
+    shard::{
+        ShardServer,
+        records::{
+            piece_reader,
+            results::{self, Results, piece_range},
+        },
+    },
+};
+use bulkhead_host::DiskError;
+use bulkhead_primitives::{AuctionId, Instant, Outcome, Party, Window, codec, merkle};
+use bulkhead_protocol::{
+    bidder::{REPLY_LIST_BYTES_MAX, Reply},
+    page::{self, PieceName},
+    record::{PIECE_BYTES, Piece},
+    result_view::{ResultView, ViewCache},
+    results::{Attestation, AuctionResult, ProvedResults},
+};
+use bytes::Bytes;
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
+
+/// An index takes 76 bytes for each auction, of the 8 KiB that the capacity prices one at.
+const INDEXES_MAX: usize = 32;
+/// A party uses an index for so long after its last question. It may be in debt meanwhile.
+const USE_TIME: Duration = Duration::from_secs(300);
+
+/// The indexes of one shard's records.
+#[derive(Default)]
+pub struct PageIndexes {
+    indexes: BTreeMap<Window, PageIndex>,
+    users: Users,
+}
+
+/// When each party last asked about each window that has an index.
+#[derive(Default)]
+struct Users(BTreeMap<Window, BTreeMap<Party, Instant>>);
+
+impl PageIndexes {
+    /// Notes that the party uses the window's index, if there is one.
+    pub fn get(
+        &mut self,
+        window: Window,
+        party: Party,
+        rewrites: u64,
+        now: Instant,
+    ) -> Option<&mut PageIndex> {
+        let index = self
+            .indexes
+            .get_mut(&window)
+            .filter(|index| index.rewrites == rewrites)?;
+        self.users.note(window, party, now);
+        Some(index)
+    }
+
+    pub fn insert(&mut self, index: PageIndex, party: Party, now: Instant) {
+        let window = index.attestation.cleared.shard.window;
+        self.indexes.insert(window, index);
+        self.users.note(window, party, now);
+        if self.indexes.len() > INDEXES_MAX {
+            let record_bytes = |window| self.indexes[&window].record_bytes;
+            if let Some(window) = self.users.remove_least_needed(record_bytes) {
+                self.indexes.remove(&window);
+            }
+        }
+    }
+
+    /// Drops those that nobody uses, and those of records that may have been written again.
+    pub fn prune(&mut self, rewrites: u64, now: Instant) {
+        self.users.0.retain(|window, parties| {
+            parties.retain(|_, asked| now.since(*asked) < USE_TIME);
+            !parties.is_empty() && self.indexes[window].rewrites == rewrites
+        });
+        self.indexes
+            .retain(|window, _| self.users.0.contains_key(window));
+    }
+}
+
+impl Users {
+    fn note(&mut self, window: Window, party: Party, now: Instant) {
+        self.0.entry(window).or_default().insert(party, now);
+    }
+
+    /// Picks a window of the parties that use the most, and of those the shortest record. So to take
+    /// a party's only index needs [`INDEXES_MAX`] other parties, each with another record as long.
+    fn remove_least_needed(&mut self, record_bytes: impl Fn(Window) -> u64) -> Option<Window> {
+        let mut windows_used = BTreeMap::<Party, usize>::new();
+        for party in self.0.values().flat_map(BTreeMap::keys) {
+            *windows_used.entry(*party).or_default() += 1;
+        }
+        let (&window, _) = self.0.iter().max_by_key(|(window, parties)| {
+            let fewest = parties.keys().map(|party| windows_used[party]).min();
+            (fewest, Reverse(record_bytes(**window)))
+        })?;
+        self.0.remove(&window);
+        Some(window)
+    }
+}
+
+pub struct PageIndex {
+    attestation: Attestation,
+    /// By place.
+    auctions: Vec<AuctionId>,
+    /// Where each result starts in the record, and then where the last one ends.
+    boundaries: Vec<u64>,
+    tree: merkle::Tree,
+    /// By place, those that have been asked for.
+    long_pages: BTreeMap<u32, LongPage>,
+    record_bytes: u64,
+    /// See [`Archive::rewrites`](crate::shard::records::archive::Archive::rewrites).
+    rewrites: u64,
+}
+
+/// A page of several pieces, which is the same for all parties. Nearly all of it is one result's
+/// outputs, which the record has in the same encoding.
+struct LongPage {
+    pieces: u64,
+    before: Bytes,
+    /// In the record.
+    outputs: Range<u64>,
+    after: Bytes,
+}
+
+impl PageIndex {
+    /// A fetched record is stored as it came, and a cheater may have padded its numbers. But its
+    /// results, carry and participation come last, and are certified to take no more than our own encoding does.
+    pub fn new(
+        attestation: Attestation,
+        results: &Results,
+        record_bytes: u64,
+        rewrites: u64,
+    ) -> Self {
+        let after_results = (&results.carry, &results.participation);
+        let mut start = record_bytes - codec::encoded_bytes(&after_results) as u64;
+        let mut boundaries = Vec::with_capacity(results.auctions.len() + 1);
+        boundaries.push(start);
+        for result in results.auctions.iter().rev() {
+            start -= codec::encoded_bytes(result) as u64;
+            boundaries.push(start);
+        }
+        boundaries.reverse();
+        Self {
+            attestation,
+            auctions: results.auctions.iter().map(|it| it.auction).collect(),
+            boundaries,
+            tree: results.tree().clone(),
+            long_pages: BTreeMap::new(),
+            record_bytes,
+            rewrites,
+        }
+    }
+
+    /// The most that is in memory at once for this piece.
+    pub fn longest_reading_bytes(&self, name: &PieceName) -> u64 {
+        let places = self.places(name).unwrap_or_default();
+        if self.known_long_page(&places, name.number).is_some() {
+            return page::PAGE_BYTES;
+        }
+        let ranges = places.into_iter().map(|place| self.range_of(place));
+        ranges.map(|it| it.end - it.start).max().unwrap_or(0)
+    }
+
+    /// Sends the bytes that the whole record would give. The party pays for what is read, or for
+    /// what is sent if that is more.
+    pub async fn send_piece(
+        &mut self,
+        server: &ShardServer,
+        account: &Account,
+        name: PieceName,
+    ) -> Result<(), DiskError> {
+        let mut cursor = Cursor {
+            server,
+            window: name.shard.window,
+            rewrites: self.rewrites,
+            latest: None,
+            read_bytes: 0,
+            failure: None,
+        };
+        let piece = self.piece(&mut cursor, account.party, &name).await;
+        if let Some(error) = cursor.failure {
+            return Err(error);
+        }
+        let sent_bytes = piece.as_ref().map_or(0, Bytes::len);
+        account.charge(cursor.read_bytes.saturating_sub(sent_bytes));
+        if let Some(bytes) = piece {
+            account.tell(&Reply::Page { name, bytes });
+        }
+        Ok(())
+    }
+
+    async fn piece(
+        &mut self,
+        record: &mut impl Stretches,
+        party: Party,
+        name: &PieceName,
+    ) -> Option<Bytes> {
+        let places = self.places(name)?;
+        if let Some(page) = self.known_long_page(&places, name.number) {
+            return page.piece(record, name.number).await;
+        }
+        let mut views = Vec::new();
+        let mut size_bytes = 0;
+        let mut outputs_end = 0;
+        for &place in &places {
+            let range = self.range_of(place);
+            let result = self.read_result(record, range.clone()).await?;
+            outputs_end =
+                range.end - codec::encoded_bytes(&(result.openings_bytes, &result.blamed)) as u64;
+            size_bytes += result.view_size_bytes(party);
+            if !page::is_one_page(places.len(), size_bytes) {
+                return None;
+            }
+            views.push(result.view(party, &ViewCache::default()));
+        }
+        let excerpt = ProvedResults {
+            cleared: self.attestation.cleared.clone(),
+            shard_proof: self.attestation.proof.clone(),
+            results: views,
+            proof: self.tree.prove(places.iter().copied()),
+        };
+        let whole = codec::encode(&excerpt);
+        let pieces = page::piece_count(size_bytes);
+        if pieces > 1 {
+            let page = LongPage::new(&excerpt, &whole, pieces, outputs_end);
+            self.long_pages.insert(places[0], page);
+        }
+        Some(whole.slice(piece_range(whole.len(), name.number, pieces)?))
+    }
+
+    async fn read_result(
+        &self,
+        record: &mut impl Stretches,
+        range: Range<u64>,
+    ) -> Option<AuctionResult> {
+        let bytes = record.read(range).await?;
+        // The same allowance as for the whole record.
+        let list_bytes_max = 4 * self.attestation.cleared.record.results_bytes as usize;
+        codec::decode_within(&bytes, list_bytes_max + REPLY_LIST_BYTES_MAX).ok()
+    }
+
+    /// Only the result shows whether a party's first piece is of a long page or a short one.
+    fn known_long_page(&self, places: &[u32], number: u64) -> Option<&LongPage> {
+        match places {
+            [place] if number > 0 => self.long_pages.get(place),
+            _ => None,
+        }
+    }
+
+    fn places(&self, name: &PieceName) -> Option<Vec<u32>> {
+        results::places_in_page(name, |auction| {
+            Some(self.auctions.binary_search(&auction).ok()? as u32)
+        })
+    }
+
+    fn range_of(&self, place: u32) -> Range<u64> {
+        self.boundaries[place as usize]..self.boundaries[place as usize + 1]
+    }
+}
+
+impl LongPage {
+    /// `whole` is the excerpt's encoding. Its one view shows all the private outputs.
+    fn new(excerpt: &ProvedResults, whole: &[u8], pieces: u64, outputs_end: u64) -> Self {
+        let ResultView {
+            outcome,
+            blamed,
+            openings,
+            stretch,
+            ..
+        } = &excerpt.results[0];
+        let outputs_bytes = match outcome {
+            Outcome::Result { public, private } => public.len() + codec::encoded_bytes(private),
+            Outcome::Abort { .. } => 0,
+        };
+        let after_bytes = codec::encoded_bytes(&(blamed, openings, stretch, &excerpt.proof));
+        let (rest, after) = whole.split_at(whole.len() - after_bytes);
+        Self {
+            pieces,
+            before: Bytes::copy_from_slice(&rest[..rest.len() - outputs_bytes]),
+            outputs: outputs_end - outputs_bytes as u64..outputs_end,
+            after: Bytes::copy_from_slice(after),
+        }
+    }
+
+    async fn piece(&self, record: &mut impl Stretches, number: u64) -> Option<Bytes> {
+        let outputs_start = self.before.len();
+        let after_start = outputs_start + (self.outputs.end - self.outputs.start) as usize;
+        let whole_bytes = after_start + self.after.len();
+        let wanted = piece_range(whole_bytes, number, self.pieces)?;
+        let within = |part: Range<usize>| {
+            let offset = |position: usize| position.clamp(part.start, part.end) - part.start;
+            offset(wanted.start)..offset(wanted.end)
+        };
+        let Range { start, end } = within(outputs_start..after_start);
+        let in_record = self.outputs.start + start as u64..self.outputs.start + end as u64;
+        let parts = [
+            &self.before[within(0..outputs_start)],
+            &record.read(in_record).await?,
+            &self.after[within(after_start..whole_bytes)],
+        ];
+        Some(parts.concat().into())
+    }
+}
+
+/// An encoded record.
+trait Stretches {
+    async fn read(&mut self, range: Range<u64>) -> Option<Vec<u8>>;
+}
+
+/// Reads rising stretches of a stored record, and no piece twice.
+struct Cursor<'a> {
+    server: &'a ShardServer,
+    window: Window,
+    rewrites: u64,
+    latest: Option<Piece>,
+    read_bytes: usize,
+    failure: Option<DiskError>,
+}
+
+impl Stretches for Cursor<'_> {
+    /// `None` if the record is no longer the one that was indexed, or the disk has failed.
+    async fn read(&mut self, range: Range<u64>) -> Option<Vec<u8>> {
+        let length = (range.end - range.start) as usize;
+        let mut bytes = Vec::with_capacity(length);
+        while bytes.len() < length {
+            let position = range.start + bytes.len() as u64;
+            let piece = self.piece((position / PIECE_BYTES as u64) as u32).await?;
+            let start = (position % PIECE_BYTES as u64) as usize;
+            let end = PIECE_BYTES.min(start + length - bytes.len());
+            bytes.extend_from_slice(piece.get(start..end)?);
+        }
+        Some(bytes)
+    }
+}
+
+impl Cursor<'_> {
+    async fn piece(&mut self, number: u32) -> Option<Bytes> {
+        if self.latest.as_ref().is_none_or(|it| it.number != number) {
+            self.read_bytes += PIECE_BYTES;
+            match piece_reader::read(self.server, self.window, number).await {
+                Ok(piece) => self.latest = piece,
+                Err(error) => {
+                    self.failure = Some(error);
+                    return None;
+                }
+            }
+        }
+        if self.server.archive.rewrites() != self.rewrites {
+            return None;
+        }
+        Some(self.latest.as_ref()?.bytes.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::Digest;
+    use bulkhead_protocol::{
+        record::{Carry, RecordSize},
+        results::{Head, ShardResult, SignedHead},
+        shuffle::Participation,
+    };
+    use futures::FutureExt;
+
+    struct InMemory {
+        record: Bytes,
+        read_bytes: u64,
+    }
+
+    impl Stretches for InMemory {
+        async fn read(&mut self, range: Range<u64>) -> Option<Vec<u8>> {
+            self.read_bytes += range.end - range.start;
+            Some(self.record[range.start as usize..range.end as usize].to_vec())
+        }
+    }
+
+    fn party(number: u32) -> Party {
+        Party { number, role: 0 }
+    }
+
+    /// Party `n` has a private output of the `n`th length.
+    fn result(auction: AuctionId, public_bytes: usize, private_bytes: &[usize]) -> AuctionResult {
+        let bytes = |length| (0..length).map(|it| (it % 251) as u8).collect();
+        let output = |(number, length): (u32, &usize)| (party(number), bytes(*length));
+        AuctionResult {
+            auction,
+            parameters: vec![auction.into(), u64::MAX],
+            outcome: Outcome::Result {
+                public: bytes(200 + public_bytes),
+                private: (0..).zip(private_bytes).map(output).collect(),
+            },
+            openings_bytes: 200,
+            blamed: vec![party(9)],
+        }
+    }
+
+    fn attestation(results_bytes: u64) -> Attestation {
+        let window = Window::first(0);
+        Attestation {
+            head: SignedHead {
+                statement: Head {
+                    window,
+                    previous: Digest::ZERO,
+                    auctions: 0,
+                    shards: Digest::ZERO,
+                },
+                signatures: Vec::new(),
+            },
+            cleared: ShardResult {
+                shard: window.shard(0),
+                agreed_set: Digest::ZERO,
+                results: Digest::ZERO,
+                carry: Digest::ZERO,
+                participation: Digest::ZERO,
+                record: RecordSize {
+                    sheets: 0,
+                    sheets_bytes: 0,
+                    results_bytes,
+                },
+            },
+            proof: merkle::Proof::default(),
+        }
+    }
+
+    #[test]
+    fn an_index_gives_the_pieces_that_the_whole_record_does_and_reads_a_long_page_twice_at_most() {
+        let aborted = AuctionResult {
+            outcome: Outcome::Abort { guilty: party(9) },
+            openings_bytes: 0,
+            ..result(2, 0, &[])
+        };
+        let auctions = vec![
+            result(0, 10, &[5; 9]),
+            aborted,
+            result(4, 3 << 20, &[7, 8]),
+            // Long for the first party alone.
+            result(6, 10, &[2 << 20, 1, 2, 3, 4, 5]),
+            result(8, 600 << 10, &[]),
+            result(10, 600 << 10, &[1]),
+        ];
+        let participation = Participation(vec![(party(4), vec![0, 4])]);
+        let results = Results::new(auctions, Carry(vec![vec![1; 99].into()]), participation);
+        let rest = (&results.carry, &results.participation);
+        let record = codec::encode(&("the sheets", &results.auctions, rest));
+        let record_bytes = record.len() as u64;
+        let attestation = attestation(record_bytes);
+        let mut index = PageIndex::new(attestation.clone(), &results, record_bytes, 0);
+        let pages: [&[AuctionId]; 9] = [
+            &[],
+            &[0, 2, 8],
+            &[4],
+            &[6],
+            &[10],
+            &[8, 10],
+            &[0, 4],
+            &[2, 0],
+            &[1],
+        ];
+        for (auctions, party) in pages.iter().flat_map(|it| [(it, party(4)), (it, party(0))]) {
+            let mut record = InMemory {
+                record: record.clone(),
+                read_bytes: 0,
+            };
+            for number in 0.. {
+                let name = PieceName {
+                    shard: attestation.cleared.shard,
+                    auctions: auctions.to_vec(),
+                    number,
+                };
+                let expected = results.piece(&attestation, party, &name);
+                let piece = index.piece(&mut record, party, &name).now_or_never();
+                assert!(piece.unwrap() == expected, "{name:?} for {party:?}");
+                if expected.is_none() {
+                    break;
+                }
+            }
+            assert!(record.read_bytes < 7 << 20, "{auctions:?}");
+        }
+    }
+
+    #[test]
+    fn a_party_that_asks_about_many_long_records_loses_only_its_own_indexes() {
+        let [honest, flooder] = [0, 1].map(party);
+        let window = |round| Window {
+            round,
+            ..Window::first(0)
+        };
+        let mut users = Users::default();
+        users.note(window(0), honest, Instant::default());
+        for round in 0..100 {
+            users.note(window(round), flooder, Instant::default());
+            if users.0.len() > INDEXES_MAX {
+                let removed = users.remove_least_needed(|window| window.round);
+                assert_ne!(removed, Some(window(0)));
+            }
+        }
+        assert_eq!(users.0.len(), INDEXES_MAX);
+    }
+
+    #[test]
+    #[should_panic(expected = "other parties have taken a bidder's only index")]
+    fn many_parties_together_cannot_take_a_bidders_index() {
+        let window = |round| Window {
+            round,
+            ..Window::first(0)
+        };
+        let mut users = Users::default();
+        // Party 0 is honest, and the others each ask about a record that is a little longer.
+        for number in 0..=INDEXES_MAX as u32 {
+            users.note(window(number.into()), party(number), Instant::default());
+        }
+        let removed = users.remove_least_needed(|window| window.round);
+        assert!(
+            removed != Some(window(0)),
+            "other parties have taken a bidder's only index"
+        );
+    }
+}

@@ -1,0 +1,122 @@
+//! Sending the pieces of stored records, to auditors and to operators that have fallen behind.
+//!
+//! Each piece is read from the record's journal by itself, and its asker pays for that piece alone.
+//! So a record takes a time in proportion to its length, whatever else this worker is asked.
+
+use crate::{
+    Error,
+    gateway::{Account, TokenBucket},
+    shard::{
+        ShardServer,
+        records::{
+            archive::record_journal,
+            query_queue::{Asker, Queued, WAITING_MAX},
+        },
+    },
+    wire::Note,
+};
+use bulkhead_host::DiskError;
+use bulkhead_primitives::{OperatorId, Window};
+use bulkhead_protocol::{
+    bidder::Reply,
+    record::{FIRST_PROBE, PIECE_BYTES, Piece},
+};
+use bytes::Bytes;
+use std::sync::Arc;
+
+/// What a piece costs beyond its bytes: the opening of its journal, and the check of a first piece.
+const OPENING_BYTES: usize = 32 << 10;
+
+/// Who wants a piece of a stored window's record, and its number.
+pub enum PieceQuery {
+    Party(Arc<Account>, u32),
+    Peer(OperatorId, u32),
+}
+
+impl Queued for PieceQuery {
+    fn asker(&self) -> Asker {
+        match self {
+            Self::Party(account, _) => Asker::Bidder(account.party),
+            Self::Peer(peer, _) => Asker::Operator(Some(*peer)),
+        }
+    }
+
+    fn place_max(&self) -> usize {
+        WAITING_MAX
+    }
+}
+
+/// A question is dropped if its asker is in debt.
+pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
+    let host = &server.worker.host;
+    let operators = server.worker.roster.committee().operators();
+    let allowances: Vec<_> = operators.map(|_| TokenBucket::default()).collect();
+    loop {
+        let (window, query) = server.archive.piece_queries.next().await;
+        let (allowance, number) = match &query {
+            PieceQuery::Party(account, number) => (&account.allowance, *number),
+            PieceQuery::Peer(peer, number) => (&allowances[peer.index()], *number),
+        };
+        if allowance.debt(host.now()).is_zero() && server.archive.is_stored(window) {
+            allowance.charge(OPENING_BYTES, host.now());
+            if number == FIRST_PROBE {
+                // The asker will wait long for us, so we offer no record that we cannot open.
+                let Some(first) = read(&server, window, 0).await? else {
+                    continue;
+                };
+                allowance.charge(first.bytes.len(), host.now());
+            }
+            let piece = if number >= FIRST_PROBE {
+                Some(Piece {
+                    shard: server.shard(window),
+                    number,
+                    of: 0,
+                    bytes: Bytes::new(),
+                })
+            } else {
+                read(&server, window, number).await?
+            };
+            match (piece, &query) {
+                // This charges for the bytes.
+                (Some(piece), PieceQuery::Party(account, _)) => account.tell(&Reply::Record(piece)),
+                (Some(piece), PieceQuery::Peer(peer, _)) => {
+                    allowance.charge(piece.bytes.len(), host.now());
+                    server.tell(*peer, &Note::Piece(piece));
+                }
+                (None, _) => {}
+            }
+        }
+        host.yield_now().await;
+    }
+}
+
+/// If the journal turns out to be damaged, the window is missing again.
+pub async fn read(
+    server: &ShardServer,
+    window: Window,
+    number: u32,
+) -> Result<Option<Piece>, DiskError> {
+    let host = &server.worker.host;
+    let shard = server.shard(window);
+    let name = record_journal(shard);
+    let _turn = server.archive.take_turn(window).await;
+    match host.read_finished_record(&name, PIECE_BYTES, number).await {
+        Ok(None) => return Ok(None),
+        Ok(Some((bytes, of))) => {
+            let piece = Piece {
+                shard,
+                number,
+                of,
+                bytes,
+            };
+            // Good checksums do not show that this is a record, and every asker would refuse it.
+            if number > 0 || piece.opens_record_of(shard, &server.worker.roster) {
+                return Ok(Some(piece));
+            }
+        }
+        Err(error) if error.is_damage => {}
+        Err(error) => return Err(error),
+    }
+    server.archive.lose(shard);
+    Ok(None)
+}

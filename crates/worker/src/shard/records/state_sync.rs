@@ -1,0 +1,314 @@
+//! Taking a published window's record from a peer, in place of computing it.
+//!
+//! A record proves itself, so any peer will do. Its first piece proves how long it may be, so one
+//! peer's word is enough. A cheater can still send that many false pieces, or send true ones
+//! slowly. So a copy that takes long is joined by another, up to t + 1, of which one is honest.
+
+use crate::{
+    Error,
+    shard::{
+        ShardServer,
+        records::{
+            archive::{Announcement, intake_journal},
+            record::EncodedRecord,
+        },
+        seat::record_handover,
+    },
+    wire::Note,
+};
+use bulkhead_host::{Fetch, Fetcher, Overlap};
+use bulkhead_primitives::{OperatorId, Window};
+use bulkhead_protocol::{
+    record::{FIRST_PROBE, PIECE_BYTES, Piece, SignedId},
+    timing::{self, PieceTimeout},
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use rand::RngExt;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+/// How long one peer has to itself before another is asked as well.
+const HEDGE_AFTER: Duration = Duration::from_secs(2);
+/// How long we wait for a piece before we probe whether it is lost.
+const PROBE_AFTER: Duration = Duration::from_secs(1);
+const PIECES_AT_ONCE: usize = 4;
+
+/// Where each peer's pieces of each record that we are fetching go.
+#[derive(Default)]
+pub struct Downloads(Mutex<BTreeMap<(Window, OperatorId), mpsc::Sender<Piece>>>);
+
+impl Downloads {
+    pub fn wants(&self, from: OperatorId, piece: &Piece) -> bool {
+        self.0
+            .lock()
+            .get(&(piece.shard.window, from))
+            .is_some_and(|download| !download.is_closed())
+    }
+
+    pub fn deliver(&self, from: OperatorId, piece: Piece) {
+        // The queue is bounded in pieces, which bounds nothing unless a piece is bounded too.
+        if piece.bytes.len() > PIECE_BYTES {
+            return;
+        }
+        if let Some(download) = self.0.lock().get(&(piece.shard.window, from)) {
+            download.try_send(piece).ok();
+        }
+    }
+}
+
+struct Download<'a> {
+    server: &'a Arc<ShardServer>,
+    window: Window,
+    /// Never contended, since a peer is not asked for an offer while it has an attempt.
+    pieces: BTreeMap<OperatorId, tokio::sync::Mutex<mpsc::Receiver<Piece>>>,
+    /// A copy is given up if its peer sends no new piece for this long.
+    piece_timeout: Mutex<PieceTimeout>,
+    /// Room for the copies that are under way. They wait in the spool.
+    copies: Arc<Semaphore>,
+    /// Only one copy at a time is decoded, which takes memory.
+    checking: tokio::sync::Mutex<()>,
+}
+
+/// Fetches and announces a window's record, however long that takes.
+pub async fn adopt(server: &Arc<ShardServer>, window: Window) -> EncodedRecord {
+    let download = Download::new(server, window);
+    tokio::select! {
+        biased;
+        record = Fetcher::new(&server.worker.host, &download).run() => record,
+        record = record_handover::fetch_when_offered(server, window) => record,
+    }
+}
+
+/// Fetches the records that the archive lacks and no live window will bring. One that nobody has
+/// for now does not hold up the others.
+pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
+    let host = &server.worker.host;
+    let mut laps = 1;
+    loop {
+        let mut is_stuck = true;
+        for window in server.archive.missing().await {
+            if server.mailbox(window).is_some() {
+                continue;
+            }
+            let mut fetched = inherit(&server, window).await;
+            if fetched.is_none() {
+                let download = Download::new(&server, window);
+                fetched = Fetcher::new(host, &download).run_lap(laps).await;
+            }
+            if let Some(record) = fetched {
+                let (unfinished, _) = host.open_journal(&intake_journal(record.shard)).await?;
+                server.archive.store(record).await?;
+                unfinished.destroy().await?;
+                is_stuck = false;
+            }
+        }
+        laps = if is_stuck { laps.saturating_add(1) } else { 1 };
+        host.sleep(timing::HEDGE).await;
+    }
+}
+
+/// Takes a record from a sibling that offers it. That sibling's disk may be slow or hang, so it has
+/// no more time to itself than a peer has.
+async fn inherit(server: &Arc<ShardServer>, window: Window) -> Option<EncodedRecord> {
+    let host = &server.worker.host;
+    let from_peers = async {
+        host.sleep(HEDGE_AFTER).await;
+        let download = Download::new(server, window);
+        Fetcher::new(host, &download).run().await
+    };
+    tokio::select! {
+        biased;
+        record = record_handover::fetch(server, window) => record,
+        record = from_peers => Some(record),
+    }
+}
+
+impl<'a> Download<'a> {
+    fn new(server: &'a Arc<ShardServer>, window: Window) -> Self {
+        let committee = server.worker.roster.committee();
+        let mut downloads = server.downloads.0.lock();
+        downloads.retain(|_, download| !download.is_closed());
+        let mut pieces = BTreeMap::new();
+        for peer in committee.peers(server.worker.me) {
+            let (sender, receiver) = mpsc::channel(2 * PIECES_AT_ONCE);
+            downloads.insert((window, peer), sender);
+            pieces.insert(peer, receiver.into());
+        }
+        Self {
+            server,
+            window,
+            pieces,
+            piece_timeout: Mutex::new(PieceTimeout::new(committee)),
+            copies: Arc::new(Semaphore::new(committee.one_honest())),
+            checking: tokio::sync::Mutex::default(),
+        }
+    }
+}
+
+impl Fetch for Download<'_> {
+    type Data = EncodedRecord;
+    /// Room for the copy.
+    type Offer = OwnedSemaphorePermit;
+
+    fn overlap(&self) -> Overlap {
+        Overlap::HedgedAfter(HEDGE_AFTER)
+    }
+
+    /// A lap ends with a wait for offers, which is pause enough.
+    fn pause(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Probes everyone, and picks whoever is first to say that it has the record.
+    async fn choose(
+        &self,
+        lap: u32,
+        asked: &BTreeSet<OperatorId>,
+    ) -> Option<(OperatorId, Self::Offer)> {
+        let room = self.copies.clone().acquire_owned().await.ok()?;
+        // A copy that is being checked is most likely true.
+        drop(self.checking.lock().await);
+        let mut offers = FuturesUnordered::new();
+        for &peer in self.pieces.keys() {
+            if !asked.contains(&peer) {
+                offers.push(self.offer_of(peer));
+            }
+        }
+        let wait = timing::HEDGE * lap.min(8);
+        let host = &self.server.worker.host;
+        let peer = host.timeout(wait, offers.next()).await??;
+        Some((peer, room))
+    }
+
+    async fn attempt(
+        &self,
+        _lap: u32,
+        peer: OperatorId,
+        _room: Self::Offer,
+    ) -> Option<EncodedRecord> {
+        if let Some(encoded) = self.fetch(peer).await
+            && let Some(record) = self.check(encoded).await
+        {
+            return Some(record);
+        }
+        self.log_refusal(peer);
+        None
+    }
+}
+
+impl Download<'_> {
+    /// Never ends if the peer lacks the record.
+    async fn offer_of(&self, peer: OperatorId) -> OperatorId {
+        let probe = Note::WantPiece(self.window, FIRST_PROBE);
+        self.server.tell(peer, &probe);
+        let mut arrivals = self.pieces[&peer].lock().await;
+        while let Some(piece) = arrivals.recv().await {
+            if piece.answers_probe() {
+                return peer;
+            }
+        }
+        std::future::pending().await
+    }
+
+    fn log_refusal(&self, peer: OperatorId) {
+        tracing::info!(path = "record-refused", peer = peer.0, window = %self.window, "a peer's record was no good");
+    }
+
+    /// A peer's copy, unless it opens falsely, a piece is cut wrongly, or the peer falls silent.
+    async fn fetch(&self, peer: OperatorId) -> Option<EncodedRecord> {
+        let server = self.server;
+        let host = &server.worker.host;
+        let window = self.window;
+        // The first piece says how many there are.
+        let mut count = 1;
+        let mut arrivals = self.pieces[&peer].lock().await;
+        let mut record = EncodedRecord::new(server.shard(window), server.worker.spool());
+        let mut latest_progress = host.now();
+        // Those that have overtaken an earlier one.
+        let mut pieces = BTreeMap::new();
+        while record.pieces.len() < count as usize {
+            let next = (record.pieces.len() as u32..count).take(PIECES_AT_ONCE);
+            let mut wanted: Vec<u32> = next.filter(|number| !pieces.contains_key(number)).collect();
+            for &number in &wanted {
+                server.tell(peer, &Note::WantPiece(window, number));
+            }
+            // Each repeat is answered in full. On a slow link those would take all of its time, so
+            // we repeat only if a later probe is answered and a piece has not come.
+            let probe = FIRST_PROBE | host.rng().random::<u32>();
+            while !wanted.is_empty() {
+                if host.now().since(latest_progress) > self.piece_timeout.lock().get() {
+                    self.piece_timeout.lock().note_too_slow(peer);
+                    return None;
+                }
+                let Some(piece) = host.timeout(PROBE_AFTER, arrivals.recv()).await.flatten() else {
+                    server.tell(peer, &Note::WantPiece(window, probe));
+                    continue;
+                };
+                if piece.number == probe {
+                    break;
+                }
+                if wanted.contains(&piece.number) {
+                    wanted.retain(|&number| number != piece.number);
+                    pieces.insert(piece.number, piece);
+                    latest_progress = host.now();
+                }
+            }
+            while let Some(piece) = pieces.remove(&(record.pieces.len() as u32)) {
+                if piece.number == 0 {
+                    if !piece.opens_record_of(record.shard, &server.worker.roster) {
+                        return None;
+                    }
+                    count = piece.of;
+                }
+                if !piece.fits(count) {
+                    return None;
+                }
+                record.push(piece.bytes);
+            }
+        }
+        Some(record)
+    }
+
+    async fn check(&self, encoded: EncodedRecord) -> Option<EncodedRecord> {
+        let _turn = self.checking.lock().await;
+        check(self.server, encoded).await
+    }
+}
+
+/// Announces the record, if it is the certified one of its shard.
+pub async fn check(server: &Arc<ShardServer>, encoded: EncodedRecord) -> Option<EncodedRecord> {
+    let owner = server;
+    let server = server.clone();
+    let shard = encoded.shard;
+    let check = move || {
+        let view = server.worker.view();
+        let mut sheets = Vec::new();
+        let mut struck = Vec::new();
+        let genesis = server.worker.roster.genesis();
+        let record = encoded
+            .read_with_struck(
+                |sheet| sheets.push(SignedId::of(&sheet, genesis)),
+                |sheet| struck.push(SignedId::of(&sheet, genesis)),
+            )
+            .ok()?;
+        sheets.append(&mut struck);
+        record
+            .verify_with(&sheets, &view.ledger, &mut server.worker.host.rng())
+            .ok()?;
+        // The record of another shard or window verifies too.
+        if record.shard() != shard {
+            return None;
+        }
+        Some((Announcement::of(record, &server), encoded))
+    };
+    let (announcement, record) = owner.worker.host.compute(check).await?;
+    tracing::info!(path = "record-adopted", %shard, "took a shard's record from a peer");
+    owner.worker.counters.lock().shards_adopted += 1;
+    owner.archive.announce(Arc::new(announcement));
+    Some(record)
+}

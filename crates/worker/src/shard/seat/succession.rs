@@ -1,0 +1,63 @@
+//! Making sure that no earlier incarnation on another disk can still grant versions unnoticed.
+//!
+//! A worker that has been replaced may be running, and know nothing of it. With two peers that are
+//! behind and two cheaters it makes a quorum. Its successor makes another with the same cheaters and
+//! the other two peers. No honest worker is in both, so a later process of a bidder could get a
+//! lower [range](bulkhead_protocol::versions) than an earlier one.
+//!
+//! So a worker whose disk has missed an incarnation grants nothing until one of these holds:
+//!
+//! - Five peers have seen its incarnation. Any quorum with a predecessor in it then has an honest
+//!   one of those, whose answer shows the bidder that the predecessor has ended.
+//! - Its siblings have handed over every incarnation that it missed, so they have let the shard go.
+//!
+//! Recovery asks for the same, but it also ends once the log has fixed the window.
+
+use crate::{latest::Latest, shard::ShardServer, wire::Note};
+use bulkhead_primitives::OperatorId;
+use bulkhead_protocol::{incarnation::Incarnation, timing};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Succession(Latest<State>);
+
+#[derive(Default)]
+struct State {
+    /// Our latest incarnation that each peer says it has seen.
+    seen_by: BTreeMap<OperatorId, Incarnation>,
+    is_handed_over: bool,
+}
+
+impl Succession {
+    pub fn hear(&self, peer: OperatorId, seen: Incarnation) {
+        self.0.update(|state| {
+            let latest = state.seen_by.entry(peer).or_default();
+            *latest = seen.max(*latest);
+        });
+    }
+
+    pub fn set_handed_over(&self) {
+        self.0.update(|state| state.is_handed_over = true);
+    }
+}
+
+impl ShardServer {
+    pub(in crate::shard) async fn await_succession(&self, incarnation: Incarnation) {
+        let worker = &self.worker;
+        let committee = worker.roster.committee();
+        let is_safe = |state: &State| {
+            let informed = state.seen_by.values().filter(|seen| **seen >= incarnation);
+            state.is_handed_over || informed.count() >= committee.quorum()
+        };
+        loop {
+            for peer in committee.peers(worker.me) {
+                self.tell(peer, &Note::WantMyIncarnation);
+            }
+            let safe = self.succession.0.until(is_safe);
+            let outcome = worker.host.timeout(timing::INTAKE_TICK, safe).await;
+            if outcome.is_some() {
+                return;
+            }
+        }
+    }
+}
