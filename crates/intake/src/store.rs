@@ -3,7 +3,7 @@
 use crate::{KeptSheet, quota::Usage};
 use bulkhead_host::{DiskError, Spool, Spooled};
 use bulkhead_primitives::{
-    codec,
+    Party, codec,
     work::{self, Work},
 };
 use bulkhead_protocol::{
@@ -12,7 +12,10 @@ use bulkhead_protocol::{
 };
 use bytes::Bytes;
 use hashbrown::HashTable;
-use std::hash::{BuildHasher, RandomState};
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, RandomState},
+};
 
 pub(crate) struct Store {
     /// How many of the deployment's shards clear auctions.
@@ -24,6 +27,7 @@ pub(crate) struct Store {
     /// By the hash of the sheet's id, which is not kept a second time.
     indexes: HashTable<u32>,
     hasher: RandomState,
+    by_party: HashMap<Party, Vec<u32>>,
 }
 
 impl Store {
@@ -35,6 +39,7 @@ impl Store {
             sightings: Vec::new(),
             indexes: HashTable::new(),
             hasher: RandomState::new(),
+            by_party: HashMap::new(),
         }
     }
 
@@ -53,6 +58,10 @@ impl Store {
                 self.at(index).id() == *id
             })
             .copied()
+    }
+
+    pub fn indexes_of(&self, party: Party) -> &[u32] {
+        self.by_party.get(&party).map_or(&[], Vec::as_slice)
     }
 
     pub fn is_sighted(&self, index: u32) -> bool {
@@ -81,6 +90,8 @@ impl Store {
 
     pub fn insert(&mut self, sheet: CheckedSheet) -> u32 {
         let index = self.sheets.len() as u32;
+        let party = sheet.header.party;
+        self.by_party.entry(party).or_default().push(index);
         self.sightings.push(None);
         self.sheets
             .push(KeptSheet::new(sheet, self.shards, &self.spool));
