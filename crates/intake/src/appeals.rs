@@ -150,7 +150,7 @@ impl Intake {
         self.appeals.follow_rush(self.outages.is_rush_near());
         // One that is open keeps its place, or a bidder's next would wipe out the time that it has waited.
         if let Some(open) = self.appeals.open.get_mut(&party) {
-            open.wanted_at = self.outages.now;
+            open.wanted_at = self.outages.now();
             return;
         }
         if !self.takes_appeals() {
@@ -163,8 +163,7 @@ impl Intake {
 
     /// Past the close, a run of new appeals could keep us suspended.
     fn takes_appeals(&self) -> bool {
-        let outages = &self.outages;
-        !self.sealing.closed && outages.clock < outages.close
+        !self.sealing.closed && !self.outages.time_left().is_zero()
     }
 
     pub(crate) fn tick_appeals(&mut self, ledger: &Ledger) {
@@ -172,7 +171,7 @@ impl Intake {
             self.appeals = Appeals::default();
         }
         self.appeals.follow_rush(self.outages.is_rush_near());
-        self.appeals.forget_abandoned(self.outages.now);
+        self.appeals.forget_abandoned(self.outages.now());
         if self.takes_appeals() {
             self.open_appeals(ledger);
         }
@@ -233,12 +232,12 @@ impl Intake {
                 matter,
                 due_tick: self.ticks,
                 times_asked: 0,
-                wanted_at: self.outages.now,
+                wanted_at: self.outages.now(),
                 is_early,
             };
             appeals.open.insert(party, open);
             if !is_early {
-                appeals.opened.push_back((self.outages.now, party));
+                appeals.opened.push_back((self.outages.now(), party));
             }
         }
     }

@@ -6,7 +6,6 @@
 //! committed at once. So the pace decides when a receipt is given, and never what it promises.
 
 use crate::Intake;
-use bulkhead_primitives::Time;
 use bulkhead_protocol::timing;
 use std::time::Duration;
 
@@ -44,12 +43,10 @@ impl CommitInterval {
 impl Intake {
     /// As of the last [`Intake::set_time`].
     pub fn pace(&self) -> CommitInterval {
-        let close = self.outages.close;
-        let time_left = close.since(self.outages.clock);
+        let time_left = self.outages.time_left();
         // Without a clock the window closes when the last bid is saved, so every wait would delay
         // the result.
-        let has_clock = close != Time::NEVER;
-        if !has_clock || !self.is_receipting() || time_left <= PROMPT_SPAN {
+        if !self.outages.has_clock() || !self.is_receipting() || time_left <= PROMPT_SPAN {
             return CommitInterval::Prompt;
         }
         // Heartbeats that come early are from a peer whose clock is ahead of ours.

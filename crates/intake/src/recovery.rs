@@ -26,7 +26,7 @@
 //! We also take the books of the seals in the log, since we may have been among their holders.
 
 use crate::{BookName, Effect, Intake, Message, Report, quota::Allowance};
-use bulkhead_primitives::{OperatorId, Time};
+use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{admin::Word, incarnation::Incarnation, ledger::Ledger, timing};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -324,7 +324,7 @@ impl Intake {
     /// To wait costs no bid, since none is saved unless a quorum is open. And if t + 1 peers have
     /// really closed, their seals close us too.
     fn may_have_missed_the_close(&self, recovery: &Recovery, ledger: &Ledger) -> bool {
-        if self.outages.close != Time::NEVER || self.sealing.closed || self.is_agreed(ledger) {
+        if self.outages.has_clock() || self.sealing.closed || self.is_agreed(ledger) {
             return false;
         }
         let open_peers = recovery.heard.values().filter(|it| !it.report.closed);

@@ -11,7 +11,7 @@
 //! goes by that alone.
 
 use crate::{Intake, Message, RETRY_TICKS};
-use bulkhead_primitives::{OperatorId, Time};
+use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{incarnation::Incarnation, ledger::Ledger};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -49,7 +49,7 @@ impl Intake {
     pub(crate) fn call_roll(&mut self, ledger: &Ledger) {
         self.roll_calls.called += 1;
         // Our clock has not reached the close, which is all that there is to know.
-        if self.outages.close != Time::NEVER {
+        if self.outages.has_clock() {
             self.roll_calls.passed = self.roll_calls.called;
             return;
         }
