@@ -125,6 +125,8 @@ pub enum Request {
         shard: Shard,
         auction: AuctionId,
     },
+    /// It has no reply. A machine that has lost power, and is back, resets the link.
+    KeepAlive,
 }
 
 impl Request {
@@ -288,6 +290,11 @@ pub enum Reply {
     },
     /// Comes unasked, after the welcome or as soon as it is so: the party is revoked.
     Revoked,
+    /// Comes unasked under overload: "Your sheets wait in my queue, so have at most so many on their
+    /// way." The number doubles with each second in which it is not said again.
+    Busy {
+        sheets: u32,
+    },
 }
 
 /// All honest operators give the same page, however far each has got in the log.
