@@ -142,6 +142,7 @@ impl LedgerJudge {
             | Entry::Seal(_)
             | Entry::MoveClose(_)
             | Entry::PostingsPage(_)
+            | Entry::Checkpoint(_)
             | Entry::Voucher(_) => Effect::Joint,
             // Each operator has one for each revocation and open shard, and the ledger bounds its length.
             Entry::PartySeal(_) => Effect::Joint,
@@ -203,7 +204,7 @@ impl Judge for LedgerJudge {
             judge.apply(bytes);
         }
         // The consensus epoch has ended, so later blocks are kept as its proof and never count.
-        if judge.ledger.control_incarnations() != self.ledger.control_incarnations() {
+        if judge.ledger.epoch_ends() != self.ledger.epoch_ends() {
             return Box::new(|_| Effect::Void);
         }
         Box::new(move |bytes| match judge.apply(bytes) {

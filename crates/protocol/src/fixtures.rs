@@ -12,10 +12,11 @@ use crate::{
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
     sheet::{Bid, Header, Sheet, SheetId},
     sighting::{CheckedSighting, SightedSheet},
+    snapshot::Checkpoint,
     versions::{Reservation, Reserving},
 };
 use bulkhead_primitives::{
-    Committee, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement, Time,
+    Certificate, Committee, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement, Time,
 };
 use bytes::Bytes;
 
@@ -141,6 +142,19 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
 
 pub fn sign<T: Statement>(ledger: &Ledger, signer: OperatorId, statement: T) -> Signed<T> {
     Signed::new(statement, ledger.roster(), signer, &operator_key(signer))
+}
+
+/// The next checkpoint, under a quorum's signatures.
+pub fn checkpoint(ledger: &Ledger) -> Entry {
+    let next = Checkpoint {
+        serial: ledger.checkpoints() + 1,
+    };
+    let committee = ledger.roster().committee();
+    let votes: Vec<_> = committee
+        .operators()
+        .map(|it| sign(ledger, it, next))
+        .collect();
+    Entry::Checkpoint(Certificate::gather(&next, &votes, committee).expect("all have signed"))
 }
 
 pub fn motion(ledger: &Ledger, change: Change) -> Entry {

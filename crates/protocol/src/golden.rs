@@ -21,6 +21,7 @@ use crate::{
     seal::{AvailabilityAck, BookPrefix, Seal, agreed_set_digest},
     sheet::{Header, Sheet},
     sighting::Sighting,
+    snapshot::{Checkpoint, Image, Summary},
     stock::Continuation,
     versions::reservation_digest,
     voucher::{self, Voucher, VoucherPage},
@@ -67,6 +68,9 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<PostingsVote>();
     vectors.statement::<ShardResult>();
     vectors.statement::<Head>();
+    vectors.statement::<Checkpoint>();
+    vectors.statement::<Summary>();
+    vectors.value("id of an image", &Image::new("an image".into()).id());
     vectors.statement::<Grant>();
     vectors.statement::<Facts>();
     vectors.statement::<Voucher>();

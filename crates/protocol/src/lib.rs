@@ -11,7 +11,8 @@
 //! - The operators compute the [`results`] from the [`standing`] bids, and five sign them.
 //! - Anyone may fetch the [`log`] and the [`record`] of it all.
 //!
-//! The [`ledger`] is what the log's entries add up to. [`bidder`], [`admin`] and [`feed`] are the
+//! The [`ledger`] is what the log's entries add up to, and a [`snapshot`] saves replaying them.
+//! [`bidder`], [`admin`] and [`feed`] are the
 //! messages on a worker's link to a bidder, a control node's to its administrator, and a control
 //! node's to a worker.
 
@@ -49,6 +50,7 @@ pub mod shards;
 pub mod sheet;
 pub mod shuffle;
 pub mod sighting;
+pub mod snapshot;
 pub mod standing;
 pub mod stock;
 pub mod terms;

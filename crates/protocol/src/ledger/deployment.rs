@@ -158,6 +158,11 @@ impl Deployment {
         }
     }
 
+    /// The earliest window that this copy of the ledger has not forgotten.
+    pub fn first_remembered(&self) -> Window {
+        self.first_remembered
+    }
+
     /// The earliest window that is not agreed.
     pub fn first_open(&self) -> Window {
         self.first_open

@@ -1,17 +1,21 @@
 //! Which process speaks for each operator in the log, and which blocks change that.
 //!
 //! The log is a series of *consensus epochs*. The first block that holds a valid announcement of a
-//! control node is the last of its epoch, so within one epoch the ledger names one process for each
-//! operator. Only that process votes. A replaced one may still be running, but all that it signs
+//! control node, or a valid checkpoint, is the last of its epoch. So within one epoch the ledger names
+//! one process for each operator.
+//! Only that process votes. A replaced one may still be running, but all that it signs
 //! names an epoch in which its successor signs nothing.
 
-use super::{Entry, Ledger, Rejection, is_next, price::Kind, require};
+use super::{
+    Entry, Ledger, Rejection, checkpoints::allows_checkpoint, is_next, price::Kind, require,
+};
 use crate::{
     folder::{Folder, FolderId, NewGeneration},
     incarnation::{Announced, NewIncarnation, Scope},
 };
-use bulkhead_primitives::{Digest, OperatorId, Roster, Signed, codec};
+use bulkhead_primitives::{Digest, OperatorId, Roster, codec};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 /// How many addresses an operator's workers may ever have. A seat is never forgotten, so a cheater
 /// could fill the ledger.
@@ -45,59 +49,89 @@ fn control_folder(latest: Option<&NewIncarnation>) -> Folder {
 /// The part of the ledger that says where consensus epochs end.
 ///
 /// The log needs that answer before it can check the next block, and it runs ahead of the whole
-/// ledger. So it keeps one of these. It takes exactly the announcements that a [`Ledger`] takes.
+/// ledger. So it keeps one of these. It takes exactly the entries that a [`Ledger`] takes.
 #[derive(Debug, Clone)]
 pub struct EpochBoundary {
     roster: Roster,
+    ends: EpochEnds,
+}
+
+/// What the entries that have ended consensus epochs add up to.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochEnds {
     /// The latest announcement of each operator's control node.
     latest: Vec<Option<NewIncarnation>>,
+    checkpoints: u64,
 }
 
 impl EpochBoundary {
     /// As things stand at genesis.
     pub fn new(roster: &Roster) -> Self {
+        let ends = EpochEnds {
+            latest: vec![None; roster.committee().size()],
+            checkpoints: 0,
+        };
+        Self::after(roster, ends)
+    }
+
+    pub fn after(roster: &Roster, ends: EpochEnds) -> Self {
         Self {
             roster: roster.clone(),
-            latest: vec![None; roster.committee().size()],
+            ends,
         }
+    }
+
+    pub fn ends(&self) -> &EpochEnds {
+        &self.ends
     }
 
     /// Whether the next block of the log, which has these entries, is the last of its consensus
     /// epoch.
     #[must_use]
     pub fn ends_epoch(&self, entries: &[Bytes]) -> bool {
-        announcements(entries).any(|announcement| self.takes(&announcement))
+        candidates(entries).any(|entry| self.takes(&entry))
     }
 
     /// Takes the entries of an epoch's last block. No other block changes anything.
     pub fn apply(&mut self, entries: &[Bytes]) {
-        for announcement in announcements(entries) {
-            if self.takes(&announcement) {
-                self.latest[announcement.signer.index()] = Some(announcement.statement);
+        for entry in candidates(entries) {
+            if !self.takes(&entry) {
+                continue;
+            }
+            match entry {
+                Entry::Incarnation(new) => {
+                    self.ends.latest[new.signer.index()] = Some(new.statement)
+                }
+                _ => self.ends.checkpoints += 1,
             }
         }
     }
 
-    fn takes(&self, announcement: &Signed<NewIncarnation>) -> bool {
-        let Some(latest) = self.latest.get(announcement.signer.index()) else {
-            return false;
-        };
-        allows_announcement(&announcement.statement, latest.as_ref()).is_ok()
-            && announcement.verify(&self.roster)
+    fn takes(&self, entry: &Entry) -> bool {
+        match entry {
+            Entry::Incarnation(new) if new.statement.scope == Scope::Control => {
+                let Some(latest) = self.ends.latest.get(new.signer.index()) else {
+                    return false;
+                };
+                allows_announcement(&new.statement, latest.as_ref()).is_ok()
+                    && new.verify(&self.roster)
+            }
+            Entry::Checkpoint(new) => {
+                allows_checkpoint(&new.statement, self.ends.checkpoints).is_ok()
+                    && new.verify(&self.roster)
+            }
+            _ => false,
+        }
     }
 }
 
-fn announcements(entries: &[Bytes]) -> impl Iterator<Item = Signed<NewIncarnation>> {
-    // Other entries may be a megabyte long, and are not worth decoding.
-    let incarnations = entries
+/// The entries of the kinds that can end an epoch. Others may be a megabyte long, and are not worth
+/// decoding.
+fn candidates(entries: &[Bytes]) -> impl Iterator<Item = Entry> {
+    entries
         .iter()
-        .filter(|bytes| Kind::of(bytes) == Some(Kind::Incarnation));
-    incarnations.filter_map(|bytes| match codec::decode(bytes) {
-        Ok(Entry::Incarnation(announcement)) if announcement.statement.scope == Scope::Control => {
-            Some(announcement)
-        }
-        _ => None,
-    })
+        .filter(|bytes| matches!(Kind::of(bytes), Some(Kind::Incarnation | Kind::Checkpoint)))
+        .filter_map(|bytes| codec::decode(bytes).ok())
 }
 
 /// One run of a control node, from its start to its end.
@@ -110,6 +144,17 @@ pub enum Process {
 }
 
 impl Ledger {
+    /// It changes with exactly those blocks that end a consensus epoch.
+    pub fn epoch_ends(&self) -> EpochEnds {
+        let operators = self.roster.committee().operators();
+        EpochEnds {
+            latest: operators
+                .map(|it| self.control_announcement(it).cloned())
+                .collect(),
+            checkpoints: self.checkpoints(),
+        }
+    }
+
     /// Whether this process is the one that votes for `operator` in the ledger's consensus epoch.
     #[must_use]
     pub fn names(&self, operator: OperatorId, process: Process) -> bool {
@@ -180,14 +225,26 @@ impl Ledger {
 mod tests {
     use super::*;
     use crate::{
-        fixtures::{ledger, operator_key, sign},
+        fixtures::{checkpoint, ledger, operator_key, sign},
         folder::worker_seat,
     };
+    use bulkhead_primitives::Signed;
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     /// Announcements that are repeated, early, forged, by nobody, of a worker or from a wrong
-    /// folder, and a few valid ones.
+    /// folder, and a few valid ones. Some are checkpoints instead.
     fn random_entry(ledger: &Ledger, random: &mut StdRng) -> Entry {
+        if random.random_bool(0.03) {
+            let mut entry = checkpoint(ledger);
+            if let Entry::Checkpoint(certificate) = &mut entry {
+                match random.random_range(0..3) {
+                    0 => certificate.signatures[0].1 = certificate.signatures[1].1,
+                    1 => certificate.statement.serial -= 1,
+                    _ => {}
+                }
+            }
+            return entry;
+        }
         let operator = OperatorId(random.random_range(0..3));
         let scopes = [
             Scope::Control,
@@ -228,12 +285,12 @@ mod tests {
     }
 
     #[test]
-    fn an_epoch_ends_exactly_where_the_ledger_names_another_process() {
+    fn an_epoch_ends_exactly_where_the_ledger_names_another_process_or_takes_a_checkpoint() {
         let mut random = StdRng::seed_from_u64(0);
         let mut ledger = ledger(1);
         let mut boundary = EpochBoundary::new(ledger.roster());
         for _ in 0..900 {
-            let before = ledger.control_incarnations();
+            let before = (ledger.control_incarnations(), ledger.checkpoints());
             let mut block = vec![Bytes::from("no entry")];
             for _ in 0..3 {
                 let entry = random_entry(&ledger, &mut random);
@@ -242,16 +299,12 @@ mod tests {
             }
             assert_eq!(
                 boundary.ends_epoch(&block),
-                ledger.control_incarnations() != before
+                (ledger.control_incarnations(), ledger.checkpoints()) != before
             );
             boundary.apply(&block);
-            for operator in ledger.roster().committee().operators() {
-                assert_eq!(
-                    boundary.latest[operator.index()].as_ref(),
-                    ledger.control_announcement(operator)
-                );
-            }
+            assert_eq!(*boundary.ends(), ledger.epoch_ends());
         }
+        assert!(ledger.checkpoints() > 10);
         assert!(ledger.control_incarnations()[0] > 10);
         assert!(ledger.control_folder(OperatorId(0)).generation > 2);
     }

@@ -25,6 +25,7 @@ pub(super) enum Kind {
     PostingsVote,
     PostingsPage,
     Voucher,
+    Checkpoint,
 }
 
 impl Kind {
@@ -53,7 +54,7 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         Some(Kind::Incarnation | Kind::Seat) => 16,
         // Up to seven signatures, and for evidence some algebra. They are rare, so a high price
         // costs nothing.
-        Some(Kind::Epoch | Kind::MoveClose | Kind::Evidence) => 32,
+        Some(Kind::Epoch | Kind::MoveClose | Kind::Evidence | Kind::Checkpoint) => 32,
         // One that five operators signed and the ledger refused can be sent again, and is then
         // judged again.
         Some(Kind::Motion) => 64,

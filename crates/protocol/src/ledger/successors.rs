@@ -187,9 +187,9 @@ mod tests {
     fn a_snapshot_whose_chain_of_versions_does_not_end_is_refused() {
         let ledger = with_two_versions();
         for (id, is_possible) in [(0, false), (1, true), (2, false)] {
-            let mut snapshot = ledger.snapshot().clone();
+            let mut snapshot = ledger.snapshot();
             let name = "second".into();
-            snapshot.deployments[0].successor = Some(Successor { id, name });
+            snapshot.state.deployments[0].successor = Some(Successor { id, name });
             assert_eq!(Ledger::restore(snapshot).is_some(), is_possible, "{id}");
         }
     }

@@ -599,7 +599,7 @@ fn a_motion_without_signatures_is_not_judged() {
 #[test]
 fn a_snapshot_that_no_log_leads_to_is_refused() {
     let ledger = ledger(1);
-    let spoilers: [fn(&mut Snapshot); 6] = [
+    let spoilers: [fn(&mut State); 6] = [
         |state| state.epochs.clear(),
         |state| state.height = u64::MAX,
         |state| state.deployments[0].id = 1,
@@ -607,11 +607,11 @@ fn a_snapshot_that_no_log_leads_to_is_refused() {
         |state| state.deployments[0].program.form.stages = 0,
         |state| state.deployments[0].serials.limits = u64::MAX,
     ];
-    assert!(Ledger::restore(ledger.snapshot().clone()).is_some());
+    assert!(Ledger::restore(ledger.snapshot()).is_some());
     for spoil in spoilers {
-        let mut state = ledger.snapshot().clone();
-        spoil(&mut state);
-        assert!(Ledger::restore(state).is_none());
+        let mut snapshot = ledger.snapshot();
+        spoil(&mut snapshot.state);
+        assert!(Ledger::restore(snapshot).is_none());
     }
 }
 

@@ -176,7 +176,7 @@ impl Node {
         }
         let start = EncodedFeed::of(&Feed::Start {
             me: self.context.me,
-            ledger: self.ledger.snapshot().clone().into(),
+            ledger: self.ledger.snapshot().into(),
         });
         self.workers.start = Some((height, start.clone()));
         start

@@ -80,6 +80,10 @@ fn vary(entry: &mut Entry, serial: u64) {
             .signatures
             .last_mut()
             .map(|(_, signature)| signature),
+        Entry::Checkpoint(checkpoint) => checkpoint
+            .signatures
+            .last_mut()
+            .map(|(_, signature)| signature),
         Entry::PostingsPage(page) => {
             let mut bytes = page.bytes.to_vec();
             bytes[..8].copy_from_slice(&serial.to_le_bytes());

@@ -307,7 +307,7 @@ fn a_long_list_comes_in_pages_in_any_order_and_survives_a_snapshot() {
         let page = Entry::PostingsPage(page);
         ledger.apply(&page).unwrap();
         assert!(ledger.apply(&page).is_err());
-        let snapshot = codec::decode(&codec::encode(ledger.snapshot())).unwrap();
+        let snapshot = codec::decode(&codec::encode(&ledger.snapshot())).unwrap();
         ledger = Ledger::restore(snapshot).unwrap();
     }
     let expected: Vec<_> = (0..20_000).map(|lane| load(0, lane)).collect();

@@ -291,10 +291,10 @@ fn a_snapshot_with_postings_that_no_log_leads_to_is_refused() {
             digests: vec![bulkhead_primitives::Digest::ZERO; 2],
             pages: BTreeMap::from([(page, Bytes::new())]),
         };
-        Arc::make_mut(&mut snapshot.deployments[1].postings.shards).insert(index, collection);
+        Arc::make_mut(&mut snapshot.state.deployments[1].postings.shards).insert(index, collection);
     };
     let is_taken = |forge: &dyn Fn(&mut Snapshot)| {
-        let mut snapshot = ledger.snapshot().clone();
+        let mut snapshot = ledger.snapshot();
         forge(&mut snapshot);
         Ledger::restore(snapshot).is_some()
     };
@@ -302,11 +302,11 @@ fn a_snapshot_with_postings_that_no_log_leads_to_is_refused() {
     assert!(!is_taken(&|it| with_collection(it, 0, 2)));
     assert!(!is_taken(&|it| with_collection(it, 1, 1)));
     for round in [0, 5, u64::MAX] {
-        assert!(!is_taken(&|it| it.deployments[1]
+        assert!(!is_taken(&|it| it.state.deployments[1]
             .postings
             .last_listed_round = round));
     }
-    assert!(!is_taken(&|it| it.deployments[0]
+    assert!(!is_taken(&|it| it.state.deployments[0]
         .postings
         .last_listed_round = 1));
 }
