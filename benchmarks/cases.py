@@ -31,6 +31,8 @@ class Case:
     sheet_bids: int = 0
     # Nobody bids until shortly before the close.
     is_idle: bool = False
+    # The traffic is that of nation.py, and not of generate.py.
+    is_national: bool = False
 
     def option(self, name):
         words = (self.options or "").split()
@@ -62,6 +64,11 @@ def all_cases():
         cases[f"60ms-fleet-{fault}"] = Case("fleet", f"{APART} {options}")
         cases[f"fleet-{fault}"] = Case("fleet", f"{WINDOW} {options}")
     cases["60ms-sheet"] = Case("lane", APART, sheet_bids=45_000)
+    cases["60ms-chosen-lying"] = Case("lane", f"{APART} {FAULTS['lying']} --choose-versions")
+    # 10,000 parties, 5,000 auctions and a million bids.
+    region = f"{WINDOW} --rtt-ms 60 --mbit 10000 --choose-versions"
+    for fault, options in FAULTS.items():
+        cases[f"region-{fault}"] = Case("lane", f"{region} {options}", "--scale 0.1", is_national=True)
 
     # What wide gates and the processor's instructions buy, and what they cost.
     cases["60ms-narrow-dead"] = Case("lane", f"{APART} {NARROW} {FAULTS['dead']}")

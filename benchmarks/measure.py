@@ -60,9 +60,12 @@ def make_workload(case, seed, scratch, extra_traffic):
     is_real_time = case.option("--window") == "60"
     folder = scratch / "-".join([rule, *arguments, str(is_real_time), str(case.sheet_bids), str(case.is_idle)])
     if not folder.exists():
-        if is_real_time:
-            arguments += ["--margin-ms", "100"]
-        acceptance("generate.py", folder, "--rule", rule, "--seed", str(seed), *arguments)
+        if case.is_national:
+            acceptance("nation.py", folder, "--seed", str(seed), *arguments)
+        else:
+            if is_real_time:
+                arguments += ["--margin-ms", "100"]
+            acceptance("generate.py", folder, "--rule", rule, "--seed", str(seed), *arguments)
         if is_real_time:
             acceptance("realtime.py", folder)
         if case.sheet_bids:
@@ -108,6 +111,9 @@ def adapt(system, case):
     notes = []
     if case.option("--kernels") and not system.has("--kernels"):
         raise Unsupported("it cannot choose its kernels")
+    if "--choose-versions" in options and not system.has("--choose-versions"):
+        options = options.replace("--choose-versions", "")
+        notes.append("versions given")
     # The lab learnt to stall and to delay bidders in one change.
     if not system.has("stall"):
         if case.option("--rtt-ms"):
@@ -138,6 +144,7 @@ def measure(system, case, seed, scratch, extra_traffic=""):
         "result_ms": round(report["close_to_result_ms"]["p99"]),
         **steps(out, close_us),
         "receipt_ms": round(report["receipt_ms"]["p99"], 1),
+        "lag_ms": report.get("player_lag_ms", {}).get("p99"),
         "exchanges": report.get("exchanges"),
         "products_m": round(report["and_gates"] / 1e6, 1),
         "cpu_s": round(report["operator_cpu_s"], 1),

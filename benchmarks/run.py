@@ -20,7 +20,7 @@ import rivals
 from cases import CASES
 from measure import ROOT, STEPS, Refused, System, Unsupported, measure
 
-FIGURES = ["result_ms", *(f"{step}_ms" for step in STEPS), "receipt_ms", "sheet_ms"]
+FIGURES = ["result_ms", *(f"{step}_ms" for step in STEPS), "receipt_ms", "sheet_ms", "lag_ms"]
 FIGURES += ["exchanges", "products_m", "cpu_s", "idle_cpu_ms", "sent_mb", "rss_mb", "unsaved"]
 
 

@@ -62,6 +62,9 @@ impl History {
         let history = self.clone();
         let (stop, stopped) = mpsc::channel();
         let thread = thread::spawn(move || {
+            // No real bidder does this work, so it must not hold up the parties or local operators.
+            #[cfg(target_os = "linux")]
+            rustix::process::nice(19).ok();
             while stopped.recv_timeout(WRITE_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
                 history.drain(&engine, &mut file)?;
                 file.flush()?;

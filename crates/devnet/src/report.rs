@@ -5,6 +5,8 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 
+const NOTABLE_LAG_MS: f64 = 100.0;
+
 /// `report.json`. docs/running.md defines each figure.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -18,6 +20,9 @@ pub struct Report {
     pub close_to_result_ms: Percentiles,
     /// The furthest that an outage moved any close.
     pub close_moved_ms: f64,
+    /// How long the parties' tasks waited for a thread, around each close.
+    #[serde(default)]
+    pub player_lag_ms: Percentiles,
     pub and_gates: u64,
     /// The most that followed one another in any window.
     pub exchanges: u64,
@@ -63,6 +68,9 @@ pub struct Figures {
     pub close_to_result: Waits,
     /// The furthest that any client was told that a close had moved.
     pub close_moved_us: u64,
+    /// Samples at an even pace, from each process that played parties.
+    #[serde(default)]
+    pub lag: Waits,
 }
 
 impl Figures {
@@ -73,6 +81,7 @@ impl Figures {
         self.auctions += other.auctions;
         self.receipt.add(&other.receipt);
         self.close_to_result.add(&other.close_to_result);
+        self.lag.add(&other.lag);
         self.close_moved_us = self.close_moved_us.max(other.close_moved_us);
     }
 }
@@ -98,6 +107,7 @@ impl Report {
             receipt_ms: all.receipt.percentiles(),
             close_to_result_ms: all.close_to_result.percentiles(),
             close_moved_ms: all.close_moved_us as f64 / 1000.0,
+            player_lag_ms: all.lag.percentiles(),
             rounds: rounds.iter().map(summary).collect(),
             ..Self::default()
         }
@@ -162,6 +172,13 @@ impl std::fmt::Display for Report {
                 f,
                 "\nclose moved       by up to {:.0} ms after an outage, which the wait includes",
                 self.close_moved_ms
+            )?;
+        }
+        if self.player_lag_ms.p99 > NOTABLE_LAG_MS {
+            write!(
+                f,
+                "\nplayers lagged    {}, which the waits include",
+                self.player_lag_ms
             )?;
         }
         if self.operator_cpu_s > 0.0 {

@@ -48,6 +48,8 @@ pub struct Run {
     pub venue: Venue,
     pub window: Option<Duration>,
     pub singly: bool,
+    /// See [`Play::chooses_versions`].
+    pub chooses_versions: bool,
     /// See [`Play::posted`].
     pub posted: bool,
     /// How many other processes play the parties. See [`crate::staffing`].
@@ -214,6 +216,7 @@ impl Run {
             launcher: self.launcher.clone(),
             arguments: director.player_arguments()?,
             folder: scratch.join("bidders"),
+            keeps_history: true,
         })
     }
 
@@ -331,6 +334,7 @@ impl Run {
             engine: self.engine.clone(),
             window: self.window,
             singly: self.singly,
+            chooses_versions: self.chooses_versions,
             posted: self.posted,
             clients_max: clients_max(open_file_limit(), scene.admin.committee().size()),
             players: self.hiring(director, scratch),

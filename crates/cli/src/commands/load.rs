@@ -5,21 +5,28 @@ use crate::{
     network::{Check, IfUndeclared},
     values::seconds,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bulkhead_client::Admin;
 use bulkhead_devnet::{
-    play::{Happening, Play, PlayedRound, clients_max, play},
+    local,
+    play::{Happening, Hiring, Play, PlayedRound, Script, clients_max, play},
     report::Report,
     run::client_threads,
-    slice::{Load, Slice, SliceReport},
+    slice::{Load, Slice, SliceReport, Traffic},
+    staffing::{Demand, Workers},
 };
 use bulkhead_host::{Runtime, open_file_limit};
 use bulkhead_primitives::Time;
 use bulkhead_protocol::genesis::Cluster;
 use bulkhead_workload::Tidewater;
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
-/// Play one slice of a generated load against a running cluster
+/// Play one slice of a load against a running cluster
 ///
 /// Run it on each load machine with the same arguments but for --slice. The sizes are those of the
 /// whole load. The clock starts once all slices are connected, and no slice waits for the cluster
@@ -27,7 +34,7 @@ use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 /// every result. A load of one slice is checked at once.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// lane.bh, capacity.bh, market.bh or tender.bh
+    /// lane.bh, capacity.bh, market.bh or tender.bh, unless --workload is given
     file: PathBuf,
     /// The cluster's cluster.toml
     #[arg(long, value_name = "FILE")]
@@ -46,6 +53,10 @@ pub struct Arguments {
     /// How long each round takes bids
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     window: Duration,
+    /// Play this workload, and generate none. Every slice and `merge` must find it at this path
+    #[arg(long, value_name = "DIR")]
+    #[arg(conflicts_with_all = ["rounds", "auctions", "bids", "carriers", "shippers", "sheets", "seed"])]
+    workload: Option<PathBuf>,
     /// How many rounds
     #[arg(long, value_name = "N", default_value_t = 1)]
     rounds: u64,
@@ -58,7 +69,7 @@ pub struct Arguments {
     /// How many carriers
     #[arg(long, value_name = "N", default_value_t = Tidewater::default().carriers)]
     carriers: u32,
-    /// How many shippers. Each party takes about ten open files
+    /// How many shippers
     #[arg(long, value_name = "N", default_value_t = Tidewater::default().shippers)]
     shippers: u32,
     /// The moments in a round at which a party may send
@@ -73,6 +84,11 @@ pub struct Arguments {
     // a pause of 2 s. Turn it on to stress the intake (journal 63).
     #[arg(long)]
     singly: bool,
+    /// Have each client choose its versions, as an agent does. The workload's give only the order
+    // It gains the real cost of reservations and rule V5. It is off because a workload may repeat or
+    // reorder versions on purpose. Turn it on to measure a cluster (journal 920).
+    #[arg(long)]
+    choose_versions: bool,
     /// Have each auction posted by its shipper in the round before, and not listed by the
     /// administrators
     #[arg(long)]
@@ -97,6 +113,32 @@ fn fraction(text: &str) -> Result<(u32, u32), &'static str> {
     Err("expected I/N with I below N, as in 0/4")
 }
 
+/// The players that it takes to keep all the slice's parties connected, if this process cannot.
+fn hiring(slice: &Slice, cluster: &Cluster, folder: &Path) -> Result<Option<Hiring>> {
+    let demand = Demand {
+        parties: slice.parties().len(),
+        operators: cluster.operators.len(),
+        workers: Workers::Elsewhere,
+    };
+    let count = match demand.staff(open_file_limit()) {
+        Ok(staff) => staff.players,
+        Err(shortage) => {
+            super::run::warn_of_turns(&shortage);
+            0
+        }
+    };
+    if count == 0 {
+        return Ok(None);
+    }
+    Ok(Some(Hiring {
+        count,
+        launcher: local::launcher(&std::env::current_exe()?),
+        arguments: Vec::new(),
+        folder: folder.into(),
+        keeps_history: false,
+    }))
+}
+
 pub fn run(mut arguments: Arguments) -> Result<()> {
     let Arguments {
         rounds,
@@ -109,10 +151,6 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         slice: (index, of),
         ..
     } = arguments;
-    ensure!(
-        of <= auctions.min(carriers).min(shippers),
-        "each slice needs an auction, a carrier and a shipper"
-    );
     let cluster: Cluster = files::read_toml(&arguments.cluster)?;
     let keys = arguments.admins.read(&arguments.cluster, &cluster)?;
     // Every slice compiles the program, and all must arrive at one hash.
@@ -143,7 +181,10 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     let load = Load {
         deployment: arguments.name.clone(),
         source: rule.source.clone(),
-        whole,
+        whole: match arguments.workload.take() {
+            Some(folder) => Traffic::Folder(folder),
+            None => Traffic::Generated(whole),
+        },
         slices: of,
         posted: arguments.posted,
     };
@@ -168,11 +209,12 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
             access::most_workers(&cluster),
         ),
         clients_max: clients_max(open_file_limit(), cluster.operators.len()),
-        players: None,
+        players: hiring(&script, &cluster, disks.path())?,
         cluster,
         engine: rule.engine,
         window: Some(arguments.window),
         singly: arguments.singly,
+        chooses_versions: arguments.choose_versions,
         posted: arguments.posted,
         timeout: arguments.timeout,
         listener: Arc::new(|happening| match happening {

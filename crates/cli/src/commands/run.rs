@@ -65,6 +65,11 @@ pub struct Options {
     // a pause of 2 s. Turn it on to stress the intake (journal 63).
     #[arg(long)]
     pub singly: bool,
+    /// Have each client choose its versions, as an agent does. The workload's give only the order
+    // It gains the real cost of reservations and rule V5. It is off because a workload may repeat or
+    // reorder versions on purpose. Turn it on to measure a cluster (journal 920).
+    #[arg(long)]
+    pub choose_versions: bool,
     /// Have each auction posted by its party in the round before, and not listed by the
     /// administrators. The outputs then count rounds from 1, and number auctions as the cluster did
     #[arg(long)]
@@ -177,6 +182,7 @@ impl Options {
             venue,
             window: self.window,
             singly: self.singly,
+            chooses_versions: self.choose_versions,
             posted: self.posted,
             players: staff.players,
             launcher,
@@ -222,11 +228,15 @@ impl Options {
                 staff
             }
             Err(shortage) => {
-                eprintln!(
-                    "warning: {shortage}. The less busy parties will take turns, and their bids may be late."
-                );
+                warn_of_turns(&shortage);
                 alone
             }
         }
     }
+}
+
+pub(super) fn warn_of_turns(shortage: &anyhow::Error) {
+    eprintln!(
+        "warning: {shortage}. The less busy parties will take turns, and their bids may be late."
+    );
 }

@@ -123,6 +123,7 @@ fn run_on_cluster(case: &Case, rule: &Rule, compilation: &Compilation) -> Result
         },
         window: None,
         singly: false,
+        chooses_versions: false,
         posted: false,
         players: 0,
         launcher: local::launcher(&std::env::current_exe()?),

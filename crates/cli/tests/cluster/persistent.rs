@@ -174,6 +174,26 @@ fn a_running_cluster_takes_a_workload_and_a_load_in_slices() {
     let merged = bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds();
     let merged: Report = serde_json::from_str(&merged).unwrap();
     assert_eq!(merged.auctions, 30);
+
+    // With so few open files, each slice needs other processes to play its parties.
+    let crowded = dir.join("crowded");
+    let words = "generate {} --out {} --rounds 2 --auctions 40 --bids 5 --members 30";
+    bulkhead(words, &[&lane, &crowded]).succeeds();
+    together((0..2).map(|slice| {
+        let words = format!(
+            "load {{}} --cluster {{}} --name crowded --slice {slice}/2 --out {{}} --workload {{}} --window 8 --posted"
+        );
+        let load = bulkhead(&words, &[&lane, &cluster, &reports[slice], &crowded]);
+        let mut limited = Command::new("sh");
+        limited.args(["-c", r#"ulimit -n 256 && exec "$@""#, "sh"]);
+        limited.arg(load.get_program()).args(load.get_args());
+        limited
+    }));
+    let merged = bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds();
+    let merged: Report = serde_json::from_str(&merged).unwrap();
+    let whole = Workload::read(&crowded, &small("lane").interface).unwrap();
+    assert_eq!(merged.auctions, 80);
+    assert_eq!(merged.bids_sent, whole.rows.len() as u64);
 }
 
 /// Writes each party's bids as a CSV file, and gives the commands that upload them.

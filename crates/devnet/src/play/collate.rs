@@ -1,6 +1,7 @@
 //! Putting together what each party heard.
 
 use super::{Happening, Play, PlayedRound, crowd::CrowdRound, sending::Bidding};
+use crate::report::Waits;
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::{Client, Ending, Focus, Opened, Published};
 use bulkhead_engine::Engine;
@@ -27,6 +28,7 @@ impl Part {
         self.bidding = Bidding::sum(vec![std::mem::take(&mut self.bidding), other.bidding]);
         for (ours, theirs) in self.stages.iter_mut().zip(other.stages) {
             ours.results.extend(theirs.results);
+            ours.lag.add(&theirs.lag);
         }
     }
 }
@@ -37,6 +39,7 @@ pub(super) struct Heard {
     pub close: Time,
     /// For each client. The first has every auction.
     pub results: Vec<Hearing>,
+    pub lag: Waits,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,7 +81,13 @@ pub(super) fn collate(engine: &Engine, played: CrowdRound) -> Result<PlayedRound
     let mut lines: BTreeMap<AuctionId, ResultRow> = BTreeMap::new();
     let mut waits: BTreeMap<AuctionId, Duration> = BTreeMap::new();
     let mut blamed = BTreeSet::new();
-    for Heard { close, results } in &stages {
+    for Heard {
+        close,
+        results,
+        lag,
+    } in &stages
+    {
+        figures.lag.add(lag);
         let first = &results[0].published;
         let mut views: BTreeMap<AuctionId, Vec<(&Hearing, &Opened)>> = BTreeMap::new();
         for hearing in results {

@@ -3,10 +3,12 @@
 use super::{
     Happening, Play, Round, Script,
     collate::{Heard, Hearing, Part, hear},
+    lag,
     member::Member,
     posting::{self, Numbering},
     sending::{BidTiming, Bidding, bid},
 };
+use crate::report::Waits;
 use anyhow::{Context, Result};
 use bulkhead_client::{Client, Focus};
 use bulkhead_host::Task;
@@ -170,7 +172,7 @@ impl Crowd {
         }
         let script = self.script.clone();
         let host = &self.play.host;
-        let auctions = host.compute(move || script.auctions(window.round)).await;
+        let auctions = host.compute(move || script.market(window.round)).await;
         posting::post(&self.play, &self.members, window, auctions).await
     }
 
@@ -398,10 +400,19 @@ impl Crowd {
             let outcome = async {
                 if let Some((_, close)) = span {
                     play.tell(Happening::Closes { window, at: close });
-                    let (bidding, results) = play.by(close, try_join(bidding, hearing)).await?;
+                    let playing = play.by(close, try_join(bidding, hearing));
+                    let (played, lag) = lag::measure(host, close, playing).await;
+                    let (bidding, results) = played?;
                     let mut bidding = Bidding::sum(bidding);
                     bidding.close_moved = self.delay_of(window, close).await?;
-                    return Ok((bidding, Heard { close, results }));
+                    return Ok((
+                        bidding,
+                        Heard {
+                            close,
+                            results,
+                            lag,
+                        },
+                    ));
                 }
                 let bidding = Bidding::sum(play.by(host.wall_clock(), bidding).await?);
                 let close = bidding.last_verdict.unwrap_or(host.wall_clock());
@@ -409,7 +420,15 @@ impl Crowd {
                 let admin = play.admin.clone();
                 let _closing = host.spawn(async move { admin.close(window).await });
                 let results = play.by(close, hearing).await?;
-                anyhow::Ok((bidding, Heard { close, results }))
+                let lag = Waits::default();
+                anyhow::Ok((
+                    bidding,
+                    Heard {
+                        close,
+                        results,
+                        lag,
+                    },
+                ))
             };
             outcome
                 .await

@@ -6,6 +6,7 @@
 
 mod collate;
 mod crowd;
+mod lag;
 mod member;
 mod organiser;
 mod players;
@@ -59,6 +60,8 @@ pub struct Play {
     pub window: Option<Duration>,
     /// Sends each bid as a sheet of its own.
     pub singly: bool,
+    /// Has each client choose its versions, as an agent does. The script's then give only the order.
+    pub chooses_versions: bool,
     /// Has the auctions posted by their parties, and not listed by the administrators. Each round
     /// of the script is then played one round later, under the numbers that the ledger gives.
     pub posted: bool,

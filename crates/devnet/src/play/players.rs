@@ -40,6 +40,7 @@ pub struct Hiring {
     pub arguments: Vec<OsString>,
     /// For the bidders' disks, and the players' jobs and histories.
     pub folder: PathBuf,
+    pub keeps_history: bool,
 }
 
 /// All that one player needs.
@@ -50,6 +51,8 @@ pub struct Job {
     deployment: DeploymentId,
     window: Option<Duration>,
     singly: bool,
+    chooses_versions: bool,
+    keeps_history: bool,
     posted: bool,
     timeout: Duration,
     /// How many players share the machine.
@@ -111,6 +114,8 @@ impl Hiring {
             deployment,
             window: play.window,
             singly: play.singly,
+            chooses_versions: play.chooses_versions,
+            keeps_history: self.keeps_history,
             posted: play.posted,
             timeout: play.timeout,
             players: self.count,
@@ -125,6 +130,7 @@ impl Hiring {
         }
         for number in 0..script.rounds() {
             let mut round = script.round(number);
+            round.auctions = script.market(number);
             let rows = std::mem::take(&mut round.rows);
             let mut shares = vec![round; self.count];
             for row in rows {
@@ -247,6 +253,7 @@ impl Job {
         let listener = {
             let host = host.clone();
             let saved = saved.clone();
+            let keeps_history = job.keeps_history;
             move |happening| {
                 if let Happening::Client {
                     event:
@@ -260,10 +267,12 @@ impl Job {
                     saved.lock().push(sheet.id);
                 }
                 // The run writes these itself.
-                if !matches!(
-                    happening,
-                    Happening::Step(_) | Happening::Listed(_) | Happening::Closes { .. }
-                ) {
+                if keeps_history
+                    && !matches!(
+                        happening,
+                        Happening::Step(_) | Happening::Listed(_) | Happening::Closes { .. }
+                    )
+                {
                     history.note(host.wall_clock(), happening);
                 }
             }
@@ -286,6 +295,7 @@ impl Job {
             engine,
             window: job.window,
             singly: job.singly,
+            chooses_versions: job.chooses_versions,
             posted: job.posted,
             clients_max: clients_max(open_file_limit(), job.cluster.operators.len()),
             players: None,

@@ -5,13 +5,18 @@ use super::{
     member::{Member, Visit},
 };
 use crate::report::Figures;
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bulkhead_client::{Error, Fate, Order, Ticket};
-use bulkhead_primitives::{Time, Window};
+use bulkhead_primitives::{AuctionId, Time, Window};
 use bulkhead_workload::Row;
 use futures::future::{Either, join_all};
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const ROWS_A_TASK: usize = 2048;
 /// At full speed, a party goes on while the sheets of fewer moments than this are unsettled.
@@ -56,6 +61,7 @@ pub(super) async fn bid(
     if matches!(timing, BidTiming::FullSpeed) && !rows.is_empty() {
         _whole_visit = Some(member.visit().await?);
     }
+    let mut sequence = Sequence::new();
     let mut rows = rows.into_iter().peekable();
     while let Some(first) = rows.next() {
         let at_ms = first.at_ms;
@@ -66,7 +72,11 @@ pub(super) async fn bid(
             moment.push(row);
         }
         bidding.bids_sent += moment.len() as u64;
-        let submit = |due| submit(play.clone(), member.clone(), window, moment, due);
+        let mut turn = None;
+        if play.chooses_versions {
+            turn = Some(sequence.turn(&moment).await?);
+        }
+        let submit = |due| submit(play.clone(), member.clone(), window, moment, due, turn);
         under_way.push_back(match timing {
             BidTiming::FullSpeed => {
                 let submitted = submit(play.host.wall_clock()).await?;
@@ -100,6 +110,43 @@ pub(super) async fn bid(
     Ok(bidding)
 }
 
+/// Keeps one party's amendments in the script's order while its client chooses the versions. Other
+/// moments are signed side by side.
+struct Sequence {
+    /// The script's latest version in each auction, input and slot.
+    versions: BTreeMap<(AuctionId, usize, u8), u64>,
+    signing: Arc<Semaphore>,
+}
+
+impl Sequence {
+    fn new() -> Self {
+        Self {
+            versions: BTreeMap::new(),
+            signing: Arc::new(Semaphore::new(MOMENTS_IN_FLIGHT)),
+        }
+    }
+
+    /// Waits until all that these rows amend is signed. The turn is held until they are signed too.
+    async fn turn(&mut self, moment: &[Row]) -> Result<OwnedSemaphorePermit> {
+        let mut amends = false;
+        for row in moment {
+            let earlier = self
+                .versions
+                .insert((row.auction, row.input, row.slot), row.version);
+            ensure!(
+                earlier < Some(row.version),
+                "clients cannot choose the versions: those of a bid in auction {} do not rise with time",
+                row.auction
+            );
+            amends |= earlier.is_some();
+        }
+        if amends {
+            drop(self.signing.acquire_many(MOMENTS_IN_FLIGHT as u32).await?);
+        }
+        Ok(self.signing.clone().acquire_owned().await?)
+    }
+}
+
 /// The rows of one moment, on their way.
 struct Submitted {
     visit: Arc<Visit>,
@@ -115,6 +162,7 @@ async fn submit(
     window: Window,
     mut rows: Vec<Row>,
     due: Time,
+    _turn: Option<OwnedSemaphorePermit>,
 ) -> Result<Submitted> {
     let visit = member.visit().await?;
     let client = &visit.client;
@@ -176,7 +224,7 @@ fn order(play: &Play, row: &Row) -> Order {
         auction: row.auction,
         input: row.input as u8,
         slot: row.slot,
-        version: Some(row.version),
+        version: (!play.chooses_versions).then_some(row.version),
         value,
     }
 }
@@ -210,7 +258,7 @@ impl Submitted {
                         .extend(carried.into_iter().filter_map(|index| rows[index].take()));
                 }
                 Fate::Refused(_) => {}
-                Fate::Contested => bail!("a sheet whose versions were given is contested"),
+                Fate::Contested => bail!("a sheet is contested, though its party has one process"),
                 Fate::Forgotten => {
                     bail!("the operators forgot a window before a bidder had heard of its sheet")
                 }

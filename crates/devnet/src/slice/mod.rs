@@ -1,10 +1,14 @@
-//! One machine's share of a load that is too large for one, generated a round at a time.
+//! One machine's share of a load that is too large for one.
 //!
-//! A slice plays its own parties, whose carriers bid across the [whole market](SlicedMarket). So no
+//! A slice plays its own parties, whose carriers bid across the whole market. So no
 //! slice hears all of an auction's private outputs. Each hashes every output that it hears, and
 //! adds the hashes up by the slice of the auction. Each also works out the central program's
 //! results for its own auctions, and adds those up in the same way. [`SliceReport::merge`] checks
 //! that what was heard comes to what was expected.
+
+mod market;
+
+pub use market::Traffic;
 
 use crate::{
     play::{Company, PlayedRound, Round, Script},
@@ -14,7 +18,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bulkhead_language::ir::Program;
 use bulkhead_primitives::{AuctionId, Digest, Party};
 use bulkhead_protocol::circuits::Cost;
-use bulkhead_workload::{Listing, ResultRow, Row, SlicedMarket, Tidewater, Workload, evaluate};
+use bulkhead_workload::{Listing, ResultRow, Row, Workload, evaluate};
+use market::Market;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::{
@@ -23,12 +28,12 @@ use std::{
     time::Duration,
 };
 
-/// What all slices of a load have in common. The program must keep no state from round to round.
+/// What all slices of a load have in common.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Load {
     pub deployment: String,
     pub source: String,
-    pub whole: Tidewater,
+    pub whole: Traffic,
     /// At most the number of carriers, of shippers and of auctions.
     pub slices: u32,
     /// See [`Play::posted`](crate::play::Play::posted).
@@ -38,7 +43,7 @@ pub struct Load {
 pub struct Slice {
     load: Load,
     central: Program,
-    market: SlicedMarket,
+    market: Market,
     index: u32,
 }
 
@@ -87,7 +92,12 @@ impl Slice {
     pub fn new(load: Load, index: u32) -> Result<Self> {
         let central = bulkhead_language::lower(&load.source)
             .map_err(|_| anyhow!("the program does not compile"))?;
-        let market = SlicedMarket::new(load.whole, &central.interface, load.slices)?;
+        let interface = &central.interface;
+        ensure!(
+            interface.state_key.is_none() && interface.group_key.is_none() && !central.is_random(),
+            "a slice checks each auction alone, so the rule must have no state, groups or chance"
+        );
+        let market = Market::new(&load.whole, interface, load.slices)?;
         Ok(Self {
             load,
             central,
@@ -114,7 +124,7 @@ impl Slice {
 
         let mut slice_of = BTreeMap::new();
         for slice in 0..self.load.slices {
-            for auction in self.market.auction_numbers(slice) {
+            for auction in self.market.auction_numbers(round, slice) {
                 slice_of.insert(number_of(auction), slice as usize);
             }
         }
@@ -130,10 +140,12 @@ impl Slice {
             let wait = played.waits.get(&number_of(auction));
             wait.map_or(0, |wait| wait.as_micros() as u64)
         };
-        let own = self.market.auction_numbers(self.index);
+        let own = self.market.auction_numbers(round, self.index);
         let numbers: Vec<AuctionId> = own.map(number_of).collect();
         SliceRound {
-            waits_us: (0..self.load.whole.auctions).map(wait_us).collect(),
+            waits_us: (0..self.market.count_auctions(round))
+                .map(wait_us)
+                .collect(),
             expected: self.expect(round, self.index, &numbers, &unsaved),
             figures: played.figures,
             heard,
@@ -157,7 +169,7 @@ impl Slice {
             window_ms: Vec::new(),
         };
         column.rows.retain(|row| !unsaved.contains(&name(row)));
-        let first = self.market.auction_numbers(slice).start;
+        let first = self.market.auction_numbers(round, slice).start;
         column.renumber(round, |auction| numbers[(auction - first) as usize]);
         let Round {
             auctions, mut rows, ..
@@ -217,7 +229,7 @@ impl Script for Slice {
     }
 
     fn rounds(&self) -> u64 {
-        self.load.whole.rounds
+        self.market.rounds()
     }
 
     fn auctions(&self, round: u64) -> Vec<Listing> {
@@ -240,7 +252,7 @@ impl Script for Slice {
     }
 
     fn company(&self) -> Option<Company> {
-        let auctions = self.load.whole.auctions.into();
+        let auctions = self.market.count_auctions(0).into();
         Some(Company {
             index: self.index,
             slices: self.load.slices,
@@ -269,13 +281,16 @@ impl SliceReport {
                 pair[0].index
             );
         }
+        let judge = Slice::new(load.clone(), 0)?;
         for index in 0..load.slices {
             let report = match reports.get(index as usize) {
                 Some(report) if report.index == index => report,
                 _ => anyhow::bail!("slice {index} is missing"),
             };
-            let is_whole = report.rounds.len() as u64 == load.whole.rounds
-                && report.rounds.iter().all(|round| round.is_of(&load));
+            let is_whole = report.rounds.len() as u64 == judge.rounds()
+                && (0..)
+                    .zip(&report.rounds)
+                    .all(|(round, part)| judge.is_whole(round, part));
             ensure!(is_whole, "the report of slice {index} is incomplete");
         }
         ensure!(
@@ -283,7 +298,6 @@ impl SliceReport {
             "there are more reports than slices"
         );
 
-        let judge = Slice::new(load, 0)?;
         let mut rounds = Vec::new();
         for round in 0..judge.rounds() {
             let parts: Vec<&SliceRound> = reports
@@ -297,14 +311,12 @@ impl SliceReport {
     }
 }
 
-impl SliceRound {
-    fn is_of(&self, load: &Load) -> bool {
-        self.heard.len() == load.slices as usize
-            && self.waits_us.len() == load.whole.auctions as usize
-    }
-}
-
 impl Slice {
+    fn is_whole(&self, round: u64, part: &SliceRound) -> bool {
+        part.heard.len() == self.load.slices as usize
+            && part.waits_us.len() == self.market.count_auctions(round) as usize
+    }
+
     fn check(&self, round: u64, parts: &[&SliceRound]) -> Result<()> {
         let unsaved: BTreeSet<RowName> = parts
             .iter()
@@ -312,7 +324,7 @@ impl Slice {
             .copied()
             .collect();
         for (slice, own) in (0..).zip(parts) {
-            let auctions = self.market.auction_numbers(slice);
+            let auctions = self.market.auction_numbers(round, slice);
             ensure!(
                 own.numbers.len() == auctions.len(),
                 "the report of slice {slice} is incomplete"

@@ -1,16 +1,20 @@
 use super::*;
 use bulkhead_language::interpreter::Verdict;
+use bulkhead_workload::Tidewater;
 
 const SLICES: u32 = 3;
 
-fn slices(source: &str) -> Vec<Slice> {
-    let whole = Tidewater {
+fn small() -> Tidewater {
+    Tidewater {
         auctions: 30,
         bids: 20,
         carriers: 7,
         shippers: 5,
         ..Tidewater::default()
-    };
+    }
+}
+
+fn slices(source: &str, whole: Traffic) -> Vec<Slice> {
     let load = Load {
         deployment: "load".into(),
         source: source.into(),
@@ -71,7 +75,7 @@ fn play(
             );
             line
         };
-        let own = slice.market.auction_numbers(slice.index);
+        let own = slice.market.auction_numbers(0, slice.index);
         let (lines, lines_elsewhere) = results
             .iter()
             .map(hear)
@@ -109,10 +113,19 @@ fn carriers_bid_in_every_slice_and_a_wrong_result_there_is_found() {
         include_str!("../../../../examples/market.bh"),
         include_str!("../../../../examples/tender.bh"),
     ];
-    for source in rules {
-        let slices = slices(source);
+    let folder = tempfile::TempDir::new().unwrap();
+    let both_kinds = |source| {
+        let generated = slices(source, Traffic::Generated(small()));
+        let workload = small().generate(&generated[0].central.interface).unwrap();
+        workload.write(folder.path()).unwrap();
+        let read = slices(source, Traffic::Folder(folder.path().into()));
+        let dealt = read.iter().flat_map(|slice| slice.round(0).rows);
+        assert_eq!(dealt.count(), workload.rows.len());
+        [generated, read]
+    };
+    for slices in rules.into_iter().flat_map(both_kinds) {
         let first_parties = slices[0].parties();
-        let last_auctions = slices[0].market.auction_numbers(SLICES - 1);
+        let last_auctions = slices[0].market.auction_numbers(0, SLICES - 1);
         let is_near = |row: &Row| {
             !(first_parties.contains(&row.party) && last_auctions.contains(&row.auction))
         };

@@ -195,6 +195,7 @@ impl Site {
             engine: engine.clone(),
             window: Some(self.trial.period),
             singly: false,
+            chooses_versions: false,
             clients_max: usize::MAX,
             players: None,
             posted: false,
