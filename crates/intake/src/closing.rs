@@ -89,7 +89,7 @@ impl Intake {
 
     fn probe_disk(&mut self) {
         let is_due = self.outages.is_disk_probe_due(self.ticks);
-        if is_due && self.next_commit.records.is_empty() && self.is_receipting() {
+        if is_due && !self.next_commit.has_records() && self.is_receipting() {
             self.next_commit.write(&Record::Book(Vec::new()));
         }
     }

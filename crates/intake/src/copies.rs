@@ -13,6 +13,7 @@
 
 use crate::{
     BookName, Commit, Intake, Message, RETRY_TICKS, Summary,
+    evidence::EvidenceReader,
     messages::Record,
     quota::{Allowance, Usage},
     store::{Indexes, Store},
@@ -67,7 +68,9 @@ pub(crate) struct Copy {
     /// The end of the stretch that the last request for sheets was for.
     asked_until: usize,
     members: Indexes,
+    /// Of the first `counted` sheets. It is kept up only while the book could be over a limit.
     usage: Usage,
+    counted: usize,
 }
 
 struct Search {
@@ -197,27 +200,40 @@ impl Copy {
     }
 
     /// Moves past the sheets that have arrived. A book is never held beyond a repeat, or beyond the
-    /// allowance.
-    fn catch_up(&mut self, store: &Store, allowance: Allowance, ledger: &Ledger) {
+    /// allowance. That is `None` if no book can reach it.
+    fn catch_up(&mut self, store: &Store, allowance: Option<Allowance>, ledger: &Ledger) {
         while let Some(id) = self.ids.get(self.indexes.len()) {
             // Cheaters can list a sheet that was made at any time.
             let Some(index) = store.sighted_index(id) else {
                 return;
             };
-            let summary = store.at(index).summary();
-            let fits =
-                !self.members.contains(index) && self.usage.has_room(summary, allowance, ledger);
+            let fits = !self.members.contains(index)
+                && allowance.is_none_or(|it| self.has_room(index, store, it, ledger));
             // A book under a seal in the log is part of the agreed set, so no limit applies to it.
             if !self.is_logged() && !fits {
                 return;
             }
             self.members.insert(index);
-            self.usage.add(summary);
             self.indexes.push(index);
             if self.indexes.len() == self.asked_until {
                 self.fetch_retry = Retry::Idle;
             }
         }
+    }
+
+    fn has_room(
+        &mut self,
+        index: u32,
+        store: &Store,
+        allowance: Allowance,
+        ledger: &Ledger,
+    ) -> bool {
+        for &held in self.indexes.iter().skip(self.counted) {
+            self.usage.add(store.at(held).summary());
+        }
+        self.counted = self.indexes.len();
+        self.usage
+            .has_room(store.at(index).summary(), allowance, ledger)
     }
 
     /// The next sheets to ask for, if it is time to.
@@ -292,7 +308,6 @@ impl Copies {
             copy.ids.push(sheet.id());
             copy.indexes.push(index);
             copy.members.insert(index);
-            copy.usage.add(sheet.summary());
         }
         copy.journaled = copy.indexes.len();
         Some(())
@@ -538,6 +553,7 @@ impl Intake {
             ledger.roster().committee().one_honest() as u64 * SHEET_SIGHTING_BYTES_MAX;
         let mut sheets = Vec::new();
         let mut bytes = 0;
+        let mut evidence = EvidenceReader::default();
         for index in ids
             .iter()
             .take(FETCH_SHEETS)
@@ -552,12 +568,18 @@ impl Intake {
                 break;
             }
             bytes += weight_bytes;
-            self.copies.note_sent(to, index, weight_bytes);
-            match self.read_sighted(index) {
-                Ok(sheet) => sheets.extend(sheet),
+            match self.read_sighted(index, &mut evidence) {
+                Ok(sheet) => sheets.push(sheet),
                 Err(error) => {
                     tracing::error!(%error, "cannot read a sheet that a peer has asked for")
                 }
+            }
+            // A cheater could ask for one sheet of each group, which costs us the group's whole tree.
+            let hashed_bytes = evidence.take_hashed_bytes();
+            self.copies
+                .note_sent(to, index, weight_bytes + hashed_bytes);
+            if !self.copies.may_serve(to, hashed_bytes) {
+                break;
             }
         }
         if !sheets.is_empty() {
@@ -565,10 +587,15 @@ impl Intake {
         }
     }
 
-    fn read_sighted(&self, index: u32) -> Result<Option<SightedSheet>, DiskError> {
-        let sheet = Sheet::clone(&*self.store.at(index).read()?);
-        let sightings = self.store.sightings(index)?;
-        Ok(sightings.map(|sightings| SightedSheet { sheet, sightings }))
+    fn read_sighted(
+        &self,
+        index: u32,
+        evidence: &mut EvidenceReader,
+    ) -> Result<SightedSheet, DiskError> {
+        Ok(SightedSheet {
+            sheet: Sheet::clone(&*self.store.at(index).read()?),
+            sightings: evidence.sightings(&self.store, index)?,
+        })
     }
 
     /// Takes the sheets that we asked this peer for, and checks each as for a receipt.
@@ -638,8 +665,10 @@ impl Intake {
     }
 
     pub(crate) fn catch_up_copies(&mut self, ledger: &Ledger) {
+        let is_limited = self.surplus.could_overfill_a_book(&self.store, ledger);
+        let allowance = is_limited.then_some(Allowance::for_book(self.stalled_ticks));
         for copy in self.copies.books.values_mut() {
-            copy.catch_up(&self.store, Allowance::for_book(self.stalled_ticks), ledger);
+            copy.catch_up(&self.store, allowance, ledger);
         }
     }
 
@@ -664,7 +693,7 @@ impl Intake {
             let Some(mut ids) = copy.missing(is_urgent, &self.store, self.ticks) else {
                 continue;
             };
-            let take_late = |id| self.late.take(id, &self.sightings, ledger);
+            let take_late = |id| self.late.take(id, &self.sightings.early, ledger);
             late_sheets.extend(ids.iter().filter_map(take_late));
             let taken: BTreeSet<SheetId> = late_sheets.iter().map(CheckedSheet::id).collect();
             ids.retain(|id| !taken.contains(id));
@@ -699,9 +728,9 @@ impl Intake {
             }
         }
         for sheet in late_sheets {
-            let index = self.keep(sheet);
-            self.gather_sightings(index, ledger);
+            self.keep(sheet);
         }
+        self.gather_sightings(ledger);
         for (to, request) in requests {
             self.send(to, request);
         }

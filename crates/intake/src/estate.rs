@@ -5,7 +5,6 @@
 //! [`Estate`] until every journal has been read, so a takeover that is cut short changes no book.
 
 use crate::{BookName, Intake, copies::starts_with, messages::Record};
-use bulkhead_primitives::codec;
 use bulkhead_protocol::{ledger::Ledger, sheet::CheckedSheet};
 use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
@@ -34,23 +33,34 @@ impl Intake {
     /// Reads the next records of an earlier journal. The next commit holds what is new in them, so
     /// the driver takes that before it brings more.
     pub fn read_estate(&mut self, estate: &mut Estate, records: &[Bytes], ledger: &Ledger) {
-        for record in records {
-            let record = codec::decode(record).ok();
-            let read = record.and_then(|record| self.read_record(estate, record, ledger));
+        for item in records {
+            let read = Record::unpack(item, |record, _| self.read_record(estate, record, ledger));
             estate.is_malformed |= read.is_none();
         }
-        // No sightings are on their way that could share a sync with these sheets.
-        self.next_commit.new_sheets = 0;
+        self.gather_sightings(ledger);
+        // No receipts are on their way that could share a sync with these sheets.
+        self.next_commit.hurry();
     }
 
     fn read_record(&mut self, estate: &mut Estate, record: Record, ledger: &Ledger) -> Option<()> {
         match record {
             Record::Sheet(sheet) => {
-                let sheet = CheckedSheet::from_own_disk(*sheet, ledger.roster().genesis());
+                let sheet =
+                    CheckedSheet::from_own_disk(sheet.into_owned(), ledger.roster().genesis());
                 estate.sheets.push(self.keep(sheet));
             }
             Record::Sightings { index, sightings } => {
                 self.keep_sightings(*estate.sheets.get(index as usize)?, sightings);
+            }
+            Record::SharedSighting(shared) => {
+                let mut shared = shared.into_owned();
+                for (_, index) in &mut shared.sheets {
+                    *index = *estate.sheets.get(*index as usize)?;
+                }
+                let mut evidence = shared.sheets.iter().map(|it| self.store.evidence(it.1));
+                if evidence.any(|it| it.wants(shared.signer)) {
+                    self.keep_shared_sighting(shared, ledger);
+                }
             }
             Record::Book(indexes) => {
                 let indexes = estate.renumber(&indexes)?;

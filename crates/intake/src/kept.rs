@@ -9,9 +9,9 @@ use bulkhead_host::{DiskError, Extent, Spool};
 use bulkhead_primitives::{DeploymentId, Digest, Party, codec};
 use bulkhead_protocol::{
     shards::ClearingShard,
-    sheet::{Bid, CheckedSheet, SHEET_BYTES_MAX, Sheet, SheetId},
+    sheet::{Bid, CheckedSheet, Header, SHEET_BYTES_MAX, Sheet, SheetId},
 };
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -49,29 +49,33 @@ const _: () = assert!(SHEET_BYTES_MAX / size_of::<Bid>() as u64 <= 1 << 16);
 impl Summary {
     /// For a sheet that has been checked. `shards` is how many clear auctions.
     pub fn of(sheet: &Sheet, shards: u16) -> Self {
-        let mut bids = BTreeMap::new();
-        let by_auction = sheet.header.bids.chunk_by(|a, b| a.auction == b.auction);
-        for run in by_auction {
-            let clearing = ClearingShard::of(run[0].auction, shards).index();
-            *bids.entry(clearing).or_default() += run.len() as u16;
-        }
-        // Nobody knows yet which shard will clear a posting's terms, so they take room in each.
-        if !sheet.header.terms.is_empty() {
-            for clearing in 0..shards {
-                *bids.entry(clearing).or_default() += sheet.header.terms.len() as u16;
-            }
-        }
         Self {
             party: sheet.header.party,
             round: sheet.header.shard.window.round,
             deployment: sheet.header.shard.window.deployment,
-            bids: bids.into_iter().collect(),
+            bids: bids_by_shard(&sheet.header, shards),
             postings: sheet.header.postings.len() as u32,
             only_withdraws: sheet.header.only_withdraws(),
             weight_bytes: sheet.weight_bytes() as u32,
             encoded_bytes: bulkhead_primitives::codec::encoded_bytes(sheet) as u32,
         }
     }
+}
+
+fn bids_by_shard(header: &Header, shards: u16) -> Box<[(u16, u16)]> {
+    let mut bids: Vec<(u16, u16)> = Vec::with_capacity(1);
+    // Nobody knows yet which shard will clear a posting's terms, so they take room in each.
+    if !header.terms.is_empty() {
+        bids.extend((0..shards).map(|clearing| (clearing, header.terms.len() as u16)));
+    }
+    for run in header.bids.chunk_by(|a, b| a.auction == b.auction) {
+        let clearing = ClearingShard::of(run[0].auction, shards).index();
+        match bids.binary_search_by_key(&clearing, |(it, _)| *it) {
+            Ok(at) => bids[at].1 += run.len() as u16,
+            Err(at) => bids.insert(at, (clearing, run.len() as u16)),
+        }
+    }
+    bids.into()
 }
 
 /// A sheet's weight leaves out its digests, and the allocations of its parts.
@@ -83,12 +87,16 @@ impl KeptSheet {
     /// About what a sheet takes even when it is on disk: this, where its sightings are, and its
     /// index in a book and in the lists of sheets. At most, in a deployment with so many shards.
     pub fn index_bytes(shards: u16) -> u64 {
-        300 + u64::from(shards) * size_of::<(u16, u16)>() as u64
+        330 + u64::from(shards) * size_of::<(u16, u16)>() as u64
     }
 
     pub fn new(sheet: CheckedSheet, shards: u16, spool: &Spool) -> Self {
-        let id = sheet.id();
         let summary = Summary::of(&sheet, shards);
+        Self::with_summary(sheet, summary, spool)
+    }
+
+    pub(crate) fn with_summary(sheet: CheckedSheet, summary: Summary, spool: &Spool) -> Self {
+        let id = sheet.id();
         let encode = || codec::encode(&(sheet.header_digest(), &*sheet));
         let location = match spool.spill(memory_bytes(&sheet), encode) {
             Some(extent) => Location::Disk(extent),

@@ -9,7 +9,7 @@
 //! enters our own book by this way, and gets a receipt only if the log counts it. Whatever is not
 //! kept can still be fetched.
 
-use crate::{Intake, Summary, kept, quota::Usage, sightings::Sightings};
+use crate::{Intake, Summary, early::EarlySightings, kept, quota::Usage};
 use bulkhead_primitives::work::{self, Work};
 use bulkhead_protocol::{
     ledger::Ledger,
@@ -30,11 +30,12 @@ impl LateSheets {
     pub fn take(
         &mut self,
         id: &SheetId,
-        sightings: &Sightings,
+        sightings: &EarlySightings,
         ledger: &Ledger,
     ) -> Option<CheckedSheet> {
         work::charge(Work::Lookup, 1);
-        if !self.sheets.contains_key(id) || !sightings.suffice_for(id, ledger) {
+        let shard = self.sheets.get(id)?.header.shard;
+        if !sightings.suffice_for(id, shard, ledger.roster()) {
             return None;
         }
         self.sheets.remove(id)
@@ -72,10 +73,10 @@ impl Intake {
                 .copies
                 .all()
                 .filter_map(|copy| copy.ids.get(copy.indexes.len()))
-                .find_map(|id| self.late.take(id, &self.sightings, ledger));
+                .find_map(|id| self.late.take(id, &self.sightings.early, ledger));
             let Some(sheet) = found else { break };
-            let index = self.keep(sheet);
-            self.gather_sightings(index, ledger);
+            self.keep(sheet);
+            self.gather_sightings(ledger);
             taken += 1;
         }
         if taken > 0 {

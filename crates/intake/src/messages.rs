@@ -1,7 +1,7 @@
 //! What counterparts send each other, and what goes into the journal.
 
-use crate::{Heartbeat, RollCall};
-use bulkhead_primitives::{OperatorId, Party, Signed};
+use crate::{Heartbeat, RollCall, evidence::SharedSighting};
+use bulkhead_primitives::{OperatorId, Party, Signed, codec};
 use bulkhead_protocol::{
     appeal::{Answer, Appeal},
     facts_appeal::{Facts, FactsAppeal},
@@ -11,6 +11,7 @@ use bulkhead_protocol::{
     sighting::{GroupSighting, SheetSighting, SightedSheet},
 };
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 /// An operator starts a new book in each incarnation, so an old disk cannot make a book fork.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -121,10 +122,11 @@ impl Report {
     }
 }
 
-/// A sheet's *place* is its position among the journal's sheets.
+/// A sheet's index is its position among the journal's sheets. Each item of the journal has some of
+/// these, one after another.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Record {
-    Sheet(Box<Sheet>),
+pub(crate) enum Record<'a> {
+    Sheet(Cow<'a, Sheet>),
     /// More of this operator's own book.
     Book(Vec<u32>),
     /// Replaces the copy of a book from `start` on.
@@ -139,9 +141,29 @@ pub(crate) enum Record {
         /// Then no move opens it again.
         is_by_hand: bool,
     },
-    /// The evidence that a sheet was made in time.
+    /// The evidence that a sheet was made in time, as a peer has handed it over.
     Sightings {
         index: u32,
         sightings: Vec<SheetSighting>,
     },
+    /// A part of that evidence for each of some sheets.
+    SharedSighting(Cow<'a, SharedSighting>),
+}
+
+impl Record<'_> {
+    /// Gives `take` each record of one item, and its bytes. `None` if that does, or if the item is
+    /// malformed.
+    pub fn unpack(
+        mut item: &[u8],
+        mut take: impl FnMut(Record<'static>, &[u8]) -> Option<()>,
+    ) -> Option<()> {
+        loop {
+            let (record, rest) = codec::decode_start(item).ok()?;
+            take(record, &item[..item.len() - rest.len()])?;
+            if rest.is_empty() {
+                return Some(());
+            }
+            item = rest;
+        }
+    }
 }

@@ -1,33 +1,48 @@
 //! The sheets that an operator holds, and the list of those that it answers for.
 
-use crate::{KeptSheet, quota::Usage};
-use bulkhead_host::{DiskError, Spool, Spooled};
+use crate::{
+    KeptSheet,
+    evidence::{EvidenceLog, SharedSighting, SheetEvidence},
+    hashing::{KeyedHash, KeyedMap},
+    quota::Usage,
+};
+use bulkhead_host::Spool;
 use bulkhead_primitives::{
-    Party, codec,
+    Committee, Party,
     work::{self, Work},
 };
-use bulkhead_protocol::{
-    sheet::{CheckedSheet, SheetId},
-    sighting::SheetSighting,
-};
-use bytes::Bytes;
+use bulkhead_protocol::sheet::SheetId;
 use hashbrown::HashTable;
-use std::{
-    collections::HashMap,
-    hash::{BuildHasher, RandomState},
-};
+use std::hash::BuildHasher;
 
 pub(crate) struct Store {
     /// How many of the deployment's shards clear auctions.
     pub shards: u16,
     pub spool: Spool,
     sheets: Vec<KeptSheet>,
-    /// For each sheet that is sighted, the encoded evidence.
-    sightings: Vec<Option<Spooled>>,
-    /// By the hash of the sheet's id, which is not kept a second time.
-    indexes: HashTable<u32>,
-    hasher: RandomState,
-    by_party: HashMap<Party, Vec<u32>>,
+    cards: Vec<IndexCard>,
+    evidence_log: EvidenceLog,
+    /// Each sheet's index and its [short hash](Self::short_hash), so that the table can grow without
+    /// reading any id.
+    indexes: HashTable<(u32, u32)>,
+    hasher: KeyedHash,
+    by_party: KeyedMap<Party, Vec<u32>>,
+}
+
+/// All that a sighting, a page or a receipt needs of a sheet. Each of the six peers names the sheet
+/// twice, and to follow a pointer would cost more than all else that is then done.
+#[repr(align(64))]
+struct IndexCard {
+    id: SheetId,
+    party: Party,
+    evidence: SheetEvidence,
+}
+
+const _: () = assert!(size_of::<IndexCard>() == 64, "it is one cache line");
+
+/// The table takes its buckets from a hash's low bits, and its tags from the high ones.
+fn widen(short_hash: u32) -> u64 {
+    u64::from(short_hash) << 32 | u64::from(short_hash)
 }
 
 impl Store {
@@ -36,10 +51,11 @@ impl Store {
             shards,
             spool,
             sheets: Vec::new(),
-            sightings: Vec::new(),
+            cards: Vec::new(),
+            evidence_log: EvidenceLog::default(),
             indexes: HashTable::new(),
-            hasher: RandomState::new(),
-            by_party: HashMap::new(),
+            hasher: KeyedHash::default(),
+            by_party: KeyedMap::default(),
         }
     }
 
@@ -51,21 +67,40 @@ impl Store {
         &self.sheets[index as usize]
     }
 
+    pub fn id(&self, index: u32) -> SheetId {
+        self.cards[index as usize].id
+    }
+
+    pub fn party(&self, index: u32) -> Party {
+        self.cards[index as usize].party
+    }
+
+    fn short_hash(&self, id: &SheetId) -> u32 {
+        self.hasher.hash_one(id) as u32
+    }
+
     pub fn index(&self, id: &SheetId) -> Option<u32> {
         work::charge(Work::Lookup, 1);
-        self.indexes
-            .find(self.hasher.hash_one(id), |&index| {
-                self.at(index).id() == *id
-            })
-            .copied()
+        let hash = self.short_hash(id);
+        let is_it = |&(index, its_hash): &_| its_hash == hash && self.id(index) == *id;
+        let (index, _) = self.indexes.find(widen(hash), is_it)?;
+        Some(*index)
     }
 
     pub fn indexes_of(&self, party: Party) -> &[u32] {
         self.by_party.get(&party).map_or(&[], Vec::as_slice)
     }
 
+    pub fn evidence(&self, index: u32) -> &SheetEvidence {
+        &self.cards[index as usize].evidence
+    }
+
+    pub fn evidence_log(&self) -> &EvidenceLog {
+        &self.evidence_log
+    }
+
     pub fn is_sighted(&self, index: u32) -> bool {
-        self.sightings[index as usize].is_some()
+        self.evidence(index).is_enough()
     }
 
     /// The sheet's index, if it is here with its sightings. No other may be in a book or a copy.
@@ -73,30 +108,42 @@ impl Store {
         self.index(id).filter(|index| self.is_sighted(*index))
     }
 
-    /// `None` if the sheet is not sighted. It may block for as long as the disk takes.
-    pub fn sightings(&self, index: u32) -> Result<Option<Vec<SheetSighting>>, DiskError> {
-        let Some(spooled) = &self.sightings[index as usize] else {
-            return Ok(None);
-        };
-        let sightings = codec::decode(&spooled.read()?).map_err(DiskError::of_scratch)?;
-        Ok(Some(sightings))
+    /// `record` is an encoded [`Record::Sightings`](crate::messages::Record::Sightings).
+    pub fn set_sightings(&mut self, index: u32, record: &[u8]) {
+        let address = self.evidence_log.append(record, &self.spool);
+        self.cards[index as usize].evidence = SheetEvidence::whole(address);
     }
 
-    pub fn set_sightings(&mut self, index: u32, sightings: &[SheetSighting]) {
-        // The encoder's buffer is up to twice as long, which the spool's budget would not count.
-        let bytes = Bytes::copy_from_slice(&codec::encode(sightings));
-        self.sightings[index as usize] = Some(self.spool.keep(bytes));
+    /// `record` is the encoded record of `shared`. Returns the sheets that it makes sighted.
+    pub fn add_sighting(
+        &mut self,
+        shared: &SharedSighting,
+        record: &[u8],
+        committee: Committee,
+    ) -> Vec<u32> {
+        let address = self.evidence_log.append(record, &self.spool);
+        let mut sighted = Vec::new();
+        for &(_, index) in &shared.sheets {
+            let evidence = &mut self.cards[index as usize].evidence;
+            if evidence.add(shared.signer, address, committee) {
+                sighted.push(index);
+            }
+        }
+        sighted
     }
 
-    pub fn insert(&mut self, sheet: CheckedSheet) -> u32 {
+    pub fn insert(&mut self, sheet: KeptSheet) -> u32 {
         let index = self.sheets.len() as u32;
-        let party = sheet.header.party;
-        self.by_party.entry(party).or_default().push(index);
-        self.sightings.push(None);
-        self.sheets
-            .push(KeptSheet::new(sheet, self.shards, &self.spool));
-        let hash = |index: &u32| self.hasher.hash_one(self.sheets[*index as usize].id());
-        self.indexes.insert_unique(hash(&index), index, hash);
+        let hash = self.short_hash(&sheet.id());
+        self.indexes
+            .insert_unique(widen(hash), (index, hash), |(_, hash)| widen(*hash));
+        self.by_party.entry(sheet.party()).or_default().push(index);
+        self.cards.push(IndexCard {
+            id: sheet.id(),
+            party: sheet.party(),
+            evidence: SheetEvidence::default(),
+        });
+        self.sheets.push(sheet);
         index
     }
 }
@@ -138,12 +185,12 @@ impl Book {
 
     pub fn push(&mut self, index: u32, sheet: &KeptSheet) {
         self.usage.add(sheet.summary());
-        self.push_charged(index, sheet);
+        self.push_charged(index, sheet.id());
     }
 
     /// For a sheet that `usage` counts already.
-    pub fn push_charged(&mut self, index: u32, sheet: &KeptSheet) {
-        self.ids.push(sheet.id());
+    pub fn push_charged(&mut self, index: u32, id: SheetId) {
+        self.ids.push(id);
         self.indexes.push(index);
         self.members.insert(index);
     }

@@ -11,12 +11,32 @@ use metered::Metered;
 use serde::{Serialize, de::DeserializeOwned};
 use std::cell::Cell;
 
+/// Most values take less, a receipt and a small sheet among them.
+const SMALL_BYTES: usize = 640;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("the bytes are not a well-formed message")]
 pub struct Malformed;
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    append(Vec::new(), value).into()
+    // A vector that grows from nothing costs more than the encoding of a small value.
+    if let Ok(bytes) = postcard::to_slice(value, &mut [0; SMALL_BYTES]) {
+        return Bytes::copy_from_slice(bytes);
+    }
+    let mut bytes = Vec::with_capacity(2 * SMALL_BYTES);
+    append(&mut bytes, value);
+    bytes.into()
+}
+
+/// Shows `read` the bytes of [`encode`]. Those of a small value are never on the heap.
+pub(crate) fn with_encoding<T: Serialize + ?Sized, R>(
+    value: &T,
+    read: impl FnOnce(&[u8]) -> R,
+) -> R {
+    match postcard::to_slice(value, &mut [0; SMALL_BYTES]) {
+        Ok(bytes) => read(bytes),
+        Err(_) => read(&encode(value)),
+    }
 }
 
 /// The length of [`encode`]'s bytes, without making them.
@@ -25,8 +45,33 @@ pub fn encoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
         .expect("every sequence that we encode knows its length")
 }
 
-pub(crate) fn append<T: Serialize + ?Sized>(to: Vec<u8>, value: &T) -> Vec<u8> {
-    postcard::to_extend(value, to).expect("every sequence that we encode knows its length")
+/// Adds the bytes of [`encode`] to a buffer.
+pub fn append<T: Serialize + ?Sized>(to: &mut Vec<u8>, value: &T) {
+    postcard::serialize_with_flavor(value, Appender(to))
+        .expect("every sequence that we encode knows its length");
+}
+
+/// Postcard's own takes the vector, and copies a string byte by byte.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes exactly one value. It may take 32 times the input's length in memory, so whatever is

@@ -14,8 +14,7 @@ impl Digest {
 
     /// Hashes a value under a domain, which says what kind of thing it is. Domains never collide.
     pub fn of<T: Serialize + ?Sized>(domain: &str, value: &T) -> Self {
-        // Most values fit, and a vector that grows from nothing costs more than hashing them.
-        Self::of_bytes(&codec::append(Vec::with_capacity(256), &(domain, value)))
+        codec::with_encoding(&(domain, value), Self::of_bytes)
     }
 
     pub fn of_bytes(bytes: &[u8]) -> Self {

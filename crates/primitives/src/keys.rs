@@ -18,6 +18,9 @@ use zeroize::Zeroizing;
 const NAMESPACE: &[u8] = b"bulkhead";
 /// Fewer signatures than this are quicker to check singly.
 const SMALLEST_WIDE_BATCH: usize = 6;
+/// A batch that fails is checked again in runs of so many, and only a run that fails is checked singly.
+/// Halving would find one forgery as fast, but many would then cost several times all the single checks.
+const SEARCH_RUN: usize = 32;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("not an Ed25519 public key, or one of small order, for which anybody can sign")]
@@ -172,21 +175,40 @@ type SignatureToCheck<'a> = (&'a PublicKey, Digest, Signature);
 
 /// Says of each signature whether it holds. Far cheaper than checking them singly when all do.
 pub fn verify_together(claims: &[SignatureToCheck], random: &mut impl CryptoRng) -> Vec<bool> {
-    let all_hold = if has_wide_multiplier() {
-        claims.len() >= SMALLEST_WIDE_BATCH && wide_batch_holds(claims, random)
-    } else {
-        claims.len() > 1 && narrow_batch_holds(claims, random)
-    };
-    let holds =
-        |(key, digest, signature): &SignatureToCheck| all_hold || key.verify(digest, signature);
-    let verdicts: Vec<bool> = work::uncharged(|| claims.iter().map(holds).collect());
+    let mut verdicts = vec![true; claims.len()];
+    work::uncharged(|| {
+        if batch_shows_all_hold(claims, random) {
+            return;
+        }
+        let runs = claims.chunks(SEARCH_RUN).zip(verdicts.chunks_mut(SEARCH_RUN));
+        for (run, verdicts) in runs {
+            if run.len() < claims.len() && batch_shows_all_hold(run, random) {
+                continue;
+            }
+            for ((key, digest, signature), verdict) in run.iter().zip(verdicts) {
+                *verdict = key.verify(digest, signature);
+            }
+        }
+    });
     // The price follows from the verdicts alone, so that a simulation is the same on every
     // processor.
     work::charge(Work::VerifyInBatch, claims.len());
-    if verdicts.contains(&false) {
-        work::charge(Work::Verify, claims.len());
+    if claims.len() > SEARCH_RUN && verdicts.contains(&false) {
+        work::charge(Work::VerifyInBatch, claims.len());
+    }
+    for run in verdicts.chunks(SEARCH_RUN).filter(|it| it.contains(&false)) {
+        work::charge(Work::Verify, run.len());
     }
     verdicts
+}
+
+/// `false` also if they are too few for a batch.
+fn batch_shows_all_hold(claims: &[SignatureToCheck], random: &mut impl CryptoRng) -> bool {
+    if has_wide_multiplier() {
+        claims.len() >= SMALLEST_WIDE_BATCH && wide_batch_holds(claims, random)
+    } else {
+        claims.len() > 1 && narrow_batch_holds(claims, random)
+    }
 }
 
 /// Without one, the library that we use for all else checks a batch at half the speed of the older
@@ -353,7 +375,7 @@ mod tests {
     #[test]
     fn a_batch_picks_out_the_one_bad_signature() {
         let key = SecretKey::from_seed(&[1; 32]);
-        for (size, bad) in [(1, 0), (5, 4), (20, 7), (20, usize::MAX)] {
+        for (size, bad) in [(1, 0), (5, 4), (20, 7), (20, usize::MAX), (100, 40), (97, 96)] {
             let claim = |index| {
                 let digest = Digest::of("message", &index);
                 (

@@ -86,6 +86,24 @@ impl LeaflessTree {
     }
 }
 
+/// The part of a [`Tree`] that a [`Proof`] gives away.
+pub struct PartialTree {
+    leaves: u32,
+    /// The leaves first.
+    levels: Vec<Vec<Option<Digest>>>,
+}
+
+impl PartialTree {
+    /// As [`Tree::prove`], for some of the leaves that were shown.
+    pub fn prove(&self, positions: impl IntoIterator<Item = u32>) -> Proof {
+        let node = |level: usize, position: usize| *self.levels[level].get(position)?;
+        Proof {
+            leaves: self.leaves,
+            siblings: siblings(positions, self.levels.len(), node),
+        }
+    }
+}
+
 /// `node` gives the node at a position of a level, if the level is that wide.
 fn siblings(
     positions: impl IntoIterator<Item = u32>,
@@ -93,7 +111,7 @@ fn siblings(
     node: impl Fn(usize, usize) -> Option<Digest>,
 ) -> Vec<Digest> {
     let mut known: Vec<u32> = positions.into_iter().collect();
-    let mut siblings = Vec::new();
+    let mut siblings = Vec::with_capacity(levels);
     for level in 0..levels {
         for family in known.chunk_by(|left, right| left / 2 == right / 2) {
             if let [only] = family {
@@ -112,28 +130,57 @@ impl Proof {
     /// The root of the tree that has these leaves at these rising indexes; `None` if the proof has
     /// the wrong shape. The caller compares it with a root that it trusts.
     pub fn root(&self, shown: impl IntoIterator<Item = (u32, Digest)>) -> Option<Digest> {
+        self.climb(shown, |_, _, _| {})
+    }
+
+    /// As much of the tree as it takes to prove any of these leaves. Its memory grows with
+    /// [`Self::leaves`], so the proof must be one that the caller trusts.
+    pub fn unfold(&self, shown: impl IntoIterator<Item = (u32, Digest)>) -> Option<PartialTree> {
+        let mut levels: Vec<Vec<Option<Digest>>> = Vec::new();
+        self.climb(shown, |level, parent, children| {
+            while levels.len() <= level {
+                levels.push(vec![None; self.leaves.div_ceil(1 << levels.len()) as usize]);
+            }
+            levels[level][2 * parent as usize..][..2].copy_from_slice(&children.map(Some));
+        })?;
+        Some(PartialTree {
+            leaves: self.leaves,
+            levels,
+        })
+    }
+
+    /// `note` is given each pair of nodes that are joined, with their level and their parent's
+    /// position.
+    fn climb(
+        &self,
+        shown: impl IntoIterator<Item = (u32, Digest)>,
+        mut note: impl FnMut(usize, u32, [Digest; 2]),
+    ) -> Option<Digest> {
         let mut known: Vec<(u32, Digest)> = shown.into_iter().collect();
         if !known.is_sorted_by(|left, right| left.0 < right.0) || known.last()?.0 >= self.leaves {
             return None;
         }
         let mut siblings = self.siblings.iter();
         let mut width = self.leaves;
+        let mut level = 0;
         while width > 1 {
             let parent = |family: &[(u32, Digest)]| {
-                let (position, node) = &family[0];
-                let parent = match family.get(1) {
-                    Some((_, right)) => join(node, right),
-                    None if position ^ 1 >= width => *node,
-                    None if position % 2 == 0 => join(node, siblings.next()?),
-                    None => join(siblings.next()?, node),
+                let (position, node) = family[0];
+                let [left, right] = match family.get(1) {
+                    Some(&(_, right)) => [node, right],
+                    None if position ^ 1 >= width => return Some((position / 2, node)),
+                    None if position % 2 == 0 => [node, *siblings.next()?],
+                    None => [*siblings.next()?, node],
                 };
-                Some((position / 2, parent))
+                note(level, position / 2, [left, right]);
+                Some((position / 2, join(&left, &right)))
             };
             known = known
                 .chunk_by(|left, right| left.0 / 2 == right.0 / 2)
                 .map(parent)
                 .collect::<Option<_>>()?;
             width = width.div_ceil(2);
+            level += 1;
         }
         // A proof with siblings to spare is not the proof of these leaves.
         if siblings.next().is_some() {
@@ -170,6 +217,8 @@ mod tests {
                 let positions = || (0..size).filter(move |position| subset >> position & 1 == 1);
                 let proof = tree.prove(positions());
                 assert_eq!(proof.root(positions().map(leaf)), Some(tree.root()));
+                let partial = proof.unfold(positions().map(leaf)).unwrap();
+                assert!(positions().all(|at| partial.prove([at]) == tree.prove([at])));
                 let leafless = tree.clone().without_leaves();
                 assert_eq!(leafless.prove(positions(), |at| tree.leaves()[at]), proof);
                 assert_ne!(

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The largest group. It bounds the paths that a signer can make us keep.
-pub const SIGHTING_SHEETS_MAX: usize = 64;
+pub const SIGHTING_SHEETS_MAX: usize = 256;
 /// No valid [`SheetSighting`] is longer when it is encoded.
 pub const SHEET_SIGHTING_BYTES_MAX: u64 = 72 + 33 * SIGHTING_SHEETS_MAX.ilog2() as u64;
 
@@ -69,7 +69,7 @@ pub struct SightedSheet {
 impl GroupSighting {
     /// `None` if no honest operator would have sent it.
     pub fn check(
-        self,
+        &self,
         shard: Shard,
         signer: OperatorId,
         roster: &Roster,
@@ -77,7 +77,7 @@ impl GroupSighting {
         if self.ids.len() > SIGHTING_SHEETS_MAX {
             return None;
         }
-        let tree = merkle::Tree::new(self.ids);
+        let tree = merkle::Tree::new(self.ids.clone());
         let sheets = tree.root();
         let digest = Sighting { shard, sheets }.digest(roster.genesis());
         if !roster.verify(signer, &digest, &self.signature) {
@@ -117,6 +117,15 @@ impl CheckedSighting {
             ids: self.ids().to_vec(),
             signature: self.signature,
         }
+    }
+
+    pub fn signature(&self) -> Signature {
+        self.signature
+    }
+
+    /// Shows that the group has the sheets with these rising indexes.
+    pub fn prove(&self, indexes: impl IntoIterator<Item = u32>) -> merkle::Proof {
+        self.tree.prove(indexes)
     }
 
     /// The part that concerns the sheet with this index among the [ids](Self::ids).

@@ -1,0 +1,71 @@
+//! One group commit: records for the journal, and what must wait until they are synced.
+
+use crate::{Effect, messages::Record};
+use bulkhead_primitives::{Party, codec};
+use bulkhead_protocol::sheet::SheetId;
+use bytes::Bytes;
+use std::mem;
+
+/// An item of the journal ends with the record that brings it to this size. To frame and hash an
+/// item costs more than to make a small record.
+const ITEM_BYTES: usize = 32 << 10;
+
+/// Records for the journal, and what must wait until they are synced.
+#[derive(Default)]
+pub struct Commit {
+    items: Vec<Bytes>,
+    /// The item that is being filled.
+    draft: Vec<u8>,
+    /// Some record must not wait for others.
+    is_urgent: bool,
+    pub(crate) book_sheets: usize,
+    pub(crate) receipts: Vec<(Party, SheetId)>,
+    pub(crate) effects: Vec<Effect>,
+}
+
+impl Commit {
+    pub fn records(&self) -> &[Bytes] {
+        &self.items
+    }
+
+    pub(crate) fn write(&mut self, record: &Record) {
+        self.write_ahead(record);
+        self.is_urgent = true;
+    }
+
+    /// For sheets and sightings, and gives the record's bytes. Nothing rests on those alone, so they
+    /// wait for the book or the ack that needs them, and share its sync.
+    pub(crate) fn write_ahead(&mut self, record: &Record) -> &[u8] {
+        if self.draft.len() >= ITEM_BYTES {
+            self.finish_item();
+        }
+        let start = self.draft.len();
+        codec::append(&mut self.draft, record);
+        &self.draft[start..]
+    }
+
+    /// What was written ahead waits no longer.
+    pub(crate) fn hurry(&mut self) {
+        self.is_urgent = self.has_records();
+    }
+
+    pub(crate) fn has_records(&self) -> bool {
+        !self.items.is_empty() || !self.draft.is_empty()
+    }
+
+    /// Takes all that has gathered, if any of it is waiting for a sync.
+    pub(crate) fn take_if_due(&mut self) -> Option<Self> {
+        if !self.is_urgent && self.receipts.is_empty() && self.effects.is_empty() {
+            return None;
+        }
+        self.finish_item();
+        Some(mem::take(self))
+    }
+
+    fn finish_item(&mut self) {
+        if !self.draft.is_empty() {
+            self.items.push(Bytes::copy_from_slice(&self.draft));
+            self.draft.clear();
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Sheets that come together, and sightings that many of them share.
+
+use super::{slow_clock::scheduled_bench, *};
+use bulkhead_primitives::Digest;
+use bulkhead_protocol::sighting::are_all_sighted;
+use rand::seq::SliceRandom;
+
+/// Every bidder's whole quota.
+fn many_sheets(bench: &Bench) -> Vec<Sheet> {
+    let of = |bidder| (0..fixtures::QUOTA.sheets).map(move |version| bench.sheet(bidder, version));
+    (0..fixtures::BIDDERS).flat_map(of).collect()
+}
+
+fn ids(bench: &Bench, sheets: &[Sheet]) -> Vec<SheetId> {
+    sheets.iter().map(|sheet| bench.id(sheet)).collect()
+}
+
+fn sighting(bench: &Bench, signer: u8, ids: &[SheetId]) -> (OperatorId, Message) {
+    let signer = OperatorId(signer);
+    let group = fixtures::sighting(&bench.ledger, SHARD, signer, ids).to_group();
+    (signer, Message::Sighting(group))
+}
+
+/// At operator 0.
+fn beat(bench: &mut Bench, sheets: &[Sheet], messages: Vec<(OperatorId, Message)>) -> Taken {
+    let inspect = |sheet: &Sheet| sheet.clone().inspect(&bench.ledger).unwrap();
+    let sheets = sheets.iter().map(inspect).collect();
+    let intake = &mut bench.nodes[0].intake;
+    let taken = intake.take_beat(sheets, messages, &bench.ledger, &mut bench.random);
+    bench.drive(0);
+    taken
+}
+
+/// The sheets that operator 0 hands over, whose sightings must hold.
+fn fetch(bench: &mut Bench, ids: &[SheetId]) -> usize {
+    bench.in_flight.clear();
+    let request = (OperatorId(1), Message::WantSheets(ids.to_vec()));
+    beat(bench, &[], vec![request]);
+    let mut count = 0;
+    for (_, _, message) in &bench.in_flight {
+        if let Message::Sheets(sheets) = message {
+            let claims = sheets
+                .iter()
+                .map(|it| (bench.id(&it.sheet), &it.sightings[..]));
+            assert!(are_all_sighted(
+                claims,
+                SHARD,
+                bench.ledger.roster(),
+                &mut rand::rng()
+            ));
+            count += sheets.len();
+        }
+    }
+    count
+}
+
+fn disk_bytes(bench: &Bench) -> usize {
+    bench.nodes[0].disk.iter().map(Bytes::len).sum()
+}
+
+#[test]
+fn a_forgery_in_a_beat_costs_no_other_sheet_its_receipt() {
+    let mut bench = scheduled_bench();
+    let mut sheets = many_sheets(&bench);
+    sheets[45].signature = sheets[44].signature;
+    let ids = ids(&bench, &sheets);
+    let messages = [1, 2].map(|signer| sighting(&bench, signer, &ids));
+    let taken = beat(&mut bench, &sheets, messages.into());
+    assert_eq!((taken.sheets, taken.forgers), (79, [party(2)].into()));
+    assert_eq!(bench.refusals, [(ids[45], Refusal::BadSignature)].into());
+    assert!(bench.tallies.len() == 79 && !bench.tallies.contains_key(&ids[45]));
+    assert_eq!(bench.nodes[0].intake.sheets_of(party(2)).len(), 19);
+}
+
+/// Each signer groups the sheets in its own way, among sheets that never come, and says it all twice.
+#[test]
+fn every_sheet_can_be_proved_however_its_sightings_were_grouped_and_after_a_restart_or_a_move() {
+    for seed in 0..20 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut bench = scheduled_bench();
+        let sheets = many_sheets(&bench);
+        let ids = ids(&bench, &sheets);
+        let mut beats: Vec<_> = sheets.chunks(9).map(|it| (it, Vec::new())).collect();
+        for signer in [3, 3, 5, 5, 6, 6] {
+            let mut named = ids.clone();
+            named.extend((0..30).map(|it| Digest::of("phantom", &it)));
+            named.shuffle(random);
+            for group in named.chunks(random.random_range(1..50)) {
+                let number = random.random_range(0..beats.len());
+                beats[number].1.push(sighting(&bench, signer, group));
+            }
+        }
+        for (sheets, messages) in beats {
+            beat(&mut bench, sheets, messages);
+        }
+        assert_eq!((bench.tallies.len(), fetch(&mut bench, &ids)), (80, 80));
+
+        let journal = bench.nodes[0].disk.clone();
+        bench.restart(0, journal.len(), RESTARTED);
+        assert_eq!(fetch(&mut bench, &ids), 80);
+
+        // The heir has one of the sheets already, so it numbers them all differently.
+        bench.restart(0, 0, Start::Rebuilding);
+        let heir = &mut bench.nodes[0].intake;
+        let genesis = bench.ledger.roster().genesis();
+        heir.keep(CheckedSheet::from_own_disk(sheets[70].clone(), genesis));
+        heir.inherit(&[journal], None, &bench.ledger);
+        bench.drive(0);
+        bench.restart(0, usize::MAX, RESTARTED);
+        assert_eq!(fetch(&mut bench, &ids), 80);
+    }
+}
+
+#[test]
+fn one_signer_counts_once_and_takes_no_room_by_repeating_a_sheet() {
+    let mut bench = scheduled_bench();
+    let sheet = bench.sheet(0, 1);
+    let id = bench.id(&sheet);
+    let messages = [SIGHTING_SHEETS_MAX, 2, 1].map(|times| sighting(&bench, 6, &vec![id; times]));
+    beat(&mut bench, &[sheet], messages.into());
+    bench.wait(1);
+    assert!(bench.tallies.is_empty());
+    assert!((1..700).contains(&disk_bytes(&bench)));
+}
+
+#[test]
+fn a_forged_sighting_that_came_ahead_of_its_sheet_neither_counts_nor_hides_a_true_one() {
+    for (honest_peers, receipts) in [(1, 0), (2, 1)] {
+        let mut bench = scheduled_bench();
+        let sheet = bench.sheet(0, 1);
+        let ids = [bench.id(&sheet)];
+        let (_, forged) = sighting(&bench, 4, &ids);
+        let mut messages = vec![(OperatorId(5), forged.clone()), (OperatorId(6), forged)];
+        messages.extend((1..=honest_peers).map(|signer| sighting(&bench, signer, &ids)));
+        beat(&mut bench, &[], messages);
+        beat(&mut bench, &[sheet], Vec::new());
+        assert_eq!(
+            (bench.tallies.len(), fetch(&mut bench, &ids)),
+            (receipts, receipts)
+        );
+    }
+}
+
+#[test]
+fn a_peer_that_asks_for_one_sheet_of_a_large_group_pays_for_its_trees() {
+    let mut bench = scheduled_bench();
+    let sheets = many_sheets(&bench);
+    let ids = ids(&bench, &sheets);
+    let messages = [1, 2].map(|signer| sighting(&bench, signer, &ids));
+    beat(&mut bench, &sheets, messages.into());
+    let served: usize = (0..1000).map(|_| fetch(&mut bench, &ids[..1])).sum();
+    // Three trees of 80 leaves are 15 KiB of hashing, and a tick allows 2 MiB of repeats.
+    assert!((100..140).contains(&served), "it got {served}");
+}
