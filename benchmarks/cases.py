@@ -66,7 +66,7 @@ def all_cases():
     cases["60ms-sheet"] = Case("lane", APART, sheet_bids=45_000)
     cases["60ms-chosen-lying"] = Case("lane", f"{APART} {FAULTS['lying']} --choose-versions")
     # 10,000 parties, 5,000 auctions and a million bids.
-    region = f"{WINDOW} --rtt-ms 60 --mbit 10000 --choose-versions"
+    region = f"{WINDOW} --rtt-ms 60 --mbit 10000 --choose-versions --follow miles"
     for fault, options in FAULTS.items():
         cases[f"region-{fault}"] = Case("lane", f"{region} {options}", "--scale 0.1", is_national=True)
 

@@ -114,6 +114,9 @@ def adapt(system, case):
     if "--choose-versions" in options and not system.has("--choose-versions"):
         options = options.replace("--choose-versions", "")
         notes.append("versions given")
+    if case.option("--follow") and not system.has("--follow"):
+        options = options.replace(f"--follow {case.option('--follow')}", "")
+        notes.append("whole listing")
     # The lab learnt to stall and to delay bidders in one change.
     if not system.has("stall"):
         if case.option("--rtt-ms"):

@@ -299,3 +299,30 @@ test("on the demo's whole board a load can be won, and a read-only colleague is 
   await tab("Awards");
   await see("#awards tbody tr", /freight, round 1.*\d miles.*Gullwing Haulage[\d,.]+ dollars/);
 });
+
+test("a carrier follows one origin, and keeps sight of its bid elsewhere", async (context) => {
+  const { page, see, picture, ask } = await visitAnew(context, "--auctions", LOADS);
+  await see("#following", "You follow all auctions.");
+  const all = await ask("rounds/1/auctions");
+  const { origin } = all.at(-1).parameters;
+  const elsewhere = all.findLast((it) => it.parameters.origin !== origin);
+  const offer = { linehaul: "2400", fuel: "0.40", transit: 12, trailer: "Van", payload: 45000, available: "2020-01-01" };
+  await ask(`rounds/1/bids/offers/${elsewhere.auction}/0`, "PUT", offer);
+
+  const follow = async (fields) => {
+    await page.getByRole("button", { name: "Choose what to follow" }).click();
+    for (const [name, text] of Object.entries(fields)) await page.locator(`dialog [name=${name}]`).fill(text);
+    await picture("following");
+    await page.getByRole("button", { name: "Follow these" }).click();
+  };
+  await follow({ equipment: "Barge" });
+  await see("#alerts", /What you follow is unchanged: in `equipment`/);
+  await follow({ origin: ` ${origin}\n\n<b>Nowhere</b>` });
+  await see("#following", `origin is ${origin} or <b>Nowhere</b>`);
+  // The round's first auction takes the inputs of its group.
+  const kept = all.filter((it) => it.parameters.origin === origin || it === elsewhere || it.auction === 0);
+  assert.deepEqual(await ask("rounds/1/auctions"), kept);
+  await see("#bidding h2", new RegExp(`^${kept.length} open auctions`));
+  await follow({ origin: "" });
+  await see("#bidding h2", new RegExp(`^${all.length} open auctions`));
+});

@@ -150,9 +150,11 @@ export class Bidding {
     return round === this.#window.round && stage === this.#window.stage;
   }
 
-  async follow({ cluster, window, last_round: lastRound, bids_revision: revision }) {
+  async follow({ cluster, window, last_round: lastRound, bids_revision: revision, following_revision: followed }) {
     if (!window && lastRound !== null) return this.#retire();
     if (!window) return;
+    // The list that is on its way may be of what was followed before.
+    if (!this.#isListing && (await this.#search.following.catchUp(followed))) this.#relistAt = 0;
     const wasConnected = this.#isConnected;
     this.#isConnected = cluster === "connected";
     if (this.#isConnected !== wasConnected) this.#draw();
@@ -212,7 +214,8 @@ export class Bidding {
     this.#isListing = false;
     if (!auctions || round !== this.#window.round) return;
     if (auctions.length > 0 && this.#isConnected) this.#relistAt = performance.now() + RELIST_MS;
-    if (auctions.length === this.#auctions?.length) return;
+    const isShown = (it, place) => it.auction === this.#auctions[place].auction;
+    if (auctions.length === this.#auctions?.length && auctions.every(isShown)) return;
     this.#auctions = auctions;
     this.#search.limits.offer(auctions);
     this.#openGroups();

@@ -4,6 +4,7 @@
 /** @import { Listing } from "./parts.js" */
 
 import { announce } from "./failures.js";
+import { Following } from "./following.js";
 import { LimitControls, covers } from "./limits.js";
 import { count, fill, make, show } from "./parts.js";
 import { prefer, preferences, recall, remember } from "./preferences.js";
@@ -28,6 +29,7 @@ export class Search {
     const { program, listing, onStanding } = options;
     this.#options = options;
     this.limits = new LimitControls(program, () => this.#change());
+    this.following = new Following(program);
     listing.onView = () => this.#note();
     /** @type {HTMLInputElement} */
     const name = make("input.writes", {
@@ -46,7 +48,8 @@ export class Search {
     const keeping = make("form.row", { onsubmit }, this.#kept, clear, name, make("button.writes", "Keep"), standing);
     // A phone has no room for them above the first row.
     const open = matchMedia("(min-width: 700px)").matches;
-    this.element = make("details.search", { open }, this.#summary, make("div.stack", this.limits.element, keeping));
+    const content = make("div.stack", this.limits.element, keeping, this.following.element);
+    this.element = make("details.search", { open }, this.#summary, content);
     this.element.hidden = Object.keys(program.parameters.properties).length === 0;
     this.#set(recall("search") ?? { limits: {} });
     this.#note();

@@ -83,6 +83,10 @@ impl Archive {
         self.folder.join("standing-bids.json")
     }
 
+    pub fn following_file(&self) -> PathBuf {
+        self.folder.join("following.json")
+    }
+
     /// It is there once the owner has accepted the rule's next version, and has its name.
     pub fn successor_file(&self) -> PathBuf {
         self.folder.join("successor.json")

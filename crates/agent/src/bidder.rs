@@ -5,7 +5,9 @@ use crate::{
     archive::Archive,
     arrivals::Arrivals,
     awards::{AWARDS_FOLDER, Awards},
-    files, page,
+    files,
+    following::Following,
+    page,
     postings::PostingCache,
     problem::Problem,
     program::Description,
@@ -21,11 +23,7 @@ use bulkhead_client::{Client, Config, Error, Event, Focus, Listing};
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Instant, Window};
-use bulkhead_protocol::{
-    bidder::{Calendar, Interest},
-    ledger::OPEN_ROUNDS,
-    timing,
-};
+use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS, timing};
 use futures::{FutureExt, future::BoxFuture};
 use std::{
     convert::Infallible,
@@ -86,6 +84,7 @@ pub struct Bidder {
     pub awaited: watch::Sender<Window>,
     pub version: Version,
     pub standing: StandingBids,
+    pub following: Following,
     /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
     pub signing: RwLock<()>,
     pub posting_cache: PostingCache,
@@ -176,6 +175,7 @@ impl AgentContext {
         let subject = client.clone();
         let description = host.compute(move || Description::of(&subject)).await?;
         let standing = StandingBids::open(archive.standing_bids_file())?;
+        let following = Following::open(archive.following_file(), &client)?;
         let start = results::Start::find(&client, &archive).await?;
         let bidder = Arc::new(Bidder {
             host,
@@ -188,6 +188,7 @@ impl AgentContext {
             awaited: watch::Sender::new(start.awaited),
             version,
             standing,
+            following,
             signing: RwLock::default(),
             posting_cache: PostingCache::default(),
         });
@@ -357,9 +358,9 @@ impl Bidder {
         }
     }
 
-    /// All of an open round's auctions, as the operators list them now.
+    /// An open round's followed auctions, as the operators list them now.
     pub async fn listing(&self, round: u64) -> Result<Listing, Problem> {
-        let listing = self.client.auctions(round, Interest::All);
+        let listing = self.client.followed_auctions(round);
         let listing = self.host.timeout(TIMEOUT, listing).await;
         listing.ok_or_else(Problem::unreachable)
     }

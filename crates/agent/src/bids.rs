@@ -219,12 +219,15 @@ impl Bidder {
         self.check_admitted()?;
         self.check_open(self.window_of(round, input)).await?;
         let auctions = orders::auctions_of(&rows);
-        // A group's first auction may be one that this agent has not seen yet.
-        let listing = if self.interface().inputs[usize::from(input)].of_group {
-            self.listing_with_postings(round).await?
-        } else {
-            self.listed_among(round, &auctions).await?
-        };
+        let is_of_group = self.interface().inputs[usize::from(input)].of_group;
+        if is_of_group {
+            self.listing_with_postings(round).await?;
+        }
+        let mut listing = self.listed_among(round, &auctions).await?;
+        // A group's first auction may be any earlier one, which this agent need not follow.
+        if is_of_group && let Some((&last, _)) = listing.last_key_value() {
+            listing = self.listed_among(round, &Vec::from_iter(0..=last)).await?;
+        }
         orders::check(rows, self.interface(), input, self.client.party(), &listing)
     }
 

@@ -18,6 +18,7 @@ mod colleagues;
 mod connections;
 mod digits;
 mod files;
+mod following;
 mod guard;
 mod orders;
 mod page;

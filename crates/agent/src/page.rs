@@ -35,6 +35,7 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("colleagues.js"),
     page_file!("failures.js"),
     page_file!("fields.js"),
+    page_file!("following.js"),
     page_file!("limits.js"),
     page_file!("main.js"),
     page_file!("outliers.js"),

@@ -124,6 +124,7 @@ fn api(context: Arc<AgentContext>) -> Router {
         .routes(routes!(proofs::prove_award))
         .routes(routes!(proofs::prove_bids))
         .merge(standing::routes())
+        .merge(crate::following::routes())
         .merge(preferences::routes())
         .merge(awards::routes())
         .merge(successor::routes())

@@ -27,6 +27,8 @@ pub struct Status {
     /// Changes whenever the status of some bid may have, and when a link to an operator is new. News of
     /// another folder's bid can be lost, so only a list shows which bids stand.
     bids_revision: u64,
+    /// Changes whenever the party follows other auctions.
+    following_revision: u64,
     /// The id of the latest award, or 0.
     latest_award: u64,
     /// The version of the rule under which the agent bids. Null until the operators have answered.
@@ -101,6 +103,7 @@ impl AgentContext {
                 .and_then(|bidder| bidder.awaited.borrow().previous(bidder.stages()))
                 .map(|Window { round, stage, .. }| PastWindow { round, stage }),
             bids_revision: self.bids_revision.load(Relaxed),
+            following_revision: bidder.map_or(0, |bidder| bidder.following.revision()),
             latest_award: self.awards.latest(),
             deployment: bidder.map(|bidder| bidder.description.deployment.clone()),
             successor: bidder

@@ -13,6 +13,7 @@ use bulkhead_host::{Fetch, Fetcher, Overlap};
 use bulkhead_primitives::{AuctionId, Committee, Digest, OperatorId, SeedEpoch};
 use bulkhead_protocol::{
     bidder::{Interest, Listed, Reply, Request, Selection, selection_digest},
+    filter::Filter,
     input_schema::SenderRole,
     limits::Quota,
     page::listing_page_length,
@@ -45,8 +46,8 @@ pub(crate) struct Known {
     epoch: SeedEpoch,
     strict_quota: Option<Quota>,
     auctions: Listing,
-    /// For `All` and `NamingMe`: every such auction below this number is here.
-    searched: BTreeMap<Interest, AuctionId>,
+    /// By the hash of an interest and a filter: every such auction below this number is here.
+    searched: BTreeMap<Digest, AuctionId>,
 }
 
 impl Client {
@@ -98,28 +99,41 @@ impl Client {
     /// Fetches those of the first `listed` auctions that are of interest, unless it has done so
     /// before.
     pub(crate) async fn search(&self, round: u64, which: &Interest, listed: u32) {
+        self.search_by(round, which, &Filter::default(), listed)
+            .await;
+    }
+
+    /// The same, for only those that a filter admits.
+    pub(crate) async fn search_by(
+        &self,
+        round: u64,
+        which: &Interest,
+        filter: &Filter,
+        listed: u32,
+    ) {
+        let search = Digest::of("search", &(which, filter));
         let searched = match self.0.listings.lock().get(&round) {
-            Some(known) => known.searched.get(which).copied(),
+            Some(known) => known.searched.get(&search).copied(),
             None => None,
         };
-        let page_length = listing_page_length(&self.program().form);
         let mut from = searched.unwrap_or(0);
         while from < listed {
-            let page = self
-                .select(Selection {
-                    round,
-                    which: which.clone(),
-                    range: from..listed,
-                })
-                .await;
+            let selection = Selection {
+                round,
+                which: which.clone(),
+                filter: filter.clone(),
+                range: from..listed,
+            };
+            let length = selection.length(&self.program().form);
+            let page = self.select(selection).await;
             // Only a full page can have another after it.
             from = match page.last() {
-                Some((last, _)) if page.len() == page_length => last + 1,
+                Some((last, _)) if page.len() >= length => last + 1,
                 _ => listed,
             };
             if let Some(known) = self.0.listings.lock().get_mut(&round) {
                 known.keep(page);
-                known.searched.insert(which.clone(), from);
+                known.searched.insert(search, from);
             }
         }
     }
@@ -206,6 +220,7 @@ impl Client {
                 .select(Selection {
                     round,
                     which: Interest::These(some.to_vec()),
+                    filter: Filter::default(),
                     range: 0..listed,
                 })
                 .await;

@@ -2,7 +2,12 @@
 
 use crate::Client;
 use bulkhead_primitives::{Time, Window};
-use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS, page::listing_page_length};
+use bulkhead_protocol::{
+    bidder::{Calendar, Interest},
+    filter::Filter,
+    ledger::OPEN_ROUNDS,
+    page::listing_page_length,
+};
 use rand::RngExt;
 use std::{convert::Infallible, time::Duration};
 
@@ -79,13 +84,18 @@ impl Client {
         self.recover_round(open).await;
     }
 
-    /// Fetches the auctions that this party can bid in. A long listing is worth that only to one
-    /// that is bidding.
+    /// Fetches the followed auctions that this party can bid in. A long listing is worth that only
+    /// to one that is bidding.
     async fn fetch_ahead(&self, round: u64) {
         let listed = self.count_auctions(round).await;
         let is_short = listed as usize <= listing_page_length(&self.program().form);
         if is_short || self.has_bid_since(round.saturating_sub(OPEN_ROUNDS)) {
-            self.search(round, &self.interest(), listed).await;
+            let interest = self.interest();
+            let mut filter = Filter::default();
+            if interest == Interest::All {
+                filter = self.0.followed.lock().clone();
+            }
+            self.search_by(round, &interest, &filter, listed).await;
         }
     }
 }

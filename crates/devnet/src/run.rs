@@ -30,6 +30,7 @@ use std::{
     ffi::OsString,
     fs,
     net::Ipv4Addr,
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -50,6 +51,8 @@ pub struct Run {
     pub singly: bool,
     /// See [`Play::chooses_versions`].
     pub chooses_versions: bool,
+    /// See [`Play::follows_by`].
+    pub follows_by: Option<Range<usize>>,
     /// See [`Play::posted`].
     pub posted: bool,
     /// How many other processes play the parties. See [`crate::staffing`].
@@ -335,6 +338,7 @@ impl Run {
             window: self.window,
             singly: self.singly,
             chooses_versions: self.chooses_versions,
+            follows_by: self.follows_by.clone(),
             posted: self.posted,
             clients_max: clients_max(open_file_limit(), scene.admin.committee().size()),
             players: self.hiring(director, scratch),

@@ -9,13 +9,15 @@ use crate::{
     appeal::{Appeal, Ruling},
     close::Moves,
     facts_appeal::{FactsAppeal, FactsRuling},
+    filter::Filter,
     genesis::Genesis,
     incarnation::{NewIncarnation, Scope},
+    input_schema::InputSchema,
     ledger::{Deployment, OPEN_ROUNDS},
     limits::Quota,
     log,
     motion::{Program, Schedule, Successor},
-    page::PieceName,
+    page::{PieceName, listing_page_length},
     posting::Posted,
     receipt::Receipt,
     record::Piece,
@@ -172,7 +174,7 @@ impl Interest {
 /// An auction's number, and its parameters.
 pub type Listed = (AuctionId, Vec<u64>);
 
-/// The first [page](crate::page::listing_page_length) of the auctions of interest in a range of a
+/// The first [page](Self::length) of the auctions of interest in a range of a
 /// round's listing.
 ///
 /// A listing only grows, and an operator answers only once it has the whole range. So all honest
@@ -181,10 +183,22 @@ pub type Listed = (AuctionId, Vec<u64>);
 pub struct Selection {
     pub round: u64,
     pub which: Interest,
+    /// Unless it admits all, the page also has the first auction of each selected one's group.
+    pub filter: Filter,
     pub range: Range<AuctionId>,
 }
 
 impl Selection {
+    /// How many auctions it selects at most. Only a page of so many can have another after it.
+    pub fn length(&self, form: &InputSchema) -> usize {
+        let page_length = listing_page_length(form);
+        if self.filter.admits_all() {
+            page_length
+        } else {
+            page_length / 2
+        }
+    }
+
     /// Stands for it in a reply.
     pub fn name(&self) -> Digest {
         Digest::of("selection", self)

@@ -25,6 +25,7 @@ pub mod draws;
 pub mod erasure;
 pub mod facts_appeal;
 pub mod feed;
+pub mod filter;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
 pub mod folder;

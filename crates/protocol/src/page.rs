@@ -89,7 +89,7 @@ pub fn piece_count(size_bytes: u64) -> u64 {
 pub fn listing_page_length(form: &InputSchema) -> usize {
     // An auction's number, the count of its words, and each word take at most ten bytes.
     let entry_bytes = 10 * (2 + form.parameters);
-    (PAGE_BYTES as usize / entry_bytes).max(1)
+    (PAGE_BYTES as usize / entry_bytes).max(2)
 }
 
 /// The page that follows the sheet `after`, and whether it is the last. Sheets go in the order of

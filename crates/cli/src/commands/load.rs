@@ -1,3 +1,4 @@
+use super::run::{Habits, warn_of_turns};
 use crate::{
     access,
     deployment::Compilation,
@@ -84,11 +85,8 @@ pub struct Arguments {
     // a pause of 2 s. Turn it on to stress the intake (journal 63).
     #[arg(long)]
     singly: bool,
-    /// Have each client choose its versions, as an agent does. The workload's give only the order
-    // It gains the real cost of reservations and rule V5. It is off because a workload may repeat or
-    // reorder versions on purpose. Turn it on to measure a cluster (journal 920).
-    #[arg(long)]
-    choose_versions: bool,
+    #[command(flatten)]
+    habits: Habits,
     /// Have each auction posted by its shipper in the round before, and not listed by the
     /// administrators
     #[arg(long)]
@@ -123,7 +121,7 @@ fn hiring(slice: &Slice, cluster: &Cluster, folder: &Path) -> Result<Option<Hiri
     let count = match demand.staff(open_file_limit()) {
         Ok(staff) => staff.players,
         Err(shortage) => {
-            super::run::warn_of_turns(&shortage);
+            warn_of_turns(&shortage);
             0
         }
     };
@@ -168,6 +166,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         if_undeclared,
     )?;
     let rule = arguments.compilation.compile_file(&arguments.file)?;
+    let follows_by = arguments.habits.follows_by(rule.interface())?;
     let whole = Tidewater {
         rounds,
         auctions,
@@ -214,7 +213,8 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         engine: rule.engine,
         window: Some(arguments.window),
         singly: arguments.singly,
-        chooses_versions: arguments.choose_versions,
+        chooses_versions: arguments.habits.choose_versions,
+        follows_by,
         posted: arguments.posted,
         timeout: arguments.timeout,
         listener: Arc::new(|happening| match happening {

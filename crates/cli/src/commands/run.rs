@@ -6,17 +6,19 @@ use crate::{
     tables,
     values::seconds,
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bulkhead_devnet::{
     local::{self, Launcher, QUIC_ADDRESS},
     run::{Director, Finished, Run, Venue},
     staffing::{Demand, Staff, Workers},
 };
 use bulkhead_host::{open_file_limit, raise_open_file_limit};
+use bulkhead_language::interface::Interface;
 use bulkhead_protocol::{genesis::Cluster, operator::Policy};
 use bulkhead_workload::Workload;
 use std::{
     net::Ipv4Addr,
+    ops::Range,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -65,11 +67,8 @@ pub struct Options {
     // a pause of 2 s. Turn it on to stress the intake (journal 63).
     #[arg(long)]
     pub singly: bool,
-    /// Have each client choose its versions, as an agent does. The workload's give only the order
-    // It gains the real cost of reservations and rule V5. It is off because a workload may repeat or
-    // reorder versions on purpose. Turn it on to measure a cluster (journal 920).
-    #[arg(long)]
-    pub choose_versions: bool,
+    #[command(flatten)]
+    pub habits: Habits,
     /// Have each auction posted by its party in the round before, and not listed by the
     /// administrators. The outputs then count rounds from 1, and number auctions as the cluster did
     #[arg(long)]
@@ -92,6 +91,34 @@ pub struct Options {
     pub compilation: Compilation,
     #[command(flatten)]
     check: Check,
+}
+
+// How the parties of a `run` or a `load` behave.
+#[derive(Debug, clap::Args)]
+pub struct Habits {
+    /// Have each client choose its versions, as an agent does. The workload's give only the order
+    // It gains the real cost of reservations and rule V5. It is off because a workload may repeat or
+    // reorder versions on purpose. Turn it on to measure a cluster (journal 920).
+    #[arg(long)]
+    pub choose_versions: bool,
+    /// Have each party follow only the values of this parameter that its own auctions have
+    // It gains a national market's carriers, who do not each fetch 50,000 loads. It is off because no
+    // parameter suits every rule. Turn it on with thousands of carriers (journal 921).
+    #[arg(long, value_name = "PARAMETER")]
+    follow: Option<String>,
+}
+
+impl Habits {
+    pub fn follows_by(&self, interface: &Interface) -> Result<Option<Range<usize>>> {
+        let Some(name) = &self.follow else {
+            return Ok(None);
+        };
+        let found = interface
+            .parameter_words()
+            .find(|(field, _)| field.name == *name);
+        let (_, words) = found.with_context(|| format!("the rule has no parameter `{name}`"))?;
+        Ok(Some(words))
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -182,7 +209,8 @@ impl Options {
             venue,
             window: self.window,
             singly: self.singly,
-            chooses_versions: self.choose_versions,
+            chooses_versions: self.habits.choose_versions,
+            follows_by: self.habits.follows_by(rule.interface())?,
             posted: self.posted,
             players: staff.players,
             launcher,

@@ -124,6 +124,7 @@ fn run_on_cluster(case: &Case, rule: &Rule, compilation: &Compilation) -> Result
         window: None,
         singly: false,
         chooses_versions: false,
+        follows_by: None,
         posted: false,
         players: 0,
         launcher: local::launcher(&std::env::current_exe()?),

@@ -13,7 +13,11 @@ use anyhow::{Context, Result};
 use bulkhead_client::{Client, Focus};
 use bulkhead_host::Task;
 use bulkhead_primitives::{AuctionId, DeploymentId, Party, SecretKey, Time, Window};
-use bulkhead_protocol::{bidder::Interest, motion::Schedule};
+use bulkhead_protocol::{
+    bidder::Interest,
+    filter::{Condition, Filter, VALUES_MAX},
+    motion::Schedule,
+};
 use bulkhead_workload::{Listing, Row};
 use futures::{
     FutureExt, Stream, StreamExt, TryStreamExt,
@@ -25,6 +29,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -68,6 +73,19 @@ struct Hand {
     /// Where it bids, rising.
     auctions: Vec<AuctionId>,
     focus: Focus,
+}
+
+impl Hand {
+    fn filter(&self, words: &Range<usize>, market: &BTreeMap<AuctionId, Vec<u64>>) -> Filter {
+        let value_of = |auction| market[auction][words.clone()].to_vec();
+        let values = BTreeSet::from_iter(self.auctions.iter().map(value_of));
+        let mut filter = Filter::default();
+        if values.len() <= VALUES_MAX {
+            let words = words.clone();
+            filter.conditions.push(Condition { words, values });
+        }
+        filter
+    }
 }
 
 impl Crowd {
@@ -138,11 +156,23 @@ impl Crowd {
         if self.play.posted {
             self.play.tell(Happening::Listed(dealt.auctions.clone()));
         }
+        let mut market = BTreeMap::new();
+        if self.play.follows_by.is_some() {
+            for listing in self.script.market(round - self.play.first_round()) {
+                market.insert(
+                    dealt.numbering.number_of(listing.auction),
+                    listing.parameters,
+                );
+            }
+        }
         let mut tasks = Vec::new();
         for (member, hand) in self.members.iter().zip(&dealt.hands) {
             let Some(client) = member.resident().cloned() else {
                 continue;
             };
+            if let Some(words) = &self.play.follows_by {
+                client.follow(hand.filter(words, &market));
+            }
             let auctions = hand.auctions.clone();
             tasks.push(
                 host.spawn(async move { while !client.get_ready(round, &auctions).await {} }),

@@ -39,6 +39,7 @@ use futures::StreamExt;
 use players::Players;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -62,6 +63,9 @@ pub struct Play {
     pub singly: bool,
     /// Has each client choose its versions, as an agent does. The script's then give only the order.
     pub chooses_versions: bool,
+    /// A parameter's words. Each party follows only the values that its own auctions have there,
+    /// unless those are too many.
+    pub follows_by: Option<Range<usize>>,
     /// Has the auctions posted by their parties, and not listed by the administrators. Each round
     /// of the script is then played one round later, under the numbers that the ledger gives.
     pub posted: bool,

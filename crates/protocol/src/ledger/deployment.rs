@@ -294,10 +294,14 @@ impl Deployment {
     /// A sheet may ask this of every auction, before its signature or its quota is checked. So it
     /// must not search the listing.
     pub fn is_first_of_group(&self, round: u64, auction: AuctionId) -> bool {
-        let parameters = self.auctions(round).get(auction as usize);
-        let key = parameters.and_then(|words| self.program.form.group_of(words));
-        let first = key.and_then(|key| self.groups.get(&round)?.get(&key));
-        first == Some(&auction)
+        self.first_of_group(round, auction) == Some(auction)
+    }
+
+    /// `None` if the auction is not listed, or the program has no groups.
+    pub fn first_of_group(&self, round: u64, auction: AuctionId) -> Option<AuctionId> {
+        let parameters = self.auctions(round).get(auction as usize)?;
+        let key = self.program.form.group_of(parameters)?;
+        self.groups.get(&round)?.get(&key).copied()
     }
 
     /// How many auctions a round may list. They fall into the shards in turn.

@@ -3,16 +3,13 @@
 use super::Account;
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::{
-    bidder::{Interest, Listed, PostedPage, Reply, Selection},
+    bidder::{Listed, PostedPage, Reply},
     ledger::{Deployment, WindowState},
     page::listing_page_length,
     posting::REPLY_POSTINGS_MAX,
 };
 
-/// What copying and hashing one selected auction costs, reckoned in bytes.
-const AUCTION_BYTES: usize = 8;
-
-fn stand(deployment: &Deployment, round: u64) -> WindowState {
+pub fn stand(deployment: &Deployment, round: u64) -> WindowState {
     deployment.stand(Window {
         deployment: deployment.id,
         round,
@@ -46,50 +43,6 @@ pub fn by_number(
         listed: listing.len() as u32,
         auctions,
     })
-}
-
-/// `None` until this operator has the whole range. Of a round that is forgotten, nothing is
-/// selected.
-pub fn select(
-    deployment: &Deployment,
-    selection: &Selection,
-    asker: &Account,
-) -> Option<Vec<Listed>> {
-    let Selection {
-        round,
-        which,
-        range,
-    } = selection;
-    let listing = deployment.auctions(*round);
-    if listing.is_empty() && stand(deployment, *round) == WindowState::Forgotten {
-        return Some(Vec::new());
-    }
-    let listing = listing.get(..range.end as usize)?;
-    let form = &deployment.program.form;
-    let page_length = listing_page_length(form);
-
-    let mut page = Vec::new();
-    if let Interest::These(wanted) = which {
-        page = look_up(listing, wanted, page_length);
-        page.retain(|(auction, _)| range.contains(auction));
-    } else {
-        let mut searched = 0;
-        for auction in range.clone() {
-            if page.len() == page_length {
-                break;
-            }
-            searched += 1;
-            let parameters = &listing[auction as usize];
-            if *which == Interest::All || form.parties(parameters).any(|party| party == asker.party)
-            {
-                page.push((auction, parameters.clone()));
-            }
-        }
-        // Looking through the listing is work, however little it finds.
-        asker.charge(searched);
-    }
-    asker.charge(page.len() * (1 + form.parameters) * AUCTION_BYTES);
-    Some(page)
 }
 
 /// What became of the asker's postings for a round. `None` until they are listed.

@@ -11,6 +11,7 @@ mod delivery;
 mod listing;
 mod log;
 mod relay;
+mod selections;
 mod subscription;
 mod watches;
 
@@ -45,6 +46,7 @@ struct Gateway {
     siblings: relay::Siblings,
     log_questions: log::LogQuestions,
     delivery: delivery::Delivery,
+    selections: Mutex<selections::Selections>,
 }
 
 impl Gateway {
@@ -74,6 +76,7 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
         siblings: Default::default(),
         log_questions: Default::default(),
         delivery: Default::default(),
+        selections: Mutex::default(),
     });
     let worker = &gateway.worker;
     let _announcing = worker.host.spawn(subscription::announce(gateway.clone()));

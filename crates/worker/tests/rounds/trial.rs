@@ -196,6 +196,7 @@ impl Site {
             window: Some(self.trial.period),
             singly: false,
             chooses_versions: false,
+            follows_by: None,
             clients_max: usize::MAX,
             players: None,
             posted: false,
