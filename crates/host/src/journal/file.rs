@@ -5,11 +5,11 @@
 //! records are durable. It reaches the medium later, so it may say too little, and never too much.
 //! What lies beyond that length may be torn, and is cut. What lies within it must be whole.
 
-use crate::backend::{Attempt, Disk, File};
+use crate::backend::{Attempt, Disk, File, FileStep};
 use bytes::Bytes;
 use commonware_cryptography::Crc32;
 use parking_lot::Mutex;
-use std::{io, ops::Range, sync::Arc};
+use std::{io, mem, ops::Range, sync::Arc};
 
 const PAGE_BYTES: usize = 4096;
 /// The rest of a page is two slots, each with a length of 2 bytes and the checksum of so many.
@@ -31,12 +31,16 @@ pub enum Tail {
     Synced,
 }
 
+/// The library's steps that have yet to be taken. `None` while it takes each at once.
+type Deferred = Arc<Mutex<Option<Vec<FileStep>>>>;
+
 pub struct JournalFile {
     file: Arc<dyn File>,
     /// As it was opened.
     length: u64,
     /// The length of the records that each of the header's slots says are synced.
     slots: [Option<u64>; 2],
+    deferred: Deferred,
 }
 
 impl JournalFile {
@@ -49,6 +53,7 @@ impl JournalFile {
             file,
             length,
             slots: HEADER_SLOT_OFFSETS.map(|offset| decode_slot(&header[offset..])),
+            deferred: Deferred::default(),
         })
     }
 
@@ -172,22 +177,37 @@ impl JournalFile {
             self.length = HEADER_BYTES;
             self.slots = [Some(0); 2];
         }
-        let pages = Arc::new(Pages(self.file.clone()));
+        let pages = Arc::new(Pages {
+            file: self.file.clone(),
+            deferred: self.deferred.clone(),
+        });
         let unopened = Some((pages as Arc<dyn File>, self.length - HEADER_BYTES));
         Ok(Arc::new(PagesFolder(Mutex::new(unopened))))
     }
 
-    /// Records of this length are durable. It costs no flush: the next sync takes it along, or the
-    /// kernel writes it in its own time.
+    /// From now until [`Self::note_synced`], the library's writes and syncs are only listed.
+    pub fn defer(&self) {
+        *self.deferred.lock() = Some(Vec::new());
+    }
+
+    /// Takes the steps that were deferred, after which records of this length are durable. To say so in
+    /// the header costs no flush: the next sync takes it along, or the kernel writes it in its own time.
     pub async fn note_synced(&mut self, record_bytes: u64) -> io::Result<()> {
-        if record_bytes <= self.synced_bytes() {
+        let mut steps = self.deferred.lock().take().unwrap_or_default();
+        if record_bytes > self.synced_bytes() {
+            let older = usize::from(self.slots[1] < self.slots[0]);
+            self.slots[older] = Some(record_bytes);
+            // It comes last, or a power cut could leave a header that says too much.
+            steps.push(FileStep::Write {
+                offset: HEADER_SLOT_OFFSETS[older] as u64,
+                bytes: encode_slot(record_bytes).into(),
+                then_sync: false,
+            });
+        }
+        if steps.is_empty() {
             return Ok(());
         }
-        let older = usize::from(self.slots[1] < self.slots[0]);
-        self.slots[older] = Some(record_bytes);
-        let offset = HEADER_SLOT_OFFSETS[older] as u64;
-        let slot = encode_slot(record_bytes);
-        self.file.write(offset, slot.into(), false).await
+        self.file.take_steps(steps).await
     }
 }
 
@@ -240,22 +260,54 @@ impl Disk for PagesFolder {
 }
 
 /// The file without its header.
-struct Pages(Arc<dyn File>);
+struct Pages {
+    file: Arc<dyn File>,
+    deferred: Deferred,
+}
+
+impl Pages {
+    fn take_or_defer(&self, step: FileStep) -> Attempt<'_, ()> {
+        if let Some(deferred) = &mut *self.deferred.lock() {
+            deferred.push(step);
+            return Box::pin(async { Ok(()) });
+        }
+        self.file.take_steps(vec![step])
+    }
+
+    /// For a call that must not overtake them.
+    async fn take_deferred_steps(&self) -> io::Result<()> {
+        let steps = self.deferred.lock().as_mut().map(mem::take);
+        match steps {
+            Some(steps) => self.file.take_steps(steps).await,
+            None => Ok(()),
+        }
+    }
+}
 
 impl File for Pages {
     fn read(&self, offset: u64, length: usize) -> Attempt<'_, Vec<u8>> {
-        self.0.read(HEADER_BYTES + offset, length)
+        Box::pin(async move {
+            self.take_deferred_steps().await?;
+            self.file.read(HEADER_BYTES + offset, length).await
+        })
     }
 
     fn write(&self, offset: u64, bytes: Bytes, then_sync: bool) -> Attempt<'_, ()> {
-        self.0.write(HEADER_BYTES + offset, bytes, then_sync)
+        self.take_or_defer(FileStep::Write {
+            offset: HEADER_BYTES + offset,
+            bytes,
+            then_sync,
+        })
     }
 
     fn resize(&self, length: u64) -> Attempt<'_, ()> {
-        self.0.resize(HEADER_BYTES + length)
+        Box::pin(async move {
+            self.take_deferred_steps().await?;
+            self.file.resize(HEADER_BYTES + length).await
+        })
     }
 
     fn sync(&self) -> Attempt<'_, ()> {
-        self.0.sync()
+        self.take_or_defer(FileStep::Sync)
     }
 }

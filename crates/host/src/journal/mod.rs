@@ -367,6 +367,8 @@ impl Journal {
             }
             (records, _, _) = records.append(SECTION, &record).await.map_err(failed)?;
         }
+        // The last pages, their flush and the header then go to the disk's thread together.
+        file.defer();
         let records = records.sync_all().await.map_err(failed)?;
         note_synced(&self.name, &mut file, &records).await?;
         // Only now, so that the witness never counts what a failed sync has left.
