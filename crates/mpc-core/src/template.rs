@@ -26,6 +26,9 @@ enum Kind {
     Join { stretches: u8 },
     Carry { stretches: u8 },
     Keep { flags: u8 },
+    Outer { flags: u8 },
+    Spread { digit: u8, bits: u8 },
+    Counter,
 }
 
 impl Template {
@@ -37,8 +40,13 @@ impl Template {
     pub const KEEP_FLAGS_MAX: usize = 3;
     /// How many bits one [`keep`](Self::keep) gate takes.
     pub const KEEP_BITS: usize = 8;
+    /// How many flags an [`outer`](Self::outer) gate can take.
+    pub const OUTER_FLAGS: [usize; 2] = [3, 7];
+    /// The widest digit of a [`spread`](Self::spread) gate, and how many bits it can take.
+    pub const DIGIT_BITS_MAX: usize = 5;
+    pub const SPREAD_BITS: [usize; 4] = [2, 3, 4, 7];
     /// No template has more inputs.
-    pub const INPUTS_MAX: usize = 2 * Self::FAN_IN_MAX - 1;
+    pub const INPUTS_MAX: usize = Self::FAN_IN_MAX + Self::KEEP_BITS;
 
     /// Takes k bits, and gives their elementary symmetric polynomials e₂ to eₖ. The last is their
     /// AND, and e₂ and e₄ are the higher bits of their count.
@@ -73,6 +81,25 @@ impl Template {
         Self::listed(Kind::Keep { flags: flags as u8 })
     }
 
+    /// Takes some flags and then [`Self::KEEP_BITS`] bits, and gives each flag times each bit, flag
+    /// by flag.
+    pub fn outer(flags: usize) -> Self {
+        Self::listed(Kind::Outer { flags: flags as u8 })
+    }
+
+    /// Takes the bits of a digit and then some more bits. For each set of the digit's bits but the
+    /// empty one, in the order of counting, it gives their product times each of the others.
+    pub fn spread(digit: usize, bits: usize) -> Self {
+        Self::listed(Kind::Spread {
+            digit: digit as u8,
+            bits: bits as u8,
+        })
+    }
+
+    /// What is not linear in a 7:3 counter. It takes x₁, y₁, x₂, y₂, x₃ and y₃. With pᵢ = xᵢyᵢ, it
+    /// gives p₁ + p₂ + p₃, and then p₁p₂ + p₁p₃ + p₂p₃ + p₁x₂.
+    pub const COUNTER: Self = Self(Kind::Counter);
+
     fn listed(kind: Kind) -> Self {
         Self::try_from(kind).expect("a gate is built from a template in the list")
     }
@@ -84,7 +111,14 @@ impl Template {
 
     /// Also the bits that one gate opens.
     pub fn inputs(self) -> usize {
-        self.wiring().inputs
+        usize::from(match self.0 {
+            Kind::Symmetric { bits } => bits,
+            Kind::Join { stretches } => 2 * stretches - 1,
+            Kind::Carry { stretches } => 2 * stretches - 2,
+            Kind::Keep { flags } | Kind::Outer { flags } => flags + Self::KEEP_BITS as u8,
+            Kind::Spread { digit, bits } => digit + bits,
+            Kind::Counter => 6,
+        })
     }
 
     pub fn outputs(self) -> usize {
@@ -93,7 +127,18 @@ impl Template {
 
     /// How many products are prepared for one gate.
     pub fn products(self) -> usize {
-        self.wiring().factors.len()
+        // A planner asks this millions of times, so it does not look the wiring up.
+        let sets = |of: u8| (1 << of) - usize::from(of) - 1;
+        let under = |flags: u8, bits: usize| sets(flags) + bits * ((1 << flags) - 1);
+        match self.0 {
+            Kind::Symmetric { bits } => sets(bits),
+            Kind::Join { stretches } => 2 * sets(stretches),
+            Kind::Carry { stretches } => sets(stretches) + sets(stretches - 1),
+            Kind::Keep { flags } => under(flags, Self::KEEP_BITS),
+            Kind::Outer { flags } => usize::from(flags) * Self::KEEP_BITS,
+            Kind::Spread { digit, bits } => under(digit, bits.into()),
+            Kind::Counter => 30,
+        }
     }
 
     /// What the gate means: its outputs for 64 lanes of plain bits.
@@ -116,7 +161,7 @@ impl TryFrom<Kind> for Template {
     type Error = &'static str;
 
     fn try_from(kind: Kind) -> Result<Self, Self::Error> {
-        if WIRINGS.contains_key(&kind) {
+        if kind.is_listed() {
             Ok(Self(kind))
         } else {
             Err("no such template")
@@ -137,6 +182,11 @@ static WIRINGS: LazyLock<BTreeMap<Kind, Wiring>> = LazyLock::new(|| {
     kinds.extend((2..=most).map(|stretches| Kind::Join { stretches }));
     kinds.extend((3..=most).map(|stretches| Kind::Carry { stretches }));
     kinds.extend((1..=Template::KEEP_FLAGS_MAX as u8).map(|flags| Kind::Keep { flags }));
+    kinds.extend(Template::OUTER_FLAGS.map(|flags| Template::outer(flags).0));
+    for digit in 2..=Template::DIGIT_BITS_MAX {
+        kinds.extend(Template::SPREAD_BITS.map(|bits| Template::spread(digit, bits).0));
+    }
+    kinds.push(Kind::Counter);
     kinds
         .into_iter()
         .map(|kind| (kind, Wiring::new(kind.polynomials())))
@@ -161,7 +211,28 @@ fn first(inputs: u8) -> Monomial {
     (1 << inputs) - 1
 }
 
+/// A product times each of so many inputs, which begin at `start`.
+fn times_each(product: Monomial, start: u8, inputs: u8) -> impl Iterator<Item = Polynomial> {
+    (start..start + inputs).map(move |input| vec![product | 1 << input])
+}
+
 impl Kind {
+    fn is_listed(self) -> bool {
+        let within = |size: u8, least: usize, most: usize| (least..=most).contains(&size.into());
+        match self {
+            Self::Symmetric { bits } => within(bits, 2, Template::FAN_IN_MAX),
+            Self::Join { stretches } => within(stretches, 2, Template::FAN_IN_MAX),
+            Self::Carry { stretches } => within(stretches, 3, Template::FAN_IN_MAX),
+            Self::Keep { flags } => within(flags, 1, Template::KEEP_FLAGS_MAX),
+            Self::Outer { flags } => Template::OUTER_FLAGS.contains(&flags.into()),
+            Self::Spread { digit, bits } => {
+                within(digit, 2, Template::DIGIT_BITS_MAX)
+                    && Template::SPREAD_BITS.contains(&bits.into())
+            }
+            Self::Counter => true,
+        }
+    }
+
     /// One for each output.
     fn polynomials(self) -> Vec<Polynomial> {
         let carry_change = |stretches: u8, passes: u8| -> Polynomial {
@@ -182,9 +253,19 @@ impl Kind {
                 vec![carry_change(stretches, stretches), vec![first(stretches)]]
             }
             Self::Carry { stretches } => vec![carry_change(stretches, stretches - 1)],
-            Self::Keep { flags } => (0..Template::KEEP_BITS as u8)
-                .map(|bit| vec![first(flags) | 1 << (flags + bit)])
+            Self::Keep { flags } => {
+                times_each(first(flags), flags, Template::KEEP_BITS as u8).collect()
+            }
+            Self::Outer { flags } => (0..flags)
+                .flat_map(|flag| times_each(1 << flag, flags, Template::KEEP_BITS as u8))
                 .collect(),
+            Self::Spread { digit, bits } => (1..=first(digit))
+                .flat_map(|set| times_each(set, digit, bits))
+                .collect(),
+            Self::Counter => {
+                let [p1, p2, p3, x2] = [0b11, 0b1100, 0b11_0000, 0b100];
+                vec![vec![p1, p2, p3], vec![p1 | p2, p1 | p3, p2 | p3, p1 | x2]]
+            }
         }
     }
 }
@@ -321,6 +402,27 @@ mod tests {
         assert_eq!(cost(Template::keep(1)), (9, 8));
         assert_eq!(cost(Template::keep(3)), (11, 60));
         assert!(Template::all().all(|template| template.inputs() <= Template::INPUTS_MAX));
+    }
+
+    #[test]
+    fn the_formulas_agree_with_the_wirings() {
+        for template in Template::all() {
+            let wiring = template.wiring();
+            assert_eq!(template.inputs(), wiring.inputs, "{template:?}");
+            assert_eq!(template.products(), wiring.factors.len(), "{template:?}");
+        }
+    }
+
+    #[test]
+    fn exactly_the_templates_that_have_a_wiring_can_be_decoded() {
+        let mut decoded = BTreeSet::new();
+        for word in 0..1u32 << 20 {
+            let [_, kind, first, second] = word.to_be_bytes();
+            for bytes in [&[kind][..], &[kind, first], &[kind, first, second]] {
+                decoded.extend(codec::decode::<Template>(bytes).ok());
+            }
+        }
+        assert!(decoded.into_iter().eq(Template::all()));
     }
 
     #[test]
