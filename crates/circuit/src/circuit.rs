@@ -341,6 +341,12 @@ impl Circuit {
             .map_or(0, |last| last - layers[layers.len() / 2])
     }
 
+    /// The layer after which all these wires' bits can be known.
+    pub fn all_ready(&self, wires: &[Wire]) -> u32 {
+        let layers = wires.iter().map(|wire| self.ready(wire));
+        layers.max().unwrap_or(self.now)
+    }
+
     /// The layer after which a wire's bits can be known.
     pub(crate) fn ready(&self, wire: &Wire) -> u32 {
         wire.node

@@ -1,6 +1,6 @@
 //! The cost model by which gadgets choose among their forms.
 
-use bulkhead_mpc_core::Template;
+use bulkhead_mpc_core::{Template, TripleLayout};
 
 /// Prices, all in one unit of time. They are whole numbers, so every operator makes the same
 /// choices.
@@ -74,8 +74,10 @@ impl CostModel {
 
     /// Of so many gates.
     pub fn price(self, template: Template, lanes: usize) -> u64 {
-        let one =
-            template.inputs() as u64 * Self::OPENED_BIT + template.products() as u64 * self.product;
+        // A block is made and proved whole, also where its last products serve no gate.
+        const GROUPS: u32 = TripleLayout::STANDARD.block_groups() as u32;
+        let products = GROUPS / (GROUPS / template.products() as u32);
+        let one = template.inputs() as u64 * Self::OPENED_BIT + u64::from(products) * self.product;
         one.saturating_mul(lanes as u64)
     }
 

@@ -26,8 +26,7 @@ type Job = (Arc<Node>, Gate);
 impl Circuit {
     /// Computes these wires' shares, for [`share_values`](crate::share_values) to read.
     pub async fn evaluate(&mut self, wires: &[Wire], mpc: &mut impl MpcBackend) {
-        let horizon = wires.iter().map(|wire| self.ready(wire)).max();
-        self.run(horizon.unwrap_or(self.now), mpc).await;
+        self.run(self.all_ready(wires), mpc).await;
     }
 
     /// Reveals these wires to every operator, and returns them as public wires.

@@ -140,12 +140,12 @@ proptest! {
     // With a fixed seed, a bug that these cases catch once they catch in every run.
     #![proptest_config(ProptestConfig {
         rng_seed: RngSeed::Fixed(0),
-        ..ProptestConfig::with_cases(8_000)
+        ..ProptestConfig::with_cases(12_000)
     })]
 
     /// As in `if flag { 250 } else { 365 }`, one wire stands in many places, with either sign.
     #[test]
-    fn gadgets_are_right_when_their_gates_fold(bits in operands(), shape in shapes(), operation in 0..8) {
+    fn gadgets_are_right_when_their_gates_fold(bits in operands(), shape in shapes(), operation in 0..12) {
         let mut circuit = Circuit::new(shape);
         let sources = sources(&mut circuit);
         let [x, y] = bits.map(|bits| number(&sources, &bits));
@@ -159,6 +159,17 @@ proptest! {
             4 => (circuit.saturating_subtract(&x, &y, false), u64::saturating_sub),
             5 => (vec![circuit.equal(&x, &y)], |x, y| (x == y).into()),
             6 => (vec![circuit.exactly(&x, 3).remove(2)], |x, _| (x.count_ones() == 2).into()),
+            7 => (vec![circuit.exactly(&x, 2).remove(1)], |x, _| (x.count_ones() == 1).into()),
+            8 => {
+                let seven = resize(&x, 7, false);
+                let pairs = [1, 3, 5].map(|at| [seven[at].clone(), seven[at + 1].clone()]);
+                (circuit.count_seven(&seven[0], &pairs).into(), |x, _| u64::from((x & 127).count_ones() / 2))
+            }
+            9 => {
+                let spread = circuit.spread(&resize(&x, 4, false), &y);
+                (circuit.below_each_value(spread).remove(10), |x, y| if x & 15 <= 10 { y } else { 0 })
+            }
+            10 => (circuit.keep_each(&resize(&x, 11, false), &y).remove(5), |x, y| (x >> 5 & 1) * y),
             _ => {
                 let less = circuit.less(&x, &y, &Wire::ZERO);
                 (circuit.select(&less, &x, &y), u64::min)

@@ -6,6 +6,7 @@
 //! through one costs one. So the last carry of n columns, pushed through k stretches, takes 2n - k
 //! ANDs: each layer saved costs one AND.
 
+use super::skewed_carry::Network;
 use crate::{Circuit, Cost, Wire};
 use bulkhead_mpc_core::Template;
 
@@ -34,6 +35,12 @@ struct Ripple {
     last_arrival: u32,
     /// The layer after which the last carry is ready.
     done: u32,
+}
+
+/// How the carries of an addition may be found sooner than by rippling.
+enum Shortcut {
+    Radix(usize),
+    Skewed(Network),
 }
 
 impl Circuit {
@@ -77,8 +84,13 @@ impl Circuit {
 
     /// The carry that enters each column, and then the one that leaves the last.
     pub(super) fn all_carries(&mut self, columns: Vec<Stretch>, carry: Wire) -> Vec<Wire> {
-        if let Some(radix) = self.radix_that_pays(&columns, &carry) {
-            return self.all_carries_wide(columns, carry, radix);
+        match self.shortcut_that_pays(&columns, &carry) {
+            Some(Shortcut::Radix(radix)) => return self.all_carries_wide(columns, carry, radix),
+            Some(Shortcut::Skewed(network)) => {
+                let chain = [vec![Stretch::deciding(carry)], columns].concat();
+                return self.carries_through(&network, chain);
+            }
+            None => {}
         }
         let mut carries = vec![carry];
         if self.shape.is_wide() || !self.doubling_pays(&columns, &carries[0]) {
@@ -101,8 +113,8 @@ impl Circuit {
         prefixes.into_iter().map(|prefix| prefix.carry).collect()
     }
 
-    /// The radix of the cheapest network of wide gates, unless a rippling carry is cheaper still.
-    fn radix_that_pays(&self, columns: &[Stretch], carry: &Wire) -> Option<usize> {
+    /// The cheapest network in a wide shape, unless a rippling carry is cheaper still.
+    fn shortcut_that_pays(&self, columns: &[Stretch], carry: &Wire) -> Option<Shortcut> {
         if !self.shape.is_wide() {
             return None;
         }
@@ -119,10 +131,16 @@ impl Circuit {
             .rposition(|column| column.decides.is_shared())?;
         let width = top + 1;
         let (radix, cost) = self.shape.cheapest_radix(width, lanes(columns));
-        if self.shape.total(cost) >= self.shape.total(rippling) {
-            return None;
-        }
-        Some(radix)
+        let mut arrivals = vec![self.ready(carry)];
+        arrivals.extend(columns[..width].iter().map(|column| self.arrival(column)));
+        let network = Network::cheapest(self.shape, &arrivals, lanes(columns));
+        let forms = [
+            (rippling, None),
+            (cost, Some(Shortcut::Radix(radix))),
+            (network.cost, Some(Shortcut::Skewed(network))),
+        ];
+        let total = |(cost, _): &(Cost, _)| self.shape.total(*cost);
+        forms.into_iter().min_by_key(total)?.1
     }
 
     /// A rippling carry keeps pace with operands that are themselves rippling, and then costs no

@@ -187,10 +187,37 @@ impl Circuit {
             }
             return flags;
         }
-        let (front, back) = wires.split_at(wires.len() / 2);
-        let front = self.exactly(front, counts);
-        let back = self.exactly(back, counts);
-        let mut flags = vec![Wire::ZERO; counts];
+        let size = wires.len().div_ceil(wires.len().div_ceil(group));
+        let groups: Vec<_> = wires
+            .chunks(size)
+            .map(|group| self.exactly(group, counts))
+            .collect();
+        let mut flags = self.exactly_in_all(&groups);
+        if !self.shape.is_wide() || groups.len() > Template::FAN_IN_MAX {
+            return flags;
+        }
+        // None at all, or one in one group and none in the others, take one more gate each.
+        let none_in_each: Vec<_> = groups.iter().map(|group| group[0].clone()).collect();
+        flags[0] = self.all(&none_in_each);
+        flags[1] = Wire::ZERO;
+        for (place, group) in groups.iter().enumerate() {
+            let mut conditions = none_in_each.clone();
+            conditions[place] = group[1].clone();
+            let this_way = self.all(&conditions);
+            flags[1] = self.xor(&flags[1], &this_way);
+        }
+        flags
+    }
+
+    /// Joins what [`Self::exactly`] gave for each of some groups of wires.
+    fn exactly_in_all(&mut self, groups: &[Vec<Wire>]) -> Vec<Wire> {
+        if let [only] = groups {
+            return only.clone();
+        }
+        let (front, back) = groups.split_at(groups.len() / 2);
+        let front = self.exactly_in_all(front);
+        let back = self.exactly_in_all(back);
+        let mut flags = vec![Wire::ZERO; front.len()];
         for (count, flag) in flags.iter_mut().enumerate() {
             for in_front in 0..=count {
                 let this_way = self.and(&front[in_front], &back[count - in_front]);

@@ -9,11 +9,14 @@ mod add;
 mod carry;
 mod compare;
 mod conjunction;
+mod counter;
 mod digits;
 mod divide;
 mod multiply;
 mod select;
 mod shift;
+mod skewed_carry;
+mod spread;
 mod tree;
 mod wide_carry;
 
