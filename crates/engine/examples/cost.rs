@@ -7,8 +7,10 @@
 
 use anyhow::{Context, Result, anyhow};
 use bulkhead_compiler::{Network, Options, compile};
-use bulkhead_engine::{Batch, Engine};
-use bulkhead_mpc_core::{Layer, MpcBackend, Outcome, PlaintextBackend, Shares, WhichCarry};
+use bulkhead_engine::{Batch, Engine, RoundSize, STREAM_BIDS_MIN};
+use bulkhead_mpc_core::{
+    Layer, MpcBackend, Outcome, PlaintextBackend, Shares, TripleLayout, WhichCarry,
+};
 use bulkhead_primitives::{AuctionId, Digest, Party, Window};
 use bulkhead_workload::Tidewater;
 use clap::Parser;
@@ -27,6 +29,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Arguments {
     /// lane, capacity, market or tender, or another rule that takes the same bids.
     program: PathBuf,
+    #[arg(long, default_value_t = 2_000)]
+    auctions: u32,
     /// Mean bids in an auction.
     #[arg(long, default_value_t = 200)]
     bids: u32,
@@ -58,9 +62,12 @@ fn main() -> Result<()> {
         compile(&source, options).map_err(|errors| anyhow!("{errors:?}"))?,
     ));
     // One batch for each stream, here one after another.
-    let streams = u32::from(engine.streams());
+    let auctions = arguments.auctions as usize;
+    let all_bids = auctions * arguments.bids as usize;
+    let streams = engine.busy_streams(engine.streams(), STREAM_BIDS_MIN, auctions, all_bids);
+    let streams = u32::from(streams);
     let batch = |seed: u32| -> Result<Batch> {
-        let (auctions, bids) = (2_000 / streams, arguments.bids);
+        let (auctions, bids) = (arguments.auctions / streams, arguments.bids);
         let traffic = Tidewater {
             auctions,
             bids,
@@ -79,6 +86,11 @@ fn main() -> Result<()> {
     let counts: Vec<usize> = (0..batches[0].inputs.len()).map(count).collect();
     let bids = counts.iter().sum::<usize>() as f64;
 
+    let engine = engine.for_shard(RoundSize {
+        auctions,
+        bids: bids as usize,
+    });
+
     if arguments.trace {
         block_on(engine.clear(
             &batches[0],
@@ -95,14 +107,17 @@ fn main() -> Result<()> {
         .into_iter()
         .min_by_key(|cost| cost.time)
         .context("no runs")?;
-    let estimated = engine.estimate(2_000, &counts)[0].and_gates;
-    let [ands, estimated, opened] =
-        [cost.ands, estimated, cost.opened_bits].map(|count| count as f64 / bids);
+    let estimated = engine.estimate(auctions, &counts).remove(0);
+    let [ands, made, estimated_ands, opened] =
+        [cost.ands, cost.made, estimated.and_gates, cost.opened_bits]
+            .map(|count| count as f64 / bids);
     let ms = cost.time.as_secs_f64() * 1e3;
-    println!("{bids} bids\nproducts a bid | estimated | opened bits a bid | exchanges | core-ms");
     println!(
-        "{ands:14.1} | {estimated:9.1} | {opened:17.1} | {:9} | {ms:7.1}",
-        cost.exchanges
+        "{bids} bids\nproducts a bid | in blocks | estimated | opened bits a bid | exchanges | estimated | core-ms"
+    );
+    println!(
+        "{ands:14.1} | {made:9.1} | {estimated_ands:9.1} | {opened:17.1} | {:9} | {:9} | {ms:7.1}",
+        cost.exchanges, estimated.exchanges
     );
     Ok(())
 }
@@ -110,6 +125,8 @@ fn main() -> Result<()> {
 #[derive(Default)]
 struct Cost {
     ands: u64,
+    /// With the products that fill up groups and blocks.
+    made: u64,
     opened_bits: u64,
     /// Of the batch that has most.
     exchanges: u64,
@@ -123,6 +140,10 @@ fn measure(engine: &Engine, batches: &[Batch]) -> Result<Cost> {
         block_on(engine.clear(batch, &mut mpc))?;
         cost.time += start.elapsed() - mpc.spent;
         cost.ands += mpc.plain.ands;
+        for (template, groups) in mpc.plain.usage.groups() {
+            let layout = TripleLayout::STANDARD;
+            cost.made += groups * layout.block_ands() / layout.gate_groups(template) as u64;
+        }
         cost.opened_bits += mpc.plain.opened_bits;
         cost.exchanges = cost.exchanges.max(mpc.plain.exchanges);
     }

@@ -1,5 +1,9 @@
 //! One scalar in each of many lanes.
 
+mod early;
+
+pub use early::Early;
+
 use crate::Error;
 use bulkhead_circuit::{Circuit, Number, Route, Wire};
 use bulkhead_language::scalar::Scalar;
@@ -15,6 +19,7 @@ pub struct Column {
     pub scalar: Scalar,
     pub lanes: usize,
     cells: Cells,
+    early: Option<Arc<Early>>,
 }
 
 #[derive(Clone)]
@@ -36,6 +41,7 @@ impl Column {
         Self {
             scalar,
             lanes,
+            early: None,
             cells: Cells::Uniform(word),
         }
     }
@@ -49,6 +55,7 @@ impl Column {
         Self {
             scalar,
             lanes,
+            early: None,
             cells: Cells::Clear(Arc::new(Plaintext {
                 words,
                 wires: OnceLock::new(),
@@ -68,6 +75,7 @@ impl Column {
         Self {
             scalar,
             lanes,
+            early: None,
             cells,
         }
     }
@@ -82,6 +90,14 @@ impl Column {
 
     pub fn is_shared(&self) -> bool {
         matches!(&self.cells, Cells::Wires(wires) if wires.iter().any(Wire::is_shared))
+    }
+
+    /// Whether the two are copies of one column of wires.
+    pub fn has_wires_of(&self, other: &Self) -> bool {
+        match (&self.cells, &other.cells) {
+            (Cells::Wires(own), Cells::Wires(others)) => Arc::ptr_eq(own, others),
+            _ => false,
+        }
     }
 
     /// How many of its bits are not known to be the same in every lane.
@@ -158,6 +174,22 @@ impl Column {
     }
 
     pub fn take(&self, circuit: &mut Circuit, route: &Route) -> Self {
+        let mut taken = self.take_cells(circuit, route);
+        if let Some(early) = &self.early {
+            taken.set_early(early.take(circuit, route));
+        }
+        taken
+    }
+
+    /// The layer after which it can be known.
+    pub fn ready(&self, circuit: &Circuit) -> u32 {
+        match &self.cells {
+            Cells::Wires(wires) => circuit.all_ready(wires),
+            _ => circuit.all_ready(&[]),
+        }
+    }
+
+    fn take_cells(&self, circuit: &mut Circuit, route: &Route) -> Self {
         match &self.cells {
             Cells::Uniform(word) => Self::uniform(self.scalar, route.lanes(), *word),
             _ if route.is_identity() => self.clone(),

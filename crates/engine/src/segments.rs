@@ -94,6 +94,26 @@ impl Segments {
         (Self::new(groups_of_lanes), Self::new(sizes))
     }
 
+    /// As [`Self::cut`], but each row that a rising route takes is a group of its own.
+    pub fn cut_around(&self, apart: &Route, most: u32) -> (Segments, Segments) {
+        let mut apart = apart.indices().iter().copied().peekable();
+        let mut groups_of_lanes = Vec::with_capacity(self.lanes());
+        let mut sizes = Vec::new();
+        for mut run in self.runs() {
+            let earlier_groups = sizes.len();
+            while !run.is_empty() {
+                let single = apart.next_if(|&row| row < run.end);
+                let length = single.unwrap_or(run.end) - run.start;
+                let groups = length.div_ceil(most);
+                sizes.extend((0..groups).map(|group| (length + group) / groups));
+                sizes.extend(single.map(|_| 1));
+                run.start += length + 1;
+            }
+            groups_of_lanes.push((sizes.len() - earlier_groups) as u32);
+        }
+        (Self::new(groups_of_lanes), Self::new(sizes))
+    }
+
     /// From the lanes to the rows: each row's lane.
     pub fn owners(&self) -> &Route {
         self.owners.get_or_init(|| {

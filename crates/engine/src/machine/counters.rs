@@ -7,8 +7,9 @@
 //! sum.
 //!
 //! With wide gates, a 7:3 counter takes the running sum's bit and three pairs, and leaves two rows
-//! where full adders would leave three. It costs forty times their products. So a batch fixes a
-//! number of layers, and a list uses counters only if it would not finish otherwise, and as late as
+//! where full adders would leave three. A list's first counter takes two pairs and the running
+//! sum's next bit, and leaves one row. Counters cost ten times the adders' products. So a batch fixes
+//! a number of layers, and a list uses counters only if it would not finish otherwise, and as late as
 //! it can, when it has the fewest rows.
 
 use crate::segments::Segments;
@@ -39,21 +40,35 @@ struct Layer {
     /// carries.
     added: Route,
     carries: Route,
-    /// From the pairs to each of the three that a 7:3 counter takes.
+    /// From the pairs to each of those that a 7:3 counter takes. A list's first has no third.
     counted: [Route; 3],
-    /// From the next layer's rows to the two higher bits of each count.
+    /// From the lists to those that have counters.
+    counting: Route,
+    /// From the counters to the first of each list, and to the others.
+    first_counters: Route,
+    other_counters: Route,
+    /// From the next layer's rows to the two higher bits of each count. The twos of a list's first
+    /// counter go to its running sum instead.
     twos: Route,
     fours: Route,
 }
 
+/// The longest list that so many layers of 7:3 counters turn into one row.
+fn most_counted(layers: u32) -> u32 {
+    // The last layer can divide by four, and each before it by three.
+    match layers {
+        0 => 1,
+        _ => 3u32.saturating_pow(layers - 1).saturating_mul(4),
+    }
+}
+
 /// How many 7:3 counters so many pairs need in this layer, to be one row after so many more.
 fn counters_needed(pairs: u32, layers_left: u32) -> u32 {
-    // The last layer halves, and each before it can divide by three.
-    let most_rows = match layers_left {
-        0 => 1,
-        _ => 3u32.saturating_pow(layers_left - 1).saturating_mul(2),
-    };
-    pairs.saturating_sub(most_rows)
+    pairs.saturating_sub(most_counted(layers_left))
+}
+
+fn pairs_taken_by(counters: u32) -> u32 {
+    (3 * counters).saturating_sub(1)
 }
 
 /// What so many layers cost for one column. `None` if they are too few for the longest list.
@@ -72,7 +87,7 @@ fn cost_of_layers(
             }
             let pairs = rows.div_ceil(2);
             let needed = counters_needed(pairs, layers_left);
-            adders += lists * pairs.checked_sub(3 * needed)? as usize;
+            adders += lists * pairs.checked_sub(pairs_taken_by(needed))? as usize;
             counters += lists * needed as usize;
             rows = pairs - needed;
         }
@@ -83,10 +98,19 @@ fn cost_of_layers(
     if counters > 0 && !shape.is_wide() {
         return None;
     }
-    Some(shape.price(Template::AND, adders) + shape.price(Template::symmetric(7), counters))
+    Some(shape.price(Template::AND, adders) + shape.price(Template::COUNTER, counters))
 }
 
 impl Counters {
+    /// The longest list that can be compressed in so many layers.
+    pub fn most_rows(shape: CostModel, layers: u32) -> u32 {
+        if shape.is_wide() {
+            most_counted(layers)
+        } else {
+            2u32.saturating_pow(layers)
+        }
+    }
+
     /// The cheapest way to compress lists of these lengths, with so many columns in all.
     pub fn cheapest(shape: CostModel, lengths: impl Iterator<Item = u32>, columns: usize) -> Cost {
         let mut lists_by_length = BTreeMap::new();
@@ -131,17 +155,24 @@ impl Counters {
         let mut rows = resize(rows, start.len(), false);
         for layer in &self.layers {
             let mut carries = vec![Wire::ZERO; start.len() + 2];
-            for (column, bits) in rows.iter().enumerate() {
+            // From the top, since a column's counters may change the next one's running sum.
+            for (column, bits) in rows.iter().enumerate().rev() {
                 if bits.as_constant() == Some(false) {
                     continue;
                 }
                 let last_bits = circuit.take(bits, &layer.last_rows);
                 let last_bits = circuit.place(&last_bits, &layer.finished);
                 last[column] = circuit.xor(&last[column], &last_bits);
-                let [twos, fours] = layer.count(circuit, &mut running[column], bits);
-                // These two lie in different rows, so their XOR is just both of them.
-                carries[column + 1] = circuit.xor(&carries[column + 1], &twos);
-                carries[column + 2] = fours;
+                let pairs = layer.pair_up(circuit, &mut running[column], bits);
+                let added = layer.add(circuit, &pairs);
+                // The next column's own counters changed only the one above it.
+                let mut beyond = Wire::ZERO;
+                let next = running.get_mut(column + 1).unwrap_or(&mut beyond);
+                let [twos, fours] = layer.count(circuit, &pairs, next);
+                // All these lie in different rows, so their XOR is just all of them.
+                for (above, bits) in [(1, added), (1, twos), (2, fours)] {
+                    carries[column + above] = circuit.xor(&carries[column + above], &bits);
+                }
             }
             rows = resize(&carries, start.len(), false);
         }
@@ -179,16 +210,24 @@ impl Layer {
         let next = Segments::new(pairs.lengths().map(|pairs| pairs - needed(pairs)));
         let mut added = Vec::with_capacity(pairs.rows());
         let mut carries = Vec::with_capacity(pairs.rows());
-        let mut counted = Vec::new();
+        let mut counted: [Vec<u32>; 3] = Default::default();
+        let mut is_first = Vec::new();
         let mut twos = Vec::new();
-        for (from, to) in pairs.runs().zip(next.runs()) {
-            let counters = needed(from.end - from.start);
-            counted.extend((0..counters).map(|counter| from.start + 3 * counter));
-            twos.extend((0..counters).map(|counter| to.start + 2 * counter));
-            added.extend(from.start + 3 * counters..from.end);
-            carries.extend(to.start + 2 * counters..to.end);
+        let mut fours = Vec::new();
+        for (mut from, mut to) in pairs.runs().zip(next.runs()) {
+            for counter in 0..needed(from.end - from.start) {
+                is_first.push(counter == 0);
+                counted[0].extend(from.next());
+                counted[1].extend(from.next());
+                if counter > 0 {
+                    counted[2].extend(from.next());
+                    twos.extend(to.next());
+                }
+                fours.extend(to.next());
+            }
+            added.extend(from);
+            carries.extend(to);
         }
-        let shifted = |lanes: &[u32], by: u32| lanes.iter().map(|lane| lane + by).collect();
         let layer = Self {
             finished: Route::keeping(runs.iter().map(|run| run.len() == 1)),
             last_rows: Route::new(rows, last_rows),
@@ -196,8 +235,11 @@ impl Layer {
             pairs: Chains::new(&pairs),
             added: Route::new(pairs.rows(), added),
             carries: Route::new(next.rows(), carries),
-            counted: [0, 1, 2].map(|place| Route::new(pairs.rows(), shifted(&counted, place))),
-            fours: Route::new(next.rows(), shifted(&twos, 1)),
+            counted: counted.map(|lanes| Route::new(pairs.rows(), lanes)),
+            counting: Route::keeping(pairs.lengths().map(|pairs| needed(pairs) > 0)),
+            first_counters: Route::keeping(is_first.iter().copied()),
+            other_counters: Route::keeping(is_first.iter().map(|is_first| !is_first)),
+            fours: Route::new(next.rows(), fours),
             twos: Route::new(next.rows(), twos),
             whole: Route::new(earlier.len(), whole),
             earlier: Route::new(rows, earlier),
@@ -206,12 +248,8 @@ impl Layer {
         (layer, next)
     }
 
-    /// Adds one column of the rows to that of the running sums, and returns what it gives to the
-    /// next two columns.
-    fn count(&self, circuit: &mut Circuit, running: &mut Wire, bits: &Wire) -> [Wire; 2] {
-        if self.active.lanes() == 0 {
-            return [Wire::ZERO, Wire::ZERO];
-        }
+    /// Adds the parity of one column of the rows to that of the running sums.
+    fn pair_up(&self, circuit: &mut Circuit, running: &mut Wire, bits: &Wire) -> Pairs {
         let earlier = circuit.take(bits, &self.earlier);
         let later = circuit.take(bits, &self.later);
         let later = circuit.place(&later, &self.whole);
@@ -224,22 +262,60 @@ impl Layer {
         let change = circuit.xor(&start, &end);
         let change = circuit.place(&change, &self.active);
         *running = circuit.xor(running, &change);
-
-        let mut seven = vec![circuit.take(&before, &self.counted[0])];
-        for pair in &self.counted {
-            seven.extend([circuit.take(&earlier, pair), circuit.take(&later, pair)]);
+        Pairs {
+            before,
+            earlier,
+            later,
+            differ,
         }
-        // Bit i of a count is the symmetric polynomial of degree 2ⁱ (Lucas).
-        let polynomials = circuit.symmetric(&seven);
-        let twos = circuit.place(&polynomials[2], &self.twos);
-        let fours = circuit.place(&polynomials[4], &self.fours);
-
-        let [differ, before, earlier] =
-            [differ, before, earlier].map(|bits| circuit.take(&bits, &self.added));
-        let majority = circuit.pick(&differ, &before, &earlier);
-        let carries = circuit.place(&majority, &self.carries);
-        [circuit.xor(&carries, &twos), fours]
     }
+
+    /// The carries of the full adders, in the next layer's rows.
+    fn add(&self, circuit: &mut Circuit, pairs: &Pairs) -> Wire {
+        let [differ, before, earlier] = [&pairs.differ, &pairs.before, &pairs.earlier]
+            .map(|bits| circuit.take(bits, &self.added));
+        let majority = circuit.pick(&differ, &before, &earlier);
+        circuit.place(&majority, &self.carries)
+    }
+
+    /// What the 7:3 counters give to the next two columns. `next` is the running sums' next bit.
+    fn count(&self, circuit: &mut Circuit, pairs: &Pairs, next: &mut Wire) -> [Wire; 2] {
+        if self.counting.lanes() == 0 {
+            return [Wire::ZERO, Wire::ZERO];
+        }
+        let before = circuit.take(&pairs.before, &self.counted[0]);
+        let mut counted = self
+            .counted
+            .each_ref()
+            .map(|pair| [&pairs.earlier, &pairs.later].map(|bits| circuit.take(bits, pair)));
+        // A bit of the next column counts as a pair of equal bits in this one.
+        let taken = circuit.take(next, &self.counting);
+        let doubled = circuit.place(&taken, &self.first_counters);
+        for bits in &mut counted[2] {
+            let others = circuit.place(bits, &self.other_counters);
+            *bits = circuit.xor(&others, &doubled);
+        }
+        let [twos, fours] = circuit.count_seven(&before, &counted);
+
+        let returned = circuit.take(&twos, &self.first_counters);
+        let change = circuit.xor(&taken, &returned);
+        let change = circuit.place(&change, &self.counting);
+        *next = circuit.xor(next, &change);
+        let twos = circuit.take(&twos, &self.other_counters);
+        [
+            circuit.place(&twos, &self.twos),
+            circuit.place(&fours, &self.fours),
+        ]
+    }
+}
+
+/// One column of a layer's pairs of rows.
+struct Pairs {
+    /// The running sum's bit as it enters the pair.
+    before: Wire,
+    earlier: Wire,
+    later: Wire,
+    differ: Wire,
 }
 
 /// The lists that are not empty, as chains along which a parity runs.
@@ -280,5 +356,34 @@ impl Chains {
         let correction = circuit.xor(&inherited, start);
         let correction = circuit.take(&correction, &self.owners);
         circuit.xor(&exclusive, &correction)
+    }
+}
+
+/// The XOR of the lanes of each run, as the difference of two XORs from the very first lane. No run
+/// may be empty.
+pub struct RunSums {
+    /// From the rows to the last of each run.
+    ends: Route,
+    /// From the runs to all but the last, and to all but the first.
+    before: Route,
+    after: Route,
+}
+
+impl RunSums {
+    pub fn of(runs: &Segments) -> Self {
+        let count = runs.lanes() as u32;
+        Self {
+            ends: Route::new(runs.rows(), runs.runs().map(|run| run.end - 1).collect()),
+            before: Route::new(runs.lanes(), (0..count.saturating_sub(1)).collect()),
+            after: Route::new(runs.lanes(), (1..count).collect()),
+        }
+    }
+
+    pub fn xor(&self, circuit: &mut Circuit, wire: &Wire) -> Wire {
+        let running = circuit.running_parity(wire, self.ends.sources());
+        let at_ends = circuit.take(&running, &self.ends);
+        let at_earlier_ends = circuit.take(&at_ends, &self.before);
+        let at_starts = circuit.place(&at_earlier_ends, &self.after);
+        circuit.xor(&at_ends, &at_starts)
     }
 }

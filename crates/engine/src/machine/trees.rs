@@ -46,7 +46,7 @@ impl<J: MpcBackend> Machine<'_, J> {
         }
         if fits_at_once && let Some(merge) = self.secret_merge(body, &segments, &rows) {
             segments = self
-                .play_tournament(&merge, body, segments, &mut rows, frame)
+                .play_tournament(&merge, body, segments, 1, &mut rows, frame)
                 .await?;
         }
         while segments.longest() > 1 {

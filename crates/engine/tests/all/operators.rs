@@ -1,10 +1,12 @@
 //! Real shares: five of seven operators, with sealed bids, triples, proofs and pads.
 
-use crate::generator::Generator;
-use bulkhead_engine::{Batch, ClearedAuction, Engine};
+use crate::{examples::engine, generator::Generator, searches, uneven};
+use bulkhead_engine::{Batch, ClearedAuction, CostModel, Engine, rehearse};
 use bulkhead_host::Host;
 use bulkhead_mpc_core::{
-    Evidence, PadCache, PadKeys, Rows, Seeds, TripleLayout, output_keys::OwnOutputKeys,
+    Evidence, GROUP_BITS, PadCache, PadKeys, Rows, Seeds, Template, TripleLayout,
+    mask_ledger::{self, Purpose},
+    output_keys::OwnOutputKeys,
 };
 use bulkhead_mpc_net::{Computation, Config, Sink};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Party, Roster, SecretKey, Window};
@@ -228,7 +230,7 @@ fn five_operators_give_the_central_results() {
         let engine = if seed % 2 == 0 {
             engine
         } else {
-            engine.with_shape(bulkhead_engine::CostModel::WIDEST)
+            engine.with_shape(CostModel::WIDEST)
         };
         let workload = Arbitrary {
             seed,
@@ -244,4 +246,39 @@ fn five_operators_give_the_central_results() {
             "seed {seed}"
         );
     }
+}
+
+#[test]
+fn no_mask_of_a_search_covers_two_things() {
+    let answer = "rows.split_reaching(300, |row| row.key, |row| row.loads).1.map(|it| it.is_below)";
+    let engine = engine(&searches::program(24, 8, answer), false);
+    let workload = uneven::workload(&engine, 3);
+    let engine = engine.with_shape(CostModel::wide(2_000 * workload.rows.len() as u64, 24));
+    let usage = &rehearse(&engine, &workload).unwrap().joints[0].usage;
+    let templates: Vec<_> = usage.groups().map(|(template, _)| template).collect();
+    for template in [
+        Template::outer(7),
+        Template::spread(4, 7),
+        Template::COUNTER,
+    ] {
+        assert!(
+            templates.contains(&template),
+            "{template:?} in {templates:?}"
+        );
+    }
+
+    let (lines, findings) = mask_ledger::record(|| {
+        Simulation::new(0)
+            .run(async |world| Operators::new(world.host()).play(&engine, &workload).await)
+    });
+    assert_eq!(
+        compare(&evaluate(&engine.program().program, &workload, 0), &lines),
+        []
+    );
+    assert!(
+        findings.values().all(|uses| uses.conflicting == 0),
+        "{findings:?}"
+    );
+    let masked_groups = usage.opened_bits() / GROUP_BITS as u64;
+    assert!(findings[&Purpose::GateInput].first >= PRESENT as u64 * masked_groups);
 }

@@ -156,8 +156,9 @@ fn what_a_rehearsal_asks_for_does_not_depend_on_shares() {
         .unwrap();
     let mut other_shares = batch.clone();
     other_shares.inputs[0].sealed[0].fill(0xff);
-    let usage = engine.usage_of(batch).unwrap();
-    assert_eq!(Some(usage), engine.usage_of(other_shares));
+    let size = bulkhead_engine::RoundSize::of(&batch);
+    let usage = engine.usage_of(batch, size).unwrap();
+    assert_eq!(Some(usage), engine.usage_of(other_shares, size));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Telling the reductions that only keep the first few rows of some order from all others.
 
 use crate::{column::Column, machine::plan::Plan};
+use bulkhead_circuit::Circuit;
 use bulkhead_language::ir::{Block, Op, Var};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -97,14 +98,16 @@ impl Merge {
         })
     }
 
-    /// Arguments for [`Self::order`]: the keys of one place at the head, and zero elsewhere.
-    pub fn with_head(&self, rows: &[Column], place: usize) -> Vec<Column> {
+    /// Arguments for [`Self::order`]: the keys of the first so many places at the head, end to end,
+    /// and zero elsewhere.
+    pub fn at_head(&self, circuit: &mut Circuit, rows: &[Column], places: usize) -> Vec<Column> {
         let mut moved: Vec<_> = rows
             .iter()
-            .map(|rows| Column::uniform(rows.scalar, rows.lanes, 0))
+            .map(|rows| Column::uniform(rows.scalar, places * rows.lanes, 0))
             .collect();
         for key in &self.keys {
-            moved[key[0]] = rows[key[place]].clone();
+            let parts: Vec<_> = key[..places].iter().map(|&column| &rows[column]).collect();
+            moved[key[0]] = Column::concatenate(circuit, parts[0].scalar, &parts);
         }
         moved
     }

@@ -4,280 +4,317 @@
 //! compared with every other in the same layers. How many come before a row says which place it
 //! takes, and one more layer puts it there. With wide gates, 22 entrants take 4 exchanges in place
 //! of 15, for 231 comparisons in place of 21.
+//!
+//! Two tournaments in a row overlap, as when each sender's best quote goes on to meet the others'.
+//! The short lists of the first finish a stage [early](crate::column::Early), and their winners play
+//! the second's first heats while the long lists play their last. What follows a tournament may begin
+//! with its [finalists].
 
+mod finalists;
+mod meetings;
 mod merge;
+mod placing;
 mod stages;
 
+pub use finalists::Finalists;
+pub use meetings::Meetings;
 pub use merge::Merge;
 
 use super::{Body, Machine, frame::Frame, plan::Plan, trees::pair_frame};
-use crate::{Error, column::Column, segments::Segments};
-use bulkhead_circuit::{Circuit, Number, Route, Wire};
+use crate::{
+    Error,
+    column::{Column, Early},
+    segments::Segments,
+};
+use bulkhead_circuit::{Circuit, Route, Wire};
 use bulkhead_mpc_core::MpcBackend;
-use stages::{Heats, Stage};
-use std::{collections::BTreeMap, sync::Arc};
+use finalists::Known;
+use meetings::Overtakes;
+use placing::Placing;
+use stages::Stage;
+use std::{ops::Range, sync::Arc};
 
-/// Every two entrants of each heat.
-struct Meetings {
-    /// From the entrants to the meetings.
-    sides: [Route; 2],
-    /// For the first rival of each entrant, the second, and so on.
-    rivals: Vec<Rival>,
+/// Early heats cannot reach across a late row, so most are smaller than this.
+const EARLY_HEAT_MAX: u32 = 6;
+
+/// The arrays that enter a stage.
+struct Entrants {
+    lists: Arc<Segments>,
+    rows: Vec<Column>,
+    /// How many places of an array can hold a row so far.
+    filled: usize,
+    /// For each, whether it has met nobody yet, and so has one row only. Empty if that is not known.
+    is_lone: Vec<bool>,
 }
-
-struct Rival {
-    /// From the entrants to those that have such a rival.
-    entrants: Route,
-    /// To those, from the meetings as the earlier side sees them and then as the later does.
-    views: Route,
-}
-
-/// For a place of the earlier side and one of the later: in each meeting, whether the later's row
-/// comes first.
-type Overtakes = BTreeMap<(usize, usize), Wire>;
 
 impl<J: MpcBackend> Machine<'_, J> {
-    /// Leaves one row of each list, and returns the shape that those have.
+    /// Leaves one row of each list, or zeros for an empty one, and returns the shape that those have.
+    /// So far, `filled` places of an array can hold a row.
     pub(super) async fn play_tournament(
         &mut self,
         merge: &Merge,
         body: Body<'_>,
-        mut segments: Arc<Segments>,
+        segments: Arc<Segments>,
+        filled: usize,
         rows: &mut Vec<Column>,
         frame: &Arc<Frame>,
     ) -> Result<Arc<Segments>, Error> {
-        // How many places of an array can hold a row so far.
-        let mut filled = 1;
-        while segments.longest() > 1 {
-            match merge.next_stage(&segments, rows, filled, self.circuit, self.bids) {
+        // A loop's turns leave nothing to overlap with, and its wide gates are rationed.
+        let overlaps = self.circuit.shape().is_wide() && self.turns.is_empty();
+        let feeds_another = overlaps && frame.depth > self.auctions.depth;
+        let mut field = Entrants {
+            is_lone: vec![filled == 1; segments.rows()],
+            lists: segments,
+            rows: std::mem::take(rows),
+            filled,
+        };
+        self.play_early_heats(merge, &mut field, frame).await?;
+        while field.lists.longest() > 1 {
+            let before = field.lists.clone();
+            let entered = field.rows.clone();
+            let mut placing = None;
+            let filled = field.filled;
+            match merge.next_stage(
+                &before,
+                &entered,
+                [filled, field.lone_percent()],
+                self.circuit,
+                self.bids,
+            ) {
                 Stage::Pairs => {
-                    segments = self.play_pairs(body, &segments, rows, frame).await?;
-                    filled = merge.places.min(2 * filled);
-                }
-                Stage::Heats(heats) => {
-                    segments = self
-                        .play_heats(merge, heats, filled, &segments, rows, frame)
+                    field.lists = self
+                        .play_pairs(body, &before, &mut field.rows, frame)
                         .await?;
-                    filled = merge.places;
+                    field.filled = merge.places.min(2 * filled);
+                    field.is_lone.clear();
+                }
+                Stage::Heats(plan) => {
+                    let cut = before.cut(|length| plan.size(length, feeds_another));
+                    placing = Some(self.play_heats(merge, cut, &mut field, frame).await?);
                 }
             }
+            if field.lists.longest() > 1 {
+                continue;
+            }
+            let occupied = before.occupied();
+            let winners = field
+                .rows
+                .iter()
+                .map(|it| it.place(self.circuit, &occupied));
+            *rows = winners.collect();
+            if feeds_another {
+                self.note_early_winners(&before, &entered, rows);
+            } else if overlaps && let Some(placing) = placing {
+                self.finalists = Some(Finalists {
+                    placing,
+                    occupied,
+                    owners: before.owners().clone(),
+                    known: winners_and_sources(merge, rows, &entered, filled),
+                });
+            }
+            return Ok(Arc::new(Segments::new(vec![1; before.lanes()])));
         }
-        Ok(segments)
+        *rows = field.rows;
+        Ok(field.lists)
     }
 
-    /// Leaves one row for each heat, and returns the shape that they have.
+    /// The lists that had one row left before the last stage had their winners then.
+    fn note_early_winners(&mut self, lists: &Segments, entered: &[Column], winners: &mut [Column]) {
+        let late = Route::keeping(lists.lengths().map(|length| length > 1));
+        if 2 * late.lanes() > late.sources() {
+            return;
+        }
+        let firsts = lists.rows_where(|place, _| place == 0);
+        let occupied = lists.occupied();
+        for (winner, entered) in winners.iter_mut().zip(entered) {
+            let column = entered
+                .take(self.circuit, &firsts)
+                .place(self.circuit, &occupied);
+            let late = late.clone();
+            winner.set_early(Early { column, late });
+        }
+    }
+
+    /// If some rows are late, each run of the others between them plays a stage meanwhile.
+    async fn play_early_heats(
+        &mut self,
+        merge: &Merge,
+        field: &mut Entrants,
+        frame: &Arc<Frame>,
+    ) -> Result<(), Error> {
+        let Some((early_rows, late)) = Early::take_from(&mut field.rows) else {
+            return Ok(());
+        };
+        let stage = merge.next_stage(
+            &field.lists,
+            &early_rows,
+            [field.filled, 0],
+            self.circuit,
+            self.bids,
+        );
+        let longest = field.lists.longest();
+        let size = match stage {
+            Stage::Pairs if longest > 2 => 2,
+            Stage::Heats(plan) if plan.size(longest, false) < longest => EARLY_HEAT_MAX,
+            // One stage would finish every list anyway.
+            _ => return Ok(()),
+        };
+        let (of_lists, heats) = field.lists.cut_around(&late, size);
+        let late_heats = Route::new(heats.lanes(), late.apply(heats.owners().indices()));
+        let all_rows = std::mem::replace(&mut field.rows, early_rows);
+        self.play_heats(merge, (of_lists, heats), field, frame)
+            .await?;
+        let stand_ins = self.take_columns(&field.rows, &late_heats);
+        let late_rows = self.take_columns(&all_rows, &late);
+        self.replace_columns(&mut field.rows, &late_heats, &stand_ins, &late_rows);
+        Ok(())
+    }
+
+    /// Leaves one entrant for each heat. Takes each list's heats, and each heat's entrants.
     async fn play_heats(
         &mut self,
         merge: &Merge,
-        plan: Heats,
-        filled: usize,
-        segments: &Arc<Segments>,
-        rows: &mut Vec<Column>,
+        (of_lists, heats): (Segments, Segments),
+        field: &mut Entrants,
         frame: &Arc<Frame>,
-    ) -> Result<Arc<Segments>, Error> {
-        let (next, groups) = segments.cut(|length| plan.size(length));
-        let contested = Route::keeping(groups.lengths().map(|length| length > 1));
-        let (heats, entered) = groups.take(&contested);
-        let entrants = self.take_columns(rows, &entered);
+    ) -> Result<Placing, Error> {
         let meetings = Meetings::of(&heats);
-
-        let frame = pair_frame(frame, segments, &entered.then(&meetings.sides[0]));
         // Meetings are not the program's rows, and `stages` bounds them by itself.
         let most_rows = self.effects.most_rows;
-        let overtakes = self
-            .compare(merge, filled, &entrants, &meetings, &frame)
-            .await?;
+        let overtakes = self.compare(merge, field, &meetings, frame).await?;
         self.effects.most_rows = most_rows;
-        let mut falls = Vec::new();
-        for place in 0..filled {
-            falls.push(meetings.falls(self.circuit, &overtakes, place, merge.places - place));
-        }
 
-        // One row at most lands in each place of a heat, so the XOR of all that are kept for it is
-        // that row.
-        let sums = RunSums::of(&heats);
-        let mut merged = entrants.clone();
-        for field in &merge.fields {
-            for (place, &column) in field.iter().enumerate() {
-                let scalar = entrants[column].scalar;
-                let mut landed = bulkhead_circuit::constant(0, scalar.bits() as usize);
-                for (from, falls) in falls.iter().enumerate().take(place + 1) {
-                    let wires = entrants[field[from]].wires(self.circuit);
-                    for way in &falls[place - from] {
-                        let kept = self.circuit.keep(way, &wires);
-                        landed = self.circuit.bitwise(&landed, &kept, Circuit::xor);
-                    }
-                }
-                let wires: Number = landed
-                    .iter()
-                    .map(|wire| sums.xor(self.circuit, wire))
-                    .collect();
-                merged[column] = Column::from_wires(scalar, heats.lanes(), wires);
+        let places = [field.filled, merge.places];
+        let placing = Placing::new(self.circuit, &heats, &meetings, &overtakes, places);
+        let entered = field.rows.clone();
+        for columns in &merge.fields {
+            let sources: Vec<_> = columns.iter().map(|&it| entered[it].clone()).collect();
+            for (place, &column) in columns.iter().enumerate() {
+                field.rows[column] = placing.land(self.circuit, &sources[..=place], place);
             }
         }
-
-        let heads = Route::new(groups.rows(), groups.runs().map(|run| run.start).collect());
-        *rows = self.take_columns(rows, &heads);
-        let replaced = self.take_columns(rows, &contested);
-        self.replace_columns(rows, &contested, &replaced, &merged);
-        Ok(Arc::new(next))
+        let is_lone = |heat: Range<u32>| heat.len() == 1 && field.is_lone(heat.start);
+        field.is_lone = heats.runs().map(is_lone).collect();
+        field.lists = Arc::new(of_lists);
+        field.filled = merge.places;
+        Ok(placing)
     }
 
-    /// Places that add up to too much are not compared: whichever row lost would be out already.
+    /// Places that add up to too much are not compared: whichever row lost would be out already. The
+    /// rest go through one comparison, so that it knows of all its lanes when it weighs depth against
+    /// size.
     async fn compare(
         &mut self,
         merge: &Merge,
-        filled: usize,
-        entrants: &[Column],
+        field: &Entrants,
         meetings: &Meetings,
         frame: &Arc<Frame>,
     ) -> Result<Overtakes, Error> {
+        let entrants = field.lists.rows();
+        let mut bouts = Vec::new();
+        // From the rows of every place, end to end.
+        let mut sides = [Vec::new(), Vec::new()];
+        for first in 0..field.filled {
+            for second in 0..field.filled.min(merge.places - first) {
+                let (compared, walkovers) = field.bouts(self.circuit, meetings, [first, second]);
+                let start = sides[0].len() as u32;
+                for ((side, all), place) in
+                    sides.iter_mut().zip(&meetings.sides).zip([first, second])
+                {
+                    let rows = compared.apply(all.indices()).into_iter();
+                    side.extend(rows.map(|row| row + (place * entrants) as u32));
+                }
+                bouts.push((
+                    (first, second),
+                    start..sides[0].len() as u32,
+                    compared,
+                    walkovers,
+                ));
+            }
+        }
+        let owners = sides[0].iter().map(|row| row % entrants as u32).collect();
+        let frame = pair_frame(frame, &field.lists, &Route::new(entrants, owners));
+        let keys = merge.at_head(self.circuit, &field.rows, field.filled);
+        let [earlier, later] =
+            sides.map(|side| self.take_columns(&keys, &Route::new(field.filled * entrants, side)));
+
         let order = &merge.order;
         let (plan, _) = Plan::new(&order.parameters, &order.statements, &order.yields);
-        let [earlier, later] = meetings.sides.each_ref().map(|side| {
-            let at_head = |place| self.take_columns(&merge.with_head(entrants, place), side);
-            (0..filled).map(at_head).collect::<Vec<_>>()
-        });
+        let verdicts = self
+            .combine(Body(order, &plan), &frame, &earlier, &later)
+            .await?;
+        let verdicts = verdicts[0].wires(self.circuit).remove(0);
         let mut overtakes = Overtakes::new();
-        for (first, earlier) in earlier.iter().enumerate() {
-            for (second, later) in later.iter().enumerate().take(merge.places - first) {
-                let verdict = self
-                    .combine(Body(order, &plan), frame, earlier, later)
-                    .await?;
-                overtakes.insert((first, second), verdict[0].wires(self.circuit).remove(0));
-            }
+        for (places, lanes, compared, walkovers) in bouts {
+            let own = self
+                .circuit
+                .take(&verdicts, &Route::new(frame.lanes, lanes.collect()));
+            let own = self.circuit.place(&own, &compared);
+            overtakes.insert(places, self.circuit.xor(&own, &walkovers));
         }
         Ok(overtakes)
     }
 }
 
-impl Meetings {
-    fn of(heats: &Segments) -> Self {
-        let count: u32 = heats
-            .lengths()
-            .map(|entrants| entrants * (entrants - 1) / 2)
-            .sum();
-        let mut earlier = Vec::with_capacity(count as usize);
-        let mut later = Vec::with_capacity(count as usize);
-        let mut rivals = vec![(Vec::new(), Vec::new()); heats.longest().saturating_sub(1) as usize];
-        for heat in heats.runs() {
-            let first_meeting = earlier.len() as u32;
-            let meeting =
-                |first: u32, second: u32| first_meeting + second * (second - 1) / 2 + first;
-            let size = heat.end - heat.start;
-            for own in 0..size {
-                earlier.extend(heat.start..heat.start + own);
-                later.resize(earlier.len(), heat.start + own);
-                let others = (0..size).filter(|&other| other != own);
-                for (other, (entrants, views)) in others.zip(&mut rivals) {
-                    entrants.push(heat.start + own);
-                    let view = if other < own {
-                        count + meeting(other, own)
-                    } else {
-                        meeting(own, other)
-                    };
-                    views.push(view);
-                }
-            }
-        }
-        let rival = |(entrants, views)| Rival {
-            entrants: Route::new(heats.rows(), entrants),
-            views: Route::sparse(2 * count as usize, views),
-        };
-        Self {
-            sides: [earlier, later].map(|side| Route::new(heats.rows(), side)),
-            rivals: rivals.into_iter().map(rival).collect(),
-        }
+impl Entrants {
+    fn is_lone(&self, entrant: u32) -> bool {
+        self.is_lone.get(entrant as usize) == Some(&true)
     }
 
-    /// For each entrant's row at `place`: the ways in which it stays there, those in which it falls
-    /// one place, and so on, for so many `distances`. Each way is a flag, and no two hold at once.
-    fn falls(
+    /// Each entrant counts as often as its list is long, as it would in one heat of the whole list.
+    fn lone_percent(&self) -> usize {
+        if self.filled == 1 || self.is_lone.is_empty() {
+            return 0;
+        }
+        let weight = |run: Range<u32>| {
+            run.len() as u128 * run.filter(|&it| self.is_lone(it)).count() as u128
+        };
+        let lone: u128 = self.lists.runs().map(weight).sum();
+        let all: u128 = self
+            .lists
+            .lengths()
+            .map(|length| u128::from(length).pow(2))
+            .sum();
+        (100 * lone / all.max(1)) as usize
+    }
+
+    /// From the meetings to those in which both sides may have a row at their `places`. And for each
+    /// meeting, whether only the later side may, whose row then comes first.
+    fn bouts(
         &self,
         circuit: &mut Circuit,
-        overtakes: &Overtakes,
-        place: usize,
-        distances: usize,
-    ) -> Vec<Vec<Wire>> {
-        // For each place of the rivals: whether exactly none of their rows there come first,
-        // exactly one, and so on.
-        let mut counts = Vec::new();
-        for rival_place in 0..distances {
-            let Some(overtaken) = overtakes.get(&(place, rival_place)) else {
-                break;
-            };
-            let meetings = self.sides[0].lanes();
-            let overtaking = !&overtakes[&(rival_place, place)];
-            let behind =
-                circuit.concatenate(&[(overtaken.clone(), meetings), (overtaking, meetings)]);
-            let mut flags = Vec::new();
-            for rival in &self.rivals {
-                let flag = circuit.take(&behind, &rival.views);
-                flags.push(circuit.place(&flag, &rival.entrants));
-            }
-            // A rival's row comes first only if those before it in its array do, which bounds how
-            // many can.
-            let most = (distances - 1) / (rival_place + 1);
-            counts.push(circuit.exactly(&flags, most + 1));
-        }
-        let mut falls = Vec::new();
-        for distance in 0..distances {
-            let ways = ways_to_fall(&counts, distance, distance);
-            falls.push(ways.iter().map(|flags| circuit.all(flags)).collect());
-        }
-        falls
-    }
-}
-
-/// The ways in which exactly `distance` rows come first, each as the flags that must all hold. No
-/// more than `most` are at the first place of `counts`, and no more at any place than at the one
-/// before.
-fn ways_to_fall(counts: &[Vec<Wire>], distance: usize, most: usize) -> Vec<Vec<Wire>> {
-    let Some((exactly, later_places)) = counts.split_first() else {
-        return if distance == 0 {
-            vec![Vec::new()]
-        } else {
-            Vec::new()
+        meetings: &Meetings,
+        places: [usize; 2],
+    ) -> (Route, Wire) {
+        let has_row = |side: usize, meeting: usize| {
+            places[side] == 0 || !self.is_lone(meetings.sides[side].indices()[meeting])
         };
-    };
-    if distance == 0 {
-        return vec![vec![exactly[0].clone()]];
+        let all = 0..meetings.count();
+        let compared = Route::keeping(all.clone().map(|it| has_row(0, it) && has_row(1, it)));
+        let walkovers = Route::keeping(all.map(|it| !has_row(0, it) && has_row(1, it)));
+        (compared, circuit.place(&Wire::ONE, &walkovers))
     }
-    let mut ways = Vec::new();
-    let most_here = distance.min(most);
-    for (here, flag) in exactly.iter().enumerate().take(most_here + 1).skip(1) {
-        for mut way in ways_to_fall(later_places, distance - here, here) {
-            way.push(flag.clone());
-            ways.push(way);
-        }
-    }
-    ways
 }
 
-/// The XOR of the lanes of each heat, as the difference of two XORs from the very first lane.
-struct RunSums {
-    /// From the entrants to the last of each heat.
-    ends: Route,
-    /// From the heats to all but the last, and to all but the first.
-    before: Route,
-    after: Route,
-}
-
-impl RunSums {
-    fn of(heats: &Segments) -> Self {
-        let count = heats.lanes() as u32;
-        Self {
-            ends: Route::new(heats.rows(), heats.runs().map(|run| run.end - 1).collect()),
-            before: Route::new(heats.lanes(), (0..count.saturating_sub(1)).collect()),
-            after: Route::new(heats.lanes(), (1..count).collect()),
+/// Each column of the winners, with those of the last stage's entrants that it was chosen from.
+fn winners_and_sources(
+    merge: &Merge,
+    winners: &[Column],
+    entered: &[Column],
+    filled: usize,
+) -> Vec<Known> {
+    let mut known = Vec::new();
+    for columns in &merge.fields {
+        for (place, &column) in columns.iter().enumerate() {
+            let sources = &columns[..filled.min(place + 1)];
+            let column = winners[column].clone();
+            known.push(Known {
+                place,
+                sources: sources.iter().map(|&it| entered[it].clone()).collect(),
+                otherwise: Column::uniform(column.scalar, column.lanes, 0),
+                column,
+            });
         }
     }
-
-    fn xor(&self, circuit: &mut Circuit, wire: &Wire) -> Wire {
-        let running = circuit.running_parity(wire, self.ends.sources());
-        let at_ends = circuit.take(&running, &self.ends);
-        let at_earlier_ends = circuit.take(&at_ends, &self.before);
-        let at_starts = circuit.place(&at_earlier_ends, &self.after);
-        circuit.xor(&at_ends, &at_starts)
-    }
+    known
 }

@@ -5,7 +5,7 @@
 //! Each list then takes the smallest heats that get it to the top in that many: a heat costs the
 //! square of its size.
 
-use super::Merge;
+use super::{Merge, placing::classes};
 use crate::{column::Column, segments::Segments};
 use bulkhead_circuit::{Circuit, Cost, CostModel, Number};
 use bulkhead_mpc_core::Template;
@@ -13,7 +13,9 @@ use std::collections::BTreeMap;
 
 /// The limits on a heat's size that are tried. Each is the most that some number of wide gates can
 /// count.
-const LARGEST_HEATS: [u32; 5] = [2, 4, 8, 15, 22];
+const LARGEST_HEATS: [u32; 6] = [2, 4, 8, 15, 22, 50];
+/// A list with no more rows than this before the last stage but one may finish in that.
+const EARLY_LIST_MAX: u32 = Template::FAN_IN_MAX as u32 + 1;
 /// Spent to save one layer, however dear it is. Heats can cost the square of their rows, and this
 /// keeps a batch's work in proportion to its bids, which is what an estimate counts on.
 const ANDS_A_BID_MAX: u64 = 6;
@@ -22,6 +24,7 @@ const WIDE_ANDS_A_BID_MAX: u64 = 48;
 const COMPARED_BITS_MAX: u64 = 1 << 25;
 
 /// What to play next.
+#[derive(Clone, Copy)]
 pub enum Stage {
     /// One level, which runs the body as it stands.
     Pairs,
@@ -36,8 +39,12 @@ pub struct Heats {
 }
 
 impl Heats {
-    /// The most entrants that a heat of a list of this length has now.
-    pub fn size(self, length: u32) -> u32 {
+    /// The most entrants that a heat of a list of this length has now. If the tournament
+    /// `feeds_another`, short lists finish a stage before the long ones.
+    pub fn size(self, length: u32, feeds_another: bool) -> u32 {
+        if feeds_another && self.stages == 2 && length <= EARLY_LIST_MAX.min(self.largest) {
+            return length.max(2);
+        }
         (2..self.largest)
             .find(|&size| self.reach(size) >= u64::from(length))
             .unwrap_or(self.largest)
@@ -75,24 +82,26 @@ struct Entry {
     /// By how many layers most bits of the key are ready before the last. A comparison gets those
     /// layers for free.
     lead: u32,
+    /// Of a hundred arrays that meet, how many are known to have one row only.
+    lone_percent: usize,
 }
 
 /// What one stage of heats comes to.
 #[derive(Default)]
 struct Field {
-    largest_heat: usize,
-    entrants: usize,
+    /// By the size of their heats.
+    entrants: BTreeMap<u32, usize>,
     meetings: usize,
 }
 
 impl Merge {
     /// The first stage of the cheapest way to the top. Before it, `filled` places of an array can
-    /// hold a row.
+    /// hold a row, but for the share that [`Entry::lone_percent`] gives.
     pub fn next_stage(
         &self,
         segments: &Segments,
         rows: &[Column],
-        filled: usize,
+        [filled, lone_percent]: [usize; 2],
         circuit: &mut Circuit,
         bids: usize,
     ) -> Stage {
@@ -126,7 +135,14 @@ impl Merge {
             .flat_map(|key| rows[key[0]].wires(circuit))
             .collect();
         let lead = circuit.lead(&key);
-        let (stage, _) = prices.cheapest(&lengths, Entry { filled, lead });
+        let (stage, _) = prices.cheapest(
+            &lengths,
+            Entry {
+                filled,
+                lead,
+                lone_percent,
+            },
+        );
         stage
     }
 }
@@ -141,6 +157,7 @@ impl Prices {
         let next_entry = Entry {
             filled: self.places.min(2 * entry.filled),
             lead: 0,
+            lone_percent: 0,
         };
         let (_, rest) = self.cheapest(&halved, next_entry);
         let mut best_stage = Stage::Pairs;
@@ -166,7 +183,7 @@ impl Prices {
     }
 
     /// One level. The later places of a merge overlap with the next level, but for two layers.
-    fn pairs(&self, pairs: usize, Entry { filled, lead }: Entry) -> Cost {
+    fn pairs(&self, pairs: usize, Entry { filled, lead, .. }: Entry) -> Cost {
         let comparing = self.shape.comparison(self.key_bits, pairs * filled, lead);
         let choosing = self
             .shape
@@ -183,11 +200,12 @@ impl Prices {
         let mut cost = Cost::default();
         let mut lengths = lengths.clone();
         while !lengths.is_empty() {
-            let (next, field) = advance(&lengths, |length| heats.size(length));
+            let (next, field) = advance(&lengths, |length| heats.size(length, false));
             cost = cost + self.one_stage(&field, entry)?;
             entry = Entry {
                 filled: self.places,
                 lead: 0,
+                lone_percent: 0,
             };
             lengths = next;
             heats.stages -= 1;
@@ -195,33 +213,41 @@ impl Prices {
         Some(cost)
     }
 
-    fn one_stage(&self, field: &Field, Entry { filled, lead }: Entry) -> Option<Cost> {
+    fn one_stage(
+        &self,
+        field: &Field,
+        Entry {
+            filled,
+            lead,
+            lone_percent,
+        }: Entry,
+    ) -> Option<Cost> {
         let in_a_meeting: usize = (0..filled)
             .map(|place| filled.min(self.places - place))
             .sum();
-        let comparisons = field.meetings * in_a_meeting;
+        let comparisons =
+            field.meetings + field.meetings * (in_a_meeting - 1) * (100 - lone_percent) / 100;
         if (comparisons * self.key_bits) as u64 > COMPARED_BITS_MAX {
             return None;
         }
         // Each row is kept once for each place that it may end up in.
         let destinations: usize = (0..filled).map(|place| self.places - place).sum();
-        let placing = self.shape.keeping(
-            field.largest_heat - 1,
-            self.row_bits,
-            field.entrants * destinations,
-        );
-        // Wide gates count up to seven rivals at once, and a second place takes a further layer
+        let classes = classes(self.shape, &field.entrants);
+        let mut placing = Cost::default();
+        for &(size, entrants) in &classes {
+            let lanes = entrants * destinations;
+            let cost = self.shape.keeping(size as usize - 1, self.row_bits, lanes);
+            placing.layers = placing.layers.max(cost.layers);
+            placing.work = placing.work.saturating_add(cost.work);
+        }
+        // Wide gates count up to seven rivals at once, and each later place takes a further layer
         // beyond that.
-        let counts_in_one = !self.shape.is_wide() || field.largest_heat <= Template::FAN_IN_MAX + 1;
-        let counting = Cost {
-            layers: if self.places == 1 || counts_in_one {
-                0
-            } else {
-                2
-            },
-            work: 0,
-        };
-        Some(self.shape.comparison(self.key_bits, comparisons, lead) + counting + placing)
+        let largest_heat = classes.first().map_or(0, |&(size, _)| size as usize);
+        let counts_in_one = !self.shape.is_wide() || largest_heat <= Template::FAN_IN_MAX + 1;
+        if self.places > 1 && !counts_in_one {
+            placing.layers = placing.layers.max(self.places as u32 + 1);
+        }
+        Some(self.shape.comparison(self.key_bits, comparisons, lead) + placing)
     }
 }
 
@@ -239,8 +265,7 @@ fn advance(lengths: &Lengths, size: impl Fn(u32) -> u32) -> (Lengths, Field) {
         for (entrants, heats) in [(smaller, heats - larger_heats), (smaller + 1, larger_heats)] {
             if entrants > 1 && heats > 0 {
                 let heats = heats as usize * lists as usize;
-                field.largest_heat = field.largest_heat.max(entrants);
-                field.entrants += entrants * heats;
+                *field.entrants.entry(entrants as u32).or_default() += entrants * heats;
                 field.meetings += entrants * (entrants - 1) / 2 * heats;
             }
         }

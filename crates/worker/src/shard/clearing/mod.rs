@@ -31,7 +31,7 @@ use crate::{
     worker::Worker,
 };
 use bulkhead_deployment::sizing::BATCH_BYTES_MIN;
-use bulkhead_engine::{Auction, Dormant, Engine};
+use bulkhead_engine::{Auction, Dormant, Engine, RoundSize};
 use bulkhead_host::{DiskError, Host, Mesh, SpoolBudget, Task};
 use bulkhead_intake::{AgreedSet, KeptSheet};
 use bulkhead_mpc_core::{Evidence, PadCache, Positions, Seeds, StockCursor};
@@ -404,6 +404,10 @@ async fn evaluate(
     let batch_bytes = server.program.batch_bytes;
     let listed_auctions = auctions.len();
     let busy = |bids| busy_streams(server, engine, listed_auctions, bids).into();
+    let engine = &engine.for_shard(RoundSize {
+        auctions: listed_auctions,
+        bids: table.bids_by_party().values().sum::<u64>() as usize,
+    });
     let lots = table.deal(
         auctions,
         &overdrawn,

@@ -14,7 +14,7 @@ use crate::shard::{
     clearing::{Clearing, busy_streams, stock, table::SampleRequest},
     window::{Lifecycle, WindowTask},
 };
-use bulkhead_engine::Engine;
+use bulkhead_engine::{Engine, RoundSize};
 use bulkhead_host::Host;
 use bulkhead_mpc_core::Usage;
 use bulkhead_mpc_net::Computation;
@@ -335,8 +335,13 @@ impl Forecast<'_> {
         let sample = sample.await.ok()??;
         let engine = engine.clone();
         let window = self.live.window;
+        let server = &self.live.server;
+        let size = RoundSize {
+            auctions: server.listing(&server.worker.view(), window.round).len(),
+            bids: sample.all_bids as usize,
+        };
         let rehearse = move || {
-            let usage = engine.usage_of(sample.lot.into_batch(window).ok()?)?;
+            let usage = engine.usage_of(sample.lot.into_batch(window).ok()?, size)?;
             Some(usage.scaled(sample.all_bids, sample.bids))
         };
         self.host.compute(rehearse).await
